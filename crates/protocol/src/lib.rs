@@ -1,0 +1,1 @@
+//! Identifiers, log records, messages and their encoding.
