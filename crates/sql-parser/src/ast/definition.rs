@@ -1,0 +1,321 @@
+//! Data definition and maintenance statements.
+
+use super::{Expr, QualifiedName, Query, TypeName};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Definition {
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    CreateTable(CreateTable),
+    CreateTableAs(CreateTableAs),
+    CreateIndex(CreateIndex),
+    CreateSequence {
+        name: QualifiedName,
+        options: Vec<SequenceOption>,
+        if_not_exists: bool,
+    },
+    CreateView(CreateView),
+    CreateEnum {
+        name: QualifiedName,
+        labels: Vec<String>,
+    },
+    /// `ALTER` of an object of any kind. The parser accepts only the actions of that kind.
+    Alter {
+        kind: ObjectKind,
+        name: QualifiedName,
+        if_exists: bool,
+        actions: Vec<AlterAction>,
+    },
+    Drop(DropObjects),
+    Truncate {
+        tables: Vec<QualifiedName>,
+        restarts_identity: bool,
+        is_cascade: bool,
+    },
+    Comment {
+        target: CommentTarget,
+        comment: Option<String>,
+    },
+    /// `VACUUM` or `ANALYZE`.
+    Maintain {
+        is_vacuum: bool,
+        tables: Vec<QualifiedName>,
+    },
+}
+
+impl Definition {
+    /// Returns the name of the command if it cannot run inside a transaction block (25001).
+    pub fn get_non_transactional_command(&self) -> Option<&'static str> {
+        match self {
+            Self::CreateIndex(index) if index.is_concurrent => Some("CREATE INDEX CONCURRENTLY"),
+            Self::Drop(drop) if drop.is_concurrent => Some("DROP INDEX CONCURRENTLY"),
+            Self::Maintain { is_vacuum: true, .. } => Some("VACUUM"),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectKind {
+    Schema,
+    Table,
+    Index,
+    Sequence,
+    View,
+    Type,
+}
+
+impl ObjectKind {
+    /// Returns the keyword in lowercase.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Schema => "schema",
+            Self::Table => "table",
+            Self::Index => "index",
+            Self::Sequence => "sequence",
+            Self::View => "view",
+            Self::Type => "type",
+        }
+    }
+}
+
+/// An expression with its source text, which is the form that the catalog stores.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SourceExpr {
+    pub expr: Expr,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTable {
+    pub name: QualifiedName,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// Column constraints and table constraints, in source order.
+    pub constraints: Vec<ConstraintDefinition>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTableAs {
+    pub name: QualifiedName,
+    pub if_not_exists: bool,
+    pub column_names: Vec<String>,
+    pub query: Query,
+    pub has_data: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ColumnDefinition {
+    pub name: String,
+    pub type_name: TypeName,
+    /// `NULL` or `NOT NULL`.
+    pub is_nullable: Option<bool>,
+    pub default: Option<ColumnDefault>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ColumnDefault {
+    Expression(SourceExpr),
+    Identity(Identity),
+    /// `GENERATED ALWAYS AS (...) STORED`.
+    Generated(SourceExpr),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Identity {
+    pub is_always: bool,
+    pub options: Vec<SequenceOption>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ConstraintDefinition {
+    pub name: Option<String>,
+    pub kind: ConstraintKind,
+    /// `NOT VALID`: existing rows are not checked.
+    pub is_not_valid: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ConstraintKind {
+    Check(SourceExpr),
+    /// `PRIMARY KEY` or `UNIQUE`.
+    Key {
+        is_primary: bool,
+        columns: Vec<String>,
+        included_columns: Vec<String>,
+    },
+    /// `PRIMARY KEY USING INDEX` or `UNIQUE USING INDEX`.
+    KeyUsingIndex {
+        is_primary: bool,
+        index_name: String,
+    },
+    ForeignKey(ForeignKeyDefinition),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ForeignKeyDefinition {
+    pub columns: Vec<String>,
+    pub referenced_table: QualifiedName,
+    /// Empty for the primary key.
+    pub referenced_columns: Vec<String>,
+    pub is_match_full: bool,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
+    pub deferral: Deferral,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReferentialAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deferral {
+    NotDeferrable,
+    InitiallyImmediate,
+    InitiallyDeferred,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateIndex {
+    pub name: Option<String>,
+    pub table: QualifiedName,
+    pub is_unique: bool,
+    pub is_concurrent: bool,
+    pub if_not_exists: bool,
+    pub keys: Vec<IndexKeyDefinition>,
+    pub included_columns: Vec<String>,
+    pub predicate: Option<SourceExpr>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct IndexKeyDefinition {
+    pub value: SourceExpr,
+    pub operator_class: Option<String>,
+    pub is_descending: bool,
+    pub is_nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateView {
+    pub name: QualifiedName,
+    pub is_replacing: bool,
+    pub column_names: Vec<String>,
+    pub query: Query,
+    /// The source of `query`.
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum SequenceOption {
+    Type(TypeName),
+    Increment(i64),
+    /// `None` for `NO MINVALUE`.
+    Minimum(Option<i64>),
+    /// `None` for `NO MAXVALUE`.
+    Maximum(Option<i64>),
+    Start(i64),
+    Restart(Option<i64>),
+    Cache(i64),
+    Cycle(bool),
+    /// A table and a column, or `None` for `OWNED BY NONE`.
+    OwnedBy(Option<(QualifiedName, String)>),
+    /// `SEQUENCE NAME`, in an identity column.
+    Name(QualifiedName),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum AlterAction {
+    Rename(String),
+    /// `OWNER TO`, which has no effect because a database has one role.
+    SetOwner,
+    /// `SET (fillfactor = ...)` and other physical tuning, which has no effect.
+    SetStorageParameters,
+    AddColumn {
+        column: ColumnDefinition,
+        constraints: Vec<ConstraintDefinition>,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        is_cascade: bool,
+    },
+    AlterColumn {
+        name: String,
+        change: ColumnChange,
+    },
+    AddConstraint(ConstraintDefinition),
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+        is_cascade: bool,
+    },
+    RenameConstraint {
+        name: String,
+        new_name: String,
+    },
+    ValidateConstraint(String),
+    SetConstraintDeferral {
+        name: String,
+        deferral: Deferral,
+    },
+    SetSequenceOptions(Vec<SequenceOption>),
+    AddEnumLabel {
+        label: String,
+        if_not_exists: bool,
+        neighbor: Option<EnumNeighbor>,
+    },
+    RenameEnumLabel {
+        label: String,
+        new_label: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ColumnChange {
+    Rename(String),
+    SetType {
+        type_name: TypeName,
+        using: Option<Expr>,
+    },
+    /// `None` for `DROP DEFAULT`.
+    SetDefault(Option<SourceExpr>),
+    SetNotNull(bool),
+    AddIdentity(Identity),
+    SetIdentity {
+        is_always: Option<bool>,
+        options: Vec<SequenceOption>,
+    },
+    DropIdentity {
+        if_exists: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum EnumNeighbor {
+    Before(String),
+    After(String),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct DropObjects {
+    pub kind: ObjectKind,
+    pub names: Vec<QualifiedName>,
+    pub if_exists: bool,
+    pub is_cascade: bool,
+    pub is_concurrent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum CommentTarget {
+    Object(ObjectKind, QualifiedName),
+    Column { relation: QualifiedName, name: String },
+    Constraint { table: QualifiedName, name: String },
+}

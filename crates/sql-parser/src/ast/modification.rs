@@ -1,0 +1,81 @@
+//! `INSERT`, `UPDATE` and `DELETE`.
+
+use super::{Expr, FromItem, Position, QualifiedName, Query, SelectItem, With};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Insert {
+    pub with: Option<With>,
+    pub table: QualifiedName,
+    pub alias: Option<String>,
+    pub columns: Vec<ColumnName>,
+    pub overriding: Option<Overriding>,
+    /// `None` for `DEFAULT VALUES`.
+    pub source: Option<Query>,
+    pub on_conflict: Option<OnConflict>,
+    pub returning: Vec<SelectItem>,
+}
+
+/// A column that a statement writes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ColumnName {
+    pub name: String,
+    pub position: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overriding {
+    SystemValue,
+    UserValue,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct OnConflict {
+    /// Always present with [`ConflictAction::Update`].
+    pub target: Option<ConflictTarget>,
+    pub action: ConflictAction,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ConflictTarget {
+    /// Columns or expressions, and the predicate of a partial index.
+    Index {
+        keys: Vec<Expr>,
+        predicate: Option<Expr>,
+    },
+    Constraint(String),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ConflictAction {
+    Nothing,
+    Update { assignments: Vec<Assignment>, filter: Option<Expr> },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Assignment {
+    /// `a = 1`. `(a, b) = (1, 2)` is two of these.
+    Column { column: ColumnName, value: Expr },
+    /// `(a, b) = (query)`.
+    Subquery { columns: Vec<ColumnName>, query: Box<Query> },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Update {
+    pub with: Option<With>,
+    pub table: QualifiedName,
+    pub alias: Option<String>,
+    pub assignments: Vec<Assignment>,
+    pub from: Vec<FromItem>,
+    pub filter: Option<Expr>,
+    pub returning: Vec<SelectItem>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Delete {
+    pub with: Option<With>,
+    pub table: QualifiedName,
+    pub alias: Option<String>,
+    pub using: Vec<FromItem>,
+    pub filter: Option<Expr>,
+    pub returning: Vec<SelectItem>,
+}

@@ -1,0 +1,3 @@
+//! Lexer, parser and syntax tree for the supported subset of PostgreSQL SQL.
+
+pub mod ast;
