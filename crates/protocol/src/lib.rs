@@ -1,1 +1,23 @@
 //! Identifiers, log records, messages and their encoding.
+//!
+//! This crate holds data only. It performs no I/O and depends on no other crate of the workspace.
+
+pub mod commit;
+pub mod encoding;
+pub mod heartbeat;
+pub mod history;
+mod ids;
+pub mod log;
+pub mod map;
+pub mod map_service;
+pub mod page;
+mod record;
+pub mod transfer;
+
+pub use ids::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, Round, ZoneId};
+pub use map::CellMap;
+pub use page::{PAGE_SIZE, Page, PageNumber};
+pub use record::{Record, RecordKind};
+
+/// Version of every message between nodes. The transport handshake refuses any other version.
+pub const WIRE_VERSION: u16 = 1;

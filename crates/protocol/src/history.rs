@@ -1,0 +1,78 @@
+//! Which epoch wrote which part of a log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Lsn};
+
+/// The epochs of a log with the LSN of each one's marker record, both ascending.
+///
+/// A writer assigns each LSN once, so two logs that have the same epoch at an LSN hold the same
+/// records up to that LSN.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EpochHistory(Vec<(Epoch, Lsn)>);
+
+impl EpochHistory {
+    /// Returns the epoch of the record at `lsn`, or `None` if the history starts after it.
+    pub fn get_epoch_at(&self, lsn: Lsn) -> Option<Epoch> {
+        self.0.iter().rev().find(|(_, marker_lsn)| *marker_lsn <= lsn).map(|(epoch, _)| *epoch)
+    }
+
+    pub fn get_last_epoch(&self) -> Option<Epoch> {
+        self.0.last().map(|(epoch, _)| *epoch)
+    }
+
+    /// Starts `epoch` at `marker_lsn` and removes the epochs that start at or after that LSN.
+    pub fn start_epoch(&mut self, epoch: Epoch, marker_lsn: Lsn) {
+        self.0.retain(|(_, lsn)| *lsn < marker_lsn);
+        self.0.push((epoch, marker_lsn));
+    }
+
+    /// Removes the epochs that end before `lsn`.
+    pub fn remove_prefix(&mut self, lsn: Lsn) {
+        let started_count = self.0.partition_point(|(_, marker_lsn)| *marker_lsn <= lsn);
+        self.0.drain(..started_count.saturating_sub(1));
+    }
+
+    /// Returns the highest LSN in `commit_lsn..=last_lsn` up to which both logs are identical.
+    pub fn find_common_lsn(&self, other: &Self, commit_lsn: Lsn, last_lsn: Lsn) -> Lsn {
+        let is_common = |lsn: &Lsn| {
+            self.get_epoch_at(*lsn).is_some_and(|epoch| other.get_epoch_at(*lsn) == Some(epoch))
+        };
+        (commit_lsn.next().0..=last_lsn.0).rev().map(Lsn).find(is_common).unwrap_or(commit_lsn)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_history(entries: &[(u32, u64)]) -> EpochHistory {
+        EpochHistory(
+            entries
+                .iter()
+                .map(|&(counter, lsn)| (Epoch { counter, ..Epoch::default() }, Lsn(lsn)))
+                .collect(),
+        )
+    }
+
+    #[test]
+    fn finds_point_of_divergence() {
+        let replica = build_history(&[(1, 1), (2, 9)]);
+        assert_eq!(
+            replica.find_common_lsn(&build_history(&[(1, 1), (3, 13)]), Lsn(4), Lsn(10)),
+            Lsn(8)
+        );
+        assert_eq!(
+            replica.find_common_lsn(&build_history(&[(2, 9), (3, 13)]), Lsn(4), Lsn(10)),
+            Lsn(10)
+        );
+        assert_eq!(replica.find_common_lsn(&build_history(&[(3, 13)]), Lsn(4), Lsn(10)), Lsn(4));
+    }
+
+    #[test]
+    fn keeps_epoch_that_contains_truncation_point() {
+        let mut history = build_history(&[(1, 1), (2, 9), (3, 13)]);
+        history.remove_prefix(Lsn(12));
+        assert_eq!(history, build_history(&[(2, 9), (3, 13)]));
+    }
+}

@@ -1,0 +1,180 @@
+//! Messages of the replication protocol (the `Log` channel). `docs/protocol.md` gives the rules.
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::EpochHistory;
+use crate::{BootId, Epoch, GroupId, Lsn, NodeId, Record, Round};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogMessage {
+    pub group: GroupId,
+    pub body: LogBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LogBody {
+    /// A writer asks the replica to refuse all lower epochs and to report its log.
+    Prepare {
+        epoch: Epoch,
+        incarnations: Incarnations,
+    },
+    Promise {
+        epoch: Epoch,
+        incarnations: Incarnations,
+        log: LogSummary,
+    },
+    Append(Append),
+    AppendReply(AppendReply),
+    /// A read barrier: the writer asks whether `epoch` is still the highest. It needs no disk write.
+    Barrier {
+        epoch: Epoch,
+        round: Round,
+    },
+    BarrierReply {
+        epoch: Epoch,
+        round: Round,
+    },
+    /// The replica refuses every epoch below `promised`.
+    Refusal {
+        promised: Epoch,
+    },
+    /// A restarted replica announces `incarnations` and asks a peer for its state.
+    Recover {
+        request: RecoveryRequestId,
+        incarnations: Incarnations,
+    },
+    RecoverReply(Box<RecoverReply>),
+    /// An owner has stopped writing in `epoch` and asks the recipient to take the group over.
+    Handoff {
+        epoch: Epoch,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Append {
+    pub epoch: Epoch,
+    pub round: Round,
+    /// Sent until the replica has acknowledged an append of this epoch.
+    pub context: Option<Box<(EpochHistory, Incarnations)>>,
+    /// The LSN before `records`.
+    pub previous_lsn: Lsn,
+    pub records: Vec<Record>,
+    /// Every record up to here has been durable on a write quorum.
+    pub commit_lsn: Lsn,
+    /// Every record up to here is contained in enough checkpoints to be removed.
+    pub truncate_lsn: Lsn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AppendReply {
+    pub epoch: Epoch,
+    pub round: Round,
+    pub incarnations: Incarnations,
+    /// The durable end of the replica's log, or `None` if the append did not connect to that log.
+    pub durable_lsn: Option<Lsn>,
+    /// Position of the replica's pages, if it can serve fetches.
+    pub applied_lsn: Option<Lsn>,
+    /// Position at which the replica's pages are durable; 0 for a tail replica.
+    pub checkpoint_lsn: Lsn,
+    pub is_disk_full: bool,
+}
+
+/// A replica's log as far as a takeover or a recovery needs it. Its size is bounded by the
+/// writer's window, whatever the length of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogSummary {
+    pub history: EpochHistory,
+    pub commit_lsn: Lsn,
+    /// Every record after `commit_lsn`.
+    pub tail: Vec<Record>,
+}
+
+impl LogSummary {
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.tail.last().map_or(self.commit_lsn, |record| record.lsn)
+    }
+
+    /// Returns the key by which logs are ordered. The highest log of a read quorum contains every
+    /// committed record.
+    pub fn get_rank(&self) -> (Option<Epoch>, Lsn) {
+        let last_lsn = self.get_last_lsn();
+        (self.history.get_epoch_at(last_lsn), last_lsn)
+    }
+}
+
+/// Distinguishes replies to the current phase of a recovery from replies to any earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecoveryRequestId {
+    pub boot: BootId,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecoverReply {
+    pub request: RecoveryRequestId,
+    pub status: ReplicaState,
+    pub promised: Epoch,
+    pub incarnations: Incarnations,
+    pub disk_clocks: DiskClocks,
+    pub log: LogSummary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaState {
+    Voting,
+    /// Restarted from a disk that shows no sign of loss.
+    Recovering,
+    /// Restarted from a disk that is empty, damaged or provably old.
+    Incomplete,
+    /// No longer a member. It keeps its data until the current members do not need it.
+    Retired,
+}
+
+/// Orders the recoveries of one replica.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Incarnation {
+    pub generation: u32,
+    pub counter: u32,
+}
+
+/// The latest known incarnation of each replica of a group.
+pub type Incarnations = NodeVector<Incarnation>;
+/// The latest known value of the counter that each log node persists as it writes. A disk whose
+/// counter is below the value that a peer has seen was rolled back.
+pub type DiskClocks = NodeVector<u64>;
+
+/// A value per node that only increases. An absent node has the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeVector<T>(Vec<(NodeId, T)>);
+
+impl<T: Copy + Default + Ord> NodeVector<T> {
+    pub fn get(&self, node: NodeId) -> T {
+        self.0
+            .iter()
+            .find(|(entry_node, _)| *entry_node == node)
+            .map_or_else(T::default, |(_, value)| *value)
+    }
+
+    /// Raises the value of `node` to `value`. Returns whether it changed.
+    pub fn raise(&mut self, node: NodeId, value: T) -> bool {
+        if value <= self.get(node) {
+            return false;
+        }
+        match self.0.binary_search_by_key(&node, |(entry_node, _)| *entry_node) {
+            Ok(index) => self.0[index].1 = value,
+            Err(index) => self.0.insert(index, (node, value)),
+        }
+        true
+    }
+
+    /// Raises every value to the one in `other`. Returns whether any changed.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        self != other
+            && other
+                .0
+                .iter()
+                .fold(false, |has_changed, (node, value)| self.raise(*node, *value) | has_changed)
+    }
+}

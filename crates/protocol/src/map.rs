@@ -1,0 +1,96 @@
+//! The cell map: everything that a cell needs to serve without the control plane.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DatabaseId, GroupId, NodeId, ZoneId};
+
+/// Version of the stored encoding of [`CellMap`].
+pub const MAP_FORMAT_VERSION: u8 = 1;
+
+/// The map is stored as pages and replicated as byte-range deltas. The large, append-only field
+/// comes first, so that a change to a later field moves few bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CellMap {
+    pub databases: BTreeMap<DatabaseId, DatabaseEntry>,
+    /// Deleted databases whose pages the group's owner has yet to remove.
+    pub deleted_databases: BTreeMap<DatabaseId, GroupId>,
+    /// The highest identifier that any database has had.
+    pub last_database_id: DatabaseId,
+    pub nodes: BTreeMap<NodeId, NodeEntry>,
+    /// Includes [`GroupId::MAP`], whose nine members are full replicas, never change, and are also
+    /// its succession order.
+    pub groups: BTreeMap<GroupId, GroupPlacement>,
+    /// Increases with every change. The initial map has version 1.
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DatabaseEntry {
+    pub name: String,
+    pub group: GroupId,
+    pub user: String,
+    pub verifier: ScramVerifier,
+}
+
+/// What a server stores to check a SCRAM-SHA-256 proof (RFC 5802).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ScramVerifier {
+    pub iteration_count: u32,
+    pub salt: [u8; 16],
+    pub stored_key: [u8; 32],
+    pub server_key: [u8; 32],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Log,
+    Compute,
+    Gateway,
+    Router,
+    Control,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub name: String,
+    pub role: Role,
+    pub zone: ZoneId,
+    /// A drained compute node owns a group only while no other node can.
+    pub is_drained: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GroupPlacement {
+    /// Increases when a repair begins, is redirected, or finishes. Replicas refuse epochs of
+    /// earlier generations.
+    pub generation: u32,
+    pub members: Vec<Member>,
+    /// While a repair is in progress: the next replica set. The group has no owner meanwhile.
+    pub target: Option<Vec<Member>>,
+    /// Every node that may own the group. The first healthy one should.
+    pub succession: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub node: NodeId,
+    pub zone: ZoneId,
+    /// A full replica keeps pages as well as the log.
+    pub is_full: bool,
+}
+
+impl CellMap {
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(move |(_, entry)| entry.role == role).map(|(node, _)| *node)
+    }
+}
+
+impl GroupPlacement {
+    /// Iterates over the members and then the target members. A node can occur in both.
+    pub fn list_participants(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().chain(self.target.iter().flatten())
+    }
+}

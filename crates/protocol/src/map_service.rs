@@ -1,0 +1,117 @@
+//! Requests that any log node answers about its cell (the `Map` channel).
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::ReplicaState;
+use crate::map::{Member, ScramVerifier};
+use crate::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MapMessage {
+    /// Asks for the map. A log node that has one newer than `known_version` answers with `Map`;
+    /// otherwise it sends nothing. Followers poll.
+    GetMap {
+        known_version: u64,
+    },
+    /// A committed map, which may be stale.
+    Map(Arc<CellMap>),
+    /// Asks for a change. `request_id` is random. A client that gets no reply sends the request
+    /// again, so every change must be idempotent.
+    Change {
+        request_id: u64,
+        change: MapChange,
+    },
+    ChangeReply {
+        request_id: u64,
+        outcome: ChangeOutcome,
+    },
+    GetStatus,
+    Status(LogNodeStatus),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ChangeOutcome {
+    /// The map with `version` is committed and contains the change.
+    Applied {
+        version: u64,
+    },
+    Rejected(MapChangeError),
+    /// This node does not own the map. `owner` is the one that does, as far as it knows.
+    NotOwner {
+        owner: Option<NodeId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MapChange {
+    /// Changes nothing, not even the version. Its reply is a linearizable read of the version.
+    ReadVersion,
+    CreateDatabases(Vec<NewDatabase>),
+    /// Moves the database to `CellMap::deleted_databases`.
+    DeleteDatabase(DatabaseId),
+    /// Removes entries of `CellMap::deleted_databases` whose pages are gone.
+    PurgeDatabases(Vec<DatabaseId>),
+    /// If the group has `generation`: sets or replaces its target and increments the generation.
+    BeginRepair {
+        group: GroupId,
+        generation: u32,
+        target: Vec<Member>,
+    },
+    /// If the group has `generation`: makes the target its members and increments the generation.
+    FinishRepair {
+        group: GroupId,
+        generation: u32,
+    },
+    /// If the group has `generation` and no target: makes exactly `nodes` its full replicas.
+    SetFullReplicas {
+        group: GroupId,
+        generation: u32,
+        nodes: Vec<NodeId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NewDatabase {
+    pub name: String,
+    pub user: String,
+    pub verifier: ScramVerifier,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum MapChangeError {
+    #[error("database {name:?} already exists")]
+    DatabaseExists { name: String },
+    #[error("group {group} has generation {actual_generation}, not {expected_generation}")]
+    GenerationMismatch { group: GroupId, expected_generation: u32, actual_generation: u32 },
+    #[error("{reason}")]
+    Invalid { reason: String },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogNodeStatus {
+    pub map_version: u64,
+    pub log_bytes: u64,
+    pub is_disk_full: bool,
+    /// The nodes whose healthy owner heartbeat this node currently receives.
+    pub healthy_owners: Vec<NodeId>,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub state: ReplicaState,
+    /// The group's owner is the node of the highest `promised` epoch, if `is_owner_live`.
+    pub promised: Epoch,
+    pub is_owner_live: bool,
+    pub commit_lsn: Lsn,
+    pub truncate_lsn: Lsn,
+    /// Records that the replica has yet to backfill.
+    pub missing_record_count: u64,
+    /// Position of the pages; `None` for a tail replica and while pages are being copied.
+    pub applied_lsn: Option<Lsn>,
+    /// Copied and total page counts of a page copy in progress.
+    pub copy_progress: Option<(u64, u64)>,
+}
