@@ -1,0 +1,115 @@
+//! The error that every SQL layer returns and that the client receives as an ErrorResponse.
+
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+use serde::{Deserialize, Serialize};
+
+use crate::SqlState;
+
+pub type SqlResult<T> = Result<T, SqlError>;
+
+/// A PostgreSQL error. It dereferences to its [`ErrorFields`], which are boxed so that a
+/// [`SqlResult`] is no larger than its value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlError(Box<ErrorFields>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorFields {
+    pub state: SqlState,
+    pub message: String,
+    pub detail: Option<String>,
+    pub hint: Option<String>,
+    pub constraint: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    /// One-based character index into the statement text.
+    pub position: Option<u32>,
+}
+
+/// Builds a [`SqlError`] from the name of a [`SqlState`] constant and format arguments:
+/// `sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")`.
+#[macro_export]
+macro_rules! sql_error {
+    ($state:ident, $($message:tt)+) => {
+        $crate::SqlError::new($crate::SqlState::$state, format!($($message)+))
+    };
+}
+
+impl SqlError {
+    #[cold]
+    pub fn new(state: SqlState, message: impl Into<String>) -> Self {
+        Self(Box::new(ErrorFields {
+            state,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            constraint: None,
+            table: None,
+            column: None,
+            position: None,
+        }))
+    }
+
+    /// Returns 0A000 with the message "`feature` is not supported".
+    pub fn unsupported(feature: impl fmt::Display) -> Self {
+        sql_error!(FEATURE_NOT_SUPPORTED, "{feature} is not supported")
+    }
+
+    /// Returns XX000, for a state that only a bug can produce.
+    pub fn internal(message: impl fmt::Display) -> Self {
+        sql_error!(INTERNAL_ERROR, "{message}")
+    }
+
+    pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
+        self.detail = Some(detail.into());
+        self
+    }
+
+    pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
+        self.hint = Some(hint.into());
+        self
+    }
+
+    pub fn with_constraint(mut self, constraint: impl Into<String>) -> Self {
+        self.constraint = Some(constraint.into());
+        self
+    }
+
+    pub fn with_table(mut self, table: impl Into<String>) -> Self {
+        self.table = Some(table.into());
+        self
+    }
+
+    pub fn with_column(mut self, column: impl Into<String>) -> Self {
+        self.column = Some(column.into());
+        self
+    }
+
+    pub fn with_position(mut self, position: u32) -> Self {
+        self.position = Some(position);
+        self
+    }
+}
+
+impl Deref for SqlError {
+    type Target = ErrorFields;
+
+    fn deref(&self) -> &ErrorFields {
+        &self.0
+    }
+}
+
+impl DerefMut for SqlError {
+    fn deref_mut(&mut self) -> &mut ErrorFields {
+        &mut self.0
+    }
+}
+
+impl fmt::Display for SqlError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.state, self.message)
+    }
+}
+
+impl std::error::Error for SqlError {}
