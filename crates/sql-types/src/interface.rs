@@ -1,8 +1,8 @@
 //! Signatures of the crate's interface. The implementations replace this file.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use rusqlite::types::{ToSqlOutput, ValueRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{SqlError, SqlResult, Type};
@@ -151,15 +151,23 @@ pub fn write_binary(value: &Value, data_type: Type, output: &mut Vec<u8>) -> Sql
 }
 
 // Storage. Columns must have no affinity (declare them BLOB or without a type).
+#[derive(Clone, Debug, PartialEq)]
+pub enum StoredValue<'a> {
+    Null,
+    Integer(i64),
+    Real(f64),
+    Text(Cow<'a, str>),
+    Blob(Cow<'a, [u8]>),
+}
 pub fn encode_storage<'a>(
     value: &'a Value,
     data_type: Type,
     context: &dyn Context,
-) -> SqlResult<ToSqlOutput<'a>> {
+) -> SqlResult<StoredValue<'a>> {
     pending()
 }
 pub fn decode_storage(
-    stored: ValueRef<'_>,
+    stored: StoredValue<'_>,
     data_type: Type,
     context: &dyn Context,
 ) -> SqlResult<Value> {

@@ -1,5 +1,5 @@
 //! PostgreSQL's data types: codecs, casts, operators and functions.
-#![allow(unused_variables)]
+#![allow(unused_variables, clippy::ptr_arg)]
 
 mod data_type;
 mod error;
