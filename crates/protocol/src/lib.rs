@@ -12,6 +12,7 @@ pub mod map;
 pub mod map_service;
 pub mod page;
 mod record;
+pub mod session;
 pub mod transfer;
 
 pub use ids::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, Round, ZoneId};

@@ -1,0 +1,90 @@
+//! Message framing, and the division of a client's byte stream into requests.
+
+use celldb_sql_types::{SqlResult, sql_error};
+
+/// The limit on one message in either direction.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// A request ends at the first message boundary after this size, even without a Sync.
+const FULL_REQUEST_BYTES: usize = 256 << 10;
+
+const HEADER_BYTES: usize = 5;
+
+/// One message: a tag, a length and a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frame<'a> {
+    pub tag: u8,
+    pub body: &'a [u8],
+}
+
+impl Frame<'_> {
+    pub fn get_encoded_length(&self) -> usize {
+        HEADER_BYTES + self.body.len()
+    }
+}
+
+/// Returns the first message of `input`, or `None` if it is incomplete.
+pub fn split_frame(input: &[u8]) -> SqlResult<Option<Frame<'_>>> {
+    let Some((&[tag, length @ ..], rest)) = input.split_first_chunk::<HEADER_BYTES>() else {
+        return Ok(None);
+    };
+    let length = u32::from_be_bytes(length) as usize;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "message length {length} exceeds the limit of {MAX_MESSAGE_BYTES} bytes"
+        ));
+    }
+    let body_length = length.checked_sub(4);
+    let body_length = body_length
+        .ok_or_else(|| sql_error!(PROTOCOL_VIOLATION, "invalid message length {length}"))?;
+    Ok(rest.get(..body_length).map(|body| Frame { tag, body }))
+}
+
+/// Finds requests in a growing buffer and visits each message once.
+///
+/// A request is as many whole messages as possible, ending with one after which a client may wait
+/// for an answer. A pipeline that a client writes at once is therefore one request.
+#[derive(Debug, Default)]
+pub struct RequestScanner {
+    scanned_length: usize,
+    request_length: usize,
+    is_terminated: bool,
+}
+
+impl RequestScanner {
+    /// Returns the length of the request at the start of `input`, or `None` if there is none yet.
+    /// The caller removes a returned request from `input` before the next call.
+    pub fn take_request(&mut self, input: &[u8]) -> SqlResult<Option<usize>> {
+        while !self.is_terminated && self.scanned_length < FULL_REQUEST_BYTES {
+            let Some(frame) = split_frame(&input[self.scanned_length..])? else { break };
+            match frame.tag {
+                b'X' => self.is_terminated = true,
+                b'P' | b'B' | b'D' | b'E' | b'C' => {
+                    self.scanned_length += frame.get_encoded_length()
+                }
+                b'S' | b'Q' | b'H' | b'F' | b'd' | b'c' | b'f' => {
+                    self.scanned_length += frame.get_encoded_length();
+                    self.request_length = self.scanned_length;
+                }
+                tag => {
+                    return Err(sql_error!(
+                        PROTOCOL_VIOLATION,
+                        "invalid frontend message type {tag}"
+                    ));
+                }
+            }
+        }
+        if self.request_length == 0 && self.scanned_length >= FULL_REQUEST_BYTES {
+            self.request_length = self.scanned_length;
+        }
+        let length = std::mem::take(&mut self.request_length);
+        self.scanned_length -= length;
+        Ok((length > 0).then_some(length))
+    }
+
+    /// Returns whether a Terminate message follows the requests.
+    pub fn is_terminated(&self) -> bool {
+        self.is_terminated
+    }
+}

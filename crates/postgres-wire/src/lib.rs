@@ -1,0 +1,20 @@
+//! Decoders and encoders for version 3.0 of the PostgreSQL wire protocol.
+//!
+//! Decoded messages borrow from the input, and encoders append to a caller's buffer, so neither
+//! allocates per message. The crate performs no I/O.
+
+pub mod backend;
+mod frame;
+pub mod frontend;
+mod reader;
+pub mod startup;
+
+pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, split_frame};
+pub use reader::Reader;
+
+/// The format of a parameter or a result column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Text = 0,
+    Binary = 1,
+}

@@ -1,0 +1,278 @@
+//! Messages between gateways and compute nodes (the `Session` channel).
+//!
+//! A gateway sends one *request* at a time per session: a run of whole PostgreSQL messages. The
+//! owner answers with one or more [`Reply`] values. Each reply carries the bytes for the client and
+//! the [`Progress`] that they represent, so the gateway always holds a [`SessionState`] from which
+//! another owner can continue the request.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
+
+/// A sender of bulk data waits while this many bytes are queued for its peer.
+pub const LINK_BACKLOG_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionMessage {
+    /// A gateway that receives this relays it to `link.compute`.
+    ToCompute(Envelope<ToCompute>),
+    /// A gateway other than `link.gateway` relays this to it.
+    ToGateway(Envelope<ToGateway>),
+    /// Tests the direct path to a compute node while its link is relayed.
+    Probe,
+    ProbeReply,
+    /// Between gateways: the compute nodes to which the sender can relay.
+    RelayOffer(Vec<NodeId>),
+    /// Between gateways: a CancelRequest that the sender could not match.
+    Cancel(CancelKey),
+}
+
+/// One ordered, lossless message stream between a gateway process and a compute node.
+///
+/// A lost message ends the link, and the gateway opens one with a higher `generation`. A compute
+/// node ignores every generation below the highest that it has seen. This fences off a delayed
+/// request before its retry runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkId {
+    pub gateway: NodeId,
+    pub gateway_boot: BootId,
+    pub compute: NodeId,
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope<Body> {
+    pub link: LinkId,
+    /// Counts the link's messages in one direction from 0, so that the receiver detects a loss.
+    pub index: u64,
+    pub body: Body,
+}
+
+/// A client connection. It is unique within one gateway process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// One attachment of a session to an owner. Messages for earlier attachments are ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentId {
+    pub session: SessionId,
+    pub number: u32,
+}
+
+/// The content of BackendKeyData and CancelRequest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CancelKey {
+    pub process_id: i32,
+    pub secret: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToCompute {
+    Ping,
+    Request(AttachmentId, Request),
+    /// The gateway has passed this many replies of the current request to the client.
+    Acknowledge(AttachmentId, u32),
+    Cancel(AttachmentId),
+    Close(AttachmentId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToGateway {
+    Pong(Vec<ServedGroup>),
+    LinkClosed,
+    Reply(AttachmentId, Reply),
+    /// The node does not serve the attachment's epoch. This says nothing about the outcome of a
+    /// request.
+    Detached(AttachmentId),
+    /// Ends the session with an encoded FATAL ErrorResponse.
+    Terminate(AttachmentId, Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServedGroup {
+    pub group: GroupId,
+    pub epoch: Epoch,
+    pub committed_lsn: Lsn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Increases with every request of the session. A retry keeps the number.
+    pub sequence: u64,
+    pub data: Bytes,
+    /// Present in the first request of an attachment.
+    pub attachment: Option<Box<Attachment>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub group: GroupId,
+    /// The request runs in this epoch or not at all.
+    pub epoch: Epoch,
+    pub database: DatabaseId,
+    pub state: SessionState,
+    /// Present if the request has been sent before.
+    pub retry: Option<Retry>,
+}
+
+/// What the gateway knows about earlier attempts of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retry {
+    /// An LSN that was committed before the first attempt, so any commit of the request follows it.
+    pub sent_after: Lsn,
+    /// The number of replies that the gateway has received.
+    pub reply_count: u32,
+    /// [`Progress::message_offset`] of the last of them.
+    pub message_offset: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// Whole PostgreSQL messages for the client.
+    pub data: Bytes,
+    pub progress: Progress,
+    pub is_last: bool,
+}
+
+/// How far a request has run at the end of a reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Offset in the request of the first message that has not finished.
+    pub message_offset: u32,
+    pub phase: Phase,
+    pub transaction: TransactionState,
+    /// Changes since the previous reply.
+    pub changes: Vec<StateChange>,
+}
+
+/// The state of the PostgreSQL message flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    #[default]
+    Ready,
+    /// An extended-protocol message failed, so messages are discarded up to the next Sync.
+    SkipToSync,
+    /// Inside the Query at `message_offset`; the statements before `statement_index` are finished.
+    Query { statement_index: u32 },
+    /// In or after a `COPY FROM` that an earlier Query message began.
+    CopyQuery { has_more_statements: bool },
+    /// In a `COPY FROM` that an Execute message began.
+    CopyExecute,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransactionState {
+    #[default]
+    Idle,
+    /// A transaction block that has run nothing but `BEGIN`. Another owner can continue it.
+    Begun(TransactionModes),
+    Implicit,
+    Explicit,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionModes {
+    pub isolation_level: IsolationLevel,
+    pub is_read_only: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IsolationLevel {
+    ReadUncommitted,
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateChange {
+    /// A Parse message succeeded. Its name and text are not sent back, but cut from the request.
+    Parse {
+        name: ByteRange,
+        text: ByteRange,
+        parameter_oids: Vec<u32>,
+        description_hash: u64,
+    },
+    /// SQL `PREPARE`.
+    Prepare {
+        name: Bytes,
+        statement: SavedStatement,
+    },
+    Deallocate {
+        name: Bytes,
+    },
+    /// Removes every named statement.
+    DeallocateAll,
+    /// Replaces [`SessionState::settings`].
+    Settings(Vec<(String, String)>),
+    SessionLocks(bool),
+}
+
+/// A part of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ByteRange {
+    pub offset: u32,
+    pub length: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedStatement {
+    pub text: Bytes,
+    pub parameter_oids: Vec<u32>,
+    /// Hash of the result types that the client may have cached.
+    pub description_hash: u64,
+}
+
+/// Everything about a session that outlives a change of owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionState {
+    pub user: String,
+    pub database_name: String,
+    pub process_id: i32,
+    pub startup_settings: Vec<(String, String)>,
+    /// The results of committed `SET` statements.
+    pub settings: Vec<(String, String)>,
+    pub statements: BTreeMap<Bytes, SavedStatement>,
+    /// Session-level advisory locks cannot be restored, so a session that has any ends instead.
+    pub has_session_locks: bool,
+    pub phase: Phase,
+    pub transaction: TransactionState,
+}
+
+impl SessionState {
+    /// Applies the `progress` of a reply to `request`.
+    pub fn apply_progress(&mut self, progress: Progress, request: &[u8]) {
+        self.phase = progress.phase;
+        self.transaction = progress.transaction;
+        for change in progress.changes {
+            match change {
+                StateChange::Parse { name, text, parameter_oids, description_hash } => {
+                    let text = text.copy_from(request);
+                    let statement = SavedStatement { text, parameter_oids, description_hash };
+                    self.statements.insert(name.copy_from(request), statement);
+                }
+                StateChange::Prepare { name, statement } => {
+                    self.statements.insert(name, statement);
+                }
+                StateChange::Deallocate { name } => {
+                    self.statements.remove(&name);
+                }
+                StateChange::DeallocateAll => self.statements.retain(|name, _| name.is_empty()),
+                StateChange::Settings(settings) => self.settings = settings,
+                StateChange::SessionLocks(has_locks) => self.has_session_locks = has_locks,
+            }
+        }
+    }
+}
+
+impl ByteRange {
+    /// Copies the bytes, so that a saved statement does not keep its whole request allocated.
+    fn copy_from(self, request: &[u8]) -> Bytes {
+        let start = self.offset as usize;
+        Bytes::copy_from_slice(request.get(start..start + self.length as usize).unwrap_or_default())
+    }
+}
