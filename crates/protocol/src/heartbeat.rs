@@ -45,7 +45,8 @@ pub struct LogHeartbeat {
     pub disk_clock: u64,
     /// Whether the sender has read the cell map by quorum and its disk completes writes.
     pub is_healthy: bool,
-    pub is_disk_full: bool,
+    /// Whether the sender's log has grown so long that more full replicas would be cheaper.
+    pub is_log_long: bool,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,
     /// One entry per voting replica, in ascending group order.

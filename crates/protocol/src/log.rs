@@ -72,8 +72,8 @@ pub struct AppendReply {
     pub incarnations: Incarnations,
     /// The durable end of the replica's log, or `None` if the append did not connect to that log.
     pub durable_lsn: Option<Lsn>,
-    /// Position of the replica's pages, if it can serve fetches.
-    pub applied_lsn: Option<Lsn>,
+    /// Whether the replica's pages are complete and close to the end of its log.
+    pub has_current_pages: bool,
     /// Position at which the replica's pages are durable; 0 for a tail replica.
     pub checkpoint_lsn: Lsn,
     pub is_disk_full: bool,
@@ -84,6 +84,7 @@ pub struct AppendReply {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogSummary {
     pub history: EpochHistory,
+    pub truncate_lsn: Lsn,
     pub commit_lsn: Lsn,
     /// Every record after `commit_lsn`.
     pub tail: Vec<Record>,

@@ -65,6 +65,7 @@ pub enum MapChange {
         generation: u32,
     },
     /// If the group has `generation` and no target: makes exactly `nodes` its full replicas.
+    /// Increments the generation if that demotes a member, so that no owner relies on its pages.
     SetFullReplicas {
         group: GroupId,
         generation: u32,
