@@ -1,6 +1,7 @@
 //! The cell map: everything that a cell needs to serve without the control plane.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -92,5 +93,17 @@ impl GroupPlacement {
     /// Iterates over the members and then the target members. A node can occur in both.
     pub fn list_participants(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().chain(self.target.iter().flatten())
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Log => "log",
+            Self::Compute => "compute",
+            Self::Gateway => "gateway",
+            Self::Router => "router",
+            Self::Control => "control",
+        })
     }
 }

@@ -1,0 +1,106 @@
+//! Network addresses of the form `host:port`.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// A host name or IP address, and a TCP port. Host names are resolved on each use.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    /// An IPv6 address is stored without its brackets.
+    pub host: String,
+    pub port: u16,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("address {0:?} must have the form host:port, with a port from 1 to 65535")]
+pub struct AddressError(String);
+
+impl Address {
+    pub fn new(host: impl Into<String>, port: u16) -> Self {
+        Self { host: host.into(), port }
+    }
+
+    /// Returns `(host, port)`, which the socket functions of `std` and `tokio` accept.
+    pub fn as_tuple(&self) -> (&str, u16) {
+        (&self.host, self.port)
+    }
+
+    /// Returns whether the address is on the loopback interface, without a DNS lookup.
+    pub fn is_loopback(&self) -> bool {
+        self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+}
+
+impl FromStr for Address {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        let address = text.parse::<SocketAddr>().map(Self::from).ok().or_else(|| {
+            let (host, port) = text.rsplit_once(':')?;
+            let is_host_name = !host.is_empty()
+                && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
+            is_host_name.then_some(Self::new(host, port.parse().ok()?))
+        });
+        address.filter(|address| address.port != 0).ok_or_else(|| AddressError(text.to_owned()))
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.host.contains(':') {
+            write!(formatter, "[{}]:{}", self.host, self.port)
+        } else {
+            write!(formatter, "{}:{}", self.host, self.port)
+        }
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Self {
+        Self::new(address.ip().to_string(), address.port())
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = AddressError;
+
+    fn try_from(text: String) -> Result<Self, AddressError> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trips_host_names_and_ip_addresses() {
+        for (text, is_loopback) in [
+            ("log-1.example.com:7000", false),
+            ("localhost:1", true),
+            ("127.0.3.1:65535", true),
+            ("10.0.0.1:7000", false),
+            ("[::1]:7000", true),
+        ] {
+            let address: Address = text.parse().unwrap();
+            assert_eq!((address.to_string().as_str(), address.is_loopback()), (text, is_loopback));
+        }
+    }
+
+    #[test]
+    fn rejects_malformed_addresses() {
+        for text in ["", "host", ":7000", "host:0", "host:65536", "::1:7000", "a b:7000"] {
+            assert_eq!(text.parse::<Address>(), Err(AddressError(text.to_owned())));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! The configuration file that describes a region's fixed machine pool.
+//!
+//! Every node and every command reads the same TOML file. [`RegionConfig::load`] returns only a
+//! validated configuration.
+
+mod address;
+mod local;
+mod region;
+mod secret;
+mod security;
+mod settings;
+mod validation;
+
+pub use address::{Address, AddressError};
+pub use local::{LocalLayout, PortReservation};
+pub use region::{CellConfig, ConfigError, ControlConfig, NodeConfig, RegionConfig};
+pub use secret::Secret;
+pub use security::{SecurityConfig, TlsFiles};
+pub use settings::CellSettings;
+pub use validation::{FIRST_TEMPORARY_NODE_ID, ValidationError};

@@ -1,0 +1,165 @@
+//! The structure of the configuration file, and look-ups in it.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use celldb_protocol::map::{NodeEntry, Role};
+use celldb_protocol::{NodeId, ZoneId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, CellSettings, Secret, SecurityConfig, ValidationError};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegionConfig {
+    /// The names of the three zones. A zone's index is its [`ZoneId`], so the order is permanent.
+    pub zones: Vec<String>,
+    #[serde(default)]
+    pub security: SecurityConfig,
+    pub control: ControlConfig,
+    pub cells: Vec<CellConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ControlConfig {
+    pub name: String,
+    pub zone: String,
+    pub address: Address,
+    /// Authenticates callers of the admin API.
+    pub secret: Secret,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CellConfig {
+    pub name: String,
+    /// Authenticates every connection to a node of this cell.
+    pub secret: Secret,
+    #[serde(default)]
+    pub settings: CellSettings,
+    pub nodes: Vec<NodeConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Unique in the cell and stored in the cell map. A replacement machine keeps the id.
+    pub id: NodeId,
+    /// Unique in the region.
+    pub name: String,
+    pub role: Role,
+    pub zone: String,
+    /// Where the node accepts connections from other nodes.
+    pub address: Address,
+    /// Where a gateway accepts PostgreSQL clients. Present exactly on gateways.
+    pub client_address: Option<Address>,
+    /// A relative path is resolved against the directory of the configuration file.
+    pub data_dir: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read configuration file {path}: {error}")]
+    Read { path: PathBuf, error: io::Error },
+    /// Carries no excerpt of the file, because the offending line may hold a secret.
+    #[error("invalid configuration file {path}: line {line_number}: {message}")]
+    Syntax { path: PathBuf, line_number: usize, message: String },
+    #[error("invalid configuration file {path}: {error}")]
+    Invalid { path: PathBuf, error: ValidationError },
+    #[error("cannot encode the configuration as TOML: {0}")]
+    Encode(toml::ser::Error),
+    #[error("the configuration has no node named {0:?}")]
+    UnknownNode(String),
+    #[error("the configuration has no cell named {0:?}")]
+    UnknownCell(String),
+}
+
+impl RegionConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path)
+            .map_err(|error| ConfigError::Read { path: path.to_owned(), error })?;
+        Self::parse(&text, path)
+    }
+
+    /// Parses and validates `text`, and resolves relative paths against the directory of `path`.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = toml::from_str(text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            ConfigError::Syntax {
+                path: path.to_owned(),
+                line_number: text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1,
+                message: error.message().to_owned(),
+            }
+        })?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        config.validate().map_err(|error| ConfigError::Invalid { path: path.to_owned(), error })?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String, ConfigError> {
+        toml::to_string(self).map_err(ConfigError::Encode)
+    }
+
+    pub fn get_cell(&self, cell_name: &str) -> Result<&CellConfig, ConfigError> {
+        let cell = self.cells.iter().find(|cell| cell.name == cell_name);
+        cell.ok_or_else(|| ConfigError::UnknownCell(cell_name.to_owned()))
+    }
+
+    /// Returns the log node, compute node or gateway named `node_name`, with its cell.
+    pub fn get_node(&self, node_name: &str) -> Result<(&CellConfig, &NodeConfig), ConfigError> {
+        let node = self.list_nodes().find(|(_, node)| node.name == node_name);
+        node.ok_or_else(|| ConfigError::UnknownNode(node_name.to_owned()))
+    }
+
+    /// Returns every log node, compute node and gateway, with its cell.
+    pub fn list_nodes(&self) -> impl Iterator<Item = (&CellConfig, &NodeConfig)> {
+        self.cells.iter().flat_map(|cell| cell.nodes.iter().map(move |node| (cell, node)))
+    }
+
+    /// # Panics
+    /// Panics if `node.zone` is not in `zones`, which validation excludes.
+    pub fn get_zone_id(&self, node: &NodeConfig) -> ZoneId {
+        let index = self.zones.iter().position(|zone| *zone == node.zone);
+        ZoneId(index.expect("validation checks the zone of every node") as u8)
+    }
+
+    /// Returns the nodes of `cell` as the cell map describes them.
+    pub fn build_node_entries(&self, cell: &CellConfig) -> BTreeMap<NodeId, NodeEntry> {
+        let build_entry = |node: &NodeConfig| NodeEntry {
+            name: node.name.clone(),
+            role: node.role,
+            zone: self.get_zone_id(node),
+            is_drained: false,
+        };
+        cell.nodes.iter().map(|node| (node.id, build_entry(node))).collect()
+    }
+
+    /// Returns every address on which a process listens, with the name of that process.
+    pub fn list_addresses(&self) -> impl Iterator<Item = (&Address, &str)> {
+        let node_addresses = self.list_nodes().flat_map(|(_, node)| {
+            let addresses = [&node.address].into_iter().chain(&node.client_address);
+            addresses.map(|address| (address, node.name.as_str()))
+        });
+        node_addresses.chain([(&self.control.address, self.control.name.as_str())])
+    }
+
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        self.security.resolve_paths(base_directory);
+        for node in self.cells.iter_mut().flat_map(|cell| &mut cell.nodes) {
+            node.data_dir = base_directory.join(&node.data_dir);
+        }
+    }
+}
+
+impl CellConfig {
+    pub fn find_node(&self, id: NodeId) -> Option<&NodeConfig> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = &NodeConfig> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+}

@@ -1,0 +1,60 @@
+//! Tunable settings of one cell.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+
+/// The `[cells.settings]` table. Every field is optional in the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CellSettings {
+    /// Number of placement groups. It is fixed when the cell first starts.
+    pub group_count: u16,
+    /// Heartbeat silence after which a successor takes over a compute node's groups.
+    pub failure_timeout_ms: u64,
+    /// Page cache size of each compute node.
+    pub compute_cache_mib: u64,
+    /// Log size on each log node at which writes are refused.
+    pub log_disk_limit_mib: u64,
+    /// Client connections that each gateway accepts.
+    pub max_client_connections: u32,
+}
+
+impl Default for CellSettings {
+    fn default() -> Self {
+        Self {
+            group_count: 64,
+            failure_timeout_ms: 600,
+            compute_cache_mib: 1024,
+            log_disk_limit_mib: 16 * 1024,
+            max_client_connections: 20_000,
+        }
+    }
+}
+
+impl CellSettings {
+    pub fn get_failure_timeout(&self) -> Duration {
+        Duration::from_millis(self.failure_timeout_ms)
+    }
+
+    pub fn get_compute_cache_bytes(&self) -> u64 {
+        self.compute_cache_mib * MIB
+    }
+
+    pub fn get_log_disk_limit_bytes(&self) -> u64 {
+        self.log_disk_limit_mib * MIB
+    }
+
+    /// Returns each setting's name, value and permitted range, for validation.
+    pub(crate) fn list_ranges(&self) -> Vec<(&'static str, u64, std::ops::RangeInclusive<u64>)> {
+        vec![
+            ("group_count", self.group_count.into(), 2..=1024),
+            ("failure_timeout_ms", self.failure_timeout_ms, 100..=60_000),
+            ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),
+            ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
+            ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),
+        ]
+    }
+}

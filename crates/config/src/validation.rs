@@ -1,0 +1,188 @@
+//! Checks that a parsed configuration describes a region that can keep its promises.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use celldb_protocol::NodeId;
+use celldb_protocol::map::Role;
+
+use crate::{Address, CellConfig, NodeConfig, RegionConfig, Secret};
+
+/// Node identifiers from this one up are assigned to the connections of clients, such as control.
+pub const FIRST_TEMPORARY_NODE_ID: NodeId = NodeId(1 << 31);
+
+const ZONE_COUNT: usize = 3;
+const MAX_NAME_LENGTH: usize = 63;
+
+/// The cell map needs three log nodes per zone, and any zone must be able to serve.
+const MIN_NODES_PER_ZONE: [(Role, usize); 3] =
+    [(Role::Log, 3), (Role::Compute, 1), (Role::Gateway, 1)];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ValidationError {
+    #[error("zones must list exactly {ZONE_COUNT} different names, but lists {0:?}")]
+    Zones(Vec<String>),
+    #[error("cells must list at least one cell")]
+    NoCells,
+    #[error(
+        "name {0:?} must be a DNS label: 1 to {MAX_NAME_LENGTH} letters, digits and inner hyphens"
+    )]
+    Name(String),
+    #[error("{field} {value} is used by both {first_user} and {second_user}")]
+    Duplicate { field: &'static str, value: String, first_user: String, second_user: String },
+    #[error("{node} is in zone {zone:?}, which is not listed in zones")]
+    UnknownZone { node: String, zone: String },
+    #[error("the secret of {0} must have at least {length} characters", length = Secret::MIN_LENGTH)]
+    ShortSecret(String),
+    #[error("{0} and {1} must not have the same secret")]
+    SharedSecret(String, String),
+    #[error("the id of {0} must be less than {limit}", limit = FIRST_TEMPORARY_NODE_ID)]
+    NodeId(String),
+    #[error("the role of {0} must be \"log\", \"compute\" or \"gateway\"")]
+    Role(String),
+    #[error(
+        "{user} listens on {address}, which is not a loopback address: set security.tls_dir, \
+         or set security.allow_plaintext = true to run without TLS"
+    )]
+    Plaintext { user: String, address: Address },
+    #[error("{0} must have a client_address if and only if its role is \"gateway\"")]
+    ClientAddress(String),
+    #[error("{cell} has {count} {role} nodes in zone {zone:?}, but needs at least {min_count}")]
+    TooFewNodes { cell: String, zone: String, role: Role, count: usize, min_count: usize },
+    #[error("{setting} of {cell} is {value}, but must be from {min} to {max}")]
+    Setting { cell: String, setting: &'static str, value: u64, min: u64, max: u64 },
+}
+
+impl RegionConfig {
+    /// Returns the first rule that the configuration violates.
+    pub fn validate(&self) -> Result<(), ValidationError> {
+        let has_repeats = (1..self.zones.len()).any(|i| self.zones[..i].contains(&self.zones[i]));
+        if self.zones.len() != ZONE_COUNT || has_repeats {
+            return Err(ValidationError::Zones(self.zones.clone()));
+        }
+        if self.cells.is_empty() {
+            return Err(ValidationError::NoCells);
+        }
+        self.validate_name_and_zone(&self.control.name, &self.control.zone)?;
+        self.cells.iter().try_for_each(|cell| self.validate_cell(cell))?;
+        self.validate_secrets()?;
+        self.validate_uniqueness()?;
+        self.validate_security()
+    }
+
+    fn validate_security(&self) -> Result<(), ValidationError> {
+        let is_decided = self.security.tls_dir.is_some() || self.security.allow_plaintext;
+        match self.list_addresses().find(|(address, _)| !address.is_loopback()) {
+            Some((address, user)) if !is_decided => {
+                Err(ValidationError::Plaintext { user: user.to_owned(), address: address.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn validate_cell(&self, cell: &CellConfig) -> Result<(), ValidationError> {
+        validate_name(&cell.name)?;
+        cell.nodes.iter().try_for_each(|node| self.validate_node(node))?;
+        require_unique("id", cell.nodes.iter().map(|node| (node.id.0, node.name.as_str())))?;
+        for zone in &self.zones {
+            for (role, min_count) in MIN_NODES_PER_ZONE {
+                let count = cell.list_nodes(role).filter(|node| node.zone == *zone).count();
+                if count < min_count {
+                    let (cell, zone) = (cell.name.clone(), zone.clone());
+                    return Err(ValidationError::TooFewNodes {
+                        cell,
+                        zone,
+                        role,
+                        count,
+                        min_count,
+                    });
+                }
+            }
+        }
+        for (setting, value, range) in cell.settings.list_ranges() {
+            if !range.contains(&value) {
+                let (cell, (min, max)) = (cell.name.clone(), range.into_inner());
+                return Err(ValidationError::Setting { cell, setting, value, min, max });
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_node(&self, node: &NodeConfig) -> Result<(), ValidationError> {
+        self.validate_name_and_zone(&node.name, &node.zone)?;
+        if node.id >= FIRST_TEMPORARY_NODE_ID {
+            return Err(ValidationError::NodeId(node.name.clone()));
+        }
+        if MIN_NODES_PER_ZONE.iter().all(|&(role, _)| role != node.role) {
+            return Err(ValidationError::Role(node.name.clone()));
+        }
+        if node.client_address.is_some() != (node.role == Role::Gateway) {
+            return Err(ValidationError::ClientAddress(node.name.clone()));
+        }
+        Ok(())
+    }
+
+    fn validate_name_and_zone(&self, name: &str, zone: &String) -> Result<(), ValidationError> {
+        validate_name(name)?;
+        if !self.zones.contains(zone) {
+            return Err(ValidationError::UnknownZone { node: name.to_owned(), zone: zone.clone() });
+        }
+        Ok(())
+    }
+
+    fn validate_secrets(&self) -> Result<(), ValidationError> {
+        let cell_secrets = self.cells.iter().map(|cell| (&cell.name, &cell.secret));
+        let mut users = BTreeMap::new();
+        for (user, secret) in cell_secrets.chain([(&self.control.name, &self.control.secret)]) {
+            if secret.as_bytes().len() < Secret::MIN_LENGTH {
+                return Err(ValidationError::ShortSecret(user.clone()));
+            }
+            if let Some(first_user) = users.insert(secret.as_bytes(), user) {
+                return Err(ValidationError::SharedSecret(first_user.clone(), user.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_uniqueness(&self) -> Result<(), ValidationError> {
+        let control = &self.control;
+        require_unique("name", self.cells.iter().map(|cell| (&cell.name, "a cell")))?;
+
+        let names = self.list_nodes().map(|(_, node)| (&node.name, "a node"));
+        require_unique("name", names.chain([(&control.name, "control")]))?;
+
+        require_unique("address", self.list_addresses())?;
+
+        let directories = self.list_nodes().map(|(_, node)| {
+            (format!("{}:{}", node.address.host, node.data_dir.display()), node.name.as_str())
+        });
+        require_unique("data_dir", directories)
+    }
+}
+
+fn validate_name(name: &str) -> Result<(), ValidationError> {
+    let is_valid = (1..=MAX_NAME_LENGTH).contains(&name.len())
+        && name.trim_matches('-') == name
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+    if is_valid { Ok(()) } else { Err(ValidationError::Name(name.to_owned())) }
+}
+
+/// Checks that no value occurs twice in `values`, which pairs each value with its user.
+fn require_unique<'a, Value: Ord + Display>(
+    field: &'static str,
+    values: impl Iterator<Item = (Value, &'a str)>,
+) -> Result<(), ValidationError> {
+    let mut users = BTreeMap::<Value, &str>::new();
+    for (value, user) in values {
+        if let Some(&first_user) = users.get(&value) {
+            return Err(ValidationError::Duplicate {
+                field,
+                value: value.to_string(),
+                first_user: first_user.to_owned(),
+                second_user: user.to_owned(),
+            });
+        }
+        users.insert(value, user);
+    }
+    Ok(())
+}

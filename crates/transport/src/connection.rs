@@ -1,0 +1,163 @@
+//! Framing and batching on an established connection.
+//!
+//! A frame is a little-endian `u32` length and that many bytes of one encoded message.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::{io, mem};
+
+use bytes::{Buf, BytesMut};
+use celldb_protocol::NodeId;
+use celldb_protocol::encoding::{decode, encode_into};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+use crate::handshake::Stream;
+use crate::inbox::Inbox;
+use crate::{Event, Message};
+
+/// The largest encoded message. Sending a larger one resets the connection.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+/// Sending to a peer that already has this many bytes queued resets the connection.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+const HEADER_BYTES: usize = size_of::<u32>();
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const MIN_READ_BYTES: usize = 16 << 10;
+/// A buffer that a burst has grown beyond this capacity is released after use.
+const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SendError {
+    #[error("{0} bytes are queued, and the limit is {MAX_QUEUED_BYTES}")]
+    QueueFull(usize),
+    #[error("a message has {0} bytes, and the limit is {MAX_MESSAGE_BYTES}")]
+    MessageTooLarge(usize),
+}
+
+/// The frames that wait to be written to one peer.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    frames: RefCell<Vec<u8>>,
+    /// The remainder of the batch that the writer has taken from `frames`.
+    unwritten_bytes: Cell<usize>,
+    not_empty: Notify,
+}
+
+impl Outbox {
+    /// Appends a frame. The first frame of a batch schedules the writer behind every task that is
+    /// already runnable, so the messages of all those tasks share one system call.
+    ///
+    /// After an error, the caller must [`clear`](Self::clear) the outbox.
+    pub fn push(&self, message: &impl Message) -> Result<(), SendError> {
+        let queued_bytes = self.get_queued_bytes();
+        if queued_bytes > MAX_QUEUED_BYTES {
+            return Err(SendError::QueueFull(queued_bytes));
+        }
+        let mut frames = self.frames.borrow_mut();
+        let offset = frames.len();
+        frames.extend_from_slice(&[0; HEADER_BYTES]);
+        encode_into(message, &mut frames);
+        let length = frames.len() - offset - HEADER_BYTES;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(SendError::MessageTooLarge(length));
+        }
+        frames[offset..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        if offset == 0 {
+            self.not_empty.notify_one();
+        }
+        Ok(())
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.frames.borrow().len() + self.unwritten_bytes.get()
+    }
+
+    pub fn clear(&self) {
+        self.frames.take();
+        self.unwritten_bytes.set(0);
+    }
+}
+
+/// Moves frames in both directions until the connection fails, and returns the cause.
+pub(crate) async fn serve<M: Message>(
+    stream: Stream,
+    peer: NodeId,
+    outbox: &Outbox,
+    inbox: &Inbox<M>,
+) -> io::Error {
+    let (reader, writer) = tokio::io::split(stream);
+    let Err(error) = tokio::select! {
+        biased;
+        result = write_frames(writer, outbox) => result,
+        result = read_frames(reader, peer, inbox) => result,
+    };
+    error
+}
+
+async fn write_frames(
+    mut writer: impl AsyncWrite + Unpin,
+    outbox: &Outbox,
+) -> io::Result<Infallible> {
+    let sent_bytes = metrics::counter!("celldb_transport_sent_bytes_total");
+    let mut batch = Vec::new();
+    loop {
+        while outbox.frames.borrow().is_empty() {
+            outbox.not_empty.notified().await;
+        }
+        mem::swap(&mut batch, &mut outbox.frames.borrow_mut());
+        let mut remainder = batch.as_slice();
+        while !remainder.is_empty() {
+            outbox.unwritten_bytes.set(remainder.len());
+            if writer.write_buf(&mut remainder).await? == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+        }
+        outbox.unwritten_bytes.set(0);
+        writer.flush().await?;
+        sent_bytes.increment(batch.len() as u64);
+        batch.clear();
+        batch.shrink_to(MAX_RETAINED_BYTES);
+    }
+}
+
+async fn read_frames<M: Message>(
+    mut reader: impl AsyncRead + Unpin,
+    peer: NodeId,
+    inbox: &Inbox<M>,
+) -> io::Result<Infallible> {
+    let mut buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
+    loop {
+        inbox.wait_for_capacity().await;
+        if reader.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let missing_bytes = decode_frames(&mut buffer, peer, inbox)?;
+        if buffer.is_empty() && buffer.try_reclaim(MAX_RETAINED_BYTES) {
+            buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
+        }
+        buffer.reserve(missing_bytes.max(MIN_READ_BYTES));
+    }
+}
+
+/// Moves the complete frames of `buffer` to `inbox`. Returns how many bytes the next frame lacks.
+fn decode_frames<M: Message>(
+    buffer: &mut BytesMut,
+    peer: NodeId,
+    inbox: &Inbox<M>,
+) -> io::Result<usize> {
+    while let Some((header, rest)) = buffer.split_first_chunk() {
+        let length = u32::from_le_bytes(*header) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            let error = SendError::MessageTooLarge(length);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, error));
+        }
+        let Some(body) = rest.get(..length) else {
+            return Ok(length - rest.len());
+        };
+        let message =
+            decode(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        inbox.push(Event::Message(peer, message), length);
+        buffer.advance(HEADER_BYTES + length);
+    }
+    Ok(0)
+}

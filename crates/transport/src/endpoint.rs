@@ -1,0 +1,68 @@
+//! What a process needs to dial its peers and to authenticate them.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use celldb_config::{Address, CellConfig, RegionConfig, Secret};
+use celldb_protocol::NodeId;
+use celldb_protocol::map::Role;
+use ring::hmac;
+
+use crate::tls::{TlsContext, TlsError};
+
+/// The only peer of [`Network::connect_to_control`](crate::Network::connect_to_control).
+pub const CONTROL_NODE_ID: NodeId = NodeId(0);
+
+/// A group of processes that share a secret: one cell, or control.
+///
+/// The peers of a cell's realm are that cell's nodes only. A serving node therefore has no address
+/// with which it could dial control or another cell.
+pub(crate) struct Realm {
+    pub name: String,
+    pub key: hmac::Key,
+    pub peers: BTreeMap<NodeId, Peer>,
+}
+
+pub(crate) struct Peer {
+    pub name: String,
+    pub role: Role,
+    pub address: Address,
+}
+
+impl Realm {
+    pub fn from_cell(cell: &CellConfig) -> Self {
+        let peers = cell.nodes.iter().map(|node| {
+            (
+                node.id,
+                Peer { name: node.name.clone(), role: node.role, address: node.address.clone() },
+            )
+        });
+        Self::new(format!("cell {}", cell.name), &cell.secret, peers.collect())
+    }
+
+    pub fn from_control(config: &RegionConfig) -> Self {
+        let (name, address) = (config.control.name.clone(), config.control.address.clone());
+        let peers = [(CONTROL_NODE_ID, Peer { name, role: Role::Control, address })];
+        Self::new("control".to_owned(), &config.control.secret, peers.into())
+    }
+
+    fn new(name: String, secret: &Secret, peers: BTreeMap<NodeId, Peer>) -> Self {
+        Self { name, key: hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()), peers }
+    }
+}
+
+pub(crate) struct Endpoint {
+    pub realm: Realm,
+    pub tls: Option<TlsContext>,
+    /// The source address of outgoing connections, so that packet filters can identify the node.
+    pub source_ip: Option<IpAddr>,
+}
+
+impl Endpoint {
+    /// Loads the certificate of the process named `process_name`, if TLS is on.
+    pub fn load(config: &RegionConfig, realm: Realm, process_name: &str) -> Result<Self, TlsError> {
+        let files = config.security.get_tls_files(process_name);
+        let tls = files.as_ref().map(TlsContext::load).transpose()?;
+        Ok(Self { realm, tls, source_ip: None })
+    }
+}

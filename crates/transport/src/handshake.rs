@@ -1,0 +1,224 @@
+//! Connection setup.
+//!
+//! ```text
+//! dialer                                          acceptor
+//!   Preamble{magic, version, channel, tls} -->    listener thread picks the channel's thread
+//!                                         <--     the acceptor's own Preamble
+//!   (TLS handshake, if enabled)
+//!   Hello{realm, from, to, nonce}          -->
+//!                                         <--     Challenge{nonce, proof} or a refusal
+//!   proof                                  -->
+//!                                         <--     ready byte, once no other connection competes
+//!   ready byte                             -->
+//! ```
+//!
+//! A proof is an HMAC of the `Hello` and the acceptor's nonce under the realm's secret.
+
+use std::io;
+use std::time::Duration;
+
+use celldb_protocol::encoding::{DecodeError, decode, encode};
+use celldb_protocol::{NodeId, WIRE_VERSION};
+use ring::hmac;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::pki_types::ServerName;
+
+use crate::endpoint::{Endpoint, Peer};
+use crate::{Channel, get_certificate_name, socket};
+
+/// Bounds each side's handshake. A paused peer's kernel accepts connections that never answer.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const MAGIC: [u8; 4] = *b"CELL";
+const READY: u8 = 1;
+
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> ByteStream for T {}
+pub(crate) type Stream = Box<dyn ByteStream>;
+
+type Nonce = [u8; 16];
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HandshakeError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("the handshake timed out")]
+    Timeout(#[from] tokio::time::error::Elapsed),
+    #[error("the peer is not a celldb node")]
+    Magic,
+    #[error("the peer has wire version {0}, but this release has version {WIRE_VERSION}")]
+    Version(u16),
+    #[error("TLS is enabled on only one side")]
+    TlsMismatch,
+    #[error("{0}")]
+    WrongPeer(String),
+    #[error("the peer has a different secret")]
+    Secret,
+}
+
+impl HandshakeError {
+    /// Returns whether the peer answered but is misconfigured, as opposed to being unreachable.
+    pub fn is_misconfiguration(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == io::ErrorKind::InvalidData,
+            Self::Timeout(_) => false,
+            _ => true,
+        }
+    }
+}
+
+/// The first bytes in each direction. Their layout is the same in every wire version.
+pub(crate) struct Preamble {
+    pub channel_index: u8,
+    has_tls: bool,
+}
+
+impl Preamble {
+    pub fn new(endpoint: &Endpoint, channel_index: u8) -> Self {
+        Self { channel_index, has_tls: endpoint.tls.is_some() }
+    }
+
+    /// Sends `self`, and returns the peer's preamble if it is compatible.
+    pub async fn exchange(self, stream: &mut TcpStream) -> Result<Self, HandshakeError> {
+        let flags = [self.channel_index, self.has_tls.into()];
+        stream.write_all(&[&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &flags].concat()).await?;
+
+        let mut bytes = [0; 8];
+        stream.read_exact(&mut bytes).await?;
+        let [magic @ .., version_low, version_high, channel_index, has_tls] = bytes;
+        let version = u16::from_le_bytes([version_low, version_high]);
+        if magic != MAGIC {
+            Err(HandshakeError::Magic)
+        } else if version != WIRE_VERSION {
+            Err(HandshakeError::Version(version))
+        } else if has_tls != u8::from(self.has_tls) {
+            Err(HandshakeError::TlsMismatch)
+        } else {
+            Ok(Self { channel_index, has_tls: self.has_tls })
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    realm: String,
+    /// `None` for a client, to which the acceptor assigns a temporary identifier.
+    from: Option<NodeId>,
+    to: NodeId,
+    nonce: Nonce,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Challenge {
+    nonce: Nonce,
+    proof: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+enum Side {
+    Dialer,
+    Acceptor,
+}
+
+/// Connects to `peer` and completes the whole handshake.
+pub(crate) async fn dial(
+    endpoint: &Endpoint,
+    channel: Channel,
+    from: Option<NodeId>,
+    (to, peer): (NodeId, &Peer),
+) -> Result<Stream, HandshakeError> {
+    let mut socket = socket::connect(&peer.address, endpoint.source_ip).await?;
+    Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
+    let mut stream: Stream = match &endpoint.tls {
+        Some(tls) => {
+            let name = ServerName::try_from(get_certificate_name(&peer.name));
+            Box::new(tls.connector.connect(name.map_err(io::Error::other)?, socket).await?)
+        }
+        None => Box::new(socket),
+    };
+
+    let hello = Hello { realm: endpoint.realm.name.clone(), from, to, nonce: rand::random() };
+    write_step(&mut stream, &hello).await?;
+    let reply: Result<Challenge, String> = read_step(&mut stream).await?;
+    let Challenge { nonce, proof } = reply.map_err(HandshakeError::WrongPeer)?;
+    verify_proof(endpoint, (Side::Acceptor, &hello, nonce), &proof)?;
+    write_step(&mut stream, &compute_proof(endpoint, (Side::Dialer, &hello, nonce))).await?;
+
+    stream.read_u8().await?;
+    write_bytes(&mut stream, &[READY]).await?;
+    Ok(stream)
+}
+
+/// Authenticates a dialer whose preamble has been read. Returns the identifier that it claims.
+pub(crate) async fn authenticate(
+    endpoint: &Endpoint,
+    local_id: NodeId,
+    socket: TcpStream,
+) -> Result<(Stream, Option<NodeId>), HandshakeError> {
+    let mut stream: Stream = match &endpoint.tls {
+        Some(tls) => Box::new(tls.acceptor.accept(socket).await?),
+        None => Box::new(socket),
+    };
+    let hello: Hello = read_step(&mut stream).await?;
+    let realm = &endpoint.realm.name;
+    if (&hello.realm, hello.to) != (realm, local_id) {
+        let refusal = format!(
+            "the address belongs to node {local_id} of {realm}, not to node {} of {}",
+            hello.to,
+            hello.realm.escape_debug()
+        );
+        write_step(&mut stream, &Err::<Challenge, _>(&refusal)).await?;
+        return Err(HandshakeError::WrongPeer(refusal));
+    }
+
+    let nonce = rand::random();
+    let proof = compute_proof(endpoint, (Side::Acceptor, &hello, nonce));
+    write_step(&mut stream, &Ok::<_, String>(Challenge { nonce, proof })).await?;
+    let proof: Vec<u8> = read_step(&mut stream).await?;
+    verify_proof(endpoint, (Side::Dialer, &hello, nonce), &proof)?;
+    Ok((stream, hello.from))
+}
+
+/// The acceptor's last step. It fails if the dialer has abandoned the connection meanwhile.
+pub(crate) async fn confirm(stream: &mut Stream) -> Result<(), HandshakeError> {
+    write_bytes(stream, &[READY]).await?;
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await??;
+    Ok(())
+}
+
+type Transcript<'a> = (Side, &'a Hello, Nonce);
+
+fn compute_proof(endpoint: &Endpoint, transcript: Transcript) -> Vec<u8> {
+    hmac::sign(&endpoint.realm.key, &encode(&transcript)).as_ref().to_vec()
+}
+
+fn verify_proof(
+    endpoint: &Endpoint,
+    transcript: Transcript,
+    proof: &[u8],
+) -> Result<(), HandshakeError> {
+    hmac::verify(&endpoint.realm.key, &encode(&transcript), proof)
+        .map_err(|_| HandshakeError::Secret)
+}
+
+async fn write_step(stream: &mut Stream, value: &impl Serialize) -> io::Result<()> {
+    let body = encode(value);
+    let length = u16::try_from(body.len()).map_err(io::Error::other)?;
+    write_bytes(stream, &[&length.to_le_bytes(), body.as_slice()].concat()).await
+}
+
+async fn write_bytes(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+async fn read_step<T: DeserializeOwned>(stream: &mut Stream) -> Result<T, HandshakeError> {
+    let mut body = vec![0; stream.read_u16_le().await?.into()];
+    stream.read_exact(&mut body).await?;
+    Ok(decode(&body)?)
+}

@@ -1,0 +1,37 @@
+//! Framed, batched and authenticated connections between nodes.
+//!
+//! A node calls [`Network::bind`] once and opens each [`Channel`] on the thread that uses it. There
+//! is one TCP connection per pair of nodes and channel, which carries both directions.
+//!
+//! # Delivery
+//!
+//! - Messages to one peer arrive in order and at most once.
+//! - A message is never lost without an [`Event::Disconnected`] for its peer at the sender.
+//! - From a connection failure until the sender has *received* that event, messages to the peer are
+//!   dropped. So the event divides the messages exactly: earlier ones may be lost, and later ones
+//!   start a new connection. The peer sees its own `Disconnected` between any two connections.
+//!
+//! The kernel detects a dead connection. A peer that is merely paused stays connected.
+
+mod admin;
+mod channel;
+mod connection;
+mod endpoint;
+mod handshake;
+mod inbox;
+mod link;
+mod map_client;
+mod map_subscription;
+mod network;
+mod socket;
+mod tls;
+
+pub use channel::{Message, Receiver, Sender};
+pub use connection::MAX_MESSAGE_BYTES;
+pub use endpoint::CONTROL_NODE_ID;
+pub use inbox::Event;
+pub use map_client::{MapClient, MapClientError};
+pub use map_subscription::MapSubscription;
+pub use network::{Channel, Network, NetworkError, spawn_event_loop};
+pub use socket::{ListenError, bind_listener};
+pub use tls::{TlsError, get_certificate_name, load_client_facing_tls};

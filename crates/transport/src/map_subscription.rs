@@ -1,0 +1,80 @@
+//! Follows the cell map by polling the log nodes.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use celldb_protocol::CellMap;
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::MapMessage;
+use rand::seq::SliceRandom;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Channel, Event, Network, spawn_event_loop};
+
+/// Each poll goes to the next log node, so a dark zone delays a new map by a few intervals.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Applies while the subscription knows that a newer map exists.
+const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The newest cell map that the log nodes have served. Versions only increase.
+///
+/// A thread of its own polls and decodes the map. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct MapSubscription {
+    maps: watch::Receiver<Option<Arc<CellMap>>>,
+}
+
+impl MapSubscription {
+    pub fn start(network: &Network) -> io::Result<Self> {
+        let (publisher, maps) = watch::channel(None);
+        let network = network.clone();
+        spawn_event_loop("map-subscription", async move || {
+            tokio::select! {
+                () = follow_map(&network, &publisher) => {}
+                () = publisher.closed() => {}
+            }
+        })?;
+        Ok(Self { maps })
+    }
+
+    /// Returns the newest map, or `None` until the first one has arrived.
+    pub fn get_map(&self) -> Option<Arc<CellMap>> {
+        self.maps.borrow().clone()
+    }
+
+    /// Returns the newest map once it differs from the one that this clone returned last. It is
+    /// cancel safe.
+    pub async fn wait_for_new_map(&mut self) -> Arc<CellMap> {
+        self.maps.changed().await.expect("the polling thread outlives every subscription");
+        self.maps.borrow_and_update().clone().expect("only maps are published")
+    }
+}
+
+async fn follow_map(network: &Network, publisher: &watch::Sender<Option<Arc<CellMap>>>) {
+    let (sender, mut receiver) = network.open_client_channel(Channel::Map);
+    let mut announced_version = network.map_versions.announced.subscribe();
+    let mut log_nodes = network.list_peers(Role::Log);
+    log_nodes.shuffle(&mut rand::rng());
+    let mut known_version = 0;
+    for log_node in log_nodes.into_iter().cycle() {
+        sender.send(log_node, &MapMessage::GetMap { known_version });
+        let is_behind = known_version < *announced_version.borrow_and_update();
+        let deadline = Instant::now() + if is_behind { FAST_POLL_INTERVAL } else { POLL_INTERVAL };
+        loop {
+            let event = tokio::select! {
+                event = receiver.recv() => event,
+                _ = announced_version.changed() => break,
+                () = sleep_until(deadline) => break,
+            };
+            if let Event::Message(_, MapMessage::Map(map)) = event
+                && map.version > known_version
+            {
+                known_version = map.version;
+                publisher.send_replace(Some(map));
+                network.map_versions.current.send_replace(known_version);
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! A process's handle on its realm, and the thread that serves its listening port.
+
+use std::net::TcpListener;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+use std::{array, io, thread};
+
+use celldb_config::{ConfigError, RegionConfig};
+use celldb_protocol::NodeId;
+use celldb_protocol::map::Role;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinSet, LocalSet, spawn_local};
+use tokio::time::{sleep, timeout};
+use tracing::{debug, warn};
+
+use crate::admin::{self, MapVersions};
+use crate::endpoint::{Endpoint, Realm};
+use crate::handshake::{HANDSHAKE_TIMEOUT, HandshakeError, Preamble};
+use crate::link::Links;
+use crate::{CONTROL_NODE_ID, ListenError, Message, Receiver, Sender, TlsError, socket};
+
+const CHANNEL_COUNT: usize = Channel::Control as usize + 1;
+/// Bounds the connections that await their preamble, and those that await each channel's thread.
+const MAX_PENDING_CONNECTIONS: usize = 1024;
+/// The pause after a failed `accept`, whose usual cause is a lack of file descriptors.
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A class of traffic with its own connections, so that it never queues behind another class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    Log,
+    Pages,
+    Heartbeat,
+    Session,
+    Map,
+    /// Served by the transport itself on every node.
+    Admin,
+    /// The API of the control process.
+    Control,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    #[error("cannot start the listener thread: {0}")]
+    Thread(#[from] io::Error),
+}
+
+type SocketReceiver = mpsc::Receiver<std::net::TcpStream>;
+type SocketSenders = [mpsc::Sender<std::net::TcpStream>; CHANNEL_COUNT];
+
+/// Opens channels to the nodes of one cell, or to control. The port closes with the last clone.
+#[derive(Clone)]
+pub struct Network {
+    endpoint: Arc<Endpoint>,
+    listener: Option<Arc<Listener>>,
+    pub(crate) map_versions: Arc<MapVersions>,
+}
+
+struct Listener {
+    local_id: NodeId,
+    /// Per channel, the accepted sockets. `open_channel` takes the entry.
+    sockets: Mutex<[Option<SocketReceiver>; CHANNEL_COUNT]>,
+    /// Stops the listener thread when dropped.
+    _stop_signal: oneshot::Sender<()>,
+}
+
+impl Network {
+    /// Listens on the address of the node, or the control process, named `node_name`.
+    pub fn bind(config: &RegionConfig, node_name: &str) -> Result<Self, NetworkError> {
+        let (realm, local_id) = if node_name == config.control.name {
+            (Realm::from_control(config), CONTROL_NODE_ID)
+        } else {
+            let (cell, node) = config.get_node(node_name)?;
+            (Realm::from_cell(cell), node.id)
+        };
+        let mut endpoint = Endpoint::load(config, realm, node_name)?;
+        let port = socket::bind_listener(&endpoint.realm.peers[&local_id].address)?;
+        endpoint.source_ip = Some(port.local_addr()?.ip()).filter(|ip| !ip.is_unspecified());
+        let mut network = Self::from_endpoint(endpoint);
+        network.listener = Some(Arc::new(network.start_listener(port, local_id)?));
+        Ok(network)
+    }
+
+    /// Returns an administrator's network for the cell named `cell_name`. It has no port.
+    pub fn connect(config: &RegionConfig, cell_name: &str) -> Result<Self, NetworkError> {
+        let realm = Realm::from_cell(config.get_cell(cell_name)?);
+        Ok(Self::from_endpoint(Endpoint::load(config, realm, &config.control.name)?))
+    }
+
+    /// Returns an administrator's network whose only peer is [`CONTROL_NODE_ID`].
+    pub fn connect_to_control(config: &RegionConfig) -> Result<Self, NetworkError> {
+        let realm = Realm::from_control(config);
+        Ok(Self::from_endpoint(Endpoint::load(config, realm, &config.control.name)?))
+    }
+
+    /// Opens `channel` on the current `LocalSet`, which then serves all its connections.
+    ///
+    /// # Panics
+    /// Panics if the network has no port, or if `channel` was opened before.
+    pub fn open_channel<M: Message>(&self, channel: Channel) -> (Sender<M>, Receiver<M>) {
+        let listener = self.listener.as_ref().expect("open_channel needs Network::bind");
+        let sockets = listener.sockets.lock().unwrap_or_else(PoisonError::into_inner)
+            [channel as usize]
+            .take()
+            .unwrap_or_else(|| panic!("channel {channel:?} is already open"));
+        open_channel(&self.endpoint, channel, Some((listener.local_id, sockets)))
+    }
+
+    /// Opens `channel` as a client, with connections of its own. Peers see it under a temporary
+    /// identifier, to which they can send for as long as the connection lasts.
+    pub fn open_client_channel<M: Message>(&self, channel: Channel) -> (Sender<M>, Receiver<M>) {
+        open_channel(&self.endpoint, channel, None)
+    }
+
+    /// Returns the configured nodes that have `role`, in ascending order.
+    pub fn list_peers(&self, role: Role) -> Vec<NodeId> {
+        let peers = self.endpoint.realm.peers.iter();
+        peers.filter(|(_, peer)| peer.role == role).map(|(&id, _)| id).collect()
+    }
+
+    fn from_endpoint(endpoint: Endpoint) -> Self {
+        Self { endpoint: Arc::new(endpoint), listener: None, map_versions: Arc::default() }
+    }
+
+    fn start_listener(&self, port: TcpListener, local_id: NodeId) -> io::Result<Listener> {
+        let mut receivers = array::from_fn(|_| None);
+        let senders = array::from_fn(|index| {
+            let (sender, receiver) = mpsc::channel(MAX_PENDING_CONNECTIONS);
+            receivers[index] = Some(receiver);
+            sender
+        });
+        let admin_sockets = receivers[Channel::Admin as usize].take();
+        let (stop_signal, stopped) = oneshot::channel();
+        let (endpoint, map_versions) = (Arc::clone(&self.endpoint), Arc::clone(&self.map_versions));
+        spawn_event_loop("listener", async move || {
+            let listener = admin_sockets.map(|sockets| (local_id, sockets));
+            let admin_channel = open_channel(&endpoint, Channel::Admin, listener);
+            tokio::select! {
+                () = accept_all(port, endpoint, senders) => {}
+                () = admin::serve(admin_channel, &map_versions) => {}
+                _ = stopped => {}
+            }
+        })?;
+        Ok(Listener { local_id, sockets: Mutex::new(receivers), _stop_signal: stop_signal })
+    }
+}
+
+/// Runs `task` on a new thread that has its own single-threaded runtime and `LocalSet`.
+pub fn spawn_event_loop<T: Send + 'static>(
+    thread_name: &str,
+    task: impl AsyncFnOnce() -> T + Send + 'static,
+) -> io::Result<thread::JoinHandle<T>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let builder = thread::Builder::new().name(thread_name.to_owned());
+    builder.spawn(move || LocalSet::new().block_on(&runtime, async { task().await }))
+}
+
+fn open_channel<M: Message>(
+    endpoint: &Arc<Endpoint>,
+    channel: Channel,
+    listener: Option<(NodeId, SocketReceiver)>,
+) -> (Sender<M>, Receiver<M>) {
+    let (local_id, sockets) = listener.unzip();
+    let links = Links::new(Arc::clone(endpoint), channel, local_id);
+    let accept_task =
+        sockets.map(|sockets| spawn_local(Rc::clone(&links).accept_all(sockets)).abort_handle());
+    (Sender { links: Rc::clone(&links) }, Receiver { links, accept_task })
+}
+
+async fn accept_all(port: TcpListener, endpoint: Arc<Endpoint>, senders: SocketSenders) {
+    let port = tokio::net::TcpListener::from_std(port).expect("a new listener can be registered");
+    let senders = Rc::new(senders);
+    let mut dispatches = JoinSet::new();
+    loop {
+        tokio::select! {
+            result = port.accept(), if dispatches.len() < MAX_PENDING_CONNECTIONS => match result {
+                Ok((socket, _)) => {
+                    let preamble = Preamble::new(&endpoint, 0);
+                    dispatches.spawn_local(dispatch(socket, preamble, Rc::clone(&senders)));
+                }
+                Err(error) => {
+                    warn!("cannot accept a connection: {error}");
+                    sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            },
+            Some(result) = dispatches.join_next() => {
+                if let Ok(Err(error)) = result {
+                    debug!("refused a connection: {error}");
+                }
+            }
+        }
+    }
+}
+
+/// Reads the preamble of `socket` and hands the socket to the thread of its channel.
+async fn dispatch(
+    mut socket: TcpStream,
+    own_preamble: Preamble,
+    senders: Rc<SocketSenders>,
+) -> Result<(), HandshakeError> {
+    socket::configure_stream(&socket)?;
+    let preamble = timeout(HANDSHAKE_TIMEOUT, own_preamble.exchange(&mut socket)).await??;
+    if let Some(sender) = senders.get(usize::from(preamble.channel_index)) {
+        // A full queue or a closed channel drops the socket, and the dialer retries.
+        drop(sender.try_send(socket.into_std()?));
+    }
+    Ok(())
+}

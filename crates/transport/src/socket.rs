@@ -1,0 +1,72 @@
+//! TCP sockets with the options that the transport needs.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::time::Duration;
+
+use celldb_config::Address;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+
+/// Holds every client of a zone reconnecting at once. The kernel caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 16_384;
+/// Shorter than the kernel's first SYN retransmission (1 s), so a healed path is found sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long sent data may stay unacknowledged. The kernel retransmits after about 0.2, 0.6 and
+/// 1.4 s, and would next wait until 3 s; a new connection is faster from there on.
+const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_millis(1500);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen on {address}: {error}")]
+pub struct ListenError {
+    pub address: Address,
+    pub error: io::Error,
+}
+
+/// Returns a non-blocking listener on `address`, with a large backlog.
+pub fn bind_listener(address: &Address) -> Result<TcpListener, ListenError> {
+    let bind = || {
+        let socket_address = pick_address(address.as_tuple().to_socket_addrs()?)?;
+        let socket = Socket::new(Domain::for_address(socket_address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&socket_address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        Ok(socket.into())
+    };
+    bind().map_err(|error| ListenError { address: address.clone(), error })
+}
+
+/// Connects to `address`, from `source_ip` if that can reach it.
+pub(crate) async fn connect(address: &Address, source_ip: Option<IpAddr>) -> io::Result<TcpStream> {
+    let target = pick_address(lookup_host(address.as_tuple()).await?)?;
+    let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let can_reach_target = |ip: &IpAddr| {
+        ip.is_ipv4() == target.is_ipv4() && ip.is_loopback() == target.ip().is_loopback()
+    };
+    // An ephemeral port must not keep a restarting node from listening on the same number.
+    socket.set_reuseaddr(true)?;
+    if let Some(ip) = source_ip.filter(can_reach_target) {
+        socket.bind(SocketAddr::new(ip, 0))?;
+    }
+    let stream = timeout(CONNECT_TIMEOUT, socket.connect(target)).await??;
+    configure_stream(&stream)?;
+    Ok(stream)
+}
+
+pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
+    )?;
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))
+}
+
+/// Prefers IPv4, so that listeners and dialers agree on a host name that has both families.
+fn pick_address(candidates: impl Iterator<Item = SocketAddr>) -> io::Result<SocketAddr> {
+    let address = candidates.min_by_key(SocketAddr::is_ipv6);
+    address.ok_or_else(|| io::Error::other("the host name has no address"))
+}
