@@ -1,0 +1,43 @@
+//! `celldb bench`: the sale against any PostgreSQL-protocol URLs.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::ensure;
+
+use super::{UrlArgs, print_report, run_local};
+use crate::cpu::ServerProcess;
+use crate::sale::{Sale, SaleOptions, SaleReport};
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "The tables bench_accounts, bench_payments and bench_ledger are replaced \
+    in every database. The exit status is 1 if a request failed or an answer was wrong.")]
+pub struct BenchArgs {
+    #[command(flatten)]
+    urls: UrlArgs,
+    /// Report separately the clients that start on these addresses, as written in the URLs
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    dark_gateway: Vec<String>,
+    /// Count the CPU time of these local processes and their descendants
+    #[arg(long, value_name = "[LABEL=]PID", value_delimiter = ',')]
+    server_pid: Vec<ServerProcess>,
+    /// Print the result and the timeline as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Workload")]
+    options: SaleOptions,
+}
+
+pub fn run_bench(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
+    let urls = args.urls.read_urls()?;
+    for address in &args.dark_gateway {
+        let is_listed = urls.iter().any(|url| url.addresses.contains(address));
+        ensure!(is_listed, "--dark-gateway {address} is not a host of any URL");
+    }
+    let report = run_local(async {
+        let mut sale = Sale::prepare(args.options, urls, args.dark_gateway).await?;
+        let load = sale.run_load(Instant::now(), &mut args.server_pid).await?;
+        Ok(SaleReport::new(load, sale.audit().await?))
+    })?;
+    print_report(&report, args.json, report.passed)
+}

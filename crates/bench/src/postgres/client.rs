@@ -1,0 +1,104 @@
+//! Reconnection, failover between the hosts of a URL, and retries.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use super::startup::open_connection;
+use super::{Connection, DatabaseUrl, QueryError, Statement};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(2);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub struct ClientOptions {
+    /// Limits the time from the TCP connect to the server's first message.
+    pub connect_timeout: Duration,
+    /// Limits how long the server may be silent while a response is outstanding.
+    pub response_timeout: Duration,
+    /// Statements that every connection prepares.
+    pub statements: &'static [Statement],
+    /// Session settings for the start-up message.
+    pub settings: &'static [(&'static str, &'static str)],
+}
+
+impl Default for ClientOptions {
+    /// Options for set-up and audits, where a statement may be slow and failover is not timed.
+    fn default() -> Self {
+        Self {
+            connect_timeout: Duration::from_secs(2),
+            response_timeout: Duration::from_secs(40),
+            statements: &[],
+            settings: &[],
+        }
+    }
+}
+
+/// A connection that reopens on demand, and moves to the URL's next host after it fails.
+pub struct Client {
+    url: Rc<DatabaseUrl>,
+    options: ClientOptions,
+    /// The host to use, shared by all clients of a pool.
+    host_index: Rc<Cell<usize>>,
+    /// The open connection and the index of its host.
+    connection: Option<(Connection, usize)>,
+}
+
+impl Client {
+    /// Creates a client that first tries host `host_index` modulo the number of hosts.
+    pub fn new(url: &DatabaseUrl, host_index: usize, options: ClientOptions) -> Self {
+        let host_index = Rc::new(Cell::new(host_index % url.addresses.len()));
+        Self { url: Rc::new(url.clone()), options, host_index, connection: None }
+    }
+
+    /// Creates a client of the same pool: when either leaves a host, the other leaves it too.
+    pub fn create_sibling(&self, options: ClientOptions) -> Self {
+        let (url, host_index) = (self.url.clone(), self.host_index.clone());
+        Self { url, options, host_index, connection: None }
+    }
+
+    /// Returns the open connection, or makes one attempt to open one.
+    pub async fn connect(&mut self) -> Result<&mut Connection, QueryError> {
+        if let Some((connection, index)) = &self.connection
+            && !connection.is_usable()
+        {
+            self.leave_host(*index);
+            self.connection = None;
+        }
+        let index = self.host_index.get();
+        let connection = match self.connection.take() {
+            Some((connection, open_index)) if open_index == index => connection,
+            _ => Box::pin(open_connection(&self.url.addresses[index], &self.url, &self.options))
+                .await
+                .inspect_err(|_| self.leave_host(index))?,
+        };
+        Ok(&mut self.connection.insert((connection, index)).0)
+    }
+
+    /// Closes the connection, which rolls back any open transaction.
+    pub fn disconnect(&mut self) {
+        self.connection = None;
+    }
+
+    fn leave_host(&self, failed_index: usize) {
+        if self.host_index.get() == failed_index {
+            self.host_index.set((failed_index + 1) % self.url.addresses.len());
+        }
+    }
+}
+
+/// Repeats `attempt` after transient errors until `deadline`, with jittered exponential backoff.
+pub async fn retry_until<T>(
+    deadline: Instant,
+    mut attempt: impl AsyncFnMut() -> Result<T, QueryError>,
+) -> Result<T, QueryError> {
+    let mut backoff = FIRST_BACKOFF;
+    loop {
+        match attempt().await {
+            Err(error) if error.is_transient() && Instant::now() < deadline => {}
+            result => return result,
+        }
+        tokio::time::sleep(backoff.mul_f64(rand::random())).await;
+        backoff = MAX_BACKOFF.min(backoff * 2);
+    }
+}

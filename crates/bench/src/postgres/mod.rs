@@ -1,0 +1,20 @@
+//! A small PostgreSQL client.
+//!
+//! `tokio-postgres` sends a Sync after every statement and needs two tasks per connection. This
+//! client sends a whole transaction behind one Sync, in one system call, from one task.
+
+mod client;
+mod connection;
+mod error;
+mod startup;
+mod url;
+
+pub use client::{Client, ClientOptions, retry_until};
+pub use connection::{Connection, Row, Statement, StatementResult};
+pub use error::QueryError;
+pub use url::DatabaseUrl;
+
+/// Starts a transaction. Every connection prepares this statement.
+pub const BEGIN: Statement = Statement { name: "begin", sql: "BEGIN" };
+/// Commits a transaction. Every connection prepares this statement.
+pub const COMMIT: Statement = Statement { name: "commit", sql: "COMMIT" };

@@ -1,0 +1,118 @@
+//! Parameters of the sale.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::{Serialize, Serializer};
+
+use super::dataset::MERCHANT_COUNT;
+
+/// The workload. The defaults define the sale, and stay the same between versions.
+#[derive(Clone, Debug, clap::Args, Serialize)]
+pub struct SaleOptions {
+    /// Requests per second over all databases [default: 10 per database]
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// Seconds of measured load
+    #[arg(long, default_value = "30", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub duration: Duration,
+    /// Seconds of verified but unmeasured load before that
+    #[arg(long, default_value = "3", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub warm_up: Duration,
+    /// Payments loaded into each database before the run (about 450 bytes each)
+    #[arg(long, default_value_t = 100)]
+    pub history: u32,
+    /// Accounts in each database
+    #[arg(long, default_value_t = 100)]
+    pub accounts: u32,
+    /// Percentage of payments that are interactive; the others are pipelined
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub interactive_percent: u8,
+    /// Send only payments, all to one merchant account of the first database
+    #[arg(long)]
+    pub hot_tenant: bool,
+    /// Connections of the busiest database; the database of rank r has this many divided by
+    /// sqrt(r), and at least one [default: derived from the rate]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub pool_size: Option<u16>,
+    /// Seconds until other databases become the busiest
+    #[arg(long, default_value = "10", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub hot_spot_period: Duration,
+    /// A database without a payment for this many seconds gets one as a probe
+    #[arg(long, default_value = "5", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub probe_period: Duration,
+    /// Seconds to wait for a new connection's first response before trying the next host
+    #[arg(long, default_value = "1", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub connect_timeout: Duration,
+    /// Seconds without a response before the request is retried on the next host
+    #[arg(long, default_value = "3", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub response_timeout: Duration,
+    /// Seconds after its scheduled time at which a request is no longer retried and fails
+    #[arg(long, default_value = "40", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub request_timeout: Duration,
+    /// Seconds per line of the timeline
+    #[arg(long, default_value = "1", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub interval: Duration,
+    /// Load generator threads [default: one per 8,000 requests per second]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: Option<u16>,
+    /// Seed of the data and of the request schedule
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+impl Default for SaleOptions {
+    fn default() -> Self {
+        crate::commands::get_default_arguments()
+    }
+}
+
+impl SaleOptions {
+    /// Returns the request rate for `database_count` databases.
+    pub fn get_rate(&self, database_count: usize) -> f64 {
+        self.rate.unwrap_or(10.0 * database_count as f64)
+    }
+
+    /// Returns the time from the first scheduled request to the last.
+    pub fn get_load_duration(&self) -> Duration {
+        self.warm_up + self.duration
+    }
+
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let rate = self.get_rate(1);
+        ensure!((0.1..=1e7).contains(&rate), "--rate is {rate}; it must be from 0.1 to 10000000");
+        ensure!(self.accounts > MERCHANT_COUNT, "--accounts must be greater than {MERCHANT_COUNT}");
+        ensure!(self.history <= 1 << 30, "--history must be at most {}", 1 << 30);
+        for (name, value, minimum_ms) in [
+            ("duration", self.duration, 100),
+            ("hot-spot-period", self.hot_spot_period, 2000),
+            ("probe-period", self.probe_period, 100),
+            ("connect-timeout", self.connect_timeout, 10),
+            ("response-timeout", self.response_timeout, 10),
+            ("request-timeout", self.request_timeout, 10),
+            ("interval", self.interval, 10),
+        ] {
+            let minimum = Duration::from_millis(minimum_ms);
+            ensure!(value >= minimum, "--{name} is {value:?}; it must be at least {minimum:?}");
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+    let seconds: f64 = text.parse()?;
+    ensure!((0.0..=1e7).contains(&seconds), "expected from 0 to 10000000 seconds");
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+fn serialize_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(duration.as_secs_f64())
+}

@@ -1,0 +1,176 @@
+//! One database: its request queue and its connection pool.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::dataset::Dataset;
+use super::model::TenantModel;
+use super::recorder::Recorder;
+use super::requests::{self, PendingPayment};
+use super::schedule::{Operation, Request};
+use super::{SaleOptions, audit, setup, sql};
+use crate::postgres::{Client, ClientOptions, DatabaseUrl, QueryError, retry_until};
+
+/// Limits the retries of set-up and audit.
+const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Tenant {
+    pub name: String,
+    /// Whether this tenant's clients start on a gateway of the zone that goes dark.
+    pub uses_dark_gateway: bool,
+    /// The scheduled time of the last payment that succeeded.
+    pub last_payment_offset: Cell<Option<Duration>>,
+    model: RefCell<TenantModel>,
+    /// Never connected; the source of the pool's clients.
+    prototype: Client,
+    client_options: ClientOptions,
+    request_timeout: Duration,
+    queue: RefCell<VecDeque<Request>>,
+    queue_changed: Notify,
+    pool_size: Cell<usize>,
+    target_pool_size: Cell<usize>,
+}
+
+impl Tenant {
+    /// Creates tenant `index`, whose clients start on host `index` modulo the number of hosts.
+    pub fn new(
+        index: usize,
+        url: &DatabaseUrl,
+        options: &SaleOptions,
+        dark_gateways: &[String],
+    ) -> Self {
+        let dataset = Dataset {
+            seed: xxh3_64_with_seed(&(index as u64).to_le_bytes(), options.seed),
+            account_count: options.accounts,
+            history_count: options.history,
+            has_single_merchant: options.hot_tenant,
+        };
+        let client_options = ClientOptions {
+            connect_timeout: options.connect_timeout,
+            response_timeout: options.response_timeout,
+            statements: sql::STATEMENTS,
+            settings: &[],
+        };
+        Self {
+            name: url.database.clone(),
+            uses_dark_gateway: dark_gateways.contains(&url.addresses[index % url.addresses.len()]),
+            last_payment_offset: Cell::new(None),
+            model: RefCell::new(TenantModel::new(dataset)),
+            prototype: Client::new(url, index, client_options),
+            client_options,
+            request_timeout: options.request_timeout,
+            queue: RefCell::default(),
+            queue_changed: Notify::new(),
+            pool_size: Cell::new(0),
+            target_pool_size: Cell::new(0),
+        }
+    }
+
+    /// Loads the database and opens `pool_size` connections.
+    pub async fn prepare(
+        self: &Rc<Self>,
+        pool_size: usize,
+        recorder: &Rc<Recorder>,
+    ) -> Result<(), QueryError> {
+        let model = self.model.borrow().clone();
+        let mut loader = self.prototype.create_sibling(ClientOptions::default());
+        let load = async || setup::load_tenant(loader.connect().await?, &model).await;
+        retry_until(Instant::now() + MAINTENANCE_TIMEOUT, load).await?;
+        loader.disconnect();
+        self.target_pool_size.set(pool_size);
+        for _ in 0..pool_size {
+            let mut client = self.prototype.create_sibling(self.client_options);
+            let connect = async || client.connect().await.map(drop);
+            retry_until(Instant::now() + MAINTENANCE_TIMEOUT, connect).await?;
+            self.spawn_client(client, recorder);
+        }
+        Ok(())
+    }
+
+    /// Verifies every row of the database, and returns the number of rows.
+    pub async fn audit(&self) -> Result<u64, QueryError> {
+        let mut client = self.prototype.create_sibling(ClientOptions::default());
+        let mut model = self.model.borrow().clone();
+        let audit = async || audit::audit_tenant(client.connect().await?, &mut model).await;
+        retry_until(Instant::now() + MAINTENANCE_TIMEOUT, audit).await
+    }
+
+    pub fn submit(&self, request: Request) {
+        self.queue.borrow_mut().push_back(request);
+        self.queue_changed.notify_one();
+    }
+
+    pub fn resize_pool(self: &Rc<Self>, pool_size: usize, recorder: &Rc<Recorder>) {
+        if self.target_pool_size.replace(pool_size) > pool_size {
+            self.queue_changed.notify_waiters();
+        }
+        while self.pool_size.get() < pool_size {
+            self.spawn_client(self.prototype.create_sibling(self.client_options), recorder);
+        }
+    }
+
+    fn spawn_client(self: &Rc<Self>, client: Client, recorder: &Rc<Recorder>) {
+        self.pool_size.update(|size| size + 1);
+        tokio::task::spawn_local(self.clone().serve_queue(client, recorder.clone()));
+    }
+
+    async fn serve_queue(self: Rc<Self>, mut client: Client, recorder: Rc<Recorder>) {
+        // A failure here is repeated, and counted, by the first request.
+        let _ = client.connect().await;
+        while self.pool_size.get() <= self.target_pool_size.get() {
+            let Some(request) = self.queue.borrow_mut().pop_front() else {
+                self.queue_changed.notified().await;
+                continue;
+            };
+            let result = self.run_request(&mut client, request, &recorder).await;
+            match &result {
+                Ok(()) if request.operation.is_payment() => {
+                    self.last_payment_offset.update(|last| last.max(Some(request.offset)));
+                }
+                Err(QueryError::WrongAnswer(_)) => client.disconnect(),
+                _ => {}
+            }
+            recorder.finish_request(&self, request, result);
+        }
+        self.pool_size.update(|size| size - 1);
+        // This client may have consumed the notification for a request that it leaves queued.
+        self.queue_changed.notify_one();
+    }
+
+    async fn run_request(
+        &self,
+        client: &mut Client,
+        request: Request,
+        recorder: &Recorder,
+    ) -> Result<(), QueryError> {
+        let deadline = recorder.get_start() + request.offset + self.request_timeout;
+        if Instant::now() >= deadline {
+            return Err(QueryError::Timeout);
+        }
+        let Request { operation, selector, .. } = request;
+        let model = &self.model;
+        let mut payment = None;
+        let mut run_attempt = async || {
+            let connection = client.connect().await?;
+            match operation {
+                Operation::ReadBalance => requests::read_balance(connection, model, selector).await,
+                Operation::ReadPayment => requests::read_payment(connection, model, selector).await,
+                Operation::ReadLedger => requests::read_ledger(connection, model, selector).await,
+                Operation::PipelinedPayment | Operation::InteractivePayment => {
+                    let is_interactive = operation == Operation::InteractivePayment;
+                    let payment =
+                        payment.get_or_insert_with(|| PendingPayment::new(model, is_interactive));
+                    payment.run_attempt(connection, model).await
+                }
+            }
+        };
+        let counted_attempt =
+            async || run_attempt().await.inspect_err(|error| recorder.count_error(error));
+        retry_until(deadline, counted_attempt).await
+    }
+}
