@@ -1,0 +1,109 @@
+//! [`Disk`] on a directory of the local file system.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, DiskFile};
+use crate::StorageError;
+
+/// A directory that this process holds an exclusive lock on until the value is dropped.
+pub struct FileDisk {
+    path: PathBuf,
+    directory: File,
+}
+
+impl FileDisk {
+    /// Opens and locks the directory at `path`, creating it and its parents if necessary.
+    pub fn open(path: &Path) -> Result<FileDisk, StorageError> {
+        let path = std::path::absolute(path)?;
+        let describe = |source| StorageError::Directory { path: path.clone(), source };
+        create_directory_durably(&path).map_err(describe)?;
+        let directory = File::open(&path).map_err(describe)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(FileDisk { path, directory }),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path }),
+            Err(TryLockError::Error(source)) => Err(describe(source)),
+        }
+    }
+}
+
+fn create_directory_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory_durably(parent)?;
+    // Unlike `create_dir`, this accepts that another node has just created a shared parent.
+    fs::create_dir_all(path)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Disk for FileDisk {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(true);
+        Ok(Arc::new(options.open(self.path.join(name))?))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(File::options().read(true).write(true).open(self.path.join(name))?))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+impl DiskFile for File {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_all_at(data, offset)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        File::sync_data(self)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn discard_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match fallocate(self, flags, offset, length) {
+            Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn discard_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! The file operations that storage needs, with a real and a simulated implementation.
+
+mod file;
+mod simulated;
+
+use std::io;
+use std::sync::Arc;
+
+pub use file::FileDisk;
+pub use simulated::{DiskFailure, DiskSnapshot, SimulatedDisk};
+
+/// One flat directory. Creating, renaming and removing a file are durable only after
+/// [`sync_directory`](Disk::sync_directory).
+pub trait Disk: Send + Sync {
+    /// Creates an empty file, replacing any file of that name.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Returns the names of all files, sorted.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    /// Renames a file atomically, replacing any file named `new_name`.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file. A power loss keeps any subset of the sectors written since the last
+/// [`sync_data`](DiskFile::sync_data).
+pub trait DiskFile: Send + Sync {
+    /// Fills `buffer`, or fails with `UnexpectedEof` if the file is too short.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `data`, extending the file if necessary.
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+
+    /// Makes earlier writes and the file's length durable. After a failure, those writes may be
+    /// readable without ever becoming durable, so the call must not be retried.
+    fn sync_data(&self) -> io::Result<()>;
+
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Changes the length. Added bytes read as zeros and occupy no space.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Returns the space of a byte range to the file system. Its content becomes unspecified.
+    fn discard_range(&self, offset: u64, length: u64) -> io::Result<()>;
+}

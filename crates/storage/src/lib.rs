@@ -1,0 +1,22 @@
+//! A log node's disk: the write-ahead log that all groups share, and the page files.
+//!
+//! Everything here is synchronous and deterministic, with no threads and no clocks. Slow work is
+//! returned as jobs, which a node runs on other threads and the simulator runs inline.
+//! `docs/storage.md` describes the file formats.
+
+mod disk;
+mod error;
+mod header;
+mod log;
+mod pages;
+
+pub use disk::{Disk, DiskFailure, DiskFile, DiskSnapshot, FileDisk, SimulatedDisk};
+pub use error::{DamagedRecords, StorageError};
+pub use log::{
+    FlushJob, FlushResult, LogOptions, LogPosition, LogStore, MaintenanceJob, MaintenanceResult,
+    OpenReport,
+};
+pub use pages::{
+    CheckpointJob, CheckpointResult, CopyProgress, FetchToken, PageCommand, PageEvent, PageOptions,
+    PageProgress, PageService,
+};

@@ -1,0 +1,169 @@
+//! Rebuilds the index from the segments, and tells damage from a torn tail.
+//!
+//! The newest summary says what each group holds. Older frames only supply the chunks for that,
+//! so damage there costs single records. The frames after the summary are replayed in order. Only
+//! the last frame can be torn, because a flush starts after the previous one is durable: an
+//! unreadable frame that has a successor is damaged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::OpenReport;
+use super::format::{Entry, FIRST_FRAME_OFFSET, Frame, SegmentHeader, SegmentNumber};
+use super::index::LogIndex;
+use super::range_map::LsnRange;
+use super::segment::{WritableSegment, format_segment_name, parse_segment_name};
+use crate::header::Header;
+use crate::{DamagedRecords, Disk, DiskFile, StorageError};
+
+pub struct RecoveredLog {
+    pub report: OpenReport,
+    /// The length of every segment but `unused_segment`.
+    pub segment_lengths: BTreeMap<SegmentNumber, u64>,
+    /// The newest segment, if it has no frame.
+    pub unused_segment: Option<WritableSegment>,
+}
+
+struct SegmentContent {
+    file: Arc<dyn DiskFile>,
+    bytes: Vec<u8>,
+    /// `None` if the header is damaged.
+    header: Option<SegmentHeader>,
+}
+
+pub fn recover_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, StorageError> {
+    // The previous process may have stopped between a rename and its sync.
+    disk.sync_directory()?;
+    let numbers: Vec<_> =
+        disk.list_files()?.iter().filter_map(|name| parse_segment_name(name)).collect();
+    let mut log = RecoveredLog {
+        report: OpenReport::default(),
+        segment_lengths: BTreeMap::new(),
+        unused_segment: None,
+    };
+
+    let mut newest = None;
+    for &number in numbers.iter().rev() {
+        let segment = SegmentContent::read(disk, number)?;
+        log.segment_lengths.insert(number, segment.bytes.len() as u64);
+        if let Some(frame) = segment.decode_frame(FIRST_FRAME_OFFSET) {
+            newest = Some((number, segment, frame));
+            break;
+        }
+        let is_unused = segment.is_complete_until(FIRST_FRAME_OFFSET);
+        log.report.is_damaged |= !is_unused;
+        if is_unused && numbers.last() == Some(&number) {
+            log.segment_lengths.remove(&number);
+            let file = segment.file;
+            log.unused_segment = segment.header.map(|header| WritableSegment { header, file });
+        }
+    }
+    let newest_number = newest.as_ref().map_or(0, |(number, ..)| *number);
+    let (older_numbers, newer_numbers) =
+        numbers.split_at(numbers.partition_point(|number| *number <= newest_number));
+    let has_missing_segment =
+        newer_numbers.iter().zip(newest_number + 1..).any(|(actual, expected)| *actual != expected);
+    log.report.is_damaged |= has_missing_segment;
+
+    let Some((_, newest_segment, first_frame)) = newest else {
+        log.report.is_empty = true;
+        return Ok(log);
+    };
+    if let Some((Entry::Summary(summary), _)) = first_frame.entries.last() {
+        index.load_summary(summary);
+    }
+    for &number in older_numbers.iter().filter(|number| **number != newest_number) {
+        let segment = SegmentContent::read(disk, number)?;
+        log.segment_lengths.insert(number, segment.bytes.len() as u64);
+        segment.index_all_chunks(index);
+    }
+    index_chunks(&first_frame, index);
+    let end_offset = newest_segment.replay_frames(first_frame.end_offset, index)?;
+    log.report.is_damaged |= !newest_segment.is_complete_until(end_offset);
+    log.report.damaged_records = remove_missing_records(index);
+    log.report.is_damaged |= !log.report.damaged_records.is_empty();
+    Ok(log)
+}
+
+impl SegmentContent {
+    fn read(disk: &dyn Disk, number: SegmentNumber) -> Result<SegmentContent, StorageError> {
+        let name = format_segment_name(number);
+        let file = disk.open_file(&name)?;
+        let mut bytes = vec![0; file.get_length()? as usize];
+        file.read_at(0, &mut bytes)?;
+        let header = SegmentHeader::decode(&name, &bytes)?.filter(|header| header.number == number);
+        Ok(SegmentContent { file, bytes, header })
+    }
+
+    fn decode_frame(&self, offset: u64) -> Option<Frame> {
+        self.header?.decode_frame(&self.bytes, offset)
+    }
+
+    fn find_later_frame(&self, offset: u64) -> Option<u64> {
+        self.header?.find_later_frame(&self.bytes, offset)
+    }
+
+    /// Returns whether nothing shows that the segment once had an intact frame at `end_offset`.
+    fn is_complete_until(&self, end_offset: u64) -> bool {
+        self.header.is_some_and(|header| header.length <= self.bytes.len() as u64)
+            && self.find_later_frame(end_offset).is_none()
+    }
+
+    /// Indexes the chunks of every intact frame.
+    fn index_all_chunks(&self, index: &mut LogIndex) {
+        let mut next_offset = Some(FIRST_FRAME_OFFSET);
+        while let Some(offset) = next_offset {
+            let frame = self.decode_frame(offset).inspect(|frame| index_chunks(frame, index));
+            next_offset = frame.map(|it| it.end_offset).or_else(|| self.find_later_frame(offset));
+        }
+    }
+
+    /// Applies the frames from `offset` up to the first unreadable one, and returns its offset.
+    fn replay_frames(&self, mut offset: u64, index: &mut LogIndex) -> Result<u64, StorageError> {
+        let mut last_offset = FIRST_FRAME_OFFSET;
+        while let Some(frame) = self.decode_frame(offset) {
+            frame.entries.iter().for_each(|(entry, location)| index.apply(entry, *location));
+            (last_offset, offset) = (offset, frame.end_offset);
+        }
+        // The last frame may exist only in the page cache. If its sync failed, the kernel also
+        // considers it clean, so it must be written again before a sync makes it durable.
+        let last_frame = &self.bytes[last_offset as usize..self.bytes.len().min(offset as usize)];
+        self.file.write_at(last_offset, last_frame)?;
+        self.file.sync_data()?;
+        Ok(offset)
+    }
+}
+
+/// Indexes those records of `frame` that the summary lists with the same revision.
+fn index_chunks(frame: &Frame, index: &mut LogIndex) {
+    for (entry, location) in &frame.entries {
+        if let Entry::Records { group, revision, records } = entry
+            && let Some(range) = LsnRange::from_records(records)
+            && let Some(log) = index.groups.get(group)
+        {
+            let is_live = |(_, live_revision): &(_, _)| live_revision == revision;
+            let live_ranges: Vec<_> = log.revisions.iter(range).filter(is_live).collect();
+            for (live_range, _) in live_ranges {
+                index.insert_chunk(*group, live_range, *location);
+            }
+        }
+    }
+}
+
+/// Turns the records that no intact frame supplied into holes.
+fn remove_missing_records(index: &mut LogIndex) -> Vec<DamagedRecords> {
+    let mut damaged_records = Vec::new();
+    for (&group, log) in &mut index.groups {
+        let ranges = log.revisions.iter(LsnRange::ALL);
+        let gaps: Vec<_> = ranges.flat_map(|(range, _)| log.chunks.find_gaps(range)).collect();
+        for gap in gaps {
+            log.revisions.remove(gap, |_, _| {});
+            damaged_records.push(DamagedRecords {
+                group,
+                first_lsn: gap.first,
+                last_lsn: gap.last,
+            });
+        }
+    }
+    damaged_records
+}

@@ -1,0 +1,138 @@
+//! The inputs and outputs of the page service.
+
+use bytes::Bytes;
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::transfer::FetchId;
+use celldb_protocol::{DatabaseId, GroupId, Lsn, NodeId, PageNumber, Record};
+
+use super::checkpoint::{CheckpointJob, CheckpointResult};
+
+/// Times are counts of [`PageCommand::Tick`]. The defaults assume a tick every 10 ms.
+#[derive(Clone, Debug)]
+pub struct PageOptions {
+    /// Size of the cache of changed pages, which all groups share.
+    pub cache_page_count: usize,
+    /// Time between two checkpoints of one group.
+    pub checkpoint_interval_ticks: u64,
+    /// How many pages a checkpoint writes between two opportunities to serve a fetch.
+    pub checkpoint_pages_per_tick: usize,
+    /// How long a request may wait for its `min_lsn`.
+    pub request_timeout_ticks: u64,
+    /// How long to wait for a peer before asking the next one.
+    pub peer_timeout_ticks: u64,
+    /// The rate at which all copies together request pages.
+    pub copy_pages_per_tick: u32,
+    pub scrub_pages_per_tick: u32,
+    /// Time between the end of one scrubbing pass and the start of the next.
+    pub scrub_pause_ticks: u64,
+}
+
+impl Default for PageOptions {
+    fn default() -> PageOptions {
+        PageOptions {
+            cache_page_count: 8192,
+            checkpoint_interval_ticks: 2000,
+            checkpoint_pages_per_tick: 256,
+            request_timeout_ticks: 100,
+            peer_timeout_ticks: 30,
+            copy_pages_per_tick: 128,
+            scrub_pages_per_tick: 16,
+            scrub_pause_ticks: 6000,
+        }
+    }
+}
+
+/// Identifies a fetch and its sender. The page service only passes it back.
+pub type FetchToken = (NodeId, FetchId);
+
+#[derive(Debug)]
+pub enum PageCommand {
+    /// Loads or creates a group's pages, or only updates `peers`: the other nodes that may have
+    /// them. A group whose files are absent or damaged starts empty, at LSN 0.
+    AddGroup {
+        group: GroupId,
+        peers: Vec<NodeId>,
+    },
+    /// Deletes a group's files, whether or not the group was added.
+    RemoveGroup {
+        group: GroupId,
+    },
+    /// Applies consecutive committed records. Those already applied or after a gap are ignored,
+    /// as are all during a copy. A commit takes effect with its last record.
+    Apply {
+        group: GroupId,
+        records: Vec<Record>,
+    },
+    /// Copies the pages that changed after `applied_lsn`, from `source` first. Afterwards
+    /// `applied_lsn` is higher, and applying must continue from there.
+    StartCopy {
+        group: GroupId,
+        source: NodeId,
+    },
+    /// Reads pages once `min_lsn` is applied. Every fetch gets one [`PageEvent::Fetched`].
+    Fetch {
+        token: FetchToken,
+        group: GroupId,
+        database: DatabaseId,
+        pages: Vec<PageNumber>,
+        min_lsn: Lsn,
+    },
+    /// Reads a whole, small database at one LSN, as soon as that is possible.
+    ReadDatabase {
+        group: GroupId,
+        database: DatabaseId,
+    },
+    /// Delivers the `message` of a peer's [`PageEvent::Send`].
+    Peer {
+        from: NodeId,
+        message: Bytes,
+    },
+    Tick,
+    CheckpointDone(CheckpointResult),
+}
+
+#[derive(Debug)]
+pub enum PageEvent {
+    /// Follows every `AddGroup` and `StartCopy`, and every change of the values.
+    Progress {
+        group: GroupId,
+        progress: PageProgress,
+    },
+    /// `pages` is `None` if this replica cannot serve the fetch now.
+    Fetched {
+        token: FetchToken,
+        pages: Option<FetchedPages>,
+    },
+    Database {
+        group: GroupId,
+        database: DatabaseId,
+        lsn: Lsn,
+        pages: Vec<Bytes>,
+    },
+    /// A message that may be lost, delayed or duplicated.
+    Send {
+        to: NodeId,
+        message: Bytes,
+    },
+    /// The caller runs the job on another thread and answers with `CheckpointDone`.
+    RunCheckpoint(CheckpointJob),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PageProgress {
+    pub applied_lsn: Lsn,
+    /// The position at which the pages are durable and complete, or 0. A restart needs the
+    /// records after it.
+    pub checkpoint_lsn: Lsn,
+    pub is_readable: bool,
+    /// `Some` while a copy runs.
+    pub copy: Option<CopyProgress>,
+    /// Pages that failed verification and wait for a peer.
+    pub damaged_page_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CopyProgress {
+    pub copied_page_count: u64,
+    pub total_page_count: u64,
+}

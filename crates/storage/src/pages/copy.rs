@@ -1,0 +1,162 @@
+//! Copies a group's pages from peers that keep applying.
+//!
+//! The copy takes a peer's list of databases at some LSN, then reads the pages that changed after
+//! its own `applied_lsn`, each at that LSN or later. This satisfies PAGE-1 for the list's LSN, so
+//! applying continues from there. A crash in between returns to the previous checkpoint, for which
+//! the copied pages are merely newer content.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+
+use bytes::Bytes;
+use celldb_protocol::{DatabaseId, Lsn, NodeId, PageNumber};
+
+use super::group::GroupPages;
+use super::message::{DatabaseListing, MAX_RANGE_PAGE_COUNT, PageBody, RangeRequest};
+use super::read::find_page_version;
+use super::{Context, CopyProgress};
+
+/// Per group.
+const MAX_OUTSTANDING_REQUEST_COUNT: usize = 8;
+
+pub struct PageCopy {
+    pub progress: CopyProgress,
+    source: NodeId,
+    /// `None` until the first request is sent to `source`.
+    deadline_tick: Option<u64>,
+    /// The LSN of the list of databases, once it has arrived.
+    target_lsn: Option<Lsn>,
+    /// One range per database, from which requests are cut.
+    unrequested_ranges: VecDeque<RangeRequest>,
+    outstanding_requests: Vec<RangeRequest>,
+}
+
+impl PageCopy {
+    fn cut_request(&mut self, max_page_count: u32) -> Option<RangeRequest> {
+        let range = self.unrequested_ranges.front_mut()?;
+        let page_count = range.page_count.min(max_page_count).min(MAX_RANGE_PAGE_COUNT);
+        let request = RangeRequest { page_count, ..*range };
+        range.first_page += page_count;
+        range.page_count -= page_count;
+        self.unrequested_ranges.pop_front_if(|range| range.page_count == 0);
+        self.outstanding_requests.push(request);
+        Some(request)
+    }
+}
+
+impl GroupPages {
+    pub fn start_copy(&mut self, source: NodeId) {
+        self.partial_payloads.clear();
+        self.repairs.clear();
+        self.copy.get_or_insert_with(|| PageCopy {
+            progress: CopyProgress::default(),
+            source,
+            deadline_tick: None,
+            target_lsn: None,
+            unrequested_ranges: VecDeque::new(),
+            outstanding_requests: Vec::new(),
+        });
+    }
+
+    /// Sends requests, and subtracts the newly requested pages from `page_budget`.
+    pub fn advance_copy(&mut self, context: &mut Context, page_budget: &mut u32) {
+        let Some(mut copy) = self.copy.take() else { return };
+        let is_waiting = copy.target_lsn.is_none() || !copy.outstanding_requests.is_empty();
+        let deadline_tick = context.tick + context.options.peer_timeout_ticks;
+        if !is_waiting {
+            copy.deadline_tick = Some(deadline_tick);
+        } else if copy.deadline_tick.is_none_or(|deadline_tick| deadline_tick <= context.tick) {
+            if copy.deadline_tick.replace(deadline_tick).is_some() {
+                copy.source = self.find_next_peer(Some(copy.source)).unwrap_or(copy.source);
+            }
+            if copy.target_lsn.is_none() {
+                let min_lsn = self.get_min_copy_lsn();
+                self.send_message(context, copy.source, PageBody::ListDatabases { min_lsn });
+            }
+            for request in &copy.outstanding_requests {
+                self.send_message(context, copy.source, PageBody::ReadRange(*request));
+            }
+        }
+        while *page_budget > 0
+            && copy.outstanding_requests.len() < MAX_OUTSTANDING_REQUEST_COUNT
+            && let Some(request) = copy.cut_request(*page_budget)
+        {
+            *page_budget -= request.page_count;
+            self.send_message(context, copy.source, PageBody::ReadRange(request));
+        }
+        self.copy = Some(copy);
+    }
+
+    pub fn handle_databases(&mut self, lsn: Lsn, databases: &[DatabaseListing]) {
+        let min_lsn = self.get_min_copy_lsn();
+        let Some(mut copy) = self.copy.take_if(|copy| copy.target_lsn.is_none() && lsn >= min_lsn)
+        else {
+            return;
+        };
+        let mut deleted_databases: BTreeSet<DatabaseId> =
+            self.state.layout.databases.keys().copied().collect();
+        let changed_after = self.state.applied_lsn;
+        for &DatabaseListing { database, page_count, changed_lsn } in databases {
+            deleted_databases.remove(&database);
+            self.state.layout.resize_database(database, page_count, changed_lsn);
+            if changed_lsn > changed_after {
+                copy.progress.total_page_count += u64::from(page_count);
+                let range = RangeRequest {
+                    database,
+                    first_page: 0,
+                    page_count,
+                    changed_after,
+                    min_lsn: lsn,
+                };
+                copy.unrequested_ranges.push_back(range);
+            }
+        }
+        deleted_databases.into_iter().for_each(|database| self.remove_database(database));
+        copy.target_lsn = Some(lsn);
+        self.copy = Some(copy);
+        self.finish_copy_if_complete();
+    }
+
+    pub fn handle_copy_reply(
+        &mut self,
+        context: &mut Context,
+        request: RangeRequest,
+        lsn: Lsn,
+        pages: &[(PageNumber, Bytes)],
+    ) -> io::Result<()> {
+        let database = request.database;
+        let Some(copy) = &mut self.copy else { return Ok(()) };
+        let Some(index) = copy.outstanding_requests.iter().position(|it| *it == request) else {
+            return Ok(());
+        };
+        if pages.iter().any(|(number, page)| find_page_version(page, database, *number).is_none()) {
+            return Ok(());
+        }
+        for (page_number, page) in pages {
+            if let Some(slot) = self.state.layout.find_slot(database, *page_number) {
+                context.cache.get_page_mut(self.state.group, slot, true)?.copy_from_slice(page);
+            }
+        }
+        // The peer omits the pages that it has truncated since the list's LSN.
+        self.state.complete_lsn = self.state.complete_lsn.max(lsn);
+        copy.outstanding_requests.remove(index);
+        copy.progress.copied_page_count += u64::from(request.page_count);
+        copy.deadline_tick = Some(context.tick + context.options.peer_timeout_ticks);
+        self.finish_copy_if_complete();
+        Ok(())
+    }
+
+    fn get_min_copy_lsn(&self) -> Lsn {
+        self.state.applied_lsn.next().max(self.state.complete_lsn)
+    }
+
+    fn finish_copy_if_complete(&mut self) {
+        let is_complete = |copy: &mut PageCopy| {
+            copy.unrequested_ranges.is_empty() && copy.outstanding_requests.is_empty()
+        };
+        if let Some(target_lsn) = self.copy.take_if(is_complete).and_then(|copy| copy.target_lsn) {
+            self.state.applied_lsn = target_lsn;
+            (self.has_unsynced_changes, self.next_checkpoint_tick) = (true, 0);
+        }
+    }
+}
