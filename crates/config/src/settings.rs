@@ -14,6 +14,8 @@ pub struct CellSettings {
     pub group_count: u16,
     /// Heartbeat silence after which a successor takes over a compute node's groups.
     pub failure_timeout_ms: u64,
+    /// How long a log node may be down before it is replaced, while its groups keep a quorum.
+    pub replace_delay_ms: u64,
     /// Page cache size of each compute node.
     pub compute_cache_mib: u64,
     /// Log size on each log node at which writes are refused.
@@ -27,6 +29,7 @@ impl Default for CellSettings {
         Self {
             group_count: 64,
             failure_timeout_ms: 600,
+            replace_delay_ms: 600_000,
             compute_cache_mib: 1024,
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,
@@ -37,6 +40,10 @@ impl Default for CellSettings {
 impl CellSettings {
     pub fn get_failure_timeout(&self) -> Duration {
         Duration::from_millis(self.failure_timeout_ms)
+    }
+
+    pub fn get_replace_delay(&self) -> Duration {
+        Duration::from_millis(self.replace_delay_ms)
     }
 
     pub fn get_compute_cache_bytes(&self) -> u64 {
@@ -52,6 +59,7 @@ impl CellSettings {
         vec![
             ("group_count", self.group_count.into(), 2..=1024),
             ("failure_timeout_ms", self.failure_timeout_ms, 100..=60_000),
+            ("replace_delay_ms", self.replace_delay_ms, 100..=7 * 86_400_000),
             ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),
             ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),

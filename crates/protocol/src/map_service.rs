@@ -1,11 +1,12 @@
 //! Requests that any log node answers about its cell (the `Map` channel).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::log::ReplicaState;
-use crate::map::{Member, ScramVerifier};
+use crate::map::{Member, NodeEntry, ScramVerifier};
 use crate::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,12 +66,27 @@ pub enum MapChange {
         generation: u32,
     },
     /// If the group has `generation` and no target: makes exactly `nodes` its full replicas.
+    /// Increments the generation if that demotes a member.
     /// Increments the generation if that demotes a member, so that no owner relies on its pages.
     SetFullReplicas {
         group: GroupId,
         generation: u32,
         nodes: Vec<NodeId>,
     },
+    /// Replaces the verifier of `database`, if the current one has `previous_salt`.
+    SetVerifier {
+        database: DatabaseId,
+        previous_salt: [u8; 16],
+        verifier: ScramVerifier,
+    },
+    /// Sets `NodeEntry::is_drained` of compute nodes.
+    SetDrained {
+        nodes: Vec<NodeId>,
+        is_drained: bool,
+    },
+    /// Adds nodes, and spreads ownership over the compute nodes again. New log nodes are spares
+    /// until a repair enlists them.
+    AddNodes(BTreeMap<NodeId, NodeEntry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

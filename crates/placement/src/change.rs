@@ -1,0 +1,204 @@
+//! Validates and applies changes to the cell map.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use celldb_protocol::map::{DatabaseEntry, GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
+use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
+use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZoneId};
+
+use crate::layout::assign_successions;
+use crate::{MEMBERS_PER_ZONE, ZONE_COUNT};
+
+/// PostgreSQL's limit on identifiers.
+const MAX_NAME_BYTES: usize = 63;
+
+type ChangeResult<T = ()> = Result<T, MapChangeError>;
+
+/// Returns `map` with `change` applied entirely.
+///
+/// The version increases only if the content changes. A repeated change succeeds without effect,
+/// except that a repeated repair step, which has advanced the generation, is a `GenerationMismatch`.
+pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> {
+    let mut next = map.clone();
+    match change {
+        MapChange::ReadVersion => {}
+        MapChange::CreateDatabases(databases) => create_databases(&mut next, map, databases)?,
+        MapChange::DeleteDatabase(database) => {
+            if let Some(entry) = next.databases.remove(database) {
+                next.deleted_databases.insert(*database, entry.group);
+            }
+        }
+        MapChange::PurgeDatabases(databases) => {
+            for database in databases {
+                next.deleted_databases.remove(database);
+            }
+        }
+        MapChange::BeginRepair { group, generation, target } => {
+            validate_members(map, target)?;
+            let placement = get_data_group(&mut next, *group, *generation)?;
+            placement.target = Some(target.clone());
+            placement.generation += 1;
+        }
+        MapChange::FinishRepair { group, generation } => {
+            let placement = get_data_group(&mut next, *group, *generation)?;
+            let target = placement.target.take();
+            placement.members = target.ok_or(reject(format!("group {group} has no target")))?;
+            placement.generation += 1;
+        }
+        MapChange::SetFullReplicas { group, generation, nodes } => {
+            let placement = get_data_group(&mut next, *group, *generation)?;
+            set_full_replicas(placement, nodes)?;
+            validate_members(map, &placement.members)?;
+        }
+        MapChange::SetVerifier { database, previous_salt, verifier } => {
+            set_verifier(&mut next, *database, previous_salt, verifier)?;
+        }
+        MapChange::SetDrained { nodes, is_drained } => set_drained(&mut next, nodes, *is_drained)?,
+        MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
+    }
+    next.version += u64::from(next != *map);
+    Ok(next)
+}
+
+/// Checks that `name` can be used in a connection URL without escaping.
+pub fn validate_database_name(name: &str) -> ChangeResult {
+    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
+        && !name.starts_with('-')
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+    require(is_valid, || {
+        format!(
+            "database name {name:?} must have 1 to {MAX_NAME_BYTES} ASCII letters, digits, \
+             underscores and hyphens, and must not start with a hyphen"
+        )
+    })
+}
+
+/// Puts each new database in the group that has the fewest.
+fn create_databases(next: &mut CellMap, map: &CellMap, databases: &[NewDatabase]) -> ChangeResult {
+    let mut verifiers: BTreeMap<_, _> =
+        map.databases.values().map(|entry| (&entry.name, &entry.verifier)).collect();
+    let mut counts: BTreeMap<_, _> =
+        map.groups.range(GroupId(1)..).map(|(&id, _)| (id, 0)).collect();
+    map.databases.values().for_each(|entry| *counts.entry(entry.group).or_default() += 1);
+    let mut groups: BinaryHeap<_> =
+        counts.into_iter().map(|(id, count)| Reverse((count, id))).collect();
+
+    for NewDatabase { name, user, verifier } in databases {
+        validate_database_name(name)?;
+        match verifiers.insert(name, verifier) {
+            // The salt is random, so an equal verifier identifies a repeated request.
+            Some(existing) if existing == verifier => continue,
+            Some(_) => return Err(MapChangeError::DatabaseExists { name: name.clone() }),
+            None => {}
+        }
+        let Reverse((count, group)) =
+            groups.pop().ok_or_else(|| reject("the cell has no data group".into()))?;
+        groups.push(Reverse((count + 1, group)));
+        next.last_database_id.0 += 1;
+        let entry = DatabaseEntry {
+            name: name.clone(),
+            group,
+            user: user.clone(),
+            verifier: verifier.clone(),
+        };
+        next.databases.insert(next.last_database_id, entry);
+    }
+    Ok(())
+}
+
+fn set_verifier(
+    map: &mut CellMap,
+    database: DatabaseId,
+    previous_salt: &[u8; 16],
+    verifier: &ScramVerifier,
+) -> ChangeResult {
+    let entry = map.databases.get_mut(&database);
+    let entry = entry.ok_or_else(|| reject(format!("database {database} does not exist")))?;
+    require(entry.verifier.salt == *previous_salt || entry.verifier == *verifier, || {
+        format!("the password of database {:?} was changed concurrently", entry.name)
+    })?;
+    entry.verifier = verifier.clone();
+    Ok(())
+}
+
+fn set_drained(map: &mut CellMap, nodes: &[NodeId], is_drained: bool) -> ChangeResult {
+    for node in nodes {
+        let entry = map.nodes.get_mut(node).filter(|entry| entry.role == Role::Compute);
+        entry.ok_or_else(|| reject(format!("node {node} is not a compute node")))?.is_drained =
+            is_drained;
+    }
+    require(map.list_nodes(Role::Compute).any(|node| !map.nodes[&node].is_drained), || {
+        "at least one compute node must stay undrained".to_owned()
+    })
+}
+
+fn add_nodes(map: &mut CellMap, nodes: &BTreeMap<NodeId, NodeEntry>) -> ChangeResult {
+    for (&node, entry) in nodes {
+        require(usize::from(entry.zone.0) < ZONE_COUNT, || {
+            format!("zone {} is invalid", entry.zone)
+        })?;
+        let existing = map.nodes.entry(node).or_insert_with(|| entry.clone());
+        require((existing.role, existing.zone) == (entry.role, entry.zone), || {
+            format!("node {node} ({}) already exists with another role or zone", existing.name)
+        })?;
+    }
+    assign_successions(map);
+    Ok(())
+}
+
+fn get_data_group(
+    map: &mut CellMap,
+    group: GroupId,
+    generation: u32,
+) -> ChangeResult<&mut GroupPlacement> {
+    let placement = map.groups.get_mut(&group).filter(|_| group != GroupId::MAP);
+    let placement =
+        placement.ok_or_else(|| reject(format!("group {group} is not a data group")))?;
+    if placement.generation != generation {
+        return Err(MapChangeError::GenerationMismatch {
+            group,
+            expected_generation: generation,
+            actual_generation: placement.generation,
+        });
+    }
+    Ok(placement)
+}
+
+fn set_full_replicas(placement: &mut GroupPlacement, nodes: &[NodeId]) -> ChangeResult {
+    require(placement.target.is_none(), || "the group is being repaired".to_owned())?;
+    let is_member = |node: &NodeId| placement.members.iter().any(|member| member.node == *node);
+    require(nodes.iter().all(is_member), || format!("nodes {nodes:?} are not all members"))?;
+    let is_demoted = |member: &Member| member.is_full && !nodes.contains(&member.node);
+    placement.generation += u32::from(placement.members.iter().any(is_demoted));
+    placement.members.iter_mut().for_each(|member| member.is_full = nodes.contains(&member.node));
+    Ok(())
+}
+
+/// Checks that `members` are two distinct log nodes per zone, with at least three full replicas.
+fn validate_members(map: &CellMap, members: &[Member]) -> ChangeResult {
+    let mut zones = BTreeMap::<ZoneId, BTreeSet<NodeId>>::new();
+    for &Member { node, zone, .. } in members {
+        let is_valid =
+            map.nodes.get(&node).is_some_and(|entry| (entry.role, entry.zone) == (Role::Log, zone));
+        require(is_valid, || format!("node {node} is not a log node in zone {zone}"))?;
+        zones.entry(zone).or_default().insert(node);
+    }
+    let is_balanced = members.len() == ZONE_COUNT * MEMBERS_PER_ZONE
+        && zones.len() == ZONE_COUNT
+        && zones.values().all(|nodes| nodes.len() == MEMBERS_PER_ZONE);
+    require(is_balanced, || {
+        format!("a replica set must have {MEMBERS_PER_ZONE} members per zone")
+    })?;
+    require(members.iter().filter(|member| member.is_full).count() >= ZONE_COUNT, || {
+        format!("a replica set must have at least {ZONE_COUNT} full replicas")
+    })
+}
+
+fn require(condition: bool, get_reason: impl FnOnce() -> String) -> ChangeResult {
+    if condition { Ok(()) } else { Err(reject(get_reason())) }
+}
+
+fn reject(reason: String) -> MapChangeError {
+    MapChangeError::Invalid { reason }
+}

@@ -1,0 +1,15 @@
+//! Pure functions that create and change the cell map.
+//!
+//! Every function is deterministic, so nodes that start from the same input agree on the result.
+
+mod change;
+mod layout;
+mod repair;
+
+pub use change::{apply_change, validate_database_name};
+pub use layout::create_map;
+pub use repair::plan_repair;
+
+/// Log replicas of a data group in each of the three zones.
+const MEMBERS_PER_ZONE: usize = 2;
+const ZONE_COUNT: usize = 3;
