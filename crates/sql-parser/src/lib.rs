@@ -1,3 +1,48 @@
 //! Lexer, parser and syntax tree for the supported subset of PostgreSQL SQL.
+//!
+//! Malformed SQL is 42601, valid SQL outside the subset is 0A000 with the name of the feature, and
+//! a tree deeper than [`MAX_NESTING_DEPTH`] is 54001. Every error has a position.
 
 pub mod ast;
+mod keyword;
+pub mod lexer;
+mod parser;
+
+use celldb_sql_types::SqlResult;
+
+pub use keyword::{quote_identifier, quote_literal};
+use parser::Parser;
+
+/// Bounds the height of a syntax tree, and with it the stack of every pass over the tree. A chain
+/// of binary operators, joins or set operations counts once per link; `AND` and `OR` chains and
+/// lists do not count.
+pub const MAX_NESTING_DEPTH: usize = 400;
+
+/// A statement and its source text, without the terminating semicolon.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ParsedStatement<'a> {
+    pub statement: ast::Statement,
+    pub text: &'a str,
+}
+
+/// Parses statements that are separated by semicolons. Empty statements are omitted.
+pub fn parse_statements(text: &str) -> SqlResult<Vec<ParsedStatement<'_>>> {
+    Parser::parse_all(text, Parser::parse_statements)
+}
+
+pub fn parse_expression(text: &str) -> SqlResult<ast::Expr> {
+    Parser::parse_all(text, Parser::parse_expression)
+}
+
+pub fn parse_query(text: &str) -> SqlResult<ast::Query> {
+    Parser::parse_all(text, Parser::parse_query)
+}
+
+pub fn parse_type_name(text: &str) -> SqlResult<ast::TypeName> {
+    Parser::parse_all(text, Parser::parse_type_name)
+}
+
+/// Parses the text form of a `regclass`, in which keywords need no quotes.
+pub fn parse_relation_name(text: &str) -> SqlResult<ast::QualifiedName> {
+    Parser::parse_all(text, |parser| parser.parse_name_from(Parser::parse_label))
+}

@@ -1,5 +1,7 @@
 //! Data definition and maintenance statements.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Expr, QualifiedName, Query, TypeName};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -166,7 +168,8 @@ pub struct ForeignKeyDefinition {
     pub deferral: Deferral,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Stored in the catalog, so the order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReferentialAction {
     NoAction,
     Restrict,
@@ -175,7 +178,8 @@ pub enum ReferentialAction {
     SetDefault,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Stored in the catalog, so the order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deferral {
     NotDeferrable,
     InitiallyImmediate,

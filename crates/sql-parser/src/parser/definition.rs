@@ -1,0 +1,278 @@
+//! `CREATE` (except tables), `DROP`, `TRUNCATE`, `COMMENT`, `VACUUM` and `ANALYZE`.
+
+use celldb_sql_types::SqlResult;
+
+use super::Parser;
+use crate::ast::{
+    CommentTarget, CreateIndex, CreateView, Definition, DropObjects, Expr, IndexKeyDefinition,
+    ObjectKind, SequenceOption, SourceExpr,
+};
+
+const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
+    (&["schema"], ObjectKind::Schema),
+    (&["table"], ObjectKind::Table),
+    (&["index"], ObjectKind::Index),
+    (&["sequence"], ObjectKind::Sequence),
+    (&["view"], ObjectKind::View),
+    (&["type"], ObjectKind::Type),
+];
+
+/// The first keywords of PostgreSQL's other kinds of object.
+#[rustfmt::skip]
+const UNSUPPORTED_OBJECT_KINDS: &[&str] = &[
+    "access", "aggregate", "cast", "collation", "constraint", "conversion", "database", "default",
+    "domain", "event", "extension", "foreign", "function", "group", "language", "large", "operator",
+    "owned", "policy", "procedural", "procedure", "publication", "role", "routine", "rule", "server",
+    "statistics", "subscription", "system", "tablespace", "text", "transform", "trigger", "trusted",
+    "user",
+];
+
+impl Parser<'_> {
+    pub(super) fn parse_definition(&mut self) -> SqlResult<Definition> {
+        match self.parse_label()?.as_str() {
+            "create" => self.parse_create(),
+            "alter" => self.parse_alter(),
+            "drop" => self.parse_drop().map(Definition::Drop),
+            "truncate" => self.parse_truncate(),
+            "comment" => self.parse_comment(),
+            command => self.parse_maintenance(command == "vacuum"),
+        }
+    }
+
+    /// Parses the kind of object that follows `command`.
+    pub(super) fn parse_object_kind(&mut self, command: &str) -> SqlResult<ObjectKind> {
+        self.refuse(&["materialized", "view"], "a materialized view")?;
+        self.refuse_keywords(command, UNSUPPORTED_OBJECT_KINDS)?;
+        self.expect_choice(OBJECT_KINDS)
+    }
+
+    pub(super) fn parse_if_exists(&mut self) -> bool {
+        self.accept_sequence(&["if", "exists"])
+    }
+
+    pub(super) fn parse_if_not_exists(&mut self) -> bool {
+        self.accept_sequence(&["if", "not", "exists"])
+    }
+
+    pub(super) fn parse_cascade(&mut self) -> bool {
+        !self.accept("restrict") && self.accept("cascade")
+    }
+
+    pub(super) fn parse_source_expression(
+        &mut self,
+        parse: fn(&mut Self) -> SqlResult<Expr>,
+    ) -> SqlResult<SourceExpr> {
+        let (expr, text) = self.parse_with_text(parse)?;
+        Ok(SourceExpr { expr, text: text.to_owned() })
+    }
+
+    fn parse_create(&mut self) -> SqlResult<Definition> {
+        if self.is_at_any(&["temp", "temporary", "global", "local"]) {
+            return Err(self.create_unsupported_error("a temporary table, view or sequence"));
+        }
+        let is_replacing = self.accept_sequence(&["or", "replace"]);
+        self.refuse_keywords("CREATE", &["recursive", "unlogged"])?;
+        let is_unique = self.peek_symbol(1) == "index" && self.accept("unique");
+        match self.parse_object_kind("CREATE")? {
+            ObjectKind::View => self.parse_create_view(is_replacing).map(Definition::CreateView),
+            _ if is_replacing => Err(self.create_syntax_error()),
+            ObjectKind::Table => self.parse_create_table(),
+            ObjectKind::Index => self.parse_create_index(is_unique).map(Definition::CreateIndex),
+            ObjectKind::Type => self.parse_create_type(),
+            ObjectKind::Sequence => Ok(Definition::CreateSequence {
+                if_not_exists: self.parse_if_not_exists(),
+                name: self.parse_name()?,
+                options: self.parse_sequence_options()?,
+            }),
+            ObjectKind::Schema => {
+                let if_not_exists = self.parse_if_not_exists();
+                let name = self.parse_optional_identifier()?;
+                self.refuse_keywords("CREATE SCHEMA with", &["authorization", "create", "grant"])?;
+                let name = name.ok_or_else(|| self.create_syntax_error())?;
+                Ok(Definition::CreateSchema { name, if_not_exists })
+            }
+        }
+    }
+
+    fn parse_create_type(&mut self) -> SqlResult<Definition> {
+        let name = self.parse_name()?;
+        if !self.accept_sequence(&["as", "enum"]) {
+            return Err(self.create_unsupported_error("a user-defined type other than an enum"));
+        }
+        self.expect("(")?;
+        Ok(Definition::CreateEnum { name, labels: self.parse_list_until(")", Self::parse_string)? })
+    }
+
+    fn parse_create_view(&mut self, is_replacing: bool) -> SqlResult<CreateView> {
+        let name = self.parse_name()?;
+        let column_names = self.parse_optional_list(Self::parse_identifier)?;
+        self.refuse(&["with"], "a view with options")?;
+        self.expect("as")?;
+        let (query, text) = self.parse_with_text(Self::parse_query)?;
+        self.refuse(&["with"], "WITH CHECK OPTION")?;
+        Ok(CreateView { name, is_replacing, column_names, query, text: text.to_owned() })
+    }
+
+    fn parse_create_index(&mut self, is_unique: bool) -> SqlResult<CreateIndex> {
+        let is_concurrent = self.accept("concurrently");
+        let if_not_exists = self.parse_if_not_exists();
+        let has_name = if_not_exists || !self.is_at("on");
+        let name = has_name.then(|| self.parse_identifier()).transpose()?;
+        self.expect("on")?;
+        let table = self.parse_table_name()?;
+        if let Some(method) = self.parse_clause(&["using"], Self::parse_identifier)?
+            && method != "btree"
+        {
+            return Err(self.create_unsupported_error(format!("index method \"{method}\"")));
+        }
+        let keys = self.parse_parenthesized_list(Self::parse_index_key)?;
+        let included_columns = self.parse_included_columns()?;
+        self.parse_null_treatment()?;
+        self.parse_storage_options()?;
+        let predicate = self.parse_clause(&["where"], |parser| {
+            parser.parse_source_expression(Self::parse_expression)
+        })?;
+        Ok(CreateIndex {
+            name,
+            table,
+            is_unique,
+            is_concurrent,
+            if_not_exists,
+            keys,
+            included_columns,
+            predicate,
+        })
+    }
+
+    pub(super) fn parse_index_key(&mut self) -> SqlResult<IndexKeyDefinition> {
+        let value = match self.is_at("(") {
+            true => self.parse_parenthesized(|p| p.parse_source_expression(Self::parse_expression)),
+            false if self.peek_category(0).is_none() => Err(self.create_syntax_error()),
+            false => self.parse_source_expression(Self::parse_primary),
+        }?;
+        self.parse_clause(&["collate"], Self::parse_collation)?;
+        let has_operator_class = self.is_at_identifier() && !self.is_at("nulls");
+        let operator_class = has_operator_class.then(|| self.parse_name()).transpose()?;
+        let operator_class = operator_class.map(|class| class.name);
+        let (is_descending, is_nulls_first) = self.parse_sort_direction();
+        Ok(IndexKeyDefinition { value, operator_class, is_descending, is_nulls_first })
+    }
+
+    pub(super) fn parse_included_columns(&mut self) -> SqlResult<Vec<String>> {
+        match self.accept("include") {
+            true => self.parse_parenthesized_list(Self::parse_identifier),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    pub(super) fn parse_null_treatment(&mut self) -> SqlResult<()> {
+        self.accept_sequence(&["nulls", "distinct"]);
+        self.refuse(&["nulls", "not", "distinct"], "NULLS NOT DISTINCT")
+    }
+
+    /// Parses `WITH (fillfactor = 90)`, which only tunes PostgreSQL's storage.
+    pub(super) fn parse_storage_options(&mut self) -> SqlResult<()> {
+        if self.peek_symbol(1) == "(" && self.accept("with") {
+            self.parse_storage_parameters()?;
+        }
+        self.refuse(&["tablespace"], "TABLESPACE")
+    }
+
+    pub(super) fn parse_storage_parameters(&mut self) -> SqlResult<()> {
+        self.parse_parenthesized_list(|parser| {
+            parser.parse_name_parts(Self::parse_label)?;
+            parser.parse_clause(&["="], Self::parse_option_value)
+        })?;
+        Ok(())
+    }
+
+    pub(super) fn parse_sequence_options(&mut self) -> SqlResult<Vec<SequenceOption>> {
+        std::iter::from_fn(|| self.parse_sequence_option().transpose()).collect()
+    }
+
+    pub(super) fn parse_sequence_option(&mut self) -> SqlResult<Option<SequenceOption>> {
+        if let Some(option) = self.accept_choice(&[
+            (&["cycle"], SequenceOption::Cycle(true)),
+            (&["no", "cycle"], SequenceOption::Cycle(false)),
+            (&["no", "minvalue"], SequenceOption::Minimum(None)),
+            (&["no", "maxvalue"], SequenceOption::Maximum(None)),
+            (&["owned", "by", "none"], SequenceOption::OwnedBy(None)),
+        ]) {
+            return Ok(Some(option));
+        }
+        Ok(Some(if self.accept("as") {
+            SequenceOption::Type(self.parse_type_name()?)
+        } else if self.accept("increment") {
+            self.accept("by");
+            SequenceOption::Increment(self.parse_integer()?)
+        } else if self.accept("minvalue") {
+            SequenceOption::Minimum(Some(self.parse_integer()?))
+        } else if self.accept("maxvalue") {
+            SequenceOption::Maximum(Some(self.parse_integer()?))
+        } else if self.accept("start") {
+            self.accept("with");
+            SequenceOption::Start(self.parse_integer()?)
+        } else if self.accept("restart") {
+            let has_value = self.accept("with") || self.is_at_signed_number();
+            SequenceOption::Restart(has_value.then(|| self.parse_integer()).transpose()?)
+        } else if self.accept("cache") {
+            SequenceOption::Cache(self.parse_integer()?)
+        } else if self.accept_sequence(&["owned", "by"]) {
+            SequenceOption::OwnedBy(Some(self.parse_qualified_column()?))
+        } else if self.accept_sequence(&["sequence", "name"]) {
+            SequenceOption::Name(self.parse_name()?)
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    fn parse_drop(&mut self) -> SqlResult<DropObjects> {
+        let kind = self.parse_object_kind("DROP")?;
+        let is_concurrent = kind == ObjectKind::Index && self.accept("concurrently");
+        let if_exists = self.parse_if_exists();
+        let names = self.parse_list(Self::parse_name)?;
+        Ok(DropObjects { kind, names, if_exists, is_cascade: self.parse_cascade(), is_concurrent })
+    }
+
+    fn parse_truncate(&mut self) -> SqlResult<Definition> {
+        self.accept("table");
+        let tables = self.parse_list(Self::parse_table_name)?;
+        let restarts_identity = !self.accept_sequence(&["continue", "identity"])
+            && self.accept_sequence(&["restart", "identity"]);
+        Ok(Definition::Truncate { tables, restarts_identity, is_cascade: self.parse_cascade() })
+    }
+
+    fn parse_comment(&mut self) -> SqlResult<Definition> {
+        self.expect("on")?;
+        let target = if self.accept("column") {
+            let (relation, name) = self.parse_qualified_column()?;
+            CommentTarget::Column { relation, name }
+        } else if self.accept("constraint") {
+            let name = self.parse_identifier()?;
+            self.expect("on")?;
+            CommentTarget::Constraint { table: self.parse_name()?, name }
+        } else {
+            CommentTarget::Object(self.parse_object_kind("COMMENT ON")?, self.parse_name()?)
+        };
+        self.expect("is")?;
+        let comment = (!self.accept("null")).then(|| self.parse_string()).transpose()?;
+        Ok(Definition::Comment { target, comment: comment.filter(|text| !text.is_empty()) })
+    }
+
+    fn parse_maintenance(&mut self, is_vacuum: bool) -> SqlResult<Definition> {
+        self.parse_optional_list(|parser| {
+            parser.parse_label()?;
+            (!parser.is_at_any(&[",", ")"])).then(|| parser.parse_option_value()).transpose()
+        })?;
+        while self.accept_any(&["full", "freeze", "verbose", "analyze", "analyse"]) {}
+        if self.is_at_statement_end() {
+            return Ok(Definition::Maintain { is_vacuum, tables: Vec::new() });
+        }
+        let tables = self.parse_list(|parser| {
+            let table = parser.parse_name()?;
+            parser.parse_optional_list(Self::parse_identifier)?;
+            Ok(table)
+        })?;
+        Ok(Definition::Maintain { is_vacuum, tables })
+    }
+}

@@ -1,0 +1,259 @@
+//! `CREATE TABLE`, column definitions and constraints.
+
+use celldb_sql_types::{SqlResult, sql_error};
+
+use super::Parser;
+use crate::ast::{
+    ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
+    CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, QualifiedName,
+    ReferentialAction, SourceExpr,
+};
+
+const REFERENTIAL_ACTIONS: &[(&[&str], ReferentialAction)] = &[
+    (&["no", "action"], ReferentialAction::NoAction),
+    (&["restrict"], ReferentialAction::Restrict),
+    (&["cascade"], ReferentialAction::Cascade),
+    (&["set", "null"], ReferentialAction::SetNull),
+    (&["set", "default"], ReferentialAction::SetDefault),
+];
+
+impl Parser<'_> {
+    pub(super) fn parse_create_table(&mut self) -> SqlResult<Definition> {
+        let if_not_exists = self.parse_if_not_exists();
+        let name = self.parse_name()?;
+        self.refuse_keywords("CREATE TABLE ...", &["partition", "of"])?;
+        let has_only_names = self.peek_category(1).is_some() && matches!(self.peek_symbol(2), "," | ")");
+        if !self.is_at("(") || has_only_names {
+            return self.parse_create_table_as(name, if_not_exists).map(Definition::CreateTableAs);
+        }
+        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        self.expect("(")?;
+        self.parse_list_until(")", |parser| {
+            parser.refuse(&["like"], "CREATE TABLE ... LIKE")?;
+            if parser.is_at_table_constraint() {
+                constraints.push(parser.parse_table_constraint()?);
+            } else {
+                columns.push(parser.parse_column_definition(&mut constraints)?);
+            }
+            Ok(())
+        })?;
+        self.refuse_keywords("CREATE TABLE ...", &["inherits", "partition", "using"])?;
+        self.accept_sequence(&["without", "oids"]);
+        self.parse_storage_options()?;
+        Ok(Definition::CreateTable(CreateTable { name, if_not_exists, columns, constraints }))
+    }
+
+    fn parse_create_table_as(
+        &mut self,
+        name: QualifiedName,
+        if_not_exists: bool,
+    ) -> SqlResult<CreateTableAs> {
+        let column_names = self.parse_optional_list(Self::parse_identifier)?;
+        self.parse_storage_options()?;
+        self.expect("as")?;
+        self.refuse(&["execute"], "CREATE TABLE AS EXECUTE")?;
+        let query = self.parse_query()?;
+        let has_data =
+            self.accept_sequence(&["with", "data"]) || !self.accept_sequence(&["with", "no", "data"]);
+        Ok(CreateTableAs { name, if_not_exists, column_names, query, has_data })
+    }
+
+    /// Parses a column, and appends its key, check and foreign key constraints to `constraints`.
+    pub(super) fn parse_column_definition(
+        &mut self,
+        constraints: &mut Vec<ConstraintDefinition>,
+    ) -> SqlResult<ColumnDefinition> {
+        let name = self.parse_identifier()?;
+        let type_name = self.parse_type_name()?;
+        let mut column = ColumnDefinition { name, type_name, is_nullable: None, default: None };
+        self.refuse_keywords("a column with", &["compression", "storage"])?;
+        loop {
+            let name = self.parse_clause(&["constraint"], Self::parse_identifier)?;
+            if let Some(kind) = self.parse_column_constraint_kind(&column.name)? {
+                constraints.push(self.parse_constraint_attributes(name, kind)?);
+            } else if !self.parse_column_property(&mut column)? {
+                return if name.is_some() { Err(self.create_syntax_error()) } else { Ok(column) };
+            }
+        }
+    }
+
+    /// Adds the nullability or the default to `column`, and returns whether there is a property.
+    fn parse_column_property(&mut self, column: &mut ColumnDefinition) -> SqlResult<bool> {
+        let position = self.get_position();
+        let nullability = self.accept_choice(&[(&["null"], true), (&["not", "null"], false)]);
+        let problem = if let Some(is_nullable) = nullability {
+            let is_conflict = column.is_nullable.replace(is_nullable) == Some(!is_nullable);
+            is_conflict.then_some("conflicting NULL/NOT NULL declarations")
+        } else if let Some(default) = self.parse_column_default()? {
+            column.default.replace(default).map(|_| "multiple default values specified")
+        } else {
+            return Ok(self.parse_clause(&["collate"], Self::parse_collation)?.is_some());
+        };
+        problem.map_or(Ok(true), |problem| {
+            let error = sql_error!(SYNTAX_ERROR, "{problem} for column \"{}\"", column.name);
+            Err(error.with_position(position.0))
+        })
+    }
+
+    fn parse_column_default(&mut self) -> SqlResult<Option<ColumnDefault>> {
+        Ok(Some(if self.accept("default") {
+            ColumnDefault::Expression(self.parse_source_expression(Self::parse_restricted_expression)?)
+        } else if self.is_at_sequence(&["generated", "always", "as", "("]) {
+            self.expect_sequence(&["generated", "always", "as"])?;
+            let expression = self.parse_parenthesized_source()?;
+            self.refuse(&["virtual"], "a virtual generated column")?;
+            self.expect("stored")?;
+            ColumnDefault::Generated(expression)
+        } else if self.is_at("generated") {
+            ColumnDefault::Identity(self.parse_identity()?)
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    fn parse_parenthesized_source(&mut self) -> SqlResult<SourceExpr> {
+        self.parse_parenthesized(|parser| parser.parse_source_expression(Self::parse_expression))
+    }
+
+    pub(super) fn parse_identity(&mut self) -> SqlResult<Identity> {
+        let is_always = self.parse_identity_kind()?;
+        self.expect_sequence(&["as", "identity"])?;
+        let options = match self.is_at("(") {
+            true => self.parse_parenthesized(Self::parse_sequence_options)?,
+            false => Vec::new(),
+        };
+        Ok(Identity { is_always, options })
+    }
+
+    /// Returns true for `GENERATED ALWAYS` and false for `GENERATED BY DEFAULT`.
+    pub(super) fn parse_identity_kind(&mut self) -> SqlResult<bool> {
+        self.expect("generated")?;
+        self.expect_choice(&[(&["always"], true), (&["by", "default"], false)])
+    }
+
+    fn parse_column_constraint_kind(&mut self, column: &str) -> SqlResult<Option<ConstraintKind>> {
+        let columns = vec![column.to_owned()];
+        Ok(Some(if let Some(is_primary) = self.parse_key_kind()? {
+            self.parse_storage_options()?;
+            ConstraintKind::Key { is_primary, columns, included_columns: Vec::new() }
+        } else if self.is_at("references") {
+            self.parse_references(columns)?
+        } else if self.accept("check") {
+            ConstraintKind::Check(self.parse_parenthesized_source()?)
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    /// Returns true for `PRIMARY KEY` and false for `UNIQUE`.
+    fn parse_key_kind(&mut self) -> SqlResult<Option<bool>> {
+        if self.accept("unique") {
+            return self.parse_null_treatment().map(|()| Some(false));
+        }
+        self.parse_clause(&["primary"], |parser| parser.expect("key").map(|()| true))
+    }
+
+    pub(super) fn is_at_table_constraint(&self) -> bool {
+        matches!(
+            (self.peek_symbol(0), self.peek_symbol(1)),
+            ("constraint" | "check" | "unique" | "primary" | "foreign", _) | ("exclude", "(" | "using")
+        )
+    }
+
+    pub(super) fn parse_table_constraint(&mut self) -> SqlResult<ConstraintDefinition> {
+        let name = self.parse_clause(&["constraint"], Self::parse_identifier)?;
+        self.refuse(&["exclude"], "an exclusion constraint")?;
+        let kind = if let Some(is_primary) = self.parse_key_kind()? {
+            self.parse_table_key(is_primary)?
+        } else if self.accept("check") {
+            ConstraintKind::Check(self.parse_parenthesized_source()?)
+        } else {
+            self.expect_sequence(&["foreign", "key"])?;
+            let columns = self.parse_parenthesized_list(Self::parse_identifier)?;
+            self.parse_references(columns)?
+        };
+        let mut constraint = self.parse_constraint_attributes(name, kind)?;
+        if let ConstraintKind::Check(_) | ConstraintKind::ForeignKey(_) = constraint.kind {
+            constraint.is_not_valid = self.accept_sequence(&["not", "valid"]);
+        }
+        self.refuse(&["not", "valid"], "NOT VALID on a key constraint")?;
+        Ok(constraint)
+    }
+
+    fn parse_table_key(&mut self, is_primary: bool) -> SqlResult<ConstraintKind> {
+        if let Some(index_name) = self.parse_clause(&["using", "index"], Self::parse_identifier)? {
+            return Ok(ConstraintKind::KeyUsingIndex { is_primary, index_name });
+        }
+        let columns = self.parse_parenthesized_list(Self::parse_identifier)?;
+        let included_columns = self.parse_included_columns()?;
+        self.parse_storage_options()?;
+        self.refuse(&["using", "index", "tablespace"], "TABLESPACE")?;
+        Ok(ConstraintKind::Key { is_primary, columns, included_columns })
+    }
+
+    fn parse_references(&mut self, columns: Vec<String>) -> SqlResult<ConstraintKind> {
+        self.expect("references")?;
+        let referenced_table = self.parse_name()?;
+        let referenced_columns = self.parse_optional_list(Self::parse_identifier)?;
+        self.refuse(&["match", "partial"], "MATCH PARTIAL")?;
+        let is_match_full =
+            !self.accept_sequence(&["match", "simple"]) && self.accept_sequence(&["match", "full"]);
+        let mut on_update = self.parse_referential_action("update")?;
+        let on_delete = self.parse_referential_action("delete")?;
+        if on_update.is_none() {
+            on_update = self.parse_referential_action("update")?;
+        }
+        Ok(ConstraintKind::ForeignKey(ForeignKeyDefinition {
+            columns,
+            referenced_table,
+            referenced_columns,
+            is_match_full,
+            on_delete: on_delete.unwrap_or(ReferentialAction::NoAction),
+            on_update: on_update.unwrap_or(ReferentialAction::NoAction),
+            deferral: Deferral::NotDeferrable,
+        }))
+    }
+
+    fn parse_referential_action(&mut self, event: &str) -> SqlResult<Option<ReferentialAction>> {
+        self.parse_clause(&["on", event], |parser| {
+            let action = parser.expect_choice(REFERENTIAL_ACTIONS)?;
+            parser.refuse(&["("], "a referential action on a subset of the columns")?;
+            Ok(action)
+        })
+    }
+
+    fn parse_constraint_attributes(
+        &mut self,
+        name: Option<String>,
+        mut kind: ConstraintKind,
+    ) -> SqlResult<ConstraintDefinition> {
+        self.refuse(&["no", "inherit"], "NO INHERIT")?;
+        let position = self.get_position();
+        match (self.parse_deferral()?, &mut kind) {
+            (Deferral::NotDeferrable, _) => {}
+            (deferral, ConstraintKind::ForeignKey(key)) => key.deferral = deferral,
+            _ => {
+                let feature = "DEFERRABLE on a constraint other than a foreign key";
+                return Err(self.create_unsupported_error(feature).with_position(position.0));
+            }
+        }
+        Ok(ConstraintDefinition { name, kind, is_not_valid: false })
+    }
+
+    pub(super) fn parse_deferral(&mut self) -> SqlResult<Deferral> {
+        let deferrability: &[(&[&str], bool)] =
+            &[(&["deferrable"], true), (&["not", "deferrable"], false)];
+        let is_deferrable = self.accept_choice(deferrability);
+        let is_deferred = !self.accept_sequence(&["initially", "immediate"])
+            && self.accept_sequence(&["initially", "deferred"]);
+        match (is_deferrable.or_else(|| self.accept_choice(deferrability)), is_deferred) {
+            (Some(false), true) => Err(self.locate_error(sql_error!(
+                SYNTAX_ERROR,
+                "constraint declared INITIALLY DEFERRED must be DEFERRABLE"
+            ))),
+            (_, true) => Ok(Deferral::InitiallyDeferred),
+            (Some(true), false) => Ok(Deferral::InitiallyImmediate),
+            (_, false) => Ok(Deferral::NotDeferrable),
+        }
+    }
+}
