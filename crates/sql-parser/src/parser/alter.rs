@@ -8,7 +8,8 @@ use crate::ast::{AlterAction, ColumnChange, Definition, EnumNeighbor, ObjectKind
 impl Parser<'_> {
     pub(super) fn parse_alter(&mut self) -> SqlResult<Definition> {
         let kind = self.parse_object_kind("ALTER")?;
-        let if_exists = !matches!(kind, ObjectKind::Type | ObjectKind::Schema) && self.parse_if_exists();
+        let if_exists =
+            !matches!(kind, ObjectKind::Type | ObjectKind::Schema) && self.parse_if_exists();
         let name = self.parse_table_name()?;
         let actions = match kind {
             _ if self.accept_sequence(&["rename", "to"]) => {
@@ -118,7 +119,9 @@ impl Parser<'_> {
             let using = self.parse_clause(&["using"], Self::parse_expression)?;
             Ok(ColumnChange::SetType { type_name, using })
         } else if self.accept_sequence(&["set", "default"]) {
-            Ok(ColumnChange::SetDefault(Some(self.parse_source_expression(Self::parse_expression)?)))
+            Ok(ColumnChange::SetDefault(Some(
+                self.parse_source_expression(Self::parse_expression)?,
+            )))
         } else if self.accept("add") {
             self.parse_identity().map(ColumnChange::AddIdentity)
         } else if self.accept_sequence(&["drop", "identity"]) {
@@ -132,7 +135,10 @@ impl Parser<'_> {
     fn parse_identity_change(&mut self) -> SqlResult<ColumnChange> {
         let (mut is_always, mut options) = (None, Vec::new());
         while self.is_at("restart") || self.accept("set") {
-            self.refuse_keywords("ALTER COLUMN ... SET", &["statistics", "storage", "compression", "("])?;
+            self.refuse_keywords(
+                "ALTER COLUMN ... SET",
+                &["statistics", "storage", "compression", "("],
+            )?;
             match self.parse_sequence_option()? {
                 Some(option) => options.push(option),
                 None => is_always = Some(self.parse_identity_kind()?),

@@ -9,8 +9,11 @@ use crate::ast::{
     Position, QualifiedName, Window,
 };
 
-const FRAME_UNITS: &[(&[&str], FrameUnit)] =
-    &[(&["rows"], FrameUnit::Rows), (&["range"], FrameUnit::Range), (&["groups"], FrameUnit::Groups)];
+const FRAME_UNITS: &[(&[&str], FrameUnit)] = &[
+    (&["rows"], FrameUnit::Rows),
+    (&["range"], FrameUnit::Range),
+    (&["groups"], FrameUnit::Groups),
+];
 
 /// Parses what is inside the parentheses of a call that starts at the given position.
 type ArgumentParser<'a> = fn(&mut Parser<'a>, Position) -> SqlResult<ExprKind>;
@@ -57,7 +60,8 @@ impl<'a> Parser<'a> {
         } else if call.named_arguments.is_empty() {
             call.arguments.push(self.parse_expression()?);
         } else {
-            let error = sql_error!(SYNTAX_ERROR, "positional argument cannot follow named argument");
+            let error =
+                sql_error!(SYNTAX_ERROR, "positional argument cannot follow named argument");
             return Err(self.locate_error(error));
         }
         Ok(())
@@ -81,7 +85,9 @@ impl<'a> Parser<'a> {
             "substring" => Self::parse_substring_arguments,
             "overlay" => Self::parse_overlay_arguments,
             "trim" => Self::parse_trim_arguments,
-            name if name.starts_with("xml") || matches!(name, "grouping" | "normalize" | "treat") => {
+            name if name.starts_with("xml")
+                || matches!(name, "grouping" | "normalize" | "treat") =>
+            {
                 return Err(self.create_unsupported_error(name.to_ascii_uppercase()));
             }
             _ => return Ok(None),
@@ -112,7 +118,8 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_extract_arguments(&mut self, position: Position) -> SqlResult<ExprKind> {
-        let field = if self.is_at_string() { self.parse_string() } else { self.parse_identifier() }?;
+        let field =
+            if self.is_at_string() { self.parse_string() } else { self.parse_identifier() }?;
         let field = Expr { kind: ExprKind::Literal(Literal::String(field)), position };
         self.expect("from")?;
         Ok(create_system_call("extract", vec![field, self.parse_expression()?], position))
@@ -153,7 +160,11 @@ impl<'a> Parser<'a> {
 
     fn parse_trim_arguments(&mut self, position: Position) -> SqlResult<ExprKind> {
         let name = self
-            .accept_choice(&[(&["both"], "btrim"), (&["leading"], "ltrim"), (&["trailing"], "rtrim")])
+            .accept_choice(&[
+                (&["both"], "btrim"),
+                (&["leading"], "ltrim"),
+                (&["trailing"], "rtrim"),
+            ])
             .unwrap_or("btrim");
         let trailing = if self.is_at("from") { Vec::new() } else { self.parse_expressions()? };
         let mut arguments = self.parse_list_clause(&["from"], Self::parse_expression)?;
@@ -167,7 +178,8 @@ impl<'a> Parser<'a> {
         let base = if has_base { self.parse_optional_identifier()? } else { None };
         let partition_by = self.parse_list_clause(&["partition", "by"], Self::parse_expression)?;
         let order_by = self.parse_order_by()?;
-        let frame = self.accept_choice(FRAME_UNITS).map(|unit| self.parse_frame(unit)).transpose()?;
+        let frame =
+            self.accept_choice(FRAME_UNITS).map(|unit| self.parse_frame(unit)).transpose()?;
         self.expect(")")?;
         Ok(Window { base, partition_by, order_by, frame })
     }

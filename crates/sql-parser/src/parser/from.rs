@@ -25,7 +25,8 @@ impl Parser<'_> {
     fn parse_from_item(&mut self) -> SqlResult<FromItem> {
         self.parse_nested(|parser| {
             let mut item = parser.parse_from_primary()?;
-            while parser.is_at_any(&["join", "inner", "left", "right", "full", "cross", "natural"]) {
+            while parser.is_at_any(&["join", "inner", "left", "right", "full", "cross", "natural"])
+            {
                 parser.increase_height()?;
                 item = FromItem::Join(parser.parse_join(item)?);
             }

@@ -125,7 +125,11 @@ impl<'a> Parser<'a> {
 
     /// Returns 0A000 about `feature` if the next tokens are `symbols`.
     fn refuse(&self, symbols: &[&str], feature: &str) -> SqlResult<()> {
-        if self.is_at_sequence(symbols) { Err(self.create_unsupported_error(feature)) } else { Ok(()) }
+        if self.is_at_sequence(symbols) {
+            Err(self.create_unsupported_error(feature))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns 0A000 about `prefix` and the next keyword if that is one of `keywords`.

@@ -39,7 +39,16 @@ impl Parser<'_> {
         let source = (!is_default_row).then(|| self.parse_query()).transpose()?;
         let on_conflict = self.parse_clause(&["on", "conflict"], Self::parse_on_conflict)?;
         let returning = self.parse_returning()?;
-        Ok(Box::new(Insert { with, table, alias, columns, overriding, source, on_conflict, returning }))
+        Ok(Box::new(Insert {
+            with,
+            table,
+            alias,
+            columns,
+            overriding,
+            source,
+            on_conflict,
+            returning,
+        }))
     }
 
     fn parse_on_conflict(&mut self) -> SqlResult<OnConflict> {
@@ -114,7 +123,9 @@ impl Parser<'_> {
             ExprKind::Subquery(query) => return Ok(vec![Assignment::Subquery { columns, query }]),
             ExprKind::Row(values) if values.len() == columns.len() => {
                 let pairs = columns.into_iter().zip(values);
-                return Ok(pairs.map(|(column, value)| Assignment::Column { column, value }).collect());
+                return Ok(pairs
+                    .map(|(column, value)| Assignment::Column { column, value })
+                    .collect());
             }
             ExprKind::Row(_) => {
                 sql_error!(SYNTAX_ERROR, "number of columns does not match number of values")

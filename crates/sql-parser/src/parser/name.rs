@@ -48,7 +48,11 @@ impl Parser<'_> {
     }
 
     pub(super) fn parse_function_name(&mut self) -> SqlResult<String> {
-        if self.is_at_function_name() { self.parse_label() } else { Err(self.create_syntax_error()) }
+        if self.is_at_function_name() {
+            self.parse_label()
+        } else {
+            Err(self.create_syntax_error())
+        }
     }
 
     /// Parses the name of a column that a statement writes.

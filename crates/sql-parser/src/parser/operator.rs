@@ -245,8 +245,11 @@ impl Parser<'_> {
         position: Position,
     ) -> SqlResult<ExprKind> {
         let is_similar = self.is_at("similar");
-        let symbol =
-            self.expect_choice(&[(&["like"], "~~"), (&["ilike"], "~~*"), (&["similar", "to"], "~")])?;
+        let symbol = self.expect_choice(&[
+            (&["like"], "~~"),
+            (&["ilike"], "~~*"),
+            (&["similar", "to"], "~"),
+        ])?;
         let operator = format!("{}{symbol}", if is_negated { "!" } else { "" });
         if !is_similar && let Some(quantifier) = self.accept_quantifier() {
             return self.parse_quantified(left, operator, quantifier);

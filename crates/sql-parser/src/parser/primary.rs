@@ -33,7 +33,8 @@ impl Parser<'_> {
             Some(TokenKind::String(_)) => ExprKind::Literal(Literal::String(self.parse_string()?)),
             Some(&TokenKind::Parameter(number)) => {
                 self.advance();
-                return self.parse_indirection(Expr { kind: ExprKind::Parameter(number), position });
+                return self
+                    .parse_indirection(Expr { kind: ExprKind::Parameter(number), position });
             }
             Some(TokenKind::Punctuation("(")) => return self.parse_parenthesized_primary(),
             _ => match self.parse_keyword_primary()? {
@@ -166,8 +167,10 @@ impl Parser<'_> {
             ExprKind::WholeRow(self.create_name(parts, position)?)
         } else {
             let name = parts.pop().unwrap_or_default();
-            let table = (!parts.is_empty()).then(|| self.create_name(parts, position)).transpose()?;
-            return self.parse_indirection(Expr { kind: ExprKind::Column { table, name }, position });
+            let table =
+                (!parts.is_empty()).then(|| self.create_name(parts, position)).transpose()?;
+            return self
+                .parse_indirection(Expr { kind: ExprKind::Column { table, name }, position });
         };
         Ok(Expr { kind, position })
     }

@@ -36,7 +36,8 @@ impl Parser<'_> {
     /// `((SELECT 1) UNION SELECT 2)`, and not around an expression or a join that only starts with
     /// one, as in `((SELECT 1) + 2)`.
     pub(super) fn is_at_subquery(&self) -> bool {
-        let mut open_count = (0..).take_while(|&distance| self.peek_symbol(distance) == "(").count();
+        let mut open_count =
+            (0..).take_while(|&distance| self.peek_symbol(distance) == "(").count();
         let mut distance = open_count;
         let first_symbols = (self.peek_symbol(distance), self.peek_symbol(distance + 1));
         if !matches!(first_symbols, ("select" | "with" | "table", _) | ("values", "(")) {
@@ -141,7 +142,8 @@ impl Parser<'_> {
         self.expect("select")?;
         let mut select = Box::<Select>::default();
         if !self.accept("all") && self.accept("distinct") {
-            let parse_keys = |parser: &mut Self| parser.parse_parenthesized(Self::parse_expressions);
+            let parse_keys =
+                |parser: &mut Self| parser.parse_parenthesized(Self::parse_expressions);
             let keys = self.parse_clause(&["on"], parse_keys)?;
             select.distinct = keys.map_or(Distinct::Rows, Distinct::On);
         }

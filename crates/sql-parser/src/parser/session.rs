@@ -26,8 +26,10 @@ impl Parser<'_> {
     pub(super) fn parse_set(&mut self) -> SqlResult<Statement> {
         self.expect("set")?;
         if self.accept("constraints") {
-            let names = if self.accept("all") { Vec::new() } else { self.parse_list(Self::parse_name)? };
-            let is_deferred = self.expect_choice(&[(&["deferred"], true), (&["immediate"], false)])?;
+            let names =
+                if self.accept("all") { Vec::new() } else { self.parse_list(Self::parse_name)? };
+            let is_deferred =
+                self.expect_choice(&[(&["deferred"], true), (&["immediate"], false)])?;
             return Ok(Statement::SetConstraints { names, is_deferred });
         }
         let is_scope = |parser: &Self| {

@@ -62,9 +62,9 @@ impl<'a> Parser<'a> {
                 self.parse_session_statement().map(Statement::Session)
             }
             ("create" | "alter" | "drop" | "truncate" | "comment", _)
-            | ("vacuum" | "analyze" | "analyse", _) => {
-                self.parse_definition().map(|definition| Statement::Definition(Box::new(definition)))
-            }
+            | ("vacuum" | "analyze" | "analyse", _) => self
+                .parse_definition()
+                .map(|definition| Statement::Definition(Box::new(definition))),
             ("copy", _) => self.parse_copy().map(|copy| Statement::Copy(Box::new(copy))),
             ("lock", _) => self.parse_lock().map(Statement::Lock),
             _ => self.parse_data_statement(),
@@ -112,7 +112,8 @@ impl<'a> Parser<'a> {
             if self.accept_sequence(&["isolation", "level"]) {
                 modes.isolation_level = Some(self.expect_choice(ISOLATION_LEVELS)?);
             } else if self.accept("read") {
-                modes.is_read_only = Some(self.expect_choice(&[(&["only"], true), (&["write"], false)])?);
+                modes.is_read_only =
+                    Some(self.expect_choice(&[(&["only"], true), (&["write"], false)])?);
             } else {
                 let choices: &[(&[&str], bool)] =
                     &[(&["deferrable"], true), (&["not", "deferrable"], false)];

@@ -22,7 +22,8 @@ impl Parser<'_> {
         let if_not_exists = self.parse_if_not_exists();
         let name = self.parse_name()?;
         self.refuse_keywords("CREATE TABLE ...", &["partition", "of"])?;
-        let has_only_names = self.peek_category(1).is_some() && matches!(self.peek_symbol(2), "," | ")");
+        let has_only_names =
+            self.peek_category(1).is_some() && matches!(self.peek_symbol(2), "," | ")");
         if !self.is_at("(") || has_only_names {
             return self.parse_create_table_as(name, if_not_exists).map(Definition::CreateTableAs);
         }
@@ -53,8 +54,8 @@ impl Parser<'_> {
         self.expect("as")?;
         self.refuse(&["execute"], "CREATE TABLE AS EXECUTE")?;
         let query = self.parse_query()?;
-        let has_data =
-            self.accept_sequence(&["with", "data"]) || !self.accept_sequence(&["with", "no", "data"]);
+        let has_data = self.accept_sequence(&["with", "data"])
+            || !self.accept_sequence(&["with", "no", "data"]);
         Ok(CreateTableAs { name, if_not_exists, column_names, query, has_data })
     }
 
@@ -97,7 +98,9 @@ impl Parser<'_> {
 
     fn parse_column_default(&mut self) -> SqlResult<Option<ColumnDefault>> {
         Ok(Some(if self.accept("default") {
-            ColumnDefault::Expression(self.parse_source_expression(Self::parse_restricted_expression)?)
+            ColumnDefault::Expression(
+                self.parse_source_expression(Self::parse_restricted_expression)?,
+            )
         } else if self.is_at_sequence(&["generated", "always", "as", "("]) {
             self.expect_sequence(&["generated", "always", "as"])?;
             let expression = self.parse_parenthesized_source()?;
@@ -156,7 +159,8 @@ impl Parser<'_> {
     pub(super) fn is_at_table_constraint(&self) -> bool {
         matches!(
             (self.peek_symbol(0), self.peek_symbol(1)),
-            ("constraint" | "check" | "unique" | "primary" | "foreign", _) | ("exclude", "(" | "using")
+            ("constraint" | "check" | "unique" | "primary" | "foreign", _)
+                | ("exclude", "(" | "using")
         )
     }
 

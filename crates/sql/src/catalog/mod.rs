@@ -1,0 +1,214 @@
+//! The schema of one database: its tables, views, sequences and enums.
+//!
+//! A [`Catalog`] is an immutable value. It is stored in the database that it describes, so it
+//! commits, rolls back and replicates with the data. Every object belongs to the schema `public`.
+
+mod object;
+mod storage;
+mod table;
+
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{QualifiedName, TypeName};
+use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+
+pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, StoredExpr, StoredQuery};
+pub use object::{View, ViewColumn};
+pub use storage::CatalogCache;
+pub use table::{Check, Column, ColumnDefault, ForeignKey, Index, IndexKey, IndexKeyValue};
+pub use table::{KeyConstraint, Table};
+
+/// Identifies an object, index or constraint within its database. Clients see it as the OID.
+pub type Oid = u32;
+
+/// Identifies a column within its table. Clients see it as `attnum`. It is never reused.
+pub type ColumnId = i16;
+
+pub const USER_SCHEMA: &str = "public";
+
+#[derive(Clone, Debug)]
+pub struct Catalog {
+    objects: BTreeMap<Oid, Rc<Object>>,
+    /// The object that is, or has an index, called by each name.
+    relation_owners: HashMap<String, Oid>,
+    next_id: Oid,
+    hash: u128,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        let (objects, relation_owners) = Default::default();
+        Self { objects, relation_owners, next_id: FIRST_USER_OID, hash: 0 }
+    }
+}
+
+impl Catalog {
+    /// Returns a cryptographic hash of the content, so that a tenant cannot construct a schema
+    /// that receives the cached catalog or plans of another.
+    pub fn get_hash(&self) -> u128 {
+        self.hash
+    }
+
+    /// Returns all objects in creation order, as do the other `get_` iterators.
+    pub fn get_objects(&self) -> impl Iterator<Item = &Object> {
+        self.objects.values().map(Rc::as_ref)
+    }
+
+    pub fn get_object(&self, id: Oid) -> Option<&Object> {
+        self.objects.get(&id).map(Rc::as_ref)
+    }
+
+    pub fn get_tables(&self) -> impl Iterator<Item = &Table> {
+        self.get_objects().filter_map(Object::as_table)
+    }
+
+    pub fn get_views(&self) -> impl Iterator<Item = &View> {
+        self.get_objects().filter_map(Object::as_view)
+    }
+
+    pub fn get_sequences(&self) -> impl Iterator<Item = &Sequence> {
+        self.get_objects().filter_map(Object::as_sequence)
+    }
+
+    pub fn get_enums(&self) -> impl Iterator<Item = &Enum> {
+        self.get_objects().filter_map(Object::as_enum)
+    }
+
+    pub fn get_relations(&self) -> impl Iterator<Item = Relation<'_>> {
+        self.get_objects().flat_map(Object::get_relations)
+    }
+
+    /// Returns the table that another catalog entry or a plan refers to by `id`.
+    pub fn get_table(&self, id: Oid) -> SqlResult<&Table> {
+        let table = self.get_object(id).and_then(Object::as_table);
+        table.ok_or_else(|| SqlError::internal(format!("the catalog has no table with id {id}")))
+    }
+
+    pub fn find_sequence(&self, id: Oid) -> Option<&Sequence> {
+        self.get_object(id)?.as_sequence()
+    }
+
+    pub fn find_enum(&self, id: Oid) -> Option<&EnumType> {
+        Some(&self.get_object(id)?.as_enum()?.definition)
+    }
+
+    pub fn find_enum_by_name(&self, name: &str) -> Option<&Enum> {
+        self.get_enums().find(|candidate| candidate.definition.name == name)
+    }
+
+    /// Returns the relation that is called `name` in the schema `public`.
+    pub fn find_relation(&self, name: &str) -> Option<Relation<'_>> {
+        let owner = self.get_object(*self.relation_owners.get(name)?)?;
+        owner.get_relations().find(|relation| relation.get_name() == name)
+    }
+
+    pub fn find_relation_by_id(&self, id: Oid) -> Option<Relation<'_>> {
+        match self.get_object(id) {
+            Some(object) => object.get_relations().next(),
+            None => self.get_relations().find(|relation| relation.get_id() == id),
+        }
+    }
+
+    /// Returns the user's relation that `name` refers to, or 42P01.
+    pub fn resolve_relation(&self, name: &QualifiedName) -> SqlResult<Relation<'_>> {
+        let relation = self.find_relation(&name.name).filter(|_| is_in_user_schema(name));
+        relation.ok_or_else(|| {
+            sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+                .with_position(name.position.0)
+        })
+    }
+
+    /// Returns the type and the type modifier that `type_name` refers to.
+    pub fn resolve_type(&self, type_name: &TypeName) -> SqlResult<(Type, i32)> {
+        let resolve = || {
+            let named_type = self.resolve_type_name(&type_name.name)?;
+            let modifier = match type_name.modifiers.as_slice() {
+                [] => NO_TYPMOD,
+                modifiers => named_type.encode_typmod(modifiers)?,
+            };
+            if !type_name.is_array {
+                return Ok((named_type, modifier));
+            }
+            let array_type = named_type.get_array_type().ok_or_else(|| {
+                sql_error!(UNDEFINED_OBJECT, "type \"{}[]\" does not exist", type_name.name)
+            })?;
+            Ok((array_type, modifier))
+        };
+        resolve().map_err(|error: SqlError| error.with_position(type_name.name.position.0))
+    }
+
+    fn resolve_type_name(&self, name: &QualifiedName) -> SqlResult<Type> {
+        if matches!(name.schema.as_deref(), None | Some("pg_catalog")) {
+            if let Some(built_in_type) = Type::from_name(&name.name) {
+                return Ok(built_in_type);
+            }
+            if Type::is_unsupported_name(&name.name) {
+                return Err(SqlError::unsupported(format!("type {}", name.name)));
+            }
+        }
+        check_schema_exists(name)?;
+        if is_in_user_schema(name) {
+            if let Some(user_enum) = self.find_enum_by_name(&name.name) {
+                return Ok(Type::Enum(user_enum.id));
+            }
+            if let Some(Relation::Table(_) | Relation::View(_)) = self.find_relation(&name.name) {
+                return Err(SqlError::unsupported("the row type of a table"));
+            }
+        }
+        Err(sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))
+    }
+
+    /// Returns the foreign keys that refer to the table `table_id`, with the tables that have
+    /// them, in creation order.
+    pub fn get_referencing_keys(&self, table_id: Oid) -> Vec<(&Table, &ForeignKey)> {
+        let mut keys: Vec<_> = self
+            .get_tables()
+            .flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
+            .filter(|(_, key)| key.referenced_table_id == table_id)
+            .collect();
+        keys.sort_by_key(|(_, key)| key.id);
+        keys
+    }
+
+    /// Returns an unused even id. The odd id after it is the array type of an enum.
+    pub fn allocate_id(&mut self) -> SqlResult<Oid> {
+        let id = self.next_id;
+        self.next_id = id.checked_add(2).ok_or_else(|| {
+            sql_error!(PROGRAM_LIMIT_EXCEEDED, "the database has used all object identifiers")
+        })?;
+        Ok(id)
+    }
+
+    /// Adds `object`, or replaces the object with the same id.
+    pub(crate) fn put_object(&mut self, object: Object) {
+        let id = object.get_id();
+        self.remove_object(id);
+        for relation in object.get_relations() {
+            self.relation_owners.insert(relation.get_name().to_owned(), id);
+        }
+        self.objects.insert(id, Rc::new(object));
+    }
+
+    pub fn remove_object(&mut self, id: Oid) {
+        if let Some(object) = self.objects.remove(&id) {
+            for relation in object.get_relations() {
+                self.relation_owners.remove(relation.get_name());
+            }
+        }
+    }
+}
+
+/// Returns whether `name` may refer to an object that the user created.
+pub(crate) fn is_in_user_schema(name: &QualifiedName) -> bool {
+    name.schema.as_deref().is_none_or(|schema| schema == USER_SCHEMA)
+}
+
+/// Returns 3F000 if `name` is qualified with an unknown schema.
+pub(crate) fn check_schema_exists(name: &QualifiedName) -> SqlResult<()> {
+    match name.schema.as_deref() {
+        None | Some(USER_SCHEMA | "pg_catalog" | "information_schema") => Ok(()),
+        Some("pg_temp") => Err(SqlError::unsupported("the schema pg_temp")),
+        Some(schema) => Err(sql_error!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist")),
+    }
+}

@@ -1,0 +1,199 @@
+//! The kinds of object in a catalog.
+
+use celldb_sql_parser::ast::{Expr, ObjectKind, Query};
+use celldb_sql_parser::{parse_expression, parse_query};
+use celldb_sql_types::{EnumType, SqlError, Type};
+use serde::{Deserialize, Serialize};
+
+use super::{ColumnId, Index, Oid, Table};
+
+/// The unit in which a catalog is stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Table(Table),
+    View(View),
+    Sequence(Sequence),
+    Enum(Enum),
+}
+
+impl Object {
+    pub fn get_id(&self) -> Oid {
+        match self {
+            Self::Table(Table { id, .. })
+            | Self::View(View { id, .. })
+            | Self::Sequence(Sequence { id, .. })
+            | Self::Enum(Enum { id, .. }) => *id,
+        }
+    }
+
+    pub fn as_table(&self) -> Option<&Table> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
+    pub fn as_view(&self) -> Option<&View> {
+        if let Self::View(view) = self { Some(view) } else { None }
+    }
+
+    pub fn as_sequence(&self) -> Option<&Sequence> {
+        if let Self::Sequence(sequence) = self { Some(sequence) } else { None }
+    }
+
+    pub fn as_enum(&self) -> Option<&Enum> {
+        if let Self::Enum(user_enum) = self { Some(user_enum) } else { None }
+    }
+
+    /// Returns the object itself if it is a relation, followed by its indexes.
+    pub fn get_relations(&self) -> impl Iterator<Item = Relation<'_>> {
+        let relation = match self {
+            Self::Table(table) => Some(Relation::Table(table)),
+            Self::View(view) => Some(Relation::View(view)),
+            Self::Sequence(sequence) => Some(Relation::Sequence(sequence)),
+            Self::Enum(_) => None,
+        };
+        let indexes = self
+            .as_table()
+            .into_iter()
+            .flat_map(|table| table.indexes.iter().map(move |index| Relation::Index(table, index)));
+        relation.into_iter().chain(indexes)
+    }
+}
+
+/// Anything that has a row in `pg_class`. All relations share one namespace.
+#[derive(Clone, Copy, Debug)]
+pub enum Relation<'a> {
+    Table(&'a Table),
+    View(&'a View),
+    Sequence(&'a Sequence),
+    Index(&'a Table, &'a Index),
+}
+
+impl<'a> Relation<'a> {
+    pub fn get_id(self) -> Oid {
+        match self {
+            Self::Table(Table { id, .. })
+            | Self::View(View { id, .. })
+            | Self::Sequence(Sequence { id, .. })
+            | Self::Index(_, Index { id, .. }) => *id,
+        }
+    }
+
+    pub fn get_name(self) -> &'a str {
+        match self {
+            Self::Table(Table { name, .. })
+            | Self::View(View { name, .. })
+            | Self::Sequence(Sequence { name, .. })
+            | Self::Index(_, Index { name, .. }) => name,
+        }
+    }
+
+    pub fn get_kind(self) -> ObjectKind {
+        match self {
+            Self::Table(_) => ObjectKind::Table,
+            Self::View(_) => ObjectKind::View,
+            Self::Sequence(_) => ObjectKind::Sequence,
+            Self::Index(..) => ObjectKind::Index,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub id: Oid,
+    pub name: String,
+    pub columns: Vec<ViewColumn>,
+    pub query: StoredQuery,
+    /// The relations and enums that `query` uses.
+    pub object_ids: Vec<Oid>,
+    /// The table columns that `query` uses.
+    pub table_columns: Vec<(Oid, ColumnId)>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewColumn {
+    pub name: String,
+    #[serde(with = "super::storage::type_as_oid")]
+    pub data_type: Type,
+    pub type_modifier: i32,
+}
+
+/// The definition of a sequence. Its position is kept by the [`Host`](crate::Host).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub id: Oid,
+    pub name: String,
+    /// The key under which the host keeps the position. A restart allocates a new one, so that a
+    /// rollback returns to the previous position. The statement that allocates a `state_id` also
+    /// sets its position, so an id that a rolled-back transaction used may be allocated again.
+    pub state_id: Oid,
+    #[serde(with = "super::storage::type_as_oid")]
+    pub data_type: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub minimum: i64,
+    pub maximum: i64,
+    pub cache_size: i64,
+    pub is_cyclic: bool,
+    pub owner: Option<SequenceOwner>,
+    pub comment: Option<String>,
+}
+
+/// The column with which a sequence is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceOwner {
+    pub table_id: Oid,
+    pub column_id: ColumnId,
+    pub is_identity: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enum {
+    pub id: Oid,
+    pub definition: EnumType,
+    pub comment: Option<String>,
+}
+
+/// An expression that is stored as text, so that the disk format does not depend on the syntax
+/// tree. It refers to columns and other objects by their current names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct StoredExpr {
+    pub text: String,
+    pub expr: Expr,
+}
+
+impl TryFrom<String> for StoredExpr {
+    type Error = SqlError;
+
+    fn try_from(text: String) -> Result<Self, SqlError> {
+        Ok(Self { expr: parse_expression(&text)?, text })
+    }
+}
+
+impl From<StoredExpr> for String {
+    fn from(stored: StoredExpr) -> Self {
+        stored.text
+    }
+}
+
+/// A query that is stored as text, like a [`StoredExpr`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct StoredQuery {
+    pub text: String,
+    pub query: Box<Query>,
+}
+
+impl TryFrom<String> for StoredQuery {
+    type Error = SqlError;
+
+    fn try_from(text: String) -> Result<Self, SqlError> {
+        Ok(Self { query: Box::new(parse_query(&text)?), text })
+    }
+}
+
+impl From<StoredQuery> for String {
+    fn from(stored: StoredQuery) -> Self {
+        stored.text
+    }
+}

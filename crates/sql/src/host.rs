@@ -1,0 +1,107 @@
+//! The interfaces through which a statement reaches anything outside its snapshot.
+
+pub use celldb_sql_parser::ast::WaitPolicy;
+use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, Value};
+
+use crate::catalog::Sequence;
+
+/// The strength of a row lock. The first four conflict as PostgreSQL's modes of the same names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum LockMode {
+    KeyShare,
+    Share,
+    /// A `NoKeyUpdate` by a statement whose result does not depend on the columns that it changes:
+    /// neither `WHERE` nor `RETURNING` reads them. Two such updates may commit in either order.
+    BlindUpdate,
+    NoKeyUpdate,
+    Update,
+}
+
+/// Identifies a row by the catalog id of its table and its SQLite rowid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RowId {
+    pub table_id: u32,
+    pub rowid: i64,
+}
+
+/// Identifies an entry of a unique index, whether or not it exists. Equal keys have equal hashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct KeyId {
+    pub index_id: u32,
+    pub key_hash: u64,
+}
+
+/// A call of one of the `pg_advisory_*` functions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdvisoryRequest {
+    Lock { key: AdvisoryKey, is_shared: bool, is_transaction_scoped: bool, should_wait: bool },
+    Unlock { key: AdvisoryKey, is_shared: bool },
+    UnlockAll,
+}
+
+/// The two key spaces of advisory locks, which do not overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AdvisoryKey {
+    Single(i64),
+    Pair(i32, i32),
+}
+
+/// The transaction and session in which a statement runs.
+///
+/// Any method may block. An error that a method returns ends the statement and reaches the caller
+/// of [`execute`](crate::execute) unchanged.
+pub trait Host {
+    fn get_transaction_time(&self) -> Timestamp;
+    fn get_statement_time(&self) -> Timestamp;
+    fn get_clock_time(&self) -> Timestamp;
+    fn fill_random(&self, buffer: &mut [u8]);
+    fn sleep(&self, duration: std::time::Duration) -> SqlResult<()>;
+
+    /// Called between rows of work that SQLite's progress handler does not see. The host may
+    /// yield here, or cancel the statement with an error.
+    fn check_interrupt(&self) -> SqlResult<()>;
+
+    fn get_time_zone(&self) -> TimeZone;
+    fn get_database_name(&self) -> String;
+    fn get_user_name(&self) -> String;
+    fn get_backend_pid(&self) -> i32;
+    /// Implements `current_setting`; `None` means that no setting is called `name`.
+    fn get_setting(&self, name: &str) -> Option<String>;
+    /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
+    fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
+    /// Sends `notice` to the client with severity NOTICE.
+    fn send_notice(&self, notice: SqlError);
+
+    /// Implements `nextval`.
+    fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64>;
+    /// Implements `setval`.
+    fn set_sequence(&self, sequence: &Sequence, value: i64, is_called: bool) -> SqlResult<()>;
+    /// Implements `currval`, or `lastval` if `sequence` is `None`. Returns `None` if the session
+    /// has not obtained a value yet.
+    fn get_session_sequence_value(&self, sequence: Option<&Sequence>) -> Option<i64>;
+    /// Returns the last value of `sequence` in any session, and whether that value has been used.
+    fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)>;
+
+    /// Returns whether the statement must call [`Host::lock_row`] and [`Host::lock_key`].
+    fn needs_locks(&self) -> bool;
+    /// Locks an existing row before the statement changes or returns it. Returns `false` if the
+    /// row is to be skipped under [`WaitPolicy::SkipLocked`].
+    fn lock_row(&self, row: RowId, mode: LockMode, policy: WaitPolicy) -> SqlResult<bool>;
+    /// Exclusively locks a key before the statement adds it to a unique index.
+    fn lock_key(&self, key: KeyId) -> SqlResult<()>;
+    /// Returns whether the lock was acquired or released.
+    fn handle_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool>;
+}
+
+/// Receives the result rows of a statement. It may block, and an error ends the statement.
+pub trait RowSink {
+    /// `row` has one value for each of [`Plan::get_columns`](crate::Plan::get_columns).
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()>;
+}
+
+impl RowSink for Vec<Vec<Value>> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.push(row.to_vec());
+        Ok(())
+    }
+}
