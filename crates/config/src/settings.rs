@@ -22,6 +22,8 @@ pub struct CellSettings {
     pub log_disk_limit_mib: u64,
     /// Client connections that each gateway accepts.
     pub max_client_connections: u32,
+    /// Client connections that each gateway accepts for one database.
+    pub max_database_connections: u32,
 }
 
 impl Default for CellSettings {
@@ -33,6 +35,7 @@ impl Default for CellSettings {
             compute_cache_mib: 1024,
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,
+            max_database_connections: 2_000,
         }
     }
 }
@@ -62,6 +65,7 @@ impl CellSettings {
             ("replace_delay_ms", self.replace_delay_ms, 100..=7 * 86_400_000),
             ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),
             ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
+            ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),
         ]
     }

@@ -6,14 +6,26 @@
 //! another owner can continue the request.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::heartbeat::HEARTBEAT_INTERVAL;
 use crate::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 
 /// A sender of bulk data waits while this many bytes are queued for its peer.
 pub const LINK_BACKLOG_BYTES: usize = 4 << 20;
+
+/// How long a request waits for an owner, or an owner for its quorum, before the session ends.
+pub const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Converts `duration` to ticks of [`HEARTBEAT_INTERVAL`], the clock of both ends of a link.
+pub fn count_ticks(duration: Duration) -> u32 {
+    // A healthy link is silent for one tick between two pings.
+    const MIN_TICK_COUNT: u32 = 3;
+    (duration.div_duration_f64(HEARTBEAT_INTERVAL).ceil() as u32).max(MIN_TICK_COUNT)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionMessage {

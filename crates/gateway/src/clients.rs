@@ -1,0 +1,93 @@
+//! The table of authenticated clients, and the limits on their number.
+
+use std::collections::hash_map::Entry;
+
+use celldb_config::CellSettings;
+use celldb_protocol::DatabaseId;
+use celldb_protocol::session::{CancelKey, SessionId};
+use celldb_sql_types::{SqlResult, sql_error};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::multiplexer::Delivery;
+
+pub struct Client {
+    pub database: DatabaseId,
+    pub cancel_key: CancelKey,
+    pub deliveries: UnboundedSender<Delivery>,
+}
+
+pub struct ClientTable {
+    clients: FxHashMap<SessionId, Client>,
+    sessions_by_key: FxHashMap<CancelKey, SessionId>,
+    database_counts: FxHashMap<DatabaseId, u32>,
+    max_count: u32,
+    max_database_count: u32,
+}
+
+impl ClientTable {
+    pub fn new(settings: &CellSettings) -> Self {
+        Self {
+            clients: FxHashMap::default(),
+            sessions_by_key: FxHashMap::default(),
+            database_counts: FxHashMap::default(),
+            max_count: settings.max_client_connections,
+            max_database_count: settings.max_database_connections,
+        }
+    }
+
+    pub fn get_client_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    /// Fails with 53300 unless `database` may have another connection.
+    pub fn check_limits(&self, database: DatabaseId) -> SqlResult<()> {
+        let (subject, setting, limit) = if self.clients.len() >= self.max_count as usize {
+            ("gateway", "max_client_connections", self.max_count)
+        } else if self.database_counts.get(&database) >= Some(&self.max_database_count) {
+            ("database", "max_database_connections", self.max_database_count)
+        } else {
+            return Ok(());
+        };
+        Err(sql_error!(
+            TOO_MANY_CONNECTIONS,
+            "too many connections to this {subject}: {setting} is {limit}"
+        ))
+    }
+
+    pub fn insert(&mut self, id: SessionId, client: Client) {
+        *self.database_counts.entry(client.database).or_default() += 1;
+        self.sessions_by_key.insert(client.cancel_key, id);
+        self.clients.insert(id, client);
+    }
+
+    pub fn remove(&mut self, id: SessionId) {
+        let Some(client) = self.clients.remove(&id) else { return };
+        self.sessions_by_key.remove(&client.cancel_key);
+        if let Entry::Occupied(mut count) = self.database_counts.entry(client.database) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    pub fn find_session(&self, key: CancelKey) -> Option<SessionId> {
+        self.sessions_by_key.get(&key).copied()
+    }
+
+    pub fn list_sessions(&self, is_selected: impl Fn(DatabaseId) -> bool) -> Vec<SessionId> {
+        self.clients
+            .iter()
+            .filter(|(_, client)| is_selected(client.database))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    pub fn deliver(&self, id: SessionId, delivery: Delivery) {
+        if let Some(client) = self.clients.get(&id) {
+            // A connection removes itself from the table before it drops its receiver.
+            let _ = client.deliveries.send(delivery);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The state that a gateway's tasks share, and the execution of the multiplexer's actions.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use celldb_config::CellSettings;
+use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_protocol::session::{
+    CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
+};
+use celldb_protocol::{CellMap, DatabaseId, NodeId};
+use celldb_sql_types::{SqlResult, sql_error};
+use celldb_transport::{Event, Sender};
+use rand::Rng;
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio_rustls::TlsAcceptor;
+
+use crate::clients::{Client, ClientTable};
+use crate::databases::DatabaseIndex;
+use crate::handshake::AuthenticatedClient;
+use crate::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOptions};
+
+pub struct Gateway {
+    pub databases: DatabaseIndex,
+    pub tls_acceptor: Option<TlsAcceptor>,
+    multiplexer: RefCell<Multiplexer>,
+    clients: RefCell<ClientTable>,
+    sender: Sender<SessionMessage>,
+    peer_gateways: Vec<NodeId>,
+    request_counter: metrics::Counter,
+}
+
+impl Gateway {
+    pub fn new(
+        options: MultiplexerOptions,
+        settings: &CellSettings,
+        sender: Sender<SessionMessage>,
+        tls_acceptor: Option<TlsAcceptor>,
+    ) -> Self {
+        Self {
+            databases: DatabaseIndex::default(),
+            tls_acceptor,
+            peer_gateways: options.peer_gateways.clone(),
+            multiplexer: RefCell::new(Multiplexer::new(options)),
+            clients: RefCell::new(ClientTable::new(settings)),
+            sender,
+            request_counter: metrics::counter!("celldb_gateway_requests_total"),
+        }
+    }
+
+    /// Runs `update`, and performs the actions that it produces.
+    pub fn update_multiplexer<T>(&self, update: impl FnOnce(&mut Multiplexer) -> T) -> T {
+        let mut multiplexer = self.multiplexer.borrow_mut();
+        let result = update(&mut multiplexer);
+        while let Some(action) = multiplexer.poll_action() {
+            match action {
+                Action::Send(node, message) => self.sender.send(node, &message),
+                Action::Deliver(id, delivery) => self.clients.borrow().deliver(id, delivery),
+            }
+        }
+        result
+    }
+
+    pub fn handle_event(&self, event: Event<SessionMessage>) {
+        match event {
+            Event::Message(_, SessionMessage::Cancel(key)) => drop(self.cancel_request(key)),
+            Event::Message(node, message) => {
+                self.update_multiplexer(|multiplexer| multiplexer.handle_message(node, message));
+            }
+            Event::Disconnected(node) => {
+                self.update_multiplexer(|multiplexer| multiplexer.handle_disconnect(node));
+            }
+        }
+    }
+
+    pub fn handle_tick(&self) {
+        let held_count = self.update_multiplexer(Multiplexer::handle_tick);
+        metrics::gauge!("celldb_gateway_held_requests").set(held_count as f64);
+        metrics::gauge!("celldb_gateway_connections")
+            .set(self.clients.borrow().get_client_count() as f64);
+    }
+
+    /// Adopts `map`, and ends the sessions of databases that are no longer in it.
+    pub fn handle_map(&self, map: Arc<CellMap>) {
+        let sessions = self.clients.borrow().list_sessions(|id| !map.databases.contains_key(&id));
+        self.databases.set_map(map);
+        for id in sessions {
+            let error =
+                encode_fatal_error(&sql_error!(DATABASE_DROPPED, "the database was deleted"));
+            self.update_multiplexer(|multiplexer| multiplexer.close_session(id));
+            self.clients.borrow().deliver(id, Delivery::Fatal(error.into()));
+        }
+    }
+
+    pub fn check_connection_limits(&self, database: DatabaseId) -> SqlResult<()> {
+        self.clients.borrow().check_limits(database)
+    }
+
+    pub fn register_client(
+        &self,
+        AuthenticatedClient { startup, database, entry, .. }: AuthenticatedClient,
+    ) -> SqlResult<(SessionId, CancelKey, UnboundedReceiver<Delivery>)> {
+        self.check_connection_limits(database)?;
+        if !self.databases.contains_database(database) {
+            return Err(sql_error!(DATABASE_DROPPED, "the database was deleted"));
+        }
+        let mut random = rand::rng();
+        let cancel_key =
+            CancelKey { process_id: random.random_range(1..=i32::MAX), secret: random.random() };
+        let state = SessionState {
+            user: startup.user,
+            database_name: startup.database,
+            process_id: cancel_key.process_id,
+            startup_settings: startup.settings,
+            ..SessionState::default()
+        };
+        let id = self.multiplexer.borrow_mut().open_session(entry.group, database, state);
+        let (deliveries, receiver) = mpsc::unbounded_channel();
+        self.clients.borrow_mut().insert(id, Client { database, cancel_key, deliveries });
+        Ok((id, cancel_key, receiver))
+    }
+
+    pub fn unregister_client(&self, id: SessionId) {
+        self.clients.borrow_mut().remove(id);
+        self.update_multiplexer(|multiplexer| multiplexer.close_session(id));
+    }
+
+    pub fn submit_request(&self, id: SessionId, data: Bytes) {
+        self.request_counter.increment(1);
+        self.update_multiplexer(|multiplexer| multiplexer.submit_request(id, data));
+    }
+
+    /// Waits until a large request of the session cannot overflow the transport's queue.
+    pub async fn wait_for_link_capacity(&self, id: SessionId) {
+        let find_next_hop = || self.multiplexer.borrow().find_next_hop(id);
+        while find_next_hop()
+            .is_some_and(|node| self.sender.get_queued_bytes(node) > LINK_BACKLOG_BYTES)
+        {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    /// A client may send its CancelRequest to any gateway of the cell.
+    pub fn cancel_or_forward(&self, key: CancelKey) {
+        if self.cancel_request(key).is_none() {
+            for &peer in &self.peer_gateways {
+                self.sender.send(peer, &SessionMessage::Cancel(key));
+            }
+        }
+    }
+
+    /// Returns the session that has `key`, if it is on this gateway.
+    fn cancel_request(&self, key: CancelKey) -> Option<SessionId> {
+        let id = self.clients.borrow().find_session(key)?;
+        self.update_multiplexer(|multiplexer| multiplexer.cancel_request(id));
+        Some(id)
+    }
+}

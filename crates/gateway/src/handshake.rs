@@ -1,0 +1,141 @@
+//! The start of a connection: TLS, the startup packet and authentication.
+
+use celldb_postgres_wire::backend::{self, Authentication};
+use celldb_postgres_wire::startup::{Startup, StartupPacket};
+use celldb_postgres_wire::{Reader, split_frame};
+use celldb_protocol::DatabaseId;
+use celldb_protocol::map::DatabaseEntry;
+use celldb_protocol::session::CancelKey;
+use celldb_sql_types::{decode_utf8, sql_error};
+
+use crate::gateway::Gateway;
+use crate::scram::{self, ScramExchange};
+use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
+
+/// The first byte of a TLS handshake record. No startup packet is long enough to begin with it.
+const TLS_HANDSHAKE_BYTE: u8 = 0x16;
+
+pub struct AuthenticatedClient {
+    pub startup: Startup,
+    pub database: DatabaseId,
+    pub entry: DatabaseEntry,
+    /// The last authentication messages, which are not sent yet.
+    pub output: Vec<u8>,
+}
+
+pub async fn authenticate_client(
+    gateway: &Gateway,
+    stream: &mut ClientStream,
+    is_tls_required: bool,
+) -> Result<AuthenticatedClient, ConnectionEnd> {
+    let startup = receive_startup(gateway, stream, is_tls_required).await?;
+    let (database, entry) = gateway.databases.find_database(&startup.database).await?;
+    // Under a reconnect storm, a refusal must cost less than an exchange.
+    gateway.check_connection_limits(database)?;
+
+    let mut output = Vec::new();
+    if startup.minor_version > 0 || !startup.extensions.is_empty() {
+        backend::write_protocol_negotiation(&mut output, &startup.extensions);
+    }
+    let mechanisms = format!("{}\0\0", scram::MECHANISM);
+    backend::write_authentication(&mut output, Authentication::Sasl, mechanisms.as_bytes());
+    let response = exchange_message(stream, &mut output).await?;
+    let mut reader = Reader::new(&response);
+    if reader.read_string()? != scram::MECHANISM {
+        return Err(
+            sql_error!(PROTOCOL_VIOLATION, "client selected an invalid SASL mechanism").into()
+        );
+    }
+    let client_first = decode_utf8(reader.read_value()?.unwrap_or_default())?;
+    let exchange = ScramExchange::new(&entry.verifier, client_first, &scram::generate_nonce())?;
+
+    let server_first = exchange.get_server_first().as_bytes();
+    backend::write_authentication(&mut output, Authentication::SaslContinue, server_first);
+    let client_final = exchange_message(stream, &mut output).await?;
+    let server_final = exchange.verify_proof(decode_utf8(&client_final)?)?;
+    let Some(server_final) = server_final.filter(|_| startup.user == entry.user) else {
+        let user = &startup.user;
+        return Err(sql_error!(
+            INVALID_PASSWORD,
+            "password authentication failed for user \"{user}\""
+        )
+        .into());
+    };
+    backend::write_authentication(&mut output, Authentication::SaslFinal, server_final.as_bytes());
+    backend::write_authentication(&mut output, Authentication::Ok, &[]);
+    Ok(AuthenticatedClient { startup, database, entry, output })
+}
+
+async fn receive_startup(
+    gateway: &Gateway,
+    stream: &mut ClientStream,
+    is_tls_required: bool,
+) -> Result<Startup, ConnectionEnd> {
+    let mut has_tls = false;
+    loop {
+        match receive_packet(stream).await? {
+            StartupPacket::TlsRequest => match gateway.tls_acceptor.as_ref().filter(|_| !has_tls) {
+                // Bytes that arrived in plaintext must not count as part of the TLS stream.
+                Some(_) if !stream.get_input().is_empty() => {
+                    return Err(sql_error!(
+                        PROTOCOL_VIOLATION,
+                        "received unencrypted data after SSL request"
+                    )
+                    .into());
+                }
+                Some(acceptor) => {
+                    stream.write_output(b"S").await?;
+                    stream.start_tls(acceptor).await?;
+                    has_tls = true;
+                }
+                None => stream.write_output(b"N").await?,
+            },
+            StartupPacket::GssEncryptionRequest => stream.write_output(b"N").await?,
+            StartupPacket::CancelRequest { process_id, secret } => {
+                gateway.cancel_or_forward(CancelKey { process_id, secret });
+                return Err(ConnectionEnd::Closed);
+            }
+            StartupPacket::Startup(_) if is_tls_required && !has_tls => {
+                let error =
+                    sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "the gateway requires TLS");
+                return Err(error
+                    .with_hint("Connect with sslmode=require or sslmode=verify-full.")
+                    .into());
+            }
+            StartupPacket::Startup(startup) => return Ok(startup),
+        }
+    }
+}
+
+async fn receive_packet(stream: &mut ClientStream) -> Result<StartupPacket, ConnectionEnd> {
+    loop {
+        if stream.get_input().first() == Some(&TLS_HANDSHAKE_BYTE) {
+            // Direct TLS negotiation. The client could not read a plaintext error.
+            return Err(ConnectionEnd::Closed);
+        }
+        if let Some((packet, length)) = StartupPacket::decode(stream.get_input())? {
+            stream.take_input(length);
+            return Ok(packet);
+        }
+        stream.read_input().await?;
+    }
+}
+
+/// Sends and clears `output`, and returns the body of the client's SASL response.
+async fn exchange_message(
+    stream: &mut ClientStream,
+    output: &mut Vec<u8>,
+) -> Result<Vec<u8>, ConnectionEnd> {
+    stream.write_output(&std::mem::take(output)).await?;
+    loop {
+        match split_frame(stream.get_input())? {
+            Some(frame) if frame.tag == b'p' => {
+                let body = frame.body.to_vec();
+                stream.take_input(frame.get_encoded_length());
+                return Ok(body);
+            }
+            None if stream.get_input().len() < SMALL_INPUT_BYTES => stream.read_input().await?,
+            _ => return Err(sql_error!(PROTOCOL_VIOLATION, "expected a SASL response").into()),
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! Routing, holding and retrying of requests, as a state machine without I/O or clocks.
+//!
+//! The caller passes in events, calls [`Multiplexer::handle_tick`] once per heartbeat interval, and
+//! performs the [`Action`]s that [`Multiplexer::poll_action`] returns.
+//!
+//! A request takes effect at most once because a retry is sent only
+//! 1. to a higher epoch, on a higher link generation, or after the owner detached the session. In
+//!    each case the earlier attempt can no longer start; and
+//! 2. with a [`Retry`](celldb_protocol::session::Retry), so that the owner first looks for the
+//!    receipt of a commit by an earlier attempt.
+
+mod link;
+mod session;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_protocol::session::{
+    AttachmentId, Envelope, LinkId, ServedGroup, SessionId, SessionMessage, SessionState,
+    ToCompute, ToGateway,
+};
+use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
+use rustc_hash::FxHashMap;
+
+use self::link::Link;
+use self::session::{Binding, Session};
+
+/// A relay offer is valid for this many ticks.
+const OFFER_TICK_COUNT: u32 = 3;
+
+/// The retry budget, in credits. A request's first retry is free, because the number of sessions
+/// bounds those. Every new request earns one credit, so further retries add at most a tenth.
+const RETRY_COST: u32 = 10;
+const RETRY_CREDITS_PER_TICK: u32 = 50 * RETRY_COST;
+const MAX_RETRY_CREDITS: u32 = 2000 * RETRY_COST;
+
+#[derive(Clone, Debug)]
+pub struct MultiplexerOptions {
+    pub gateway: NodeId,
+    pub boot: BootId,
+    pub compute_nodes: Vec<NodeId>,
+    pub peer_gateways: Vec<NodeId>,
+    /// A link that is silent for this many ticks gets no new requests and may be relayed.
+    pub silence_tick_count: u32,
+    /// A session ends when its request has waited this many ticks for an owner.
+    pub hold_tick_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    Send(NodeId, SessionMessage),
+    Deliver(SessionId, Delivery),
+}
+
+/// Bytes for a client.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// More follows. Call [`Multiplexer::acknowledge_replies`] once the bytes are written.
+    Partial(Bytes),
+    /// The request is finished, and the session may submit another.
+    Last(Bytes),
+    /// The session has ended.
+    Fatal(Bytes),
+}
+
+struct Route {
+    owner: ServedGroup,
+    /// Set when the owner detaches a session, until it next says that it serves the group.
+    is_refused: bool,
+}
+
+struct RelayOffer {
+    compute_nodes: Vec<NodeId>,
+    age_in_ticks: u32,
+}
+
+pub struct Multiplexer {
+    options: MultiplexerOptions,
+    sessions: FxHashMap<SessionId, Session>,
+    /// The sessions that have a request.
+    busy_sessions: BTreeSet<SessionId>,
+    last_session_id: u64,
+    routes: FxHashMap<GroupId, Route>,
+    links: BTreeMap<NodeId, Link>,
+    offers: BTreeMap<NodeId, RelayOffer>,
+    retry_credits: u32,
+    actions: VecDeque<Action>,
+}
+
+impl Multiplexer {
+    pub fn new(options: MultiplexerOptions) -> Self {
+        let create_link = |&compute| {
+            let (gateway, gateway_boot) = (options.gateway, options.boot);
+            let id = LinkId { gateway, gateway_boot, compute, generation: 1 };
+            (compute, Link::new(id, options.silence_tick_count))
+        };
+        Self {
+            links: options.compute_nodes.iter().map(create_link).collect(),
+            options,
+            sessions: FxHashMap::default(),
+            busy_sessions: BTreeSet::new(),
+            last_session_id: 0,
+            routes: FxHashMap::default(),
+            offers: BTreeMap::new(),
+            retry_credits: MAX_RETRY_CREDITS,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn open_session(
+        &mut self,
+        group: GroupId,
+        database: DatabaseId,
+        state: SessionState,
+    ) -> SessionId {
+        self.last_session_id += 1;
+        let id = SessionId(self.last_session_id);
+        self.sessions.insert(id, Session::new(id, group, database, state));
+        id
+    }
+
+    pub fn close_session(&mut self, id: SessionId) {
+        self.send_to_owner(id, ToCompute::Close);
+        self.sessions.remove(&id);
+        self.busy_sessions.remove(&id);
+    }
+
+    /// Sends `data` to the owner, or holds it until there is one.
+    ///
+    /// # Panics
+    /// Panics if the session's previous request has not finished.
+    pub fn submit_request(&mut self, id: SessionId, data: Bytes) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.begin_request(data);
+        self.busy_sessions.insert(id);
+        self.add_retry_credits(1);
+        self.dispatch_request(id);
+    }
+
+    /// Tells the owner that every reply delivered so far has been written to the client.
+    pub fn acknowledge_replies(&mut self, id: SessionId) {
+        let retry = self.sessions.get(&id).and_then(|session| session.request.as_ref()?.retry);
+        if let Some(retry) = retry {
+            self.send_to_owner(id, |attachment| {
+                ToCompute::Acknowledge(attachment, retry.reply_count)
+            });
+        }
+    }
+
+    /// Asks the owner to cancel the session's statement. The request still gets its true outcome.
+    pub fn cancel_request(&mut self, id: SessionId) {
+        if let Some(request) =
+            self.sessions.get_mut(&id).and_then(|session| session.request.as_mut())
+        {
+            request.is_cancelled = true;
+            self.send_to_owner(id, ToCompute::Cancel);
+        }
+    }
+
+    /// Returns the node to which the session's next request would go.
+    pub fn find_next_hop(&self, id: SessionId) -> Option<NodeId> {
+        let route = self.routes.get(&self.sessions.get(&id)?.group)?;
+        Some(self.links.get(&route.owner.epoch.node)?.next_hop)
+    }
+
+    /// Handles a heartbeat in which a node says that it serves each group in the given epoch.
+    pub fn handle_claims(&mut self, claims: impl IntoIterator<Item = (GroupId, Epoch)>) {
+        let groups = claims.into_iter();
+        if self.update_routes(groups.map(|(group, epoch)| ServedGroup {
+            group,
+            epoch,
+            committed_lsn: Lsn::ZERO,
+        })) {
+            self.dispatch_all_requests();
+        }
+    }
+
+    /// Handles every message except [`SessionMessage::Cancel`], whose keys the caller holds.
+    pub fn handle_message(&mut self, sender: NodeId, message: SessionMessage) {
+        match message {
+            SessionMessage::ToGateway(envelope)
+                if envelope.link.gateway == self.options.gateway =>
+            {
+                self.handle_envelope(envelope);
+            }
+            SessionMessage::ToGateway(Envelope { link, .. }) => {
+                self.actions.push_back(Action::Send(link.gateway, message));
+            }
+            SessionMessage::ToCompute(Envelope { link, .. }) => {
+                self.actions.push_back(Action::Send(link.compute, message));
+            }
+            SessionMessage::ProbeReply => {
+                self.links.entry(sender).and_modify(Link::record_probe_reply);
+            }
+            SessionMessage::RelayOffer(compute_nodes) => {
+                self.offers.insert(sender, RelayOffer { compute_nodes, age_in_ticks: 0 });
+            }
+            SessionMessage::Probe | SessionMessage::Cancel(_) => {}
+        }
+    }
+
+    /// Handles the loss of the connection to `node`. The next tick opens the links again.
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.offers.remove(&node);
+        self.links.values_mut().filter(|link| link.next_hop == node).for_each(Link::reopen);
+    }
+
+    /// Advances time by one heartbeat interval. Returns the number of held requests.
+    pub fn handle_tick(&mut self) -> usize {
+        self.tick_links();
+        self.add_retry_credits(RETRY_CREDITS_PER_TICK);
+        let held_sessions = self.dispatch_all_requests();
+        for &id in &held_sessions {
+            let session = self.sessions.get_mut(&id);
+            let Some(request) = session.and_then(|session| session.request.as_mut()) else {
+                continue;
+            };
+            request.held_tick_count += 1;
+            if request.held_tick_count >= self.options.hold_tick_count {
+                let error = encode_fatal_error(&request.create_timeout_error());
+                self.terminate_session(id, error.into());
+            }
+        }
+        held_sessions.len()
+    }
+
+    fn tick_links(&mut self) {
+        self.offers.retain(|_, offer| {
+            offer.age_in_ticks += 1;
+            offer.age_in_ticks <= OFFER_TICK_COUNT
+        });
+        for (&compute, link) in &mut self.links {
+            let offers =
+                self.offers.iter().filter(|(_, offer)| offer.compute_nodes.contains(&compute));
+            // A silent relay is the last choice.
+            link.handle_tick(
+                offers.map(|(&peer, _)| peer).min_by_key(|&peer| peer == link.next_hop),
+            );
+            self.actions.push_back(link.send(ToCompute::Ping));
+            if link.is_relayed() {
+                self.actions.push_back(Action::Send(compute, SessionMessage::Probe));
+            }
+        }
+        let links = self.links.values().filter(|link| link.can_relay());
+        let offer = SessionMessage::RelayOffer(links.map(|link| link.id.compute).collect());
+        let peers = self.options.peer_gateways.iter();
+        self.actions.extend(peers.map(|&peer| Action::Send(peer, offer.clone())));
+    }
+
+    fn handle_envelope(&mut self, Envelope { link: link_id, index, body }: Envelope<ToGateway>) {
+        let Some(link) = self.links.get_mut(&link_id.compute).filter(|link| link.id == link_id)
+        else {
+            return;
+        };
+        let was_live = link.is_live();
+        if body == ToGateway::LinkClosed || !link.accept_index(index) {
+            link.reopen();
+            self.actions.push_back(link.send(ToCompute::Ping));
+            return;
+        }
+        let mut is_route_opened = !was_live;
+        match body {
+            ToGateway::Pong(groups) => is_route_opened |= self.update_routes(groups),
+            ToGateway::Reply(id, reply) => {
+                let is_last = reply.is_last;
+                if let Some(data) =
+                    self.find_attached(id).and_then(|session| session.accept_reply(reply))
+                {
+                    if is_last {
+                        self.busy_sessions.remove(&id.session);
+                    }
+                    let delivery =
+                        if is_last { Delivery::Last(data) } else { Delivery::Partial(data) };
+                    self.actions.push_back(Action::Deliver(id.session, delivery));
+                }
+            }
+            ToGateway::Detached(id) => self.handle_detached(id),
+            ToGateway::Terminate(id, error) => {
+                if self.find_attached(id).is_some() {
+                    self.terminate_session(id.session, error);
+                }
+            }
+            ToGateway::LinkClosed => {}
+        }
+        if is_route_opened {
+            self.dispatch_all_requests();
+        }
+    }
+
+    fn handle_detached(&mut self, id: AttachmentId) {
+        let Some(session) = self.find_attached(id) else { return };
+        let (group, binding) = (session.group, session.binding.take());
+        if let Some(route) = self.routes.get_mut(&group) {
+            route.is_refused |= binding.is_some_and(|binding| binding.epoch == route.owner.epoch);
+        }
+        self.dispatch_request(id.session);
+    }
+
+    fn find_attached(&mut self, id: AttachmentId) -> Option<&mut Session> {
+        self.sessions.get_mut(&id.session).filter(|session| session.id == id)
+    }
+
+    fn terminate_session(&mut self, id: SessionId, error: Bytes) {
+        self.close_session(id);
+        self.actions.push_back(Action::Deliver(id, Delivery::Fatal(error)));
+    }
+
+    /// Routes never return to a lower epoch. Returns whether a route changed or reopened.
+    fn update_routes(&mut self, groups: impl IntoIterator<Item = ServedGroup>) -> bool {
+        let mut is_changed = false;
+        for owner in groups {
+            let route = self.routes.entry(owner.group).or_insert(Route { owner, is_refused: true });
+            route.owner.committed_lsn = route.owner.committed_lsn.max(owner.committed_lsn);
+            if owner.epoch >= route.owner.epoch {
+                is_changed |= route.is_refused || owner.epoch > route.owner.epoch;
+                (route.owner.epoch, route.is_refused) = (owner.epoch, false);
+            }
+        }
+        is_changed
+    }
+
+    /// Returns the sessions whose requests remain held.
+    fn dispatch_all_requests(&mut self) -> Vec<SessionId> {
+        let mut sessions: Vec<_> = self.busy_sessions.iter().copied().collect();
+        sessions.retain(|&id| self.dispatch_request(id).is_none());
+        sessions
+    }
+
+    /// Sends the session's request unless the owner has it already. Returns `None` if it is held.
+    fn dispatch_request(&mut self, id: SessionId) -> Option<()> {
+        let session = self.sessions.get_mut(&id)?;
+        let route = self.routes.get(&session.group)?;
+        let link = self.links.get_mut(&route.owner.epoch.node).filter(|link| link.is_live())?;
+        let binding = Binding { epoch: route.owner.epoch, link_generation: link.id.generation };
+        if session.is_sent_to(binding) {
+            return Some(());
+        }
+        let request = session.request.as_ref().filter(|_| !route.is_refused)?;
+        let is_cancelled = request.is_cancelled;
+        if request.attempt_count > 1 {
+            self.retry_credits = self.retry_credits.checked_sub(RETRY_COST)?;
+        }
+        let request = session.begin_attempt(route.owner, binding)?;
+        self.actions.push_back(link.send(ToCompute::Request(session.id, request)));
+        if is_cancelled {
+            self.actions.push_back(link.send(ToCompute::Cancel(session.id)));
+        }
+        Some(())
+    }
+
+    /// Sends a message about the session's attachment, if the link that holds it is still open.
+    fn send_to_owner(
+        &mut self,
+        id: SessionId,
+        create_body: impl FnOnce(AttachmentId) -> ToCompute,
+    ) {
+        if let Some(session) = self.sessions.get(&id)
+            && let Some(binding) = session.binding
+            && let Some(link) = self.links.get_mut(&binding.epoch.node)
+            && link.id.generation == binding.link_generation
+        {
+            self.actions.push_back(link.send(create_body(session.id)));
+        }
+    }
+
+    fn add_retry_credits(&mut self, credits: u32) {
+        self.retry_credits = (self.retry_credits + credits).min(MAX_RETRY_CREDITS);
+    }
+}

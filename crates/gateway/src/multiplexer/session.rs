@@ -1,0 +1,107 @@
+//! What the gateway knows about one session and its request in flight.
+
+use bytes::Bytes;
+use celldb_protocol::session::{
+    Attachment, AttachmentId, Reply, Request, Retry, ServedGroup, SessionId, SessionState,
+};
+use celldb_protocol::{DatabaseId, Epoch, GroupId};
+use celldb_sql_types::{SqlError, sql_error};
+
+pub(super) struct Session {
+    pub id: AttachmentId,
+    pub group: GroupId,
+    database: DatabaseId,
+    state: SessionState,
+    sequence: u64,
+    /// Where the current attachment is. It is void once the route or the link has changed.
+    pub binding: Option<Binding>,
+    pub request: Option<PendingRequest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Binding {
+    pub epoch: Epoch,
+    pub link_generation: u64,
+}
+
+pub(super) struct PendingRequest {
+    data: Bytes,
+    /// `None` until the first attempt.
+    pub retry: Option<Retry>,
+    pub attempt_count: u32,
+    /// Ticks since the last reply in which no reachable owner had the request.
+    pub held_tick_count: u32,
+    pub is_cancelled: bool,
+}
+
+impl Session {
+    pub fn new(id: SessionId, group: GroupId, database: DatabaseId, state: SessionState) -> Self {
+        let id = AttachmentId { session: id, number: 0 };
+        Self { id, group, database, state, sequence: 0, binding: None, request: None }
+    }
+
+    pub fn begin_request(&mut self, data: Bytes) {
+        assert!(self.request.is_none(), "session {:?} already has a request", self.id.session);
+        self.sequence += 1;
+        self.request = Some(PendingRequest {
+            data,
+            retry: None,
+            attempt_count: 0,
+            held_tick_count: 0,
+            is_cancelled: false,
+        });
+    }
+
+    /// Returns whether the owner at `binding` has been sent the current request.
+    pub fn is_sent_to(&self, binding: Binding) -> bool {
+        self.binding == Some(binding)
+            && self.request.as_ref().is_some_and(|request| request.attempt_count > 0)
+    }
+
+    /// Returns the message that sends the current request to `route`, attaching if necessary.
+    pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) -> Option<Request> {
+        let request = self.request.as_mut()?;
+        let attachment = (self.binding.replace(binding) != Some(binding)).then(|| {
+            self.id.number += 1;
+            Box::new(Attachment {
+                group: self.group,
+                epoch: route.epoch,
+                database: self.database,
+                state: self.state.clone(),
+                retry: request.retry,
+            })
+        });
+        request.attempt_count += 1;
+        let sent_after = route.committed_lsn;
+        request.retry.get_or_insert(Retry { sent_after, reply_count: 0, message_offset: 0 });
+        Some(Request { sequence: self.sequence, data: request.data.clone(), attachment })
+    }
+
+    /// Records the progress of `reply`, and returns its bytes for the client.
+    pub fn accept_reply(&mut self, reply: Reply) -> Option<Bytes> {
+        let request = self.request.as_mut()?;
+        let retry = request.retry.as_mut()?;
+        retry.reply_count += 1;
+        retry.message_offset = reply.progress.message_offset;
+        request.held_tick_count = 0;
+        self.state.apply_progress(reply.progress, &request.data);
+        if reply.is_last {
+            self.request = None;
+        }
+        Some(reply.data)
+    }
+}
+
+impl PendingRequest {
+    /// Returns the error for a request that no owner answers. It is retryable only if the request
+    /// never left the gateway (I4).
+    pub fn create_timeout_error(&self) -> SqlError {
+        if self.attempt_count == 0 {
+            return sql_error!(CANNOT_CONNECT_NOW, "the database has no reachable owner")
+                .with_detail("The request did not run, and any open transaction is rolled back.")
+                .with_hint("Reconnect and retry the transaction.");
+        }
+        sql_error!(TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the request is unknown")
+            .with_detail("The owner of the database failed, and no other owner is reachable.")
+    }
+}

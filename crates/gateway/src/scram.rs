@@ -1,0 +1,149 @@
+//! The server side of SCRAM-SHA-256 (RFC 5802 and RFC 7677), without channel binding.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use celldb_protocol::map::ScramVerifier;
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use ring::{digest, hmac};
+use subtle::ConstantTimeEq;
+
+pub const MECHANISM: &str = "SCRAM-SHA-256";
+
+/// An exchange after the client's first message.
+pub struct ScramExchange<'a> {
+    verifier: &'a ScramVerifier,
+    /// The start that the client's final message must have.
+    expected_prefix: String,
+    client_first_bare: String,
+    server_first: String,
+}
+
+impl<'a> ScramExchange<'a> {
+    pub fn new(
+        verifier: &'a ScramVerifier,
+        client_first: &str,
+        server_nonce: &str,
+    ) -> SqlResult<Self> {
+        let (header, client_first_bare) = client_first
+            .split_at_checked(3)
+            .filter(|(header, _)| matches!(*header, "n,," | "y,,"))
+            .ok_or_else(|| create_format_error("expected the header \"n,,\" or \"y,,\""))?;
+        let client_nonce =
+            client_first_bare.split(',').nth(1).and_then(|field| field.strip_prefix("r="));
+        let client_nonce = client_nonce.ok_or_else(|| create_format_error("expected a nonce"))?;
+        let nonce = format!("{client_nonce}{server_nonce}");
+        let salt = BASE64_STANDARD.encode(verifier.salt);
+        Ok(Self {
+            verifier,
+            expected_prefix: format!("c={},r={nonce},", BASE64_STANDARD.encode(header)),
+            client_first_bare: client_first_bare.to_owned(),
+            server_first: format!("r={nonce},s={salt},i={}", verifier.iteration_count),
+        })
+    }
+
+    pub fn get_server_first(&self) -> &str {
+        &self.server_first
+    }
+
+    /// Returns the server's final message, or `None` if the password is wrong.
+    pub fn verify_proof(&self, client_final: &str) -> SqlResult<Option<String>> {
+        if !client_final.starts_with(&self.expected_prefix) {
+            return Err(create_format_error("the channel binding or the nonce does not match"));
+        }
+        let (without_proof, proof) = client_final
+            .rsplit_once(",p=")
+            .ok_or_else(|| create_format_error("expected a proof"))?;
+        let proof = BASE64_STANDARD.decode(proof).ok().and_then(|proof| proof.try_into().ok());
+        let mut client_key: [u8; 32] =
+            proof.ok_or_else(|| create_format_error("expected a proof of 32 bytes"))?;
+
+        let message = format!("{},{},{without_proof}", self.client_first_bare, self.server_first);
+        let sign = |key| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message.as_bytes());
+        let client_signature = sign(&self.verifier.stored_key);
+        client_key.iter_mut().zip(client_signature.as_ref()).for_each(|(byte, mask)| *byte ^= mask);
+        let stored_key = digest::digest(&digest::SHA256, &client_key);
+        let is_valid: bool = stored_key.as_ref().ct_eq(&self.verifier.stored_key).into();
+        Ok(is_valid
+            .then(|| format!("v={}", BASE64_STANDARD.encode(sign(&self.verifier.server_key)))))
+    }
+}
+
+pub fn generate_nonce() -> String {
+    BASE64_STANDARD.encode(rand::random::<[u8; 18]>())
+}
+
+fn create_format_error(detail: &str) -> SqlError {
+    sql_error!(PROTOCOL_VIOLATION, "malformed SCRAM message: {detail}")
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_sql_types::SqlState;
+    use rand::{Rng, SeedableRng};
+    use ring::pbkdf2;
+
+    use super::*;
+
+    // The example exchange of RFC 7677, section 3.
+    const CLIENT_FIRST: &str = "n,,n=user,r=rOprNGfwEbeRWgbNEkqO";
+    const SERVER_NONCE: &str = "%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
+    const CLIENT_FINAL: &str = "c=biws,r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0,\
+        p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
+
+    fn create_verifier(password: &str) -> ScramVerifier {
+        let salt = BASE64_STANDARD.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap();
+        let mut key = [0; 32];
+        let iterations = 4096.try_into().unwrap();
+        pbkdf2::derive(
+            pbkdf2::PBKDF2_HMAC_SHA256,
+            iterations,
+            &salt,
+            password.as_bytes(),
+            &mut key,
+        );
+        let sign =
+            |text: &str| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), text.as_bytes());
+        let stored_key = digest::digest(&digest::SHA256, sign("Client Key").as_ref());
+        ScramVerifier {
+            iteration_count: 4096,
+            salt: salt.try_into().unwrap(),
+            stored_key: stored_key.as_ref().try_into().unwrap(),
+            server_key: sign("Server Key").as_ref().try_into().unwrap(),
+        }
+    }
+
+    fn run_exchange(verifier: &ScramVerifier, nonce: &str) -> SqlResult<Option<String>> {
+        ScramExchange::new(verifier, CLIENT_FIRST, nonce)?.verify_proof(CLIENT_FINAL)
+    }
+
+    #[test]
+    fn accepts_only_the_right_password_and_nonce() {
+        let verifier = create_verifier("pencil");
+        let expected = "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=".to_owned();
+        assert_eq!(run_exchange(&verifier, SERVER_NONCE), Ok(Some(expected)));
+        assert_eq!(run_exchange(&create_verifier("pen"), SERVER_NONCE), Ok(None));
+        assert_eq!(
+            run_exchange(&verifier, "other").unwrap_err().state,
+            SqlState::PROTOCOL_VIOLATION
+        );
+    }
+
+    #[test]
+    fn rejects_every_mutated_exchange() {
+        let verifier = create_verifier("pencil");
+        let mut random = rand::rngs::StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let mut messages = [CLIENT_FIRST.to_owned(), CLIENT_FINAL.to_owned()];
+            let message = &mut messages[random.random_range(0..2)];
+            let index = random.random_range(0..message.len());
+            match random.random_range(0..3) {
+                0 => message.truncate(index),
+                1 => message.insert(index, ','),
+                _ => message.insert(index, random.random()),
+            }
+            let result = ScramExchange::new(&verifier, &messages[0], SERVER_NONCE)
+                .and_then(|exchange| exchange.verify_proof(&messages[1]));
+            assert!(!matches!(result, Ok(Some(_))), "accepted {messages:?}");
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! A client's socket and its unprocessed input.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use celldb_sql_types::{SqlError, sql_error};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio_rustls::TlsAcceptor;
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// The limit on the input of all connections together. Input up to [`SMALL_INPUT_BYTES`] per
+/// connection is always accepted.
+const MAX_TOTAL_INPUT_BYTES: usize = 1 << 30;
+pub const SMALL_INPUT_BYTES: usize = 16 << 10;
+
+/// How long a closing connection discards input. Closing a socket with unread input sends a reset,
+/// which can destroy the error message before the client reads it.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+thread_local! {
+    /// Connections share one read buffer, so that an idle one has none.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+    static TOTAL_INPUT_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Why a connection ends.
+#[derive(Debug)]
+pub enum ConnectionEnd {
+    /// The client is gone, or needs no answer.
+    Closed,
+    /// The client gets this error with severity FATAL.
+    Error(SqlError),
+}
+
+impl From<io::Error> for ConnectionEnd {
+    fn from(_: io::Error) -> Self {
+        Self::Closed
+    }
+}
+
+impl From<SqlError> for ConnectionEnd {
+    fn from(error: SqlError) -> Self {
+        Self::Error(error)
+    }
+}
+
+pub trait Socket: AsyncRead + AsyncWrite + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
+
+pub struct ClientStream {
+    socket: Box<dyn Socket>,
+    input: Vec<u8>,
+    /// This connection's share of `TOTAL_INPUT_BYTES`: `input` and the request in flight.
+    charged_bytes: usize,
+}
+
+impl ClientStream {
+    pub fn new(socket: impl Socket + 'static) -> Self {
+        Self { socket: Box::new(socket), input: Vec::new(), charged_bytes: 0 }
+    }
+
+    pub fn get_input(&self) -> &[u8] {
+        &self.input
+    }
+
+    /// Removes the first `length` bytes of the input. They stay charged until
+    /// [`release_taken_input`](Self::release_taken_input).
+    pub fn take_input(&mut self, length: usize) -> Bytes {
+        let rest = self.input.split_off(length);
+        std::mem::replace(&mut self.input, rest).into()
+    }
+
+    pub fn release_taken_input(&mut self) {
+        self.set_charge(self.input.len());
+    }
+
+    /// Appends at least one byte to the input. It is cancel safe.
+    pub async fn read_input(&mut self) -> Result<(), ConnectionEnd> {
+        let length = poll_fn(|context| {
+            READ_BUFFER.with_borrow_mut(|buffer| {
+                let mut buffer = ReadBuf::new(buffer);
+                ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+                self.input.extend_from_slice(buffer.filled());
+                Poll::Ready(io::Result::Ok(buffer.filled().len()))
+            })
+        })
+        .await?;
+        if length == 0 {
+            return Err(ConnectionEnd::Closed);
+        }
+        self.set_charge(self.charged_bytes + length);
+        Ok(())
+    }
+
+    /// Fails if this connection has much input while the gateway has too much.
+    pub fn check_input_budget(&self) -> Result<(), SqlError> {
+        if self.input.len() <= SMALL_INPUT_BYTES || TOTAL_INPUT_BYTES.get() <= MAX_TOTAL_INPUT_BYTES
+        {
+            return Ok(());
+        }
+        Err(sql_error!(
+            INSUFFICIENT_RESOURCES,
+            "the gateway already holds {MAX_TOTAL_INPUT_BYTES} bytes of requests"
+        ))
+    }
+
+    pub async fn write_output(&mut self, data: &[u8]) -> io::Result<()> {
+        self.socket.write_all(data).await?;
+        self.socket.flush().await
+    }
+
+    pub async fn start_tls(&mut self, acceptor: &TlsAcceptor) -> io::Result<()> {
+        let socket = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+        self.socket = Box::new(acceptor.accept(socket).await?);
+        Ok(())
+    }
+
+    /// Writes `data` and closes the connection.
+    pub async fn close(mut self, data: &[u8]) {
+        let linger = async {
+            self.write_output(data).await?;
+            self.socket.shutdown().await?;
+            tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await
+        };
+        let _ = tokio::time::timeout(LINGER_TIMEOUT, linger).await;
+    }
+
+    fn set_charge(&mut self, bytes: usize) {
+        TOTAL_INPUT_BYTES.set(TOTAL_INPUT_BYTES.get() + bytes - self.charged_bytes);
+        self.charged_bytes = bytes;
+    }
+}
+
+impl Drop for ClientStream {
+    fn drop(&mut self) {
+        self.set_charge(0);
+    }
+}
