@@ -3,12 +3,17 @@
 //! The workloads use only the PostgreSQL protocol and ordinary SQL, so other systems can run the
 //! same tests.
 
+mod arguments;
 mod commands;
 pub mod cpu;
+pub mod history;
 pub mod postgres;
 mod progress;
+mod runtime;
 pub mod sale;
+mod table;
 mod timer;
 
 pub use commands::bench::{BenchArgs, run_bench};
-pub use commands::run_local;
+pub use runtime::run_local;
+pub use table::Incidents;

@@ -20,7 +20,7 @@ pub enum Operation {
 pub type BankTransaction = Transaction<Operation>;
 
 /// The tables after the last transaction, read in one snapshot.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FinalState {
     pub balances: Vec<i64>,
     pub transfer_ids: Vec<u64>,

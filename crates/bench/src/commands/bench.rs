@@ -5,8 +5,9 @@ use std::time::Instant;
 
 use anyhow::ensure;
 
-use super::{UrlArgs, print_report, run_local};
+use super::{UrlArgs, print_report};
 use crate::cpu::ServerProcess;
+use crate::run_local;
 use crate::sale::{Sale, SaleOptions, SaleReport};
 
 #[derive(Debug, clap::Args)]

@@ -3,17 +3,14 @@
 pub mod bench;
 
 use std::fmt::Display;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 
 use crate::postgres::DatabaseUrl;
-
-/// Bounds the threads that derive SCRAM keys when thousands of clients reconnect at once.
-const MAX_BLOCKING_THREADS: usize = 2;
 
 #[derive(Debug, clap::Args)]
 struct UrlArgs {
@@ -44,32 +41,12 @@ impl UrlArgs {
     }
 }
 
-/// Returns `T` as parsed from an empty command line.
-pub(crate) fn get_default_arguments<T: clap::Args + clap::FromArgMatches>() -> T {
-    let matches = T::augment_args(clap::Command::new("defaults")).get_matches_from(["defaults"]);
-    T::from_arg_matches(&matches).expect("every argument has a default")
-}
-
-/// Runs `future` on a new single-threaded runtime that supports `spawn_local`.
-pub fn run_local<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    // Every database needs at least one socket, and the usual soft limit is 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise the limit on open files")?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
-        .build()?;
-    tokio::task::LocalSet::new().block_on(&runtime, future)
-}
-
 /// Prints `report` on standard output, and returns the exit code for `passed`.
 fn print_report(
     report: &(impl Display + Serialize),
     is_json: bool,
     passed: bool,
 ) -> anyhow::Result<ExitCode> {
-    use std::io::Write;
     let mut output = std::io::stdout().lock();
     if is_json {
         writeln!(output, "{}", serde_json::to_string(report)?)?;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use super::startup::open_connection;
 use super::{Connection, DatabaseUrl, QueryError, Statement};
 
+const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
 
@@ -73,6 +74,15 @@ impl Client {
                 .inspect_err(|_| self.leave_host(index))?,
         };
         Ok(&mut self.connection.insert((connection, index)).0)
+    }
+
+    /// Runs the idempotent `action`, with retries for a minute. For set-up and audits.
+    pub async fn run_with_retries<T>(
+        &mut self,
+        mut action: impl AsyncFnMut(&mut Connection) -> Result<T, QueryError>,
+    ) -> Result<T, QueryError> {
+        let deadline = Instant::now() + MAINTENANCE_TIMEOUT;
+        retry_until(deadline, async || action(self.connect().await?).await).await
     }
 
     /// Closes the connection, which rolls back any open transaction.

@@ -5,6 +5,9 @@ use std::io;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::backend::ErrorResponseBody;
 
+pub const UNIQUE_VIOLATION: &str = "23505";
+pub const CHECK_VIOLATION: &str = "23514";
+
 #[derive(Debug, thiserror::Error)]
 pub enum QueryError {
     #[error("{sqlstate}: {message}")]

@@ -11,7 +11,7 @@ mod url;
 
 pub use client::{Client, ClientOptions, retry_until};
 pub use connection::{Connection, Row, Statement, StatementResult};
-pub use error::QueryError;
+pub use error::{CHECK_VIOLATION, QueryError, UNIQUE_VIOLATION};
 pub use url::DatabaseUrl;
 
 /// Starts a transaction. Every connection prepares this statement.

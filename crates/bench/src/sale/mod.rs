@@ -24,15 +24,15 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 pub use options::SaleOptions;
 pub use report::{AuditReport, LoadReport, SaleReport};
-pub use statistics::{Incidents, LatencySummary, PerKind};
+pub use statistics::{LatencySummary, PerKind};
 use timeline::Timeline;
 pub use timeline::{Observer, TimelineInterval};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use worker::{Command, Event, Plan, Worker};
 
-use crate::commands::run_local;
 use crate::postgres::{DatabaseUrl, QueryError};
 use crate::progress::Progress;
+use crate::run_local;
 
 /// Keeps each thread under about a quarter of a core, so that it adds little latency.
 const REQUESTS_PER_THREAD: f64 = 8000.0;

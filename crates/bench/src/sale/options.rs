@@ -6,6 +6,7 @@ use anyhow::ensure;
 use serde::{Serialize, Serializer};
 
 use super::dataset::MERCHANT_COUNT;
+use crate::arguments::{get_default_arguments, parse_seconds};
 
 /// The workload. The defaults define the sale, and stay the same between versions.
 #[derive(Clone, Debug, clap::Args, Serialize)]
@@ -71,7 +72,7 @@ pub struct SaleOptions {
 
 impl Default for SaleOptions {
     fn default() -> Self {
-        crate::commands::get_default_arguments()
+        get_default_arguments()
     }
 }
 
@@ -105,12 +106,6 @@ impl SaleOptions {
         }
         Ok(())
     }
-}
-
-pub(crate) fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
-    let seconds: f64 = text.parse()?;
-    ensure!((0.0..=1e7).contains(&seconds), "expected from 0 to 10000000 seconds");
-    Ok(Duration::from_secs_f64(seconds))
 }
 
 fn serialize_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::statistics::{Incidents, LatencySummary, PerKind, Statistics};
+use super::statistics::{LatencySummary, PerKind, Statistics};
 use super::worker::Plan;
 use super::{SaleOptions, TimelineInterval};
+use crate::table::{Incidents, write_counts, write_field};
 
 /// The p99 objective for pipelined payments and for look-ups, on one machine.
 const LATENCY_OBJECTIVE_MS: f64 = 10.0;
@@ -141,29 +142,29 @@ impl fmt::Display for SaleReport {
         let load = &self.load;
         write_latencies(formatter, "latency, ms", &load.latency)?;
         write_latencies(formatter, "dark gateway's clients", &load.dark_gateway_latency)?;
-        let mut write_line = |label: &str, value: String| writeln!(formatter, "{label:<24}{value}");
-        write_line("databases", load.database_count.to_string())?;
+        write_field(formatter, "databases", load.database_count)?;
         let rates = format!("{:.0} of {:.0} offered", load.achieved_rate, load.offered_rate);
-        write_line("requests per second", rates)?;
+        write_field(formatter, "requests per second", rates)?;
         if !load.server_cpu_us.is_empty() {
-            let parts = load.server_cpu_us.iter().map(|(label, time)| format!("{label} {time:.1}"));
+            let parts: Vec<_> = load
+                .server_cpu_us
+                .iter()
+                .map(|(label, time)| format!("{label}: {time:.1}"))
+                .collect();
             let total: f64 = load.server_cpu_us.values().sum();
-            write_line("server CPU per request", format!("{total:.1} µs ({})", join(parts)))?;
+            write_field(
+                formatter,
+                "server CPU per request",
+                format!("{total:.1} µs ({})", parts.join(", ")),
+            )?;
         }
-        write_line("client CPU per request", format!("{:.1} µs", load.client_cpu_us))?;
-        let retries = load.retries.iter().map(|(label, count)| format!("{count} after {label}"));
-        write_line("retries", if load.retries.is_empty() { "0".into() } else { join(retries) })?;
-        write_line("audited rows", self.audit.row_count.to_string())?;
-        for (label, incidents) in self.list_incidents() {
-            write_line(label, incidents.count.to_string())?;
-            incidents.examples.iter().try_for_each(|example| write_line("", example.clone()))?;
-        }
-        Ok(())
+        write_field(formatter, "client CPU per request", format!("{:.1} µs", load.client_cpu_us))?;
+        write_counts(formatter, "retries", &load.retries)?;
+        write_field(formatter, "audited rows", self.audit.row_count)?;
+        self.list_incidents()
+            .iter()
+            .try_for_each(|(label, incidents)| write_field(formatter, label, incidents))
     }
-}
-
-fn join(parts: impl Iterator<Item = String>) -> String {
-    parts.collect::<Vec<_>>().join(", ")
 }
 
 fn write_latencies(

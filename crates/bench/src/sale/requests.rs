@@ -5,10 +5,10 @@ use std::cell::RefCell;
 use super::dataset::{Cents, Payment};
 use super::model::{AccountRead, LedgerRow, TenantModel};
 use super::sql;
-use crate::postgres::{BEGIN, COMMIT, Connection, QueryError, Row, StatementResult};
+use crate::postgres::{
+    BEGIN, CHECK_VIOLATION, COMMIT, Connection, QueryError, Row, StatementResult, UNIQUE_VIOLATION,
+};
 
-const UNIQUE_VIOLATION: &str = "23505";
-const CHECK_VIOLATION: &str = "23514";
 /// Half of the look-ups select among this many of the newest payments.
 const RECENT_PAYMENT_COUNT: u32 = 8;
 /// The command tags of a payment's statements, without the interactive balance read.

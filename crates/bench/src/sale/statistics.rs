@@ -7,28 +7,7 @@ use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use super::schedule::Operation;
-
-/// Bounds the messages kept from a run in which everything fails.
-const MAX_EXAMPLE_COUNT: usize = 10;
-
-/// A count of events, with the first few descriptions.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct Incidents {
-    pub count: u64,
-    pub examples: Vec<String>,
-}
-
-impl Incidents {
-    pub fn record(&mut self, description: String) {
-        self.merge(&Self { count: 1, examples: vec![description] });
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        self.count += other.count;
-        let free_count = MAX_EXAMPLE_COUNT - self.examples.len();
-        self.examples.extend(other.examples.iter().take(free_count).cloned());
-    }
-}
+use crate::table::Incidents;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct LatencySummary {

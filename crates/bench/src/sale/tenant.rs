@@ -16,9 +16,6 @@ use super::schedule::{Operation, Request};
 use super::{SaleOptions, audit, setup, sql};
 use crate::postgres::{Client, ClientOptions, DatabaseUrl, QueryError, retry_until};
 
-/// Limits the retries of set-up and audit.
-const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
-
 pub struct Tenant {
     pub name: String,
     /// Whether this tenant's clients start on a gateway of the zone that goes dark.
@@ -79,14 +76,14 @@ impl Tenant {
     ) -> Result<(), QueryError> {
         let model = self.model.borrow().clone();
         let mut loader = self.prototype.create_sibling(ClientOptions::default());
-        let load = async || setup::load_tenant(loader.connect().await?, &model).await;
-        retry_until(Instant::now() + MAINTENANCE_TIMEOUT, load).await?;
+        loader
+            .run_with_retries(async |connection| setup::load_tenant(connection, &model).await)
+            .await?;
         loader.disconnect();
         self.target_pool_size.set(pool_size);
         for _ in 0..pool_size {
             let mut client = self.prototype.create_sibling(self.client_options);
-            let connect = async || client.connect().await.map(drop);
-            retry_until(Instant::now() + MAINTENANCE_TIMEOUT, connect).await?;
+            client.run_with_retries(async |_| Ok(())).await?;
             self.spawn_client(client, recorder);
         }
         Ok(())
@@ -96,8 +93,9 @@ impl Tenant {
     pub async fn audit(&self) -> Result<u64, QueryError> {
         let mut client = self.prototype.create_sibling(ClientOptions::default());
         let mut model = self.model.borrow().clone();
-        let audit = async || audit::audit_tenant(client.connect().await?, &mut model).await;
-        retry_until(Instant::now() + MAINTENANCE_TIMEOUT, audit).await
+        client
+            .run_with_retries(async |connection| audit::audit_tenant(connection, &mut model).await)
+            .await
     }
 
     pub fn submit(&self, request: Request) {
