@@ -1,0 +1,46 @@
+//! A log node: it stores log replicas, page files and the cell map.
+//!
+//! This crate connects [`LogServer`] to sockets, timers and four threads that wait for the disk:
+//! one for group commits, one for log maintenance, one for pages and one for checkpoints.
+
+mod driver;
+mod page_thread;
+mod worker;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use celldb_config::RegionConfig;
+use celldb_protocol::BootId;
+use celldb_replication::{LogServer, LogServerOptions, count_ticks};
+use celldb_storage::{FileDisk, LogOptions, LogStore, PageOptions, PageService};
+use celldb_transport::Network;
+
+use crate::driver::Driver;
+use crate::page_thread::PageThread;
+
+/// Runs the log node named `node_name` on the current `LocalSet`. It returns only an error, which
+/// includes any failed write: after one, the content of the disk is unknown until it is reopened.
+pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
+    let (cell, node) = config.get_node(node_name)?;
+    let settings = &cell.settings;
+    let network = Network::bind(&config, node_name)?;
+    let open_disk = |name| FileDisk::open(&node.data_dir.join(name)).map(Arc::new);
+    let (store, report) =
+        LogStore::open(open_disk("log")?, LogOptions::default()).context("cannot open the log")?;
+    let pages = PageService::open(open_disk("pages")?, PageOptions::default())
+        .context("cannot open the page files")?;
+    tracing::info!(is_empty = report.is_empty, is_damaged = report.is_damaged, "opened the log");
+
+    let options = LogServerOptions {
+        node: node.id,
+        boot: BootId(rand::random()),
+        failure_timeout: count_ticks(settings.get_failure_timeout()),
+        replace_delay: count_ticks(settings.get_replace_delay()),
+        log_limit_bytes: settings.get_log_disk_limit_bytes(),
+    };
+    let initial_map =
+        celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
+    let server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
+    Driver::new(&network, server, PageThread::start(pages)?)?.run().await
+}

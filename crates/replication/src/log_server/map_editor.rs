@@ -1,0 +1,96 @@
+//! Changes to the cell map, on the log node that owns the map's log.
+
+use std::sync::Arc;
+
+use celldb_placement::apply_change;
+use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
+use celldb_protocol::{CellMap, Lsn, NodeId, Round};
+
+use super::LogServerError;
+use super::map_pages::MapPages;
+use crate::{Outbox, Writer};
+
+/// Requests past this bound are dropped. Their clients send them again.
+const MAX_WAITING_REPLY_COUNT: usize = 1024;
+
+/// Changes that are committed together, with the replies that wait for them.
+#[derive(Debug)]
+struct Batch {
+    lsn: Lsn,
+    round: Round,
+    map: Arc<CellMap>,
+    replies: Vec<(NodeId, MapMessage)>,
+}
+
+#[derive(Debug)]
+pub(super) struct MapEditor {
+    pages: MapPages,
+    stored_version: u64,
+    /// The map with every accepted change, committed or not.
+    map: Arc<CellMap>,
+    replies: Vec<(NodeId, MapMessage)>,
+    /// At most one batch is in flight, so the map is encoded once per quorum round at most.
+    batch: Option<Batch>,
+}
+
+impl MapEditor {
+    /// Starts from `pages`, read at or after this epoch's marker, or in a new cell from `initial_map`.
+    pub fn new(pages: MapPages, initial_map: &Arc<CellMap>) -> Result<Self, LogServerError> {
+        let stored_map = pages.decode_map()?;
+        let stored_version = stored_map.as_ref().map_or(0, |map| map.version);
+        let map = stored_map.map_or_else(|| initial_map.clone(), Arc::new);
+        Ok(Self { pages, stored_version, map, replies: Vec::new(), batch: None })
+    }
+
+    pub fn get_uncommitted_map(&self) -> &Arc<CellMap> {
+        &self.map
+    }
+
+    pub fn apply_change(&mut self, change: &MapChange) -> ChangeOutcome {
+        if *change != MapChange::ReadVersion {
+            match apply_change(&self.map, change) {
+                Ok(map) => self.map = Arc::new(map),
+                Err(error) => return ChangeOutcome::Rejected(error),
+            }
+        }
+        ChangeOutcome::Applied { version: self.map.version }
+    }
+
+    pub fn handle_request(&mut self, client: NodeId, request_id: u64, change: &MapChange) {
+        if self.replies.len() < MAX_WAITING_REPLY_COUNT {
+            let outcome = self.apply_change(change);
+            self.replies.push((client, MapMessage::ChangeReply { request_id, outcome }));
+        }
+    }
+
+    /// Completes the batch in flight and starts the next. Returns the map that has committed.
+    ///
+    /// Every reply, even a rejection, waits for a round that was sent after its request arrived.
+    pub fn poll(&mut self, writer: &mut Writer, outbox: &mut Outbox) -> Option<Arc<CellMap>> {
+        let committed = self.batch.take_if(|batch| writer.has_confirmed(batch.lsn, batch.round));
+        if self.batch.is_none()
+            && (self.map.version > self.stored_version || !self.replies.is_empty())
+        {
+            self.start_batch(writer);
+        }
+        committed.map(|batch| {
+            batch.replies.into_iter().for_each(|(client, reply)| outbox.send_map(client, reply));
+            batch.map
+        })
+    }
+
+    fn start_batch(&mut self, writer: &mut Writer) {
+        if self.map.version > self.stored_version {
+            writer.append(self.pages.store_map(&self.map, writer.get_next_lsn()));
+            self.stored_version = self.map.version;
+        }
+        let (lsn, round) = (writer.get_next_lsn().previous(), writer.get_next_round());
+        writer.request_round(round);
+        self.batch = Some(Batch {
+            lsn,
+            round,
+            map: self.map.clone(),
+            replies: std::mem::take(&mut self.replies),
+        });
+    }
+}

@@ -1,0 +1,69 @@
+//! A log node's copy of the cell map.
+//!
+//! Committed maps spread between log nodes by version. After a restart the copy is used only once
+//! it is as new as a version that was read by quorum. Otherwise a node with a lost disk could vote
+//! in a generation that it had already helped to close.
+
+use std::sync::Arc;
+
+use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
+use celldb_protocol::{CellMap, NodeId};
+
+use super::environment::Environment;
+use crate::time::{RETRY_TICKS, Tick};
+
+#[derive(Debug, Default)]
+pub(super) struct MapFollower {
+    map: Option<Arc<CellMap>>,
+    /// The version that the quorum read returned.
+    required_version: Option<u64>,
+    next_request_at: Tick,
+}
+
+impl MapFollower {
+    pub fn get_map(&self) -> Option<&Arc<CellMap>> {
+        self.map
+            .as_ref()
+            .filter(|map| self.required_version.is_some_and(|version| map.version >= version))
+    }
+
+    /// Sends the quorum read to `map_owner`, unless it has been answered.
+    pub fn request_version(&self, map_owner: NodeId, environment: &mut Environment) {
+        if self.required_version.is_none() {
+            let request = MapMessage::Change {
+                request_id: environment.options.boot.0,
+                change: MapChange::ReadVersion,
+            };
+            environment.outbox.send_map(map_owner, request);
+        }
+    }
+
+    pub fn handle_change_reply(
+        &mut self,
+        request_id: u64,
+        outcome: &ChangeOutcome,
+        environment: &Environment,
+    ) {
+        if let ChangeOutcome::Applied { version } = outcome
+            && request_id == environment.options.boot.0
+        {
+            self.required_version.get_or_insert(*version);
+        }
+    }
+
+    /// Requests the map from `peer` if its `version` is newer.
+    pub fn observe_version(&mut self, peer: NodeId, version: u64, environment: &mut Environment) {
+        let known_version = self.map.as_ref().map_or(0, |map| map.version);
+        if version > known_version && environment.now >= self.next_request_at {
+            self.next_request_at = environment.now + RETRY_TICKS;
+            environment.outbox.send_map(peer, MapMessage::GetMap { known_version });
+        }
+    }
+
+    pub fn store_map(&mut self, map: Arc<CellMap>) {
+        if self.map.as_ref().is_none_or(|known_map| known_map.version < map.version) {
+            self.map = Some(map);
+            self.next_request_at = 0;
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A log node's part in owning the cell map: the takeover, then edits and repairs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
+use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, NodeId};
+use celldb_storage::PageCommand;
+
+use super::LogServerError;
+use super::environment::{Environment, LogServerOptions};
+use super::hosted_group::HostedGroup;
+use super::map_editor::MapEditor;
+use super::map_pages::MapPages;
+use super::repair::RepairCoordinator;
+use crate::{Message, Outbox, Owner, OwnerEvent};
+
+pub(super) struct MapOwner {
+    /// Follows the initial map only, because the placement of the map group never changes.
+    pub owner: Owner,
+    /// Present once this node serves the map group and has read the map from its own pages.
+    editor: Option<MapEditor>,
+    repairs: RepairCoordinator,
+}
+
+impl MapOwner {
+    pub fn new(options: &LogServerOptions, initial_map: Arc<CellMap>) -> Self {
+        Self {
+            owner: Owner::new(options.node, options.boot, options.failure_timeout, initial_map),
+            editor: None,
+            repairs: RepairCoordinator::new(options.node, options.boot, options.replace_delay),
+        }
+    }
+
+    /// Returns the node that owns the map according to the heartbeats.
+    pub fn find_owner(&self) -> Option<NodeId> {
+        let reports = self
+            .owner
+            .get_health()
+            .list_reports(GroupId::MAP, &self.owner.get_map().groups[&GroupId::MAP]);
+        reports
+            .filter(|report| report.is_owner_live)
+            .map(|report| report.promised)
+            .max()
+            .map(|epoch| epoch.node)
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        replica: NodeId,
+        group: GroupId,
+        body: LogBody,
+        outbox: &mut Outbox,
+    ) {
+        match group {
+            GroupId::MAP => {
+                self.owner.handle_message(replica, Message::Log(LogMessage { group, body }), outbox)
+            }
+            _ => self.repairs.handle_reply(replica, group, body, outbox),
+        }
+    }
+
+    pub fn handle_change(
+        &mut self,
+        client: NodeId,
+        request_id: u64,
+        change: &MapChange,
+        outbox: &mut Outbox,
+    ) {
+        match &mut self.editor {
+            Some(editor) => editor.handle_request(client, request_id, change),
+            None => outbox.send_map(
+                client,
+                MapMessage::ChangeReply {
+                    request_id,
+                    outcome: ChangeOutcome::NotOwner { owner: self.find_owner() },
+                },
+            ),
+        }
+    }
+
+    pub fn handle_pages(&mut self, lsn: Lsn, pages: &[Bytes]) -> Result<(), LogServerError> {
+        self.discard_stale_editor();
+        if self.editor.is_none()
+            && self
+                .owner
+                .get_writer(GroupId::MAP)
+                .is_some_and(|writer| writer.get_marker_lsn() == lsn)
+        {
+            self.editor = Some(MapEditor::new(MapPages::new(pages), self.owner.get_map())?);
+        }
+        Ok(())
+    }
+
+    /// `map` is the newest committed map, and `map_group` this node's replica of it, if any.
+    pub fn tick(
+        &mut self,
+        map: Option<&Arc<CellMap>>,
+        map_group: Option<&HostedGroup>,
+        environment: &mut Environment,
+    ) {
+        let has_usable_replica = map_group
+            .is_some_and(|group| group.is_voting() && group.get_page_progress().is_readable);
+        self.owner.set_available(has_usable_replica && !environment.is_disk_stalled());
+        self.owner.tick(&mut environment.outbox);
+        self.discard_stale_editor();
+
+        let applied_lsn = map_group.map(|group| group.get_page_progress().applied_lsn);
+        if self.editor.is_none()
+            && self
+                .owner
+                .get_writer(GroupId::MAP)
+                .is_some_and(|writer| Some(writer.get_marker_lsn()) == applied_lsn)
+        {
+            environment
+                .page_commands
+                .push(PageCommand::ReadDatabase { group: GroupId::MAP, database: DatabaseId::MAP });
+        }
+        if let Some(map) = map {
+            self.repairs.tick(
+                map,
+                self.editor.as_mut(),
+                self.owner.get_health(),
+                environment.now,
+                &mut environment.outbox,
+            );
+        }
+    }
+
+    /// Sends the accepted changes, and returns the map that has committed since the last call.
+    pub fn poll(&mut self, outbox: &mut Outbox) -> Option<Arc<CellMap>> {
+        self.discard_stale_editor();
+        let committed_map =
+            self.editor.as_mut()?.poll(self.owner.get_writer(GroupId::MAP)?, outbox);
+        self.owner.flush(outbox);
+        committed_map
+    }
+
+    /// An editor belongs to one epoch, since another node may change the map between two.
+    fn discard_stale_editor(&mut self) {
+        if self.owner.take_events().contains(&OwnerEvent::Lost(GroupId::MAP)) {
+            self.editor = None;
+        }
+    }
+}

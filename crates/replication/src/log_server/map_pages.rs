@@ -1,0 +1,55 @@
+//! The cell map as the pages of a database, so that checkpoints, catch-up and scrubbing serve it
+//! like any other data.
+
+use bytes::Bytes;
+use celldb_protocol::commit::CommitEncoder;
+use celldb_protocol::encoding::{decode, encode_into};
+use celldb_protocol::map::MAP_FORMAT_VERSION;
+use celldb_protocol::page::{PAGE_CONTENT_SIZE, stamp_page};
+use celldb_protocol::{CellMap, DatabaseId, Lsn, PAGE_SIZE, Page};
+
+use super::LogServerError;
+
+#[derive(Debug, Default)]
+pub(super) struct MapPages(Vec<Page>);
+
+impl MapPages {
+    pub fn new(pages: &[Bytes]) -> Self {
+        Self(pages.iter().filter_map(|page| page.first_chunk().copied()).collect())
+    }
+
+    /// Returns `None` in a new cell, whose map has never been written.
+    pub fn decode_map(&self) -> Result<Option<CellMap>, LogServerError> {
+        let content =
+            self.0.iter().map(|page| &page[..PAGE_CONTENT_SIZE]).collect::<Vec<_>>().concat();
+        match content.split_first() {
+            None => Ok(None),
+            Some((&MAP_FORMAT_VERSION, encoded_map)) => Ok(Some(decode(encoded_map)?)),
+            Some((&version, _)) => Err(LogServerError::UnsupportedMapVersion(version)),
+        }
+    }
+
+    /// Replaces the content with `map`, and returns the commit at `lsn` that does the same.
+    pub fn store_map(&mut self, map: &CellMap, lsn: Lsn) -> Bytes {
+        let mut content = vec![MAP_FORMAT_VERSION];
+        encode_into(map, &mut content);
+        let page_count = content.len().div_ceil(PAGE_CONTENT_SIZE).max(self.0.len());
+        content.resize(page_count * PAGE_CONTENT_SIZE, 0);
+        let mut encoder = CommitEncoder::new(DatabaseId::MAP, page_count as u32);
+        for (index, page_content) in content.chunks(PAGE_CONTENT_SIZE).enumerate() {
+            let before = self.0.get(index);
+            if before.is_some_and(|page| page.starts_with(page_content)) {
+                continue;
+            }
+            let mut page = [0; PAGE_SIZE];
+            page[..PAGE_CONTENT_SIZE].copy_from_slice(page_content);
+            stamp_page(&mut page, DatabaseId::MAP, index as u32, lsn);
+            encoder.add_page(index as u32, before, &page);
+            match self.0.get_mut(index) {
+                Some(stored_page) => *stored_page = page,
+                None => self.0.push(page),
+            }
+        }
+        encoder.finish()
+    }
+}

@@ -1,0 +1,75 @@
+//! Passing a full replica's committed records to its page service.
+
+use celldb_protocol::{GroupId, Lsn, NodeId};
+use celldb_storage::{PageCommand, PageProgress};
+
+use super::environment::Environment;
+
+/// Pages that are this many records behind the commit LSN are not offered for fetches.
+const MAX_CURRENT_LAG: u64 = 10_000;
+
+#[derive(Debug, Default)]
+pub(super) struct PageFeed {
+    /// `None` until the page service has loaded the group.
+    progress: Option<PageProgress>,
+    /// The last record passed to the page service.
+    fed_lsn: Lsn,
+    /// Whether the record after `fed_lsn` is committed but missing from the log.
+    is_blocked: bool,
+}
+
+impl PageFeed {
+    pub fn get_progress(&self) -> PageProgress {
+        self.progress.unwrap_or_default()
+    }
+
+    /// Returns the first record that the pages need from the log, unless they are being copied.
+    pub fn get_next_lsn(&self) -> Option<Lsn> {
+        self.progress.filter(|progress| progress.copy.is_none()).map(|_| self.fed_lsn.next())
+    }
+
+    pub fn is_current(&self, commit_lsn: Lsn) -> bool {
+        self.get_progress().is_readable
+            && !self.is_blocked
+            && commit_lsn.0.saturating_sub(self.fed_lsn.0) <= MAX_CURRENT_LAG
+    }
+
+    pub fn handle_progress(&mut self, progress: PageProgress) {
+        let is_continuous = self.progress.is_some_and(|previous| {
+            previous.copy.is_none() && previous.applied_lsn <= progress.applied_lsn
+        });
+        self.fed_lsn = if is_continuous {
+            self.fed_lsn.max(progress.applied_lsn)
+        } else {
+            progress.applied_lsn
+        };
+        self.progress = Some(progress);
+    }
+
+    pub fn start_copy(&mut self, group: GroupId, source: NodeId, environment: &mut Environment) {
+        tracing::info!(%group, %source, applied_lsn = %self.fed_lsn, "copying pages");
+        environment.page_commands.push(PageCommand::StartCopy { group, source });
+        self.progress.get_or_insert_default().copy = Some(Default::default());
+    }
+
+    /// Passes on records up to `commit_lsn`, about `max_bytes` at most. Returns their size.
+    pub fn feed_records(
+        &mut self,
+        group: GroupId,
+        commit_lsn: Lsn,
+        max_bytes: usize,
+        environment: &mut Environment,
+    ) -> usize {
+        let Some(first_lsn) = self.get_next_lsn().filter(|lsn| *lsn <= commit_lsn) else {
+            self.is_blocked = false;
+            return 0;
+        };
+        let records = environment.read_records(group, first_lsn, commit_lsn, max_bytes);
+        self.is_blocked = records.is_empty();
+        let Some(last_record) = records.last() else { return 0 };
+        self.fed_lsn = last_record.lsn;
+        let byte_count = records.iter().map(|record| record.payload.len()).sum();
+        environment.page_commands.push(PageCommand::Apply { group, records });
+        byte_count
+    }
+}

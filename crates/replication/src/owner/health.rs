@@ -1,0 +1,67 @@
+//! What the log nodes' heartbeats say about groups and their potential owners.
+
+use std::collections::BTreeMap;
+
+use celldb_protocol::heartbeat::{LogHeartbeat, ReplicaReport};
+use celldb_protocol::map::GroupPlacement;
+use celldb_protocol::{GroupId, NodeId};
+
+use crate::time::Tick;
+
+#[derive(Debug)]
+pub(crate) struct HealthView {
+    failure_timeout: Tick,
+    /// The latest heartbeat of each log node that has not timed out, and when it arrived.
+    heartbeats: BTreeMap<NodeId, (LogHeartbeat, Tick)>,
+    /// The owners that most log nodes hear from, and since when without interruption.
+    healthy_owners: BTreeMap<NodeId, Tick>,
+}
+
+impl HealthView {
+    pub fn new(failure_timeout: Tick) -> Self {
+        Self { failure_timeout, heartbeats: BTreeMap::new(), healthy_owners: BTreeMap::new() }
+    }
+
+    pub fn record_heartbeat(&mut self, log_node: NodeId, heartbeat: LogHeartbeat, now: Tick) {
+        self.heartbeats.insert(log_node, (heartbeat, now));
+    }
+
+    /// Expires heartbeats and recounts the votes on each owner's health.
+    pub fn update(&mut self, now: Tick) {
+        self.heartbeats.retain(|_, (_, received_at)| now - *received_at <= self.failure_timeout);
+        let mut vote_counts = BTreeMap::<NodeId, usize>::new();
+        for owner in self.heartbeats.values().flat_map(|(heartbeat, _)| &heartbeat.healthy_owners) {
+            *vote_counts.entry(*owner).or_default() += 1;
+        }
+        vote_counts.retain(|_, vote_count| *vote_count * 2 > self.heartbeats.len());
+        self.healthy_owners.retain(|owner, _| vote_counts.contains_key(owner));
+        for owner in vote_counts.into_keys() {
+            self.healthy_owners.entry(owner).or_insert(now);
+        }
+    }
+
+    pub fn get_healthy_since(&self, owner: NodeId) -> Option<Tick> {
+        self.healthy_owners.get(&owner).copied()
+    }
+
+    pub fn get_heartbeat(&self, log_node: NodeId) -> Option<&LogHeartbeat> {
+        self.heartbeats.get(&log_node).map(|(heartbeat, _)| heartbeat)
+    }
+
+    pub fn get_report(&self, log_node: NodeId, group: GroupId) -> Option<&ReplicaReport> {
+        let replicas = &self.get_heartbeat(log_node)?.replicas;
+        replicas
+            .binary_search_by_key(&group, |report| report.group)
+            .ok()
+            .map(|index| &replicas[index])
+    }
+
+    /// Iterates over the reports of the members of `group` that are reachable and voting.
+    pub fn list_reports(
+        &self,
+        group: GroupId,
+        placement: &GroupPlacement,
+    ) -> impl Iterator<Item = &ReplicaReport> {
+        placement.members.iter().filter_map(move |member| self.get_report(member.node, group))
+    }
+}

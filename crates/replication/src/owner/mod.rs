@@ -1,0 +1,292 @@
+//! The writers of one node.
+//!
+//! A compute node runs an owner for the placement groups, and a log node runs one for the cell
+//! map. First open, failover and handoff all end in the same [`Writer::start`].
+
+mod fetcher;
+mod health;
+mod succession;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use celldb_protocol::heartbeat::{GroupClaim, Heartbeat, LogHeartbeat, OwnerHeartbeat};
+use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
+use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber};
+
+use self::fetcher::Fetcher;
+pub(crate) use self::health::HealthView;
+use self::succession::Succession;
+use crate::time::Tick;
+use crate::{Message, Outbox, Writer};
+
+/// A takeover waits for two disk writes, so it is claimed for this many failure timeouts.
+const TAKEOVER_TIMEOUT_FACTOR: Tick = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OwnerEvent {
+    /// The group's writer has committed its marker.
+    Acquired(GroupId, Epoch),
+    /// A serving writer is gone. The outcome of its uncommitted records is unknown, and its
+    /// fetches never complete.
+    Lost(GroupId),
+    Fetched(FetchId, FetchedPages),
+}
+
+#[derive(Debug)]
+pub struct Owner {
+    node: NodeId,
+    boot: BootId,
+    failure_timeout: Tick,
+    map: Arc<CellMap>,
+    /// The groups whose succession order contains this node.
+    eligible_groups: Vec<GroupId>,
+    is_available: bool,
+    writers: BTreeMap<GroupId, Writer>,
+    /// The highest epoch that this process has used or been fenced by, per group.
+    highest_epochs: BTreeMap<GroupId, Epoch>,
+    health: HealthView,
+    succession: Succession,
+    fetcher: Fetcher,
+    fetch_count: u64,
+    events: Vec<OwnerEvent>,
+    now: Tick,
+}
+
+impl Owner {
+    pub fn new(node: NodeId, boot: BootId, failure_timeout: Tick, map: Arc<CellMap>) -> Self {
+        let mut owner = Self {
+            node,
+            boot,
+            failure_timeout,
+            map: Arc::default(),
+            eligible_groups: Vec::new(),
+            is_available: true,
+            writers: BTreeMap::new(),
+            highest_epochs: BTreeMap::new(),
+            health: HealthView::new(failure_timeout),
+            succession: Succession::new(node),
+            fetcher: Fetcher::default(),
+            fetch_count: 0,
+            events: Vec::new(),
+            now: 0,
+        };
+        owner.update_map(map);
+        owner
+    }
+
+    pub fn get_map(&self) -> &Arc<CellMap> {
+        &self.map
+    }
+
+    /// Adopts `map` if it is newer, and drops the writers of earlier generations.
+    pub fn update_map(&mut self, map: Arc<CellMap>) {
+        if map.version <= self.map.version {
+            return;
+        }
+        self.fetcher.zone = map.nodes.get(&self.node).map(|entry| entry.zone);
+        let eligible =
+            map.groups.iter().filter(|(_, placement)| placement.succession.contains(&self.node));
+        self.eligible_groups = eligible.map(|(group, _)| *group).collect();
+        for (group, placement) in &map.groups {
+            self.drive_writer(*group, |writer| {
+                writer.observe_epoch(Epoch::from_generation(placement.generation));
+                writer.update_placement(placement);
+            });
+        }
+        self.map = map;
+    }
+
+    /// An unavailable node claims nothing and starts no takeover, so that its groups move.
+    pub fn set_available(&mut self, is_available: bool) {
+        self.is_available = is_available;
+    }
+
+    /// Returns the writer of `group` if it is serving.
+    pub fn get_writer(&mut self, group: GroupId) -> Option<&mut Writer> {
+        self.writers.get_mut(&group).filter(|writer| writer.is_serving())
+    }
+
+    pub fn list_writers(&self) -> impl Iterator<Item = (GroupId, &Writer)> {
+        self.writers
+            .iter()
+            .filter(|(_, writer)| writer.is_serving())
+            .map(|(group, writer)| (*group, writer))
+    }
+
+    pub fn take_events(&mut self) -> Vec<OwnerEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Returns the heartbeat that the caller sends at a constant rate.
+    pub fn build_heartbeat(&self) -> OwnerHeartbeat {
+        let claims = self.writers.iter().filter_map(|(group, writer)| {
+            let is_serving = writer.is_serving();
+            let timeout =
+                self.failure_timeout * if is_serving { 1 } else { TAKEOVER_TIMEOUT_FACTOR };
+            let is_claimed = self.is_available && writer.count_unconfirmed_ticks() <= timeout;
+            is_claimed.then(|| GroupClaim { group: *group, epoch: writer.get_epoch(), is_serving })
+        });
+        OwnerHeartbeat { boot: self.boot, is_healthy: self.is_available, claims: claims.collect() }
+    }
+
+    pub fn handle_message(&mut self, sender: NodeId, message: Message, outbox: &mut Outbox) {
+        match message {
+            Message::Log(LogMessage { group, body: LogBody::Handoff { epoch } }) => {
+                self.accept_handoff(group, epoch, outbox)
+            }
+            Message::Log(LogMessage { group, body }) => {
+                self.drive_writer(group, |writer| writer.handle_reply(sender, body, outbox))
+            }
+            Message::Heartbeat(Heartbeat::Log(heartbeat)) => {
+                self.handle_heartbeat(sender, heartbeat)
+            }
+            Message::Transfer(TransferMessage::FetchReply { id, pages }) => {
+                let pages = self.fetcher.handle_reply(id, pages, &self.writers, self.now);
+                self.events.extend(pages.map(|pages| OwnerEvent::Fetched(id, pages)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends one round for every group that has records or barrier requests.
+    pub fn flush(&mut self, outbox: &mut Outbox) {
+        self.writers.values_mut().for_each(|writer| writer.flush(outbox));
+    }
+
+    pub fn tick(&mut self, outbox: &mut Outbox) {
+        self.now += 1;
+        self.health.update(self.now);
+        self.writers.values_mut().for_each(|writer| writer.tick(outbox));
+        self.fetcher.tick(&self.writers, self.now, outbox);
+        for index in 0..self.eligible_groups.len() {
+            let group = self.eligible_groups[index];
+            if self.can_start_writer(group)
+                && self.succession.should_take_over(group, &self.map, &self.health, self.now)
+            {
+                self.start_writer(group, outbox);
+            }
+        }
+    }
+
+    /// Starts a fetch that ends in [`OwnerEvent::Fetched`], with each page as of the commit LSN or
+    /// later if `min_lsn` is higher. Returns `None` if the group is not being served.
+    pub fn fetch_pages(
+        &mut self,
+        group: GroupId,
+        database: DatabaseId,
+        page_numbers: Vec<PageNumber>,
+        min_lsn: Lsn,
+        outbox: &mut Outbox,
+    ) -> Option<FetchId> {
+        let writer = self.writers.get(&group).filter(|writer| writer.is_serving())?;
+        self.fetch_count += 1;
+        let id = FetchId { boot: self.boot, sequence: self.fetch_count };
+        let min_lsn = min_lsn.clamp(writer.get_marker_lsn(), writer.get_commit_lsn());
+        let request =
+            Fetch { id, group, epoch: writer.get_epoch(), database, page_numbers, min_lsn };
+        self.fetcher.start(request, writer, self.now, outbox);
+        Some(id)
+    }
+
+    /// Iterates over the served groups that a node earlier in their succession order should get.
+    pub fn list_due_handoffs(&self) -> impl Iterator<Item = GroupId> {
+        self.list_writers()
+            .map(|(group, _)| group)
+            .filter(|group| self.find_successor(*group).is_some())
+    }
+
+    /// Gives `group` up and asks its successor to take over at once. Returns false, and does
+    /// nothing, if the handoff is no longer due.
+    pub fn hand_off(&mut self, group: GroupId, outbox: &mut Outbox) -> bool {
+        let epoch = self.get_writer(group).map(|writer| writer.get_epoch());
+        let Some((epoch, successor)) = epoch.zip(self.find_successor(group)) else { return false };
+        tracing::info!(%group, %successor, "handing off");
+        self.remove_writer(group, true);
+        self.succession.record_handoff(group, self.now);
+        outbox.send_log(successor, group, LogBody::Handoff { epoch });
+        true
+    }
+
+    pub(crate) fn get_health(&self) -> &HealthView {
+        &self.health
+    }
+
+    fn find_successor(&self, group: GroupId) -> Option<NodeId> {
+        self.succession.find_successor(
+            self.map.groups.get(&group)?,
+            &self.map,
+            &self.health,
+            self.now,
+        )
+    }
+
+    fn accept_handoff(&mut self, group: GroupId, epoch: Epoch, outbox: &mut Outbox) {
+        let is_current = self.eligible_groups.contains(&group) && {
+            let placement = &self.map.groups[&group];
+            placement.generation == epoch.generation && self.find_highest_epoch(group) <= epoch
+        };
+        if is_current && self.can_start_writer(group) {
+            self.highest_epochs.insert(group, epoch);
+            self.start_writer(group, outbox);
+        }
+    }
+
+    fn handle_heartbeat(&mut self, log_node: NodeId, heartbeat: LogHeartbeat) {
+        for report in &heartbeat.replicas {
+            self.drive_writer(report.group, |writer| writer.observe_epoch(report.promised));
+        }
+        self.health.record_heartbeat(log_node, heartbeat, self.now);
+    }
+
+    /// A known epoch of a later generation means that the map is out of date.
+    fn can_start_writer(&self, group: GroupId) -> bool {
+        self.is_available
+            && !self.writers.contains_key(&group)
+            && self
+                .highest_epochs
+                .get(&group)
+                .is_none_or(|epoch| epoch.generation <= self.map.groups[&group].generation)
+    }
+
+    fn start_writer(&mut self, group: GroupId, outbox: &mut Outbox) {
+        let placement = &self.map.groups[&group];
+        let counter = self.find_highest_epoch(group).counter + 1;
+        let epoch =
+            Epoch { generation: placement.generation, counter, node: self.node, boot: self.boot };
+        tracing::debug!(%group, %epoch, "starting takeover");
+        self.highest_epochs.insert(group, epoch);
+        self.succession.record_takeover(group, self.now);
+        self.writers.insert(group, Writer::start(group, epoch, placement, outbox));
+    }
+
+    fn find_highest_epoch(&self, group: GroupId) -> Epoch {
+        let reported_epochs =
+            self.health.list_reports(group, &self.map.groups[&group]).map(|report| report.promised);
+        reported_epochs.chain(self.highest_epochs.get(&group).copied()).max().unwrap_or_default()
+    }
+
+    /// Runs `action` on the group's writer, if any, and turns its change of state into an event.
+    fn drive_writer(&mut self, group: GroupId, action: impl FnOnce(&mut Writer)) {
+        let Some(writer) = self.writers.get_mut(&group) else { return };
+        let was_serving = writer.is_serving();
+        action(writer);
+        if let Some(fencing_epoch) = writer.get_fencing_epoch() {
+            tracing::info!(%group, epoch = %writer.get_epoch(), %fencing_epoch, "fenced");
+            self.highest_epochs.insert(group, fencing_epoch);
+            self.remove_writer(group, was_serving);
+        } else if writer.is_serving() && !was_serving {
+            tracing::info!(%group, epoch = %writer.get_epoch(), marker_lsn = %writer.get_marker_lsn(), "took over");
+            self.events.push(OwnerEvent::Acquired(group, writer.get_epoch()));
+        }
+    }
+
+    fn remove_writer(&mut self, group: GroupId, was_serving: bool) {
+        self.writers.remove(&group);
+        self.fetcher.cancel_group(group);
+        self.succession.record_release(group, self.now);
+        self.events.extend(was_serving.then_some(OwnerEvent::Lost(group)));
+    }
+}

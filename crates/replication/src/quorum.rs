@@ -1,0 +1,39 @@
+//! Quorum arithmetic.
+
+use celldb_protocol::log::LogSummary;
+
+/// The nine replicas of the cell map form the largest replica set.
+const MAX_MEMBER_COUNT: usize = 9;
+
+/// A majority: 4 of 6 and 5 of 9. It outnumbers one zone plus one node.
+pub(crate) const fn get_write_quorum(member_count: usize) -> usize {
+    member_count / 2 + 1
+}
+
+/// The fewest members that intersect every write quorum: 3 of 6 and 5 of 9.
+pub(crate) const fn get_read_quorum(member_count: usize) -> usize {
+    member_count + 1 - get_write_quorum(member_count)
+}
+
+/// Returns the highest value that at least `count` of `values` have reached, or the default value.
+pub(crate) fn find_quorum_value<T: Copy + Default + Ord>(
+    values: impl Iterator<Item = T>,
+    count: usize,
+) -> T {
+    let mut sorted = [T::default(); MAX_MEMBER_COUNT];
+    sorted.iter_mut().zip(values).for_each(|(slot, value)| *slot = value);
+    sorted.sort_unstable();
+    sorted[MAX_MEMBER_COUNT - count]
+}
+
+/// Returns the log that a takeover or a recovery continues: the one with the highest rank,
+/// committed and truncated as far as any of `logs` knows.
+pub(crate) fn select_log<'a>(logs: impl Iterator<Item = &'a LogSummary> + Clone) -> LogSummary {
+    let mut selected = logs.clone().max_by_key(|log| log.get_rank()).cloned().unwrap_or_default();
+    for log in logs {
+        selected.commit_lsn = selected.commit_lsn.max(log.commit_lsn);
+        selected.truncate_lsn = selected.truncate_lsn.max(log.truncate_lsn);
+    }
+    selected.tail.retain(|record| record.lsn > selected.commit_lsn);
+    selected
+}

@@ -1,0 +1,379 @@
+//! One node's copy of one group's log.
+//!
+//! - **LOG-1** A reply that depends on a write leaves only after that write is durable.
+//! - **LOG-2** The log is a prefix of the log of the last epoch in its history, except for holes at
+//!   or below the commit LSN. The records of a hole have been durable on a write quorum.
+//! - **LOG-3** A record is removed from the tail only if a later writer's history excludes it.
+//! - **LOG-4** After a restart the replica votes only once it has recovered from its peers.
+
+mod log;
+mod recovery;
+
+use std::collections::VecDeque;
+
+use celldb_protocol::history::EpochHistory;
+use celldb_protocol::log::{
+    Append, AppendReply, DiskClocks, Incarnation, Incarnations, LogBody, LogSummary,
+    RecoveryRequestId, ReplicaState,
+};
+use celldb_protocol::map::GroupPlacement;
+use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
+use celldb_storage::LogPosition;
+
+pub use self::log::{ReplicaLog, ReplicaMetadata};
+pub(crate) use self::log::{decode_metadata, encode_metadata};
+use self::recovery::Recovery;
+use crate::Outbox;
+
+/// The node's resources and state, as a replica needs them to handle one input.
+pub struct ReplicaContext<'a> {
+    pub log: &'a mut dyn ReplicaLog,
+    pub outbox: &'a mut Outbox,
+    pub disk_clocks: &'a DiskClocks,
+    pub is_disk_full: bool,
+    pub checkpoint_lsn: Lsn,
+    pub has_current_pages: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Mode {
+    /// Waiting for a cell map that was read by quorum after the restart.
+    Starting,
+    Recovering(Recovery),
+    Voting(Incarnation),
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct PendingReply {
+    position: LogPosition,
+    recipient: NodeId,
+    body: LogBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    node: NodeId,
+    group: GroupId,
+    mode: Mode,
+    generation: u32,
+    members: Vec<NodeId>,
+    metadata: ReplicaMetadata,
+    commit_lsn: Lsn,
+    /// Every record after `commit_lsn`.
+    tail: VecDeque<Record>,
+    /// The latest acknowledgement that has left the node.
+    acknowledged: Option<(Epoch, Lsn)>,
+    pending_replies: VecDeque<PendingReply>,
+    last_request: RecoveryRequestId,
+}
+
+impl Replica {
+    /// Creates a replica from what its disk held at the restart. It ignores all messages until
+    /// [`Self::update_placement`] is called.
+    pub fn open(
+        node: NodeId,
+        boot: BootId,
+        group: GroupId,
+        metadata: ReplicaMetadata,
+        commit_lsn: Lsn,
+        tail: Vec<Record>,
+    ) -> Self {
+        Self {
+            node,
+            group,
+            mode: Mode::Starting,
+            generation: 0,
+            members: Vec::new(),
+            metadata,
+            commit_lsn,
+            tail: tail.into(),
+            acknowledged: None,
+            pending_replies: VecDeque::new(),
+            last_request: RecoveryRequestId { boot, sequence: 0 },
+        }
+    }
+
+    /// Creates an empty replica of a group that this node has had no part in since its restart.
+    /// It has no votes to remember, so it needs no recovery when it becomes a member.
+    pub fn create(node: NodeId, boot: BootId, group: GroupId) -> Self {
+        Self {
+            mode: Mode::Retired,
+            ..Self::open(node, boot, group, ReplicaMetadata::default(), Lsn::ZERO, Vec::new())
+        }
+    }
+
+    pub fn get_state(&self) -> ReplicaState {
+        match self.mode {
+            Mode::Voting(_) => ReplicaState::Voting,
+            Mode::Retired => ReplicaState::Retired,
+            _ if self.metadata.is_complete => ReplicaState::Recovering,
+            _ => ReplicaState::Incomplete,
+        }
+    }
+
+    pub fn get_metadata(&self) -> &ReplicaMetadata {
+        &self.metadata
+    }
+
+    pub fn get_commit_lsn(&self) -> Lsn {
+        self.commit_lsn
+    }
+
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.tail.back().map_or(self.commit_lsn, |record| record.lsn)
+    }
+
+    pub fn has_pending_replies(&self) -> bool {
+        !self.pending_replies.is_empty()
+    }
+
+    /// Returns the lowest epoch that the replica accepts. A generation in the cell map acts as a
+    /// promise, so a replica that has lost its disk cannot forget that its generation was closed.
+    pub fn get_min_epoch(&self) -> Epoch {
+        self.metadata.promised.max(Epoch::from_generation(self.generation))
+    }
+
+    /// Follows the cell map. The first placement must have been read by quorum after the restart.
+    pub fn update_placement(&mut self, placement: &GroupPlacement, context: &mut ReplicaContext) {
+        let is_new_generation =
+            std::mem::replace(&mut self.generation, placement.generation) != placement.generation;
+        self.members = placement.members.iter().map(|member| member.node).collect();
+        match self.mode {
+            _ if placement.list_participants().all(|member| member.node != self.node) => {
+                self.mode = Mode::Retired
+            }
+            Mode::Starting => self.start_recovery(context),
+            Mode::Recovering(_) if is_new_generation => self.start_recovery(context),
+            Mode::Retired => {
+                let incarnation = Incarnation { generation: self.generation, counter: 0 };
+                self.metadata.incarnations.raise(self.node, incarnation);
+                self.start_voting(incarnation, context);
+            }
+            Mode::Recovering(_) | Mode::Voting(_) => {}
+        }
+    }
+
+    /// Records that the disk has turned out to be old, unless the replica has recovered since.
+    pub fn mark_incomplete(&mut self, log: &mut dyn ReplicaLog) {
+        if self.get_state() == ReplicaState::Recovering {
+            self.metadata.is_complete = false;
+            log.put_metadata(self.group, &self.metadata);
+        }
+    }
+
+    pub fn set_has_pages(&mut self, has_pages: bool, log: &mut dyn ReplicaLog) {
+        self.metadata.has_pages = has_pages;
+        log.put_metadata(self.group, &self.metadata);
+    }
+
+    /// Writes the tail again, after its copy on disk was found damaged.
+    pub fn rewrite_tail(&mut self, log: &mut dyn ReplicaLog) {
+        log.append_records(self.group, self.tail.make_contiguous(), self.commit_lsn);
+    }
+
+    /// Takes note that the writer of `epoch` has committed `lsn`.
+    pub fn observe_commit(&mut self, epoch: Epoch, lsn: Lsn, log: &mut dyn ReplicaLog) {
+        if self.metadata.history.get_last_epoch() == Some(epoch) {
+            self.extend_log(Lsn::ZERO, &[], lsn, log);
+        }
+    }
+
+    pub fn handle_message(&mut self, sender: NodeId, body: LogBody, context: &mut ReplicaContext) {
+        if matches!(self.mode, Mode::Starting | Mode::Retired) {
+            return;
+        }
+        match body {
+            LogBody::Prepare { epoch, incarnations } => {
+                self.handle_prepare(sender, epoch, &incarnations, context)
+            }
+            LogBody::Append(append) => self.handle_append(sender, append, context),
+            LogBody::Barrier { epoch, round } if self.admit_epoch(sender, epoch, context) => {
+                context.outbox.send_log(sender, self.group, LogBody::BarrierReply { epoch, round });
+            }
+            LogBody::Recover { request, incarnations } => {
+                self.handle_recover(sender, request, &incarnations, context)
+            }
+            LogBody::RecoverReply(reply) => self.handle_recover_reply(sender, *reply, context),
+            _ => {}
+        }
+    }
+
+    /// Sends the replies whose writes are covered by `durable_position` (LOG-1).
+    pub fn release_replies(&mut self, durable_position: LogPosition, outbox: &mut Outbox) {
+        while let Some(reply) =
+            self.pending_replies.pop_front_if(|reply| reply.position <= durable_position)
+        {
+            if let LogBody::AppendReply(AppendReply { epoch, durable_lsn: Some(lsn), .. }) =
+                reply.body
+            {
+                self.acknowledged = Some((epoch, lsn));
+            }
+            outbox.send_log(reply.recipient, self.group, reply.body);
+        }
+    }
+
+    fn handle_prepare(
+        &mut self,
+        writer: NodeId,
+        epoch: Epoch,
+        incarnations: &Incarnations,
+        context: &mut ReplicaContext,
+    ) {
+        self.merge_incarnations(incarnations, context);
+        if self.admit_epoch(writer, epoch, context) {
+            self.promise_epoch(epoch, context.log);
+            let promise = LogBody::Promise {
+                epoch,
+                incarnations: self.metadata.incarnations.clone(),
+                log: self.summarize_log(),
+            };
+            self.reply_when_durable(writer, promise, context);
+        }
+    }
+
+    fn handle_append(&mut self, writer: NodeId, append: Append, context: &mut ReplicaContext) {
+        let Append {
+            epoch,
+            round,
+            context: writer_context,
+            previous_lsn,
+            records,
+            commit_lsn,
+            truncate_lsn,
+        } = append;
+        if let Some((_, incarnations)) = writer_context.as_deref() {
+            self.merge_incarnations(incarnations, context);
+        }
+        if !self.admit_epoch(writer, epoch, context)
+            || !are_records_valid(self.group, previous_lsn.next(), &records)
+        {
+            return;
+        }
+        self.promise_epoch(epoch, context.log);
+        if let Some((history, _)) = writer_context.as_deref()
+            && self.metadata.history.get_last_epoch() != Some(epoch)
+        {
+            self.adopt_history(history, context.log);
+        }
+        let is_connected = self.metadata.history.get_last_epoch() == Some(epoch)
+            && previous_lsn <= self.get_last_lsn().max(commit_lsn);
+        if is_connected {
+            self.extend_log(previous_lsn, &records, commit_lsn, context.log);
+            self.advance_truncation(truncate_lsn, context.log);
+        }
+
+        // An append without records repeats the last acknowledgement, so that a slow disk does
+        // not delay the confirmation of an epoch.
+        let repeated = self
+            .acknowledged
+            .filter(|(acknowledged_epoch, _)| *acknowledged_epoch == epoch && records.is_empty());
+        let reply = LogBody::AppendReply(AppendReply {
+            epoch,
+            round,
+            incarnations: self.metadata.incarnations.clone(),
+            durable_lsn: is_connected.then(|| repeated.map_or(self.get_last_lsn(), |(_, lsn)| lsn)),
+            has_current_pages: context.has_current_pages,
+            checkpoint_lsn: context.checkpoint_lsn,
+            is_disk_full: context.is_disk_full,
+        });
+        match repeated {
+            Some(_) => context.outbox.send_log(writer, self.group, reply),
+            None => self.reply_when_durable(writer, reply, context),
+        }
+    }
+
+    /// Returns whether the replica may vote for `epoch`, and tells a fenced writer that it is.
+    fn admit_epoch(&self, writer: NodeId, epoch: Epoch, context: &mut ReplicaContext) -> bool {
+        let promised = self.get_min_epoch();
+        if epoch < promised {
+            context.outbox.send_log(writer, self.group, LogBody::Refusal { promised });
+        }
+        epoch >= promised && matches!(self.mode, Mode::Voting(_))
+    }
+
+    fn promise_epoch(&mut self, epoch: Epoch, log: &mut dyn ReplicaLog) {
+        if epoch > self.metadata.promised {
+            self.metadata.promised = epoch;
+            log.put_metadata(self.group, &self.metadata);
+        }
+    }
+
+    /// Removes the divergent records (LOG-3) before it stores `history`, so that a crash in
+    /// between cannot attribute them to the new epochs.
+    fn adopt_history(&mut self, history: &EpochHistory, log: &mut dyn ReplicaLog) {
+        let common_lsn =
+            self.metadata.history.find_common_lsn(history, self.commit_lsn, self.get_last_lsn());
+        self.tail.retain(|record| record.lsn <= common_lsn);
+        log.remove_suffix(self.group, common_lsn);
+        self.metadata.history = history.clone();
+        log.put_metadata(self.group, &self.metadata);
+    }
+
+    /// Adds the `records` that follow `previous_lsn` in the adopted history. If `previous_lsn` is
+    /// past the end of the log it must be committed, and the gap becomes a hole (LOG-2).
+    fn extend_log(
+        &mut self,
+        previous_lsn: Lsn,
+        records: &[Record],
+        commit_lsn: Lsn,
+        log: &mut dyn ReplicaLog,
+    ) {
+        let last_lsn = self.get_last_lsn().max(previous_lsn);
+        let new_records = &records[records.partition_point(|record| record.lsn <= last_lsn)..];
+        let last_lsn = new_records.last().map_or(last_lsn, |record| record.lsn);
+        self.commit_lsn = self.commit_lsn.max(commit_lsn.min(last_lsn));
+        self.tail.extend(new_records.iter().cloned());
+        self.tail.drain(..self.tail.partition_point(|record| record.lsn <= self.commit_lsn));
+        log.append_records(self.group, new_records, self.commit_lsn);
+    }
+
+    fn advance_truncation(&mut self, truncate_lsn: Lsn, log: &mut dyn ReplicaLog) {
+        let truncate_lsn = truncate_lsn.min(self.commit_lsn);
+        if truncate_lsn > self.metadata.truncate_lsn {
+            self.metadata.truncate_lsn = truncate_lsn;
+            self.metadata.history.remove_prefix(truncate_lsn);
+            log.put_metadata(self.group, &self.metadata);
+        }
+    }
+
+    fn summarize_log(&self) -> LogSummary {
+        LogSummary {
+            history: self.metadata.history.clone(),
+            truncate_lsn: self.metadata.truncate_lsn,
+            commit_lsn: self.commit_lsn,
+            tail: self.tail.iter().cloned().collect(),
+        }
+    }
+
+    fn reply_when_durable(&mut self, recipient: NodeId, body: LogBody, context: &ReplicaContext) {
+        self.pending_replies.push_back(PendingReply {
+            position: context.log.get_write_position(),
+            recipient,
+            body,
+        });
+    }
+
+    /// An earlier boot that crashed while it announced an incarnation can outrank this one. Its
+    /// votes would then be discarded for ever, so it recovers again with a higher incarnation.
+    fn merge_incarnations(&mut self, incarnations: &Incarnations, context: &mut ReplicaContext) {
+        if !self.metadata.incarnations.merge(incarnations) {
+            return;
+        }
+        context.log.put_metadata(self.group, &self.metadata);
+        if let Mode::Voting(incarnation)
+        | Mode::Recovering(Recovery { incarnation: Some(incarnation), .. }) = self.mode
+            && incarnation < self.metadata.incarnations.get(self.node)
+        {
+            self.start_recovery(context);
+        }
+    }
+}
+
+/// Returns whether `records` have consecutive LSNs from `first_lsn` and valid checksums.
+pub(crate) fn are_records_valid(group: GroupId, first_lsn: Lsn, records: &[Record]) -> bool {
+    records
+        .iter()
+        .zip(first_lsn.0..)
+        .all(|(record, lsn)| record.lsn == Lsn(lsn) && record.has_valid_checksum(group))
+}

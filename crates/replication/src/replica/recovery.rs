@@ -1,0 +1,195 @@
+//! Catching up after a restart.
+//!
+//! A rolled-back disk cannot detect itself, so every restart is treated as a loss of state. A
+//! recovery has two phases with the same quorum. The first learns the replica's last incarnation.
+//! The second announces a higher one and collects the peers' logs. A peer that acknowledges
+//! anything after that also reports the new incarnation, which voids the votes of the old one.
+
+use std::collections::BTreeMap;
+
+use celldb_protocol::log::{
+    DiskClocks, Incarnation, Incarnations, LogBody, RecoverReply, RecoveryRequestId, ReplicaState,
+};
+use celldb_protocol::{Lsn, NodeId};
+
+use super::{Mode, Replica, ReplicaContext, are_records_valid};
+use crate::quorum::{get_read_quorum, select_log};
+use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
+
+/// How long a cold start waits for every member before it proceeds with fewer.
+const GRACE_TICKS: Tick = 5 * TICKS_PER_SECOND;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Recovery {
+    /// The announced incarnation; `None` in the first phase.
+    pub incarnation: Option<Incarnation>,
+    replies: BTreeMap<NodeId, RecoverReply>,
+    elapsed: Tick,
+}
+
+/// What the recovering replica contributes to its own quorum, if it is a member.
+#[derive(Clone, Copy)]
+struct LocalState {
+    is_complete: bool,
+    last_lsn: Lsn,
+}
+
+impl Recovery {
+    /// Returns whether the replies contain every committed record and every counted promise.
+    fn has_quorum(
+        &self,
+        member_count: usize,
+        local: Option<LocalState>,
+        disk_clocks: &DiskClocks,
+    ) -> bool {
+        let read_quorum = get_read_quorum(member_count);
+        let voting_count =
+            self.replies.values().filter(|reply| reply.status == ReplicaState::Voting).count();
+        if voting_count >= read_quorum {
+            return true;
+        }
+
+        // A cold start: too few peers are voting, so disks that show no sign of loss count too.
+        let intact_replies = self.replies.iter().filter(|(peer, reply)| {
+            reply.status == ReplicaState::Recovering
+                && reply.disk_clocks.get(**peer) >= disk_clocks.get(**peer)
+        });
+        let intact_count = voting_count
+            + intact_replies.count()
+            + usize::from(local.is_some_and(|local| local.is_complete));
+        let responder_count = self.replies.len() + usize::from(local.is_some());
+        if responder_count == member_count {
+            let last_lsns = self.replies.values().map(|reply| reply.log.get_last_lsn());
+            let is_new_group =
+                last_lsns.chain(local.map(|local| local.last_lsn)).all(|lsn| lsn == Lsn::ZERO);
+            return intact_count >= read_quorum || is_new_group;
+        }
+        // One responder more than a read quorum tolerates one disk that is empty or secretly old.
+        self.elapsed >= GRACE_TICKS && responder_count > read_quorum && intact_count >= read_quorum
+    }
+}
+
+impl Replica {
+    pub(super) fn start_recovery(&mut self, context: &mut ReplicaContext) {
+        self.acknowledged = None;
+        self.start_phase(None, 0, context);
+    }
+
+    pub fn tick(&mut self, context: &mut ReplicaContext) {
+        let Mode::Recovering(recovery) = &mut self.mode else { return };
+        recovery.elapsed += 1;
+        if recovery.elapsed % (2 * GRACE_TICKS) == 0 {
+            let states: Vec<_> =
+                recovery.replies.iter().map(|(peer, reply)| (peer.0, reply.status)).collect();
+            tracing::warn!(group = %self.group, ?states, "cannot recover: too few members are reachable with their data");
+        }
+        if recovery.elapsed % RETRY_TICKS == 0 {
+            self.send_recover(context);
+        }
+    }
+
+    pub(super) fn handle_recover(
+        &mut self,
+        peer: NodeId,
+        request: RecoveryRequestId,
+        incarnations: &Incarnations,
+        context: &mut ReplicaContext,
+    ) {
+        self.merge_incarnations(incarnations, context);
+        let reply = RecoverReply {
+            request,
+            status: self.get_state(),
+            promised: self.metadata.promised,
+            incarnations: self.metadata.incarnations.clone(),
+            disk_clocks: context.disk_clocks.clone(),
+            log: self.summarize_log(),
+        };
+        self.reply_when_durable(peer, LogBody::RecoverReply(Box::new(reply)), context);
+    }
+
+    pub(super) fn handle_recover_reply(
+        &mut self,
+        peer: NodeId,
+        reply: RecoverReply,
+        context: &mut ReplicaContext,
+    ) {
+        self.merge_incarnations(&reply.incarnations, context);
+        let local = self.members.contains(&self.node).then(|| LocalState {
+            is_complete: self.metadata.is_complete,
+            last_lsn: self.get_last_lsn(),
+        });
+        let Mode::Recovering(recovery) = &mut self.mode else { return };
+        if reply.request != self.last_request
+            || !are_records_valid(self.group, reply.log.commit_lsn.next(), &reply.log.tail)
+        {
+            return;
+        }
+        recovery.replies.insert(peer, reply);
+        recovery.replies.retain(|peer, reply| {
+            reply.incarnations.get(*peer) >= self.metadata.incarnations.get(*peer)
+        });
+        if !recovery.has_quorum(self.members.len(), local, context.disk_clocks) {
+            return;
+        }
+        let (elapsed, replies) = (recovery.elapsed, std::mem::take(&mut recovery.replies));
+        match recovery.incarnation {
+            None => self.announce_incarnation(elapsed, context),
+            Some(incarnation) => self.finish_recovery(incarnation, &replies, context),
+        }
+    }
+
+    pub(super) fn start_voting(&mut self, incarnation: Incarnation, context: &mut ReplicaContext) {
+        self.mode = Mode::Voting(incarnation);
+        self.metadata.is_complete = true;
+        context.log.put_metadata(self.group, &self.metadata);
+    }
+
+    fn announce_incarnation(&mut self, elapsed: Tick, context: &mut ReplicaContext) {
+        let latest = self
+            .metadata
+            .incarnations
+            .get(self.node)
+            .max(Incarnation { generation: self.generation, counter: 0 });
+        let incarnation = Incarnation { counter: latest.counter + 1, ..latest };
+        self.metadata.incarnations.raise(self.node, incarnation);
+        self.start_phase(Some(incarnation), elapsed, context);
+    }
+
+    fn finish_recovery(
+        &mut self,
+        incarnation: Incarnation,
+        replies: &BTreeMap<NodeId, RecoverReply>,
+        context: &mut ReplicaContext,
+    ) {
+        let promised = replies.values().map(|reply| reply.promised).max().unwrap_or_default();
+        self.promise_epoch(promised, context.log);
+        let local_log = self.summarize_log();
+        let log = select_log(replies.values().map(|reply| &reply.log).chain([&local_log]));
+        self.adopt_history(&log.history, context.log);
+        self.extend_log(log.commit_lsn, &log.tail, log.commit_lsn, context.log);
+        self.advance_truncation(log.truncate_lsn, context.log);
+        self.start_voting(incarnation, context);
+        tracing::debug!(group = %self.group, last_lsn = %self.get_last_lsn(), "recovered");
+    }
+
+    fn start_phase(
+        &mut self,
+        incarnation: Option<Incarnation>,
+        elapsed: Tick,
+        context: &mut ReplicaContext,
+    ) {
+        self.last_request.sequence += 1;
+        self.mode = Mode::Recovering(Recovery { incarnation, replies: BTreeMap::new(), elapsed });
+        self.send_recover(context);
+    }
+
+    fn send_recover(&self, context: &mut ReplicaContext) {
+        for peer in self.members.iter().filter(|member| **member != self.node) {
+            let request = LogBody::Recover {
+                request: self.last_request,
+                incarnations: self.metadata.incarnations.clone(),
+            };
+            context.outbox.send_log(*peer, self.group, request);
+        }
+    }
+}

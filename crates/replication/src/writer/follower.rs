@@ -1,0 +1,57 @@
+//! What a writer knows about one replica.
+
+use celldb_protocol::map::Member;
+use celldb_protocol::{Lsn, Round};
+
+use crate::time::{TICKS_PER_SECOND, Tick};
+
+/// A replica that leaves a round unanswered for this long stops receiving records, which bounds
+/// the bytes in flight to a dark or slow node.
+const RESPONSE_TIMEOUT_TICKS: Tick = TICKS_PER_SECOND / 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Follower {
+    pub member: Member,
+    /// The last record sent while the replica receives every record, and the round in which that
+    /// stream began. `None` while it receives only probes.
+    pub stream: Option<(Lsn, Round)>,
+    /// The durable end of its log in this epoch, as reported by its current incarnation.
+    pub durable_lsn: Option<Lsn>,
+    pub confirmed_round: Round,
+    /// The oldest unanswered round and when it was sent.
+    pub unanswered: Option<(Round, Tick)>,
+    pub checkpoint_lsn: Lsn,
+    pub has_current_pages: bool,
+    pub is_disk_full: bool,
+}
+
+impl Follower {
+    pub fn new(member: Member) -> Self {
+        Self {
+            member,
+            stream: None,
+            durable_lsn: None,
+            confirmed_round: Round(0),
+            unanswered: None,
+            checkpoint_lsn: Lsn::ZERO,
+            has_current_pages: false,
+            is_disk_full: false,
+        }
+    }
+
+    pub fn confirm_round(&mut self, round: Round) {
+        self.confirmed_round = self.confirmed_round.max(round);
+        self.unanswered.take_if(|(unanswered_round, _)| *unanswered_round <= round);
+    }
+
+    pub fn is_responsive(&self, now: Tick) -> bool {
+        self.unanswered.is_none_or(|(_, sent_at)| now - sent_at < RESPONSE_TIMEOUT_TICKS)
+    }
+
+    /// Discards what an earlier incarnation reported, since the replica may have lost its disk.
+    pub fn discard_progress(&mut self) {
+        self.durable_lsn = None;
+        self.checkpoint_lsn = Lsn::ZERO;
+        self.has_current_pages = false;
+    }
+}
