@@ -5,6 +5,7 @@
 
 mod address;
 mod local;
+mod process;
 mod region;
 mod secret;
 mod security;
@@ -13,7 +14,8 @@ mod validation;
 
 pub use address::{Address, AddressError};
 pub use local::{LocalLayout, PortReservation};
-pub use region::{CellConfig, ConfigError, ControlConfig, NodeConfig, RegionConfig};
+pub use process::Process;
+pub use region::{CellConfig, ConfigError, ControlConfig, NodeConfig, RegionConfig, RouterConfig};
 pub use secret::Secret;
 pub use security::{SecurityConfig, TlsFiles};
 pub use settings::CellSettings;

@@ -73,8 +73,10 @@ impl LocalLayout {
                 name: "control".to_owned(),
                 zone: ZONES[0].to_owned(),
                 address: allocator.allocate_port(Ipv4Addr::LOCALHOST),
+                data_dir: data_dir.join("control"),
                 secret: Secret::generate(),
             },
+            routers: Vec::new(),
             cells,
         }
     }

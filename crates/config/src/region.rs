@@ -18,6 +18,8 @@ pub struct RegionConfig {
     #[serde(default)]
     pub security: SecurityConfig,
     pub control: ControlConfig,
+    #[serde(default)]
+    pub routers: Vec<RouterConfig>,
     pub cells: Vec<CellConfig>,
 }
 
@@ -27,8 +29,25 @@ pub struct ControlConfig {
     pub name: String,
     pub zone: String,
     pub address: Address,
-    /// Authenticates callers of the admin API.
+    /// Only locked, so that one control process runs per directory. Control stores nothing.
+    pub data_dir: PathBuf,
+    /// Authenticates callers of the admin API, and is the key from which passwords are derived.
     pub secret: Secret,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RouterConfig {
+    pub name: String,
+    pub zone: String,
+    /// Where the router accepts its routing table from control.
+    pub address: Address,
+    /// Where the router accepts PostgreSQL clients of any cell.
+    pub client_address: Address,
+    /// By cell name: where the router accepts PostgreSQL clients of only that cell.
+    #[serde(default)]
+    pub cell_addresses: BTreeMap<String, Address>,
+    pub data_dir: PathBuf,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,7 +113,9 @@ impl RegionConfig {
                 message: error.message().to_owned(),
             }
         })?;
-        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        for entry in config.list_paths_mut() {
+            *entry = path.with_file_name("").join(&entry);
+        }
         config.validate().map_err(|error| ConfigError::Invalid { path: path.to_owned(), error })?;
         Ok(config)
     }
@@ -135,22 +156,6 @@ impl RegionConfig {
             is_drained: false,
         };
         cell.nodes.iter().map(|node| (node.id, build_entry(node))).collect()
-    }
-
-    /// Returns every address on which a process listens, with the name of that process.
-    pub fn list_addresses(&self) -> impl Iterator<Item = (&Address, &str)> {
-        let node_addresses = self.list_nodes().flat_map(|(_, node)| {
-            let addresses = [&node.address].into_iter().chain(&node.client_address);
-            addresses.map(|address| (address, node.name.as_str()))
-        });
-        node_addresses.chain([(&self.control.address, self.control.name.as_str())])
-    }
-
-    fn resolve_paths(&mut self, base_directory: &Path) {
-        self.security.resolve_paths(base_directory);
-        for node in self.cells.iter_mut().flat_map(|cell| &mut cell.nodes) {
-            node.data_dir = base_directory.join(&node.data_dir);
-        }
     }
 }
 

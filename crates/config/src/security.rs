@@ -1,6 +1,6 @@
 //! Where certificates and keys are stored.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +37,5 @@ impl SecurityConfig {
     /// Returns whether gateways and routers refuse PostgreSQL clients that do not use TLS.
     pub fn is_client_tls_required(&self) -> bool {
         self.tls_dir.is_some() && !self.allow_plaintext
-    }
-
-    pub(crate) fn resolve_paths(&mut self, base_directory: &Path) {
-        self.tls_dir = self.tls_dir.as_ref().map(|directory| base_directory.join(directory));
     }
 }

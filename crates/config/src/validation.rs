@@ -6,7 +6,7 @@ use std::fmt::Display;
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 
-use crate::{Address, CellConfig, NodeConfig, RegionConfig, Secret};
+use crate::{Address, CellConfig, NodeConfig, Process, RegionConfig, Secret};
 
 /// Node identifiers from this one up are assigned to the connections of clients, such as control.
 pub const FIRST_TEMPORARY_NODE_ID: NodeId = NodeId(1 << 31);
@@ -32,6 +32,8 @@ pub enum ValidationError {
     Duplicate { field: &'static str, value: String, first_user: String, second_user: String },
     #[error("{node} is in zone {zone:?}, which is not listed in zones")]
     UnknownZone { node: String, zone: String },
+    #[error("cell_addresses of {node} names {cell:?}, which is not a cell")]
+    UnknownCell { node: String, cell: String },
     #[error("the secret of {0} must have at least {length} characters", length = Secret::MIN_LENGTH)]
     ShortSecret(String),
     #[error("{0} and {1} must not have the same secret")]
@@ -63,7 +65,7 @@ impl RegionConfig {
         if self.cells.is_empty() {
             return Err(ValidationError::NoCells);
         }
-        self.validate_name_and_zone(&self.control.name, &self.control.zone)?;
+        self.list_processes().try_for_each(|process| self.validate_process(&process))?;
         self.cells.iter().try_for_each(|cell| self.validate_cell(cell))?;
         self.validate_secrets()?;
         self.validate_uniqueness()?;
@@ -82,7 +84,7 @@ impl RegionConfig {
 
     fn validate_cell(&self, cell: &CellConfig) -> Result<(), ValidationError> {
         validate_name(&cell.name)?;
-        cell.nodes.iter().try_for_each(|node| self.validate_node(node))?;
+        cell.nodes.iter().try_for_each(validate_node)?;
         require_unique("id", cell.nodes.iter().map(|node| (node.id.0, node.name.as_str())))?;
         for zone in &self.zones {
             for (role, min_count) in MIN_NODES_PER_ZONE {
@@ -108,26 +110,21 @@ impl RegionConfig {
         Ok(())
     }
 
-    fn validate_node(&self, node: &NodeConfig) -> Result<(), ValidationError> {
-        self.validate_name_and_zone(&node.name, &node.zone)?;
-        if node.id >= FIRST_TEMPORARY_NODE_ID {
-            return Err(ValidationError::NodeId(node.name.clone()));
+    fn validate_process(&self, process: &Process) -> Result<(), ValidationError> {
+        validate_name(process.name)?;
+        let node = process.name.to_owned();
+        if self.zones.iter().all(|zone| zone != process.zone) {
+            return Err(ValidationError::UnknownZone { node, zone: process.zone.to_owned() });
         }
-        if MIN_NODES_PER_ZONE.iter().all(|&(role, _)| role != node.role) {
-            return Err(ValidationError::Role(node.name.clone()));
+        match process
+            .cell_addresses
+            .into_iter()
+            .flatten()
+            .find(|(cell, _)| self.get_cell(cell).is_err())
+        {
+            Some((cell, _)) => Err(ValidationError::UnknownCell { node, cell: cell.clone() }),
+            None => Ok(()),
         }
-        if node.client_address.is_some() != (node.role == Role::Gateway) {
-            return Err(ValidationError::ClientAddress(node.name.clone()));
-        }
-        Ok(())
-    }
-
-    fn validate_name_and_zone(&self, name: &str, zone: &String) -> Result<(), ValidationError> {
-        validate_name(name)?;
-        if !self.zones.contains(zone) {
-            return Err(ValidationError::UnknownZone { node: name.to_owned(), zone: zone.clone() });
-        }
-        Ok(())
     }
 
     fn validate_secrets(&self) -> Result<(), ValidationError> {
@@ -145,19 +142,27 @@ impl RegionConfig {
     }
 
     fn validate_uniqueness(&self) -> Result<(), ValidationError> {
-        let control = &self.control;
         require_unique("name", self.cells.iter().map(|cell| (&cell.name, "a cell")))?;
-
-        let names = self.list_nodes().map(|(_, node)| (&node.name, "a node"));
-        require_unique("name", names.chain([(&control.name, "control")]))?;
-
+        require_unique("name", self.list_processes().map(|process| (process.name, "a node")))?;
         require_unique("address", self.list_addresses())?;
-
-        let directories = self.list_nodes().map(|(_, node)| {
-            (format!("{}:{}", node.address.host, node.data_dir.display()), node.name.as_str())
+        let directories = self.list_processes().map(|process| {
+            (format!("{}:{}", process.address.host, process.data_dir.display()), process.name)
         });
         require_unique("data_dir", directories)
     }
+}
+
+fn validate_node(node: &NodeConfig) -> Result<(), ValidationError> {
+    if node.id >= FIRST_TEMPORARY_NODE_ID {
+        return Err(ValidationError::NodeId(node.name.clone()));
+    }
+    if MIN_NODES_PER_ZONE.iter().all(|&(role, _)| role != node.role) {
+        return Err(ValidationError::Role(node.name.clone()));
+    }
+    if node.client_address.is_some() != (node.role == Role::Gateway) {
+        return Err(ValidationError::ClientAddress(node.name.clone()));
+    }
+    Ok(())
 }
 
 fn validate_name(name: &str) -> Result<(), ValidationError> {

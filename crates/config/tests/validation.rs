@@ -24,8 +24,8 @@ fn assert_invalid(edit: impl FnOnce(&mut RegionConfig), expected_message: &str) 
 fn round_trips_and_resolves_relative_paths() {
     let mut expected = build_config();
     let actual = parse(&expected.to_toml().unwrap()).unwrap();
-    for node in expected.cells.iter_mut().flat_map(|cell| &mut cell.nodes) {
-        node.data_dir = Path::new("/etc/data").join(&node.name);
+    for path in expected.list_paths_mut() {
+        *path = Path::new("/etc").join(&path);
     }
     assert_eq!(actual, expected);
 }
@@ -52,7 +52,7 @@ fn reports_line_of_syntax_error_without_quoting_it() {
     assert_eq!(
         parse("zones = []\n[control]\nsecert = \"hunter2\"\n").unwrap_err(),
         "invalid configuration file /etc/region.toml: line 3: unknown field `secert`, expected one \
-         of `name`, `zone`, `address`, `secret`"
+         of `name`, `zone`, `address`, `data_dir`, `secret`"
     );
     assert!(!format!("{:?}", Secret::new("hunter2")).contains("hunter2"));
 }

@@ -22,7 +22,7 @@ pub enum AdminMessage {
 pub struct ProcessStatus {
     pub release: String,
     pub uptime: Duration,
-    /// User and system time of all threads.
-    pub cpu_time: Duration,
+    /// CPU time of all threads during the last second, in percent of one core.
+    pub cpu_percent: u32,
     pub resident_bytes: u64,
 }

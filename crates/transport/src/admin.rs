@@ -1,13 +1,12 @@
 //! The server of the `Admin` channel, which runs on the listener thread of every node.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::time::Instant;
 
-use celldb_protocol::admin::{AdminMessage, ProcessStatus};
-use rustix::time::{ClockId, clock_gettime};
+use celldb_protocol::admin::AdminMessage;
 use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval};
 
+use crate::process::{ProcessMonitor, SAMPLE_INTERVAL};
 use crate::{Event, Receiver, Sender};
 
 /// Connects the `Admin` channel with the node's [`MapSubscription`](crate::MapSubscription).
@@ -29,14 +28,16 @@ pub(crate) async fn serve(
     (sender, mut receiver): (Sender<AdminMessage>, Receiver<AdminMessage>),
     map_versions: &MapVersions,
 ) {
-    let start_time = Instant::now();
+    let mut monitor = ProcessMonitor::new();
+    let mut sample_timer = interval(SAMPLE_INTERVAL);
+    sample_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut current_version = map_versions.current.subscribe();
     let mut awaited_versions = BTreeMap::new();
     loop {
         tokio::select! {
             event = receiver.recv() => match event {
                 Event::Message(peer, AdminMessage::GetStatus) => {
-                    sender.send(peer, &AdminMessage::Status(read_process_status(start_time)));
+                    sender.send(peer, &AdminMessage::Status(monitor.get_status()));
                 }
                 Event::Message(peer, AdminMessage::SyncMap { version }) => {
                     map_versions.announce(version);
@@ -45,23 +46,12 @@ pub(crate) async fn serve(
                 Event::Message(_, AdminMessage::Status(_) | AdminMessage::MapSynced { .. }) => {}
                 Event::Disconnected(peer) => drop(awaited_versions.remove(&peer)),
             },
+            _ = sample_timer.tick() => monitor.take_sample(),
             _ = current_version.changed() => {}
         }
         let version = *current_version.borrow_and_update();
         for (peer, _) in awaited_versions.extract_if(.., |_, awaited| *awaited <= version) {
             sender.send(peer, &AdminMessage::MapSynced { version });
         }
-    }
-}
-
-fn read_process_status(start_time: Instant) -> ProcessStatus {
-    let resident_page_count = fs::read_to_string("/proc/self/statm")
-        .ok()
-        .and_then(|text| text.split(' ').nth(1)?.parse::<u64>().ok());
-    ProcessStatus {
-        release: env!("CARGO_PKG_VERSION").to_owned(),
-        uptime: start_time.elapsed(),
-        cpu_time: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
-        resident_bytes: resident_page_count.unwrap_or(0) * rustix::param::page_size() as u64,
     }
 }

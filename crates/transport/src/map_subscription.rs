@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::admin::MapVersions;
 use crate::{Channel, Event, Network, spawn_event_loop};
 
 /// Each poll goes to the next log node, so a dark zone delays a new map by a few intervals.
@@ -24,11 +25,13 @@ const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Clone)]
 pub struct MapSubscription {
     maps: watch::Receiver<Option<Arc<CellMap>>>,
+    versions: Arc<MapVersions>,
 }
 
 impl MapSubscription {
     pub fn start(network: &Network) -> io::Result<Self> {
         let (publisher, maps) = watch::channel(None);
+        let versions = Arc::clone(&network.map_versions);
         let network = network.clone();
         spawn_event_loop("map-subscription", async move || {
             tokio::select! {
@@ -36,7 +39,7 @@ impl MapSubscription {
                 () = publisher.closed() => {}
             }
         })?;
-        Ok(Self { maps })
+        Ok(Self { maps, versions })
     }
 
     /// Returns the newest map, or `None` until the first one has arrived.
@@ -49,6 +52,13 @@ impl MapSubscription {
     pub async fn wait_for_new_map(&mut self) -> Arc<CellMap> {
         self.maps.changed().await.expect("the polling thread outlives every subscription");
         self.maps.borrow_and_update().clone().expect("only maps are published")
+    }
+
+    /// Polls faster until the map has at least `version`, which the caller knows to be committed.
+    pub async fn wait_for_version(&self, version: u64) {
+        self.versions.announce(version);
+        let mut current_version = self.versions.current.subscribe();
+        drop(current_version.wait_for(|&current| current >= version).await);
     }
 }
 

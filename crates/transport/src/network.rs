@@ -4,14 +4,14 @@ use std::net::TcpListener;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
-use std::{array, io, thread};
+use std::{array, io};
 
 use celldb_config::{ConfigError, RegionConfig};
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinSet, LocalSet, spawn_local};
+use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
@@ -19,7 +19,9 @@ use crate::admin::{self, MapVersions};
 use crate::endpoint::{Endpoint, Realm};
 use crate::handshake::{HANDSHAKE_TIMEOUT, HandshakeError, Preamble};
 use crate::link::Links;
-use crate::{CONTROL_NODE_ID, ListenError, Message, Receiver, Sender, TlsError, socket};
+use crate::{
+    CONTROL_NODE_ID, ListenError, Message, Receiver, Sender, TlsError, socket, spawn_event_loop,
+};
 
 const CHANNEL_COUNT: usize = Channel::Control as usize + 1;
 /// Bounds the connections that await their preamble, and those that await each channel's thread.
@@ -151,16 +153,6 @@ impl Network {
         })?;
         Ok(Listener { local_id, sockets: Mutex::new(receivers), _stop_signal: stop_signal })
     }
-}
-
-/// Runs `task` on a new thread that has its own single-threaded runtime and `LocalSet`.
-pub fn spawn_event_loop<T: Send + 'static>(
-    thread_name: &str,
-    task: impl AsyncFnOnce() -> T + Send + 'static,
-) -> io::Result<thread::JoinHandle<T>> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let builder = thread::Builder::new().name(thread_name.to_owned());
-    builder.spawn(move || LocalSet::new().block_on(&runtime, async { task().await }))
 }
 
 fn open_channel<M: Message>(

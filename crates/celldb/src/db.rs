@@ -1,0 +1,82 @@
+//! `celldb db`: operations on databases, through control.
+
+use std::io::{Write, stdout};
+
+use anyhow::ensure;
+use celldb_config::RegionConfig;
+use celldb_control::{MAX_NAMES_PER_REQUEST, Operation, apply_operation, list_databases};
+
+use crate::config_option::ConfigOption;
+
+#[derive(clap::Args)]
+pub struct DbArgs {
+    #[command(flatten)]
+    config: ConfigOption,
+    #[command(subcommand)]
+    command: DbCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum DbCommand {
+    /// Create databases and print one connection URL per line
+    Create {
+        /// The cell to use [default: the one with the most room]
+        #[arg(long)]
+        cell: Option<String>,
+        #[command(flatten)]
+        names: Names,
+    },
+    /// Print one database name per line
+    List {
+        /// List only the databases of this cell
+        #[arg(long)]
+        cell: Option<String>,
+    },
+    /// Delete databases and their data
+    Delete(Names),
+    /// Print the connection URLs of existing databases
+    Url(Names),
+    /// Replace the passwords of databases and print their new URLs
+    RotatePassword(Names),
+}
+
+#[derive(clap::Args)]
+struct Names {
+    /// Database names
+    #[arg(value_name = "NAME", required = true)]
+    names: Vec<String>,
+}
+
+pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
+    let config = arguments.config.load()?;
+    let (operation, Names { names }) = match arguments.command {
+        DbCommand::List { cell } => return print_names(&config, cell).await,
+        DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
+        DbCommand::Delete(names) => (Operation::Delete, names),
+        DbCommand::Url(names) => (Operation::GetUrl, names),
+        DbCommand::RotatePassword(names) => (Operation::RotatePassword, names),
+    };
+    // Printing each batch at once keeps the URLs of completed batches if a later one fails.
+    for names in names.chunks(MAX_NAMES_PER_REQUEST) {
+        for url in apply_operation(&config, &operation, names).await? {
+            writeln!(stdout(), "{url}")?;
+        }
+    }
+    Ok(())
+}
+
+async fn print_names(config: &RegionConfig, cell: Option<String>) -> anyhow::Result<()> {
+    cell.as_deref().map(|name| config.get_cell(name)).transpose()?;
+    let is_selected = |name: &String| cell.as_ref().is_none_or(|cell| cell == name);
+    let mut listing = list_databases(config).await?;
+    for database in listing.databases.iter().filter(|database| is_selected(&database.cell)) {
+        writeln!(stdout(), "{}", database.name)?;
+    }
+    listing.unreachable_cells.retain(is_selected);
+    let missing_cells = listing.unreachable_cells.join(", ");
+    ensure!(
+        missing_cells.is_empty(),
+        "the list lacks the databases of unreachable cells: {missing_cells}"
+    );
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! `celldb dev`: a whole region on this machine.
+
+use std::env;
+use std::io::{Write, stderr, stdout};
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use celldb_config::RegionConfig;
+use celldb_control::{Operation, apply_operation, list_databases};
+use celldb_launcher::{LaunchOptions, LocalRegion};
+use clap::value_parser;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::config_option::DEFAULT_DATA_DIR;
+
+/// The database whose URL is printed.
+const DATABASE_NAME: &str = "dev";
+
+#[derive(clap::Args)]
+pub struct DevArgs {
+    /// Where the region keeps its configuration, data and logs
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIR)]
+    data_dir: PathBuf,
+    /// The number of cells of a new region [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=100))]
+    cells: Option<u16>,
+    /// The first of the region's consecutive ports [default: free ports, kept for later runs]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+}
+
+pub async fn run(arguments: DevArgs) -> anyhow::Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    // Cancelling `serve` drops the region, which stops its nodes.
+    tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        result = serve(arguments) => result,
+    }
+}
+
+async fn serve(arguments: DevArgs) -> anyhow::Result<()> {
+    let mut child_exit = signal(SignalKind::child())?;
+    let region = spawn_region(&arguments)?;
+    region.wait_until_serving().await?;
+    print_instructions(&region, &prepare_database(region.get_config()).await?)?;
+    region.publish_files()?;
+    loop {
+        for (name, status) in region.reap_exited_nodes() {
+            let log_path = region.get_log_path(&name);
+            // The other nodes keep running even if nobody reads this output any more.
+            drop(writeln!(
+                stderr(),
+                "{name} ended with {status}; its log is {}",
+                log_path.display()
+            ));
+        }
+        child_exit.recv().await;
+    }
+}
+
+fn spawn_region(arguments: &DevArgs) -> anyhow::Result<LocalRegion> {
+    let mut options = LaunchOptions::new(env::current_exe()?, &arguments.data_dir);
+    options.layout.cell_count = arguments.cells.unwrap_or(1);
+    options.base_port = arguments.base_port;
+    // Like a real region, the nodes depend on no other process, not even on this one.
+    options.kills_orphans = false;
+    LocalRegion::spawn(options, |config| {
+        let (directory, cell_count) = (arguments.data_dir.display(), config.cells.len());
+        ensure!(
+            arguments.cells.is_none_or(|cells| usize::from(cells) == cell_count),
+            "the region in {directory} was created with --cells {cell_count}; omit --cells or use another --data-dir"
+        );
+        Ok(())
+    })
+}
+
+/// Creates the database unless it exists, and returns its URL.
+async fn prepare_database(config: &RegionConfig) -> anyhow::Result<String> {
+    let databases = list_databases(config).await?.databases;
+    let exists = databases.iter().any(|database| database.name == DATABASE_NAME);
+    let operation = if exists { Operation::GetUrl } else { Operation::Create { cell: None } };
+    Ok(apply_operation(config, &operation, &[DATABASE_NAME.to_owned()]).await?.concat())
+}
+
+fn print_instructions(region: &LocalRegion, url: &str) -> std::io::Result<()> {
+    let (process_count, config_path) = (region.list_nodes().len(), region.get_config_path());
+    writeln!(
+        stdout(),
+        "The region is serving: {process_count} processes in three zones. Ctrl-C stops them.\n\n  \
+         psql {url}\n  celldb status --config {}\n",
+        config_path.display()
+    )
+}

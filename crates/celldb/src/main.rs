@@ -1,0 +1,74 @@
+//! The `celldb` command line.
+
+mod config_option;
+mod db;
+mod dev;
+mod node;
+mod status;
+mod table;
+
+use std::io::{self, ErrorKind};
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::task::LocalSet;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a three-zone region on this machine
+    Dev(dev::DevArgs),
+    /// Run one node of a region
+    Node(node::NodeArgs),
+    /// Create, list and delete databases
+    Db(db::DbArgs),
+    /// Show nodes, zones, headroom and owners; works while control is down
+    Status(status::StatusArgs),
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    raise_descriptor_limit();
+    run_command(arguments.command).unwrap_or_else(|error| {
+        // A reader such as `head` may close standard output early.
+        if error
+            .downcast_ref::<io::Error>()
+            .is_none_or(|error| error.kind() != ErrorKind::BrokenPipe)
+        {
+            eprintln!("error: {error:#}");
+        }
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Dev(arguments) => run_event_loop(dev::run(arguments)),
+        Command::Node(arguments) => run_event_loop(node::run(arguments)),
+        Command::Db(arguments) => run_event_loop(db::run(arguments)),
+        Command::Status(arguments) => run_event_loop(status::run(arguments)),
+    }
+}
+
+fn run_event_loop(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, task).map(|()| ExitCode::SUCCESS)
+}
+
+/// A gateway holds a descriptor per client, and the usual soft limit is only 1,024.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        eprintln!("warning: cannot raise the limit on open files: {error}");
+    }
+}

@@ -1,0 +1,85 @@
+//! `celldb node`: one process of a region.
+
+use std::fs::{self, File};
+use std::io::{IsTerminal, stderr};
+use std::path::Path;
+use std::sync::Arc;
+use std::{panic, process};
+
+use anyhow::{Context, bail};
+use celldb_protocol::map::Role;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+use crate::config_option::ConfigOption;
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    #[command(flatten)]
+    config: ConfigOption,
+    /// The name of a node, a router or control in the configuration
+    #[arg(long)]
+    name: String,
+    /// The format of the log on standard error; CELLDB_LOG sets its level
+    #[arg(long, env = "CELLDB_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+pub async fn run(arguments: NodeArgs) -> anyhow::Result<()> {
+    let config = Arc::new(arguments.config.load()?);
+    let name = &arguments.name;
+    let process = config.get_process(name)?;
+    let role = process.role;
+    let _lock = lock_data_dir(process.data_dir)?;
+    start_logging(arguments.log_format);
+    abort_on_panic();
+    tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");
+    match role {
+        Role::Log => celldb_log_node::run(config, name).await,
+        Role::Gateway => celldb_gateway::run(config, name).await,
+        Role::Control => celldb_control::run(config, name).await,
+        _ => bail!("this build cannot run the role {role}"),
+    }
+}
+
+fn lock_data_dir(path: &Path) -> anyhow::Result<File> {
+    let directory = fs::create_dir_all(path).and_then(|()| File::open(path));
+    let directory =
+        directory.with_context(|| format!("cannot open data_dir {}", path.display()))?;
+    directory
+        .try_lock()
+        .ok()
+        .with_context(|| format!("another process is using data_dir {}", path.display()))?;
+    Ok(directory)
+}
+
+fn start_logging(format: LogFormat) {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var("CELLDB_LOG");
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_writer(stderr)
+        .with_ansi(stderr().is_terminal())
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => builder.init(),
+        LogFormat::Json => builder.json().init(),
+    }
+}
+
+/// A cell replaces a dead node in about a second, but a node that has lost one task or thread may
+/// keep its groups without serving them.
+fn abort_on_panic() {
+    let print_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        print_panic(info);
+        process::abort();
+    }));
+}

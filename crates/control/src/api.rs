@@ -1,0 +1,51 @@
+//! The messages of the admin API (the `Control` channel).
+
+use serde::{Deserialize, Serialize};
+
+/// Bounds the work of one request, and the size of one change to a cell map.
+pub const MAX_NAMES_PER_REQUEST: usize = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ControlMessage {
+    Request(Request),
+    Reply(Result<Reply, String>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Apply { operation: Operation, names: Vec<String> },
+    List,
+}
+
+/// What control does to each of a list of databases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Creates the database in `cell`, or else in the cell with the most room.
+    Create {
+        cell: Option<String>,
+    },
+    Delete,
+    GetUrl,
+    RotatePassword,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// One connection URL per name, in request order. Empty for `Delete`.
+    Urls(Vec<String>),
+    Listing(DatabaseListing),
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseListing {
+    /// Sorted by name.
+    pub databases: Vec<DatabaseLocation>,
+    /// Cells whose map control has not been able to read since it started.
+    pub unreachable_cells: Vec<String>,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DatabaseLocation {
+    pub name: String,
+    pub cell: String,
+}

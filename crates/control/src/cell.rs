@@ -1,0 +1,93 @@
+//! Control's connection to one cell.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use celldb_config::{CellConfig, RegionConfig};
+use celldb_protocol::CellMap;
+use celldb_protocol::admin::AdminMessage;
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::MapChange;
+use celldb_transport::{Channel, MapClient, MapClientError, MapSubscription, Network};
+use futures_util::future::join_all;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+/// Long enough for the cell map to fail over to another log node.
+pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(15);
+/// A node that takes longer is treated as down. It fetches the map by itself when it returns.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct CellHandle {
+    pub config: CellConfig,
+    network: Network,
+    subscription: MapSubscription,
+    /// Whether `subscription` has every change that an earlier control process made.
+    is_current: Cell<bool>,
+}
+
+impl CellHandle {
+    pub fn start(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<Rc<Self>> {
+        let network = Network::connect(config, &cell.name)?;
+        let subscription = MapSubscription::start(&network)?;
+        let handle = Rc::new(Self {
+            config: cell.clone(),
+            network,
+            subscription,
+            is_current: Cell::new(false),
+        });
+        spawn_local(Rc::clone(&handle).catch_up());
+        Ok(handle)
+    }
+
+    /// Returns the last known map, also while the cell is down, or `None` if none was ever read.
+    pub fn get_map(&self) -> Option<Arc<CellMap>> {
+        self.subscription.get_map().filter(|_| self.is_current.get())
+    }
+
+    /// Commits `changes` in order. Returns once control and the cell's live nodes have them.
+    pub async fn change_map(&self, changes: Vec<MapChange>) -> anyhow::Result<()> {
+        let mut client = MapClient::new(&self.network);
+        let mut version = 0;
+        let name = &self.config.name;
+        for change in changes {
+            version = match client.change_map(change, MAP_TIMEOUT).await {
+                Ok(version) => version,
+                Err(MapClientError::Rejected(error)) => bail!(error),
+                Err(error) => bail!("{name}: {error}; the change may still take effect"),
+            };
+        }
+        let own_copy = timeout(MAP_TIMEOUT, self.subscription.wait_for_version(version));
+        let (_, own_copy) = tokio::join!(wait_for_map_delivery(&self.network, version), own_copy);
+        own_copy
+            .ok()
+            .with_context(|| format!("{name} committed the change, but then stopped answering"))
+    }
+
+    async fn catch_up(self: Rc<Self>) {
+        let mut client = MapClient::new(&self.network);
+        loop {
+            match client.change_map(MapChange::ReadVersion, MAP_TIMEOUT).await {
+                Ok(version) => break self.subscription.wait_for_version(version).await,
+                Err(error) => {
+                    tracing::warn!(cell = self.config.name, "cannot read the map: {error}")
+                }
+            }
+        }
+        self.is_current.set(true);
+    }
+}
+
+/// Makes the gateways and compute nodes of a cell fetch the map with `version`. Returns whether all
+/// of them confirmed it in time.
+pub async fn wait_for_map_delivery(network: &Network, version: u64) -> bool {
+    let request = AdminMessage::SyncMap { version };
+    let nodes =
+        [Role::Gateway, Role::Compute].into_iter().flat_map(|role| network.list_peers(role));
+    let requests =
+        nodes.map(|node| network.send_request(node, Channel::Admin, &request, DELIVERY_TIMEOUT));
+    join_all(requests).await.iter().all(Result::is_ok)
+}

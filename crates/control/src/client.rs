@@ -1,0 +1,61 @@
+//! The client of the admin API. Its functions can be awaited on any runtime.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use celldb_config::RegionConfig;
+use celldb_transport::{CONTROL_NODE_ID, Channel, Network, run_on_event_loop};
+
+use crate::api::{ControlMessage, Reply, Request};
+use crate::{DatabaseListing, MAX_NAMES_PER_REQUEST, Operation};
+
+/// Longer than control's own timeouts, whose errors are more specific.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Applies `operation` to the databases `names`, and returns their URLs, unless it deletes them.
+pub async fn apply_operation(
+    config: &RegionConfig,
+    operation: &Operation,
+    names: &[String],
+) -> anyhow::Result<Vec<String>> {
+    let mut urls = Vec::new();
+    for names in names.chunks(MAX_NAMES_PER_REQUEST) {
+        let request = Request::Apply { operation: operation.clone(), names: names.to_vec() };
+        match send_request(config, request).await? {
+            Reply::Urls(chunk) => urls.extend(chunk),
+            Reply::Listing(_) => bail!("control sent an unexpected reply"),
+        }
+    }
+    Ok(urls)
+}
+
+/// Creates the databases `names` and returns their URLs. They are usable when it returns.
+pub async fn create_databases(
+    config: &RegionConfig,
+    cell_name: Option<&str>,
+    names: &[String],
+) -> anyhow::Result<Vec<String>> {
+    apply_operation(config, &Operation::Create { cell: cell_name.map(str::to_owned) }, names).await
+}
+
+pub async fn list_databases(config: &RegionConfig) -> anyhow::Result<DatabaseListing> {
+    match send_request(config, Request::List).await? {
+        Reply::Listing(listing) => Ok(listing),
+        Reply::Urls(_) => bail!("control sent an unexpected reply"),
+    }
+}
+
+async fn send_request(config: &RegionConfig, request: Request) -> anyhow::Result<Reply> {
+    let network = Network::connect_to_control(config)?;
+    let request = ControlMessage::Request(request);
+    let reply = run_on_event_loop(async move || {
+        network.send_request(CONTROL_NODE_ID, Channel::Control, &request, REQUEST_TIMEOUT).await
+    });
+    let reply = reply
+        .await?
+        .with_context(|| format!("cannot reach control at {}", config.control.address))?;
+    match reply {
+        ControlMessage::Reply(reply) => reply.map_err(|message| anyhow!(message)),
+        ControlMessage::Request(_) => bail!("control sent an unexpected reply"),
+    }
+}

@@ -1,0 +1,114 @@
+//! Database passwords, their SCRAM verifiers, and connection URLs.
+//!
+//! A password is an HMAC of the verifier's random salt under the control secret. Nothing stores it,
+//! yet control can print a database's URL again, and a new salt rotates it.
+
+use std::num::NonZeroU32;
+use std::thread;
+
+use celldb_config::{CellConfig, RegionConfig, Secret};
+use celldb_protocol::DatabaseId;
+use celldb_protocol::map::{DatabaseEntry, Role, ScramVerifier};
+use ring::{digest, hmac, pbkdf2};
+
+/// A 128-bit password needs no stretching, but some drivers refuse fewer iterations.
+const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+const PASSWORD_BYTES: usize = 16;
+/// Without it, libpq waits forever for a dark gateway. 2 is the lowest value that it accepts.
+const URL_PARAMETERS: &str = "connect_timeout=2";
+
+type Salt = [u8; 16];
+
+/// Returns the verifier for each of `salts`. It blocks, and uses all cores.
+pub(crate) fn compute_verifiers(secret: &Secret, salts: &[Salt]) -> Vec<ScramVerifier> {
+    let thread_count = thread::available_parallelism().map_or(1, usize::from);
+    let compute_chunk = |chunk: &[Salt]| -> Vec<_> {
+        chunk.iter().map(|salt| compute_verifier(&derive_password(secret, salt), *salt)).collect()
+    };
+    thread::scope(|scope| {
+        let chunks = salts.chunks(salts.len().div_ceil(thread_count).max(1));
+        let threads: Vec<_> =
+            chunks.map(|chunk| scope.spawn(move || compute_chunk(chunk))).collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("hashing cannot panic"))
+            .collect()
+    })
+}
+
+/// Returns a URL that lists one gateway per zone. The first zone, and the gateway within each zone,
+/// rotate with `database`, which spreads the connections of many databases evenly.
+pub(crate) fn build_url(
+    config: &RegionConfig,
+    cell: &CellConfig,
+    database: DatabaseId,
+    entry: &DatabaseEntry,
+) -> String {
+    let (zone_count, rotation) = (config.zones.len(), database.0.saturating_sub(1) as usize);
+    let pick_gateway = |zone: &String| {
+        let gateways = cell.list_nodes(Role::Gateway).filter(|node| node.zone == *zone);
+        let addresses: Vec<_> = gateways.flat_map(|node| &node.client_address).collect();
+        addresses[rotation / zone_count % addresses.len()].to_string()
+    };
+    let mut hosts: Vec<_> = config.zones.iter().map(pick_gateway).collect();
+    hosts.rotate_left(rotation % zone_count);
+    let password = derive_password(&config.control.secret, &entry.verifier.salt);
+    let DatabaseEntry { user, name, .. } = entry;
+    format!("postgresql://{user}:{password}@{}/{name}?{URL_PARAMETERS}", hosts.join(","))
+}
+
+fn derive_password(secret: &Secret, salt: &Salt) -> String {
+    let tag = compute_hmac(secret.as_bytes(), &[b"database password", &salt[..]].concat());
+    tag[..PASSWORD_BYTES].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Follows RFC 5802, section 3.
+fn compute_verifier(password: &str, salt: Salt) -> ScramVerifier {
+    let mut salted_password = [0; 32];
+    let algorithm = pbkdf2::PBKDF2_HMAC_SHA256;
+    pbkdf2::derive(algorithm, ITERATION_COUNT, &salt, password.as_bytes(), &mut salted_password);
+    let client_key = compute_hmac(&salted_password, b"Client Key");
+    ScramVerifier {
+        iteration_count: ITERATION_COUNT.get(),
+        salt,
+        stored_key: to_array(digest::digest(&digest::SHA256, &client_key)),
+        server_key: compute_hmac(&salted_password, b"Server Key"),
+    }
+}
+
+fn compute_hmac(key: &[u8], message: &[u8]) -> [u8; 32] {
+    to_array(hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message))
+}
+
+fn to_array(hash: impl AsRef<[u8]>) -> [u8; 32] {
+    hash.as_ref().try_into().expect("SHA-256 yields 32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use celldb_config::LocalLayout;
+    use celldb_protocol::GroupId;
+
+    use super::*;
+
+    #[test]
+    fn rotates_zones_and_gateways_by_database() {
+        let layout = LocalLayout { gateways_per_zone: 2, ..LocalLayout::default() };
+        let config = layout.build_config(Path::new("data"), 7000);
+        let verifier = compute_verifiers(&config.control.secret, &[[1; 16]]).remove(0);
+        let password = derive_password(&config.control.secret, &verifier.salt);
+        let entry =
+            DatabaseEntry { name: "shop".into(), group: GroupId(1), user: "shop".into(), verifier };
+        for (database, ports) in
+            [(1, [7000, 7004, 7008]), (2, [7004, 7008, 7000]), (4, [7002, 7006, 7010])]
+        {
+            let hosts = ports.map(|port| format!("127.0.0.1:{port}")).join(",");
+            assert_eq!(
+                build_url(&config, &config.cells[0], DatabaseId(database), &entry),
+                format!("postgresql://shop:{password}@{hosts}/shop?connect_timeout=2")
+            );
+        }
+    }
+}

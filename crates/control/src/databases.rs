@@ -1,0 +1,236 @@
+//! Control's operations on the databases of a region.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use celldb_config::RegionConfig;
+use celldb_placement::validate_database_name;
+use celldb_protocol::map::{DatabaseEntry, ScramVerifier};
+use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
+use celldb_protocol::{CellMap, DatabaseId};
+use futures_util::future::join_all;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use crate::cell::{CellHandle, MAP_TIMEOUT};
+use crate::credentials::{build_url, compute_verifiers};
+use crate::{DatabaseListing, DatabaseLocation};
+
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) struct Databases {
+    config: Arc<RegionConfig>,
+    cells: Vec<Rc<CellHandle>>,
+    /// The names of creations in progress, each with the index of its cell.
+    pending_names: RefCell<BTreeMap<String, usize>>,
+    /// Until this time, requests wait for the cells whose map has not been read yet.
+    startup_deadline: Instant,
+}
+
+struct Location {
+    cell_index: usize,
+    id: DatabaseId,
+    entry: DatabaseEntry,
+}
+
+impl Databases {
+    pub fn start(config: Arc<RegionConfig>) -> anyhow::Result<Self> {
+        let cells = config.cells.iter().map(|cell| CellHandle::start(&config, cell));
+        Ok(Self {
+            cells: cells.collect::<anyhow::Result<_>>()?,
+            config,
+            pending_names: RefCell::default(),
+            startup_deadline: Instant::now() + MAP_TIMEOUT,
+        })
+    }
+
+    pub async fn wait_for_startup(&self) {
+        while !self.list_unreachable_cells().is_empty() && Instant::now() < self.startup_deadline {
+            sleep(STARTUP_POLL_INTERVAL).await;
+        }
+    }
+
+    pub fn list(&self) -> DatabaseListing {
+        let mut databases = Vec::new();
+        for (cell_index, map) in self.list_maps() {
+            let cell = &self.cells[cell_index].config.name;
+            let locate = |entry: &DatabaseEntry| DatabaseLocation {
+                name: entry.name.clone(),
+                cell: cell.clone(),
+            };
+            databases.extend(map.databases.values().map(locate));
+        }
+        databases.sort_unstable();
+        DatabaseListing { databases, unreachable_cells: self.list_unreachable_cells() }
+    }
+
+    /// Creates the databases in `cell_name`, or else in the cells that have the fewest.
+    pub async fn create(
+        &self,
+        cell_name: Option<&str>,
+        names: &[String],
+    ) -> anyhow::Result<Vec<String>> {
+        self.check_new_names(names)?;
+        let cell_indexes = self.choose_cells(cell_name, names.len())?;
+        self.pending_names.borrow_mut().extend(names.iter().cloned().zip(cell_indexes.clone()));
+        let result = self.commit_creation(names, &cell_indexes).await;
+        self.pending_names.borrow_mut().retain(|name, _| !names.contains(name));
+        result?;
+        self.build_urls(names)
+    }
+
+    pub async fn delete(&self, names: &[String]) -> anyhow::Result<()> {
+        let locations = self.locate(names)?.into_iter();
+        self.change_maps(
+            locations.map(|location| (location.cell_index, MapChange::DeleteDatabase(location.id))),
+        )
+        .await
+    }
+
+    pub async fn rotate_passwords(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
+        let verifiers = self.generate_verifiers(names.len()).await?;
+        let changes = self.locate(names)?.into_iter().zip(verifiers).map(|(location, verifier)| {
+            let previous_salt = location.entry.verifier.salt;
+            (
+                location.cell_index,
+                MapChange::SetVerifier { database: location.id, previous_salt, verifier },
+            )
+        });
+        self.change_maps(changes).await?;
+        self.build_urls(names)
+    }
+
+    /// Returns the URLs of existing databases, after checking that their passwords are derivable.
+    pub async fn get_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
+        let locations = self.locate(names)?;
+        let salts = locations.iter().map(|location| location.entry.verifier.salt).collect();
+        for (Location { entry, .. }, verifier) in
+            locations.iter().zip(self.compute_verifiers(salts).await?)
+        {
+            ensure!(
+                entry.verifier == verifier,
+                "the password of database {:?} was made with another control secret; \
+                 `celldb db rotate-password` sets a new one",
+                entry.name
+            );
+        }
+        self.build_urls(names)
+    }
+
+    fn check_new_names(&self, names: &[String]) -> anyhow::Result<()> {
+        if let Some(cell) = self.list_unreachable_cells().first() {
+            bail!(
+                "cannot check that the names are unused, because {cell} has not answered since control started"
+            );
+        }
+        let maps: Vec<_> = self.list_maps().map(|(_, map)| map).collect();
+        let pending_names = self.pending_names.borrow();
+        let existing = maps.iter().flat_map(|map| map.databases.values()).map(|entry| &entry.name);
+        let mut used_names: BTreeSet<_> = existing.chain(pending_names.keys()).collect();
+        for name in names {
+            validate_database_name(name)?;
+            ensure!(used_names.insert(name), MapChangeError::DatabaseExists { name: name.clone() });
+        }
+        Ok(())
+    }
+
+    /// Returns the index of a cell for each of `database_count` new databases.
+    fn choose_cells(
+        &self,
+        cell_name: Option<&str>,
+        database_count: usize,
+    ) -> anyhow::Result<Vec<usize>> {
+        cell_name.map(|name| self.config.get_cell(name)).transpose()?;
+        let mut counts: Vec<_> = self.list_maps().map(|(_, map)| map.databases.len()).collect();
+        self.pending_names.borrow().values().for_each(|&cell_index| counts[cell_index] += 1);
+        let is_eligible =
+            |&index: &usize| cell_name.is_none_or(|name| name == self.cells[index].config.name);
+        let choose = |_| {
+            let index = (0..counts.len()).filter(is_eligible).min_by_key(|&index| counts[index]);
+            let index = index.context("the region has no cell")?;
+            counts[index] += 1;
+            Ok(index)
+        };
+        (0..database_count).map(choose).collect()
+    }
+
+    async fn commit_creation(
+        &self,
+        names: &[String],
+        cell_indexes: &[usize],
+    ) -> anyhow::Result<()> {
+        let verifiers = self.generate_verifiers(names.len()).await?;
+        let mut batches = BTreeMap::<usize, Vec<NewDatabase>>::new();
+        for ((name, verifier), &cell_index) in names.iter().zip(verifiers).zip(cell_indexes) {
+            let database = NewDatabase { name: name.clone(), user: name.clone(), verifier };
+            batches.entry(cell_index).or_default().push(database);
+        }
+        self.change_maps(
+            batches.into_iter().map(|(index, batch)| (index, MapChange::CreateDatabases(batch))),
+        )
+        .await
+    }
+
+    /// Applies each change to the cell with its index. A failing cell does not stop the others.
+    async fn change_maps(
+        &self,
+        changes: impl Iterator<Item = (usize, MapChange)>,
+    ) -> anyhow::Result<()> {
+        let mut batches = BTreeMap::<usize, Vec<MapChange>>::new();
+        changes
+            .for_each(|(cell_index, change)| batches.entry(cell_index).or_default().push(change));
+        let commits = batches.into_iter().map(|(index, batch)| self.cells[index].change_map(batch));
+        join_all(commits).await.into_iter().collect()
+    }
+
+    async fn generate_verifiers(&self, count: usize) -> anyhow::Result<Vec<ScramVerifier>> {
+        self.compute_verifiers((0..count).map(|_| rand::random()).collect()).await
+    }
+
+    async fn compute_verifiers(&self, salts: Vec<[u8; 16]>) -> anyhow::Result<Vec<ScramVerifier>> {
+        let secret = self.config.control.secret.clone();
+        Ok(spawn_blocking(move || compute_verifiers(&secret, &salts)).await?)
+    }
+
+    fn build_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
+        let build = |Location { cell_index, id, entry }| {
+            build_url(&self.config, &self.cells[cell_index].config, id, &entry)
+        };
+        Ok(self.locate(names)?.into_iter().map(build).collect())
+    }
+
+    fn locate(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
+        let maps: Vec<_> = self.list_maps().collect();
+        let mut index = BTreeMap::new();
+        for (cell_index, map) in &maps {
+            index.extend(
+                map.databases.iter().map(|(&id, entry)| (&entry.name, (*cell_index, id, entry))),
+            );
+        }
+        let locate = |name: &String| match (index.get(name), self.list_unreachable_cells().first())
+        {
+            (Some(&(cell_index, id, entry)), _) => {
+                Ok(Location { cell_index, id, entry: entry.clone() })
+            }
+            (None, Some(cell)) => {
+                bail!("database {name:?} was not found, and {cell} does not answer")
+            }
+            (None, None) => bail!("database {name:?} does not exist"),
+        };
+        names.iter().map(locate).collect()
+    }
+
+    /// Returns the known maps, each with the index of its cell.
+    fn list_maps(&self) -> impl Iterator<Item = (usize, Arc<CellMap>)> {
+        self.cells.iter().enumerate().filter_map(|(index, cell)| Some((index, cell.get_map()?)))
+    }
+
+    fn list_unreachable_cells(&self) -> Vec<String> {
+        let cells = self.cells.iter().filter(|cell| cell.get_map().is_none());
+        cells.map(|cell| cell.config.name.clone()).collect()
+    }
+}

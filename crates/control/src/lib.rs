@@ -1,0 +1,19 @@
+//! The control process, and the administrative clients of a region.
+//!
+//! Control creates, lists and deletes databases. It has no state of its own: the cell maps are the
+//! only record. It dials the cells, and no serving node dials it. [`get_status`] and the
+//! maintenance functions talk to the cells directly, so they work while control is down.
+
+mod api;
+mod cell;
+mod client;
+mod credentials;
+mod databases;
+mod server;
+pub mod status;
+
+pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
+pub use cell::wait_for_map_delivery;
+pub use client::{apply_operation, create_databases, list_databases};
+pub use server::run;
+pub use status::get_status;

@@ -1,0 +1,58 @@
+//! The control process's request loop.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use celldb_config::RegionConfig;
+use celldb_transport::{Channel, Event, Network};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
+use tracing::info;
+
+use crate::api::{ControlMessage, MAX_NAMES_PER_REQUEST, Operation, Reply, Request};
+use crate::databases::Databases;
+
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+
+/// Serves the admin API. The transport admits only callers that know the control secret.
+pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
+    let network = Network::bind(&config, node_name)?;
+    let (sender, mut receiver) = network.open_channel(Channel::Control);
+    let databases = Rc::new(Databases::start(config)?);
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+    loop {
+        let permit = Arc::clone(&permits).acquire_owned().await?;
+        if let Event::Message(caller, ControlMessage::Request(request)) = receiver.recv().await {
+            let (sender, databases) = (sender.clone(), Rc::clone(&databases));
+            spawn_local(async move {
+                let reply = handle_request(&databases, request).await;
+                sender.send(
+                    caller,
+                    &ControlMessage::Reply(reply.map_err(|error| format!("{error:#}"))),
+                );
+                drop(permit);
+            });
+        }
+    }
+}
+
+async fn handle_request(databases: &Databases, request: Request) -> anyhow::Result<Reply> {
+    databases.wait_for_startup().await;
+    let (operation, names) = match request {
+        Request::List => return Ok(Reply::Listing(databases.list())),
+        Request::Apply { operation, names } => (operation, names),
+    };
+    ensure!(
+        names.len() <= MAX_NAMES_PER_REQUEST,
+        "a request may have at most {MAX_NAMES_PER_REQUEST} names"
+    );
+    let urls = match &operation {
+        Operation::Create { cell } => databases.create(cell.as_deref(), &names).await,
+        Operation::Delete => databases.delete(&names).await.map(|()| Vec::new()),
+        Operation::GetUrl => databases.get_urls(&names).await,
+        Operation::RotatePassword => databases.rotate_passwords(&names).await,
+    };
+    info!(?operation, ?names, is_success = urls.is_ok(), "handled a request");
+    urls.map(Reply::Urls)
+}

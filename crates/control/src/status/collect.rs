@@ -1,0 +1,103 @@
+//! Asks every node of a region for its state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use celldb_config::{CellConfig, RegionConfig};
+use celldb_protocol::admin::{AdminMessage, ProcessStatus};
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::{LogNodeStatus, MapMessage};
+use celldb_protocol::{CellMap, NodeId};
+use celldb_transport::{CONTROL_NODE_ID, Channel, Network, run_on_event_loop};
+use futures_util::future::{join_all, try_join_all};
+
+use super::RegionStatus;
+use super::summarize::{add_cell, summarize_process};
+
+/// A node that takes longer to answer is reported as down.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A process's status, or why it did not answer.
+pub(super) type ProcessReport = Result<ProcessStatus, String>;
+
+/// What the nodes of one cell answered.
+pub(super) struct CellReport {
+    pub map: Option<Arc<CellMap>>,
+    pub processes: BTreeMap<NodeId, ProcessReport>,
+    pub log_nodes: BTreeMap<NodeId, LogNodeStatus>,
+}
+
+/// Returns the state of the region. Unreachable nodes are part of the result, not an error. It can
+/// be awaited on any runtime.
+pub async fn get_status(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
+    let config = config.clone();
+    run_on_event_loop(async move || collect_region(&config).await).await?
+}
+
+async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
+    let control_network = Network::connect_to_control(config)?;
+    let (cell_reports, control_report) = tokio::join!(
+        try_join_all(config.cells.iter().map(|cell| collect_cell(config, cell))),
+        query_process(&control_network, CONTROL_NODE_ID),
+    );
+    let mut status = RegionStatus::default();
+    for (cell, report) in config.cells.iter().zip(cell_reports?) {
+        add_cell(&mut status, config, cell, &report);
+    }
+    let control = &config.control;
+    status.nodes.push(summarize_process(
+        &control.name,
+        Role::Control,
+        &control.zone,
+        &control_report,
+    ));
+    Ok(status)
+}
+
+async fn collect_cell(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<CellReport> {
+    let network = &Network::connect(config, &cell.name)?;
+    let processes =
+        cell.nodes.iter().map(async |node| (node.id, query_process(network, node.id).await));
+    let log_nodes = cell.list_nodes(Role::Log).map(async |node| {
+        match network
+            .send_request(node.id, Channel::Map, &MapMessage::GetStatus, REPLY_TIMEOUT)
+            .await
+        {
+            Ok(MapMessage::Status(status)) => Some((node.id, status)),
+            _ => None,
+        }
+    });
+    let (processes, log_nodes) = tokio::join!(join_all(processes), join_all(log_nodes));
+    let log_nodes = log_nodes.into_iter().flatten().collect();
+    let map = fetch_newest_map(network, &log_nodes).await;
+    Ok(CellReport { map, processes: processes.into_iter().collect(), log_nodes })
+}
+
+async fn query_process(network: &Network, node: NodeId) -> ProcessReport {
+    match network.send_request(node, Channel::Admin, &AdminMessage::GetStatus, REPLY_TIMEOUT).await
+    {
+        Ok(AdminMessage::Status(status)) => Ok(status),
+        Ok(_) => Err("unexpected reply".to_owned()),
+        Err(error) => Err(error.to_string()),
+    }
+}
+
+/// Needs no quorum, so that the status of a broken cell still names its databases.
+async fn fetch_newest_map(
+    network: &Network,
+    log_nodes: &BTreeMap<NodeId, LogNodeStatus>,
+) -> Option<Arc<CellMap>> {
+    let mut sources: Vec<_> =
+        log_nodes.iter().map(|(&node, status)| (status.map_version, node)).collect();
+    sources.sort_unstable();
+    let request = MapMessage::GetMap { known_version: 0 };
+    for (_, node) in sources.into_iter().rev().take_while(|&(version, _)| version > 0) {
+        if let Ok(MapMessage::Map(map)) =
+            network.send_request(node, Channel::Map, &request, REPLY_TIMEOUT).await
+        {
+            return Some(map);
+        }
+    }
+    None
+}

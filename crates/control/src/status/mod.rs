@@ -1,0 +1,114 @@
+//! The state of a region, read from its nodes without the help of control.
+//!
+//! These types are also the JSON output of `celldb status`.
+
+mod collect;
+mod summarize;
+
+use celldb_protocol::map::Role;
+pub use collect::get_status;
+use serde::Serialize;
+
+#[derive(Debug, Default, Serialize)]
+pub struct RegionStatus {
+    pub cells: Vec<CellStatus>,
+    pub nodes: Vec<NodeStatus>,
+    pub databases: Vec<DatabaseStatus>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct CellStatus {
+    pub name: String,
+    pub health: Health,
+    /// `None` if no log node served the map.
+    pub map_version: Option<u64>,
+    pub database_count: usize,
+    pub zones: Vec<ZoneStatus>,
+    /// Includes group 0, which holds the cell map.
+    pub groups: Vec<GroupStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Every node is up, every group has an owner, and every replica is caught up.
+    Healthy,
+    /// Every group has an owner.
+    Degraded,
+    /// Some group has no owner, or no gateway is up.
+    Unavailable,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ZoneStatus {
+    pub name: String,
+    pub node_count: usize,
+    pub up_node_count: usize,
+    /// Whether the other zones now have a gateway, a compute node, and every group's write quorum
+    /// and pages.
+    pub is_loss_survivable: bool,
+    /// The share of one core per surviving node that would stay idle at the current load if this
+    /// zone were lost, for the busiest role. It is negative if the load would not fit.
+    pub cpu_headroom_percent: Option<i64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct GroupStatus {
+    pub id: u16,
+    pub generation: u32,
+    pub owner: Option<String>,
+    pub replicas: Vec<String>,
+    /// The replicas that vote, have no hole in their log, and have all pages if they are full.
+    pub caught_up_replicas: Vec<String>,
+    pub is_repairing: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub role: Role,
+    pub cell: Option<String>,
+    pub zone: String,
+    pub is_up: bool,
+    /// Why the node did not answer.
+    pub error: Option<String>,
+    pub is_drained: bool,
+    pub release: Option<String>,
+    pub uptime_seconds: Option<u64>,
+    pub cpu_percent: Option<u32>,
+    pub resident_bytes: Option<u64>,
+    pub owned_group_count: usize,
+    pub log: Option<LogStatus>,
+}
+
+/// The part of a node's status that only log nodes have.
+#[derive(Debug, Serialize)]
+pub struct LogStatus {
+    pub log_bytes: u64,
+    pub is_disk_full: bool,
+    pub replica_count: usize,
+    pub caught_up_replica_count: usize,
+    pub missing_record_count: u64,
+    pub missing_page_count: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct DatabaseStatus {
+    pub name: String,
+    pub cell: String,
+    pub group: u16,
+    /// `None` during a takeover.
+    pub owner: Option<String>,
+    pub replicas: Vec<String>,
+}
+
+impl RegionStatus {
+    /// Returns whether every cell is [`Health::Healthy`].
+    pub fn is_healthy(&self) -> bool {
+        self.cells.iter().all(|cell| cell.health == Health::Healthy)
+    }
+
+    pub fn find_database(&self, name: &str) -> Option<&DatabaseStatus> {
+        self.databases.iter().find(|database| database.name == name)
+    }
+}

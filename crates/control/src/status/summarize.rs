@@ -1,0 +1,233 @@
+//! Derives owners, health and headroom from what the nodes answered.
+
+use std::collections::BTreeMap;
+
+use celldb_config::{CellConfig, NodeConfig, RegionConfig};
+use celldb_protocol::log::ReplicaState;
+use celldb_protocol::map::{GroupPlacement, Member, Role};
+use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
+use celldb_protocol::{GroupId, NodeId, ZoneId};
+
+use super::collect::{CellReport, ProcessReport};
+use super::{
+    CellStatus, DatabaseStatus, GroupStatus, Health, LogStatus, NodeStatus, RegionStatus,
+    ZoneStatus,
+};
+
+/// Appends the cell, its nodes and its databases to `status`.
+pub(super) fn add_cell(
+    status: &mut RegionStatus,
+    config: &RegionConfig,
+    cell: &CellConfig,
+    report: &CellReport,
+) {
+    let summarizer = Summarizer { cell, report };
+    let groups: BTreeMap<_, _> = summarizer
+        .list_placements()
+        .map(|(group, placement)| (group, summarizer.summarize_group(group, placement)))
+        .collect();
+    let databases = || report.map.iter().flat_map(|map| map.databases.values());
+    status.databases.extend(databases().filter_map(|entry| {
+        let group = groups.get(&entry.group)?;
+        Some(DatabaseStatus {
+            name: entry.name.clone(),
+            cell: cell.name.clone(),
+            group: group.id,
+            owner: group.owner.clone(),
+            replicas: group.replicas.clone(),
+        })
+    }));
+    let groups: Vec<_> = groups.into_values().collect();
+    status.nodes.extend(cell.nodes.iter().map(|node| summarizer.summarize_node(node, &groups)));
+    let zones = (0..).map(ZoneId).zip(&config.zones);
+    status.cells.push(CellStatus {
+        name: cell.name.clone(),
+        health: summarizer.assess_health(&groups),
+        map_version: report.map.as_ref().map(|map| map.version),
+        database_count: databases().count(),
+        zones: zones.map(|(zone, name)| summarizer.summarize_zone(zone, name)).collect(),
+        groups,
+    });
+}
+
+/// Returns the part of a status that every process has.
+pub(super) fn summarize_process(
+    name: &str,
+    role: Role,
+    zone: &str,
+    report: &ProcessReport,
+) -> NodeStatus {
+    let process = report.as_ref().ok();
+    NodeStatus {
+        name: name.to_owned(),
+        role,
+        cell: None,
+        zone: zone.to_owned(),
+        is_up: report.is_ok(),
+        error: report.clone().err(),
+        is_drained: false,
+        release: process.map(|process| process.release.clone()),
+        uptime_seconds: process.map(|process| process.uptime.as_secs()),
+        cpu_percent: process.map(|process| process.cpu_percent),
+        resident_bytes: process.map(|process| process.resident_bytes),
+        owned_group_count: 0,
+        log: None,
+    }
+}
+
+struct Summarizer<'a> {
+    cell: &'a CellConfig,
+    report: &'a CellReport,
+}
+
+impl Summarizer<'_> {
+    fn assess_health(&self, groups: &[GroupStatus]) -> Health {
+        let is_complete =
+            |group: &GroupStatus| !group.is_repairing && group.caught_up_replicas == group.replicas;
+        if groups.is_empty()
+            || groups.iter().any(|group| group.owner.is_none())
+            || !self.cell.list_nodes(Role::Gateway).any(|node| self.is_up(node))
+        {
+            Health::Unavailable
+        } else if groups.iter().all(is_complete)
+            && self.cell.nodes.iter().all(|node| self.is_up(node))
+            && !self.report.log_nodes.values().any(|status| status.is_disk_full)
+        {
+            Health::Healthy
+        } else {
+            Health::Degraded
+        }
+    }
+
+    fn summarize_group(&self, group: GroupId, placement: &GroupPlacement) -> GroupStatus {
+        let list_names = |is_included: &dyn Fn(&&Member) -> bool| {
+            placement
+                .members
+                .iter()
+                .filter(is_included)
+                .map(|member| self.get_name(member.node))
+                .collect()
+        };
+        let replicas =
+            placement.members.iter().filter_map(|member| self.find_replica(group, member));
+        let newest_promise =
+            replicas.max_by_key(|replica| (replica.promised, replica.is_owner_live));
+        let owner = newest_promise
+            .filter(|replica| replica.is_owner_live)
+            .map(|replica| replica.promised.node);
+        GroupStatus {
+            id: group.0,
+            generation: placement.generation,
+            owner: owner.map(|node| self.get_name(node)),
+            replicas: list_names(&|_| true),
+            caught_up_replicas: list_names(&|member| self.is_caught_up(group, member)),
+            is_repairing: placement.target.is_some(),
+        }
+    }
+
+    fn summarize_node(&self, node: &NodeConfig, groups: &[GroupStatus]) -> NodeStatus {
+        let entry = self.report.map.as_ref().and_then(|map| map.nodes.get(&node.id));
+        NodeStatus {
+            cell: Some(self.cell.name.clone()),
+            is_drained: entry.is_some_and(|entry| entry.is_drained),
+            owned_group_count: groups
+                .iter()
+                .filter(|group| group.owner.as_ref() == Some(&node.name))
+                .count(),
+            log: self
+                .report
+                .log_nodes
+                .get(&node.id)
+                .map(|log| summarize_log(&node.name, log, groups)),
+            ..summarize_process(&node.name, node.role, &node.zone, &self.report.processes[&node.id])
+        }
+    }
+
+    fn summarize_zone(&self, zone: ZoneId, name: &str) -> ZoneStatus {
+        let nodes = || self.cell.nodes.iter().filter(|node| node.zone == name);
+        let headrooms = [Role::Gateway, Role::Compute, Role::Log]
+            .map(|role| self.estimate_headroom(role, name));
+        // `None` is the minimum, and stands for a role without survivors.
+        let cpu_headroom_percent = headrooms.into_iter().min().flatten();
+        let survives = |(group, placement): (GroupId, &GroupPlacement)| {
+            let members = placement.members.iter();
+            let survivors: Vec<_> =
+                members.filter(|m| m.zone != zone && self.is_caught_up(group, m)).collect();
+            survivors.len() > placement.members.len() / 2
+                && survivors.iter().any(|member| member.is_full)
+        };
+        ZoneStatus {
+            name: name.to_owned(),
+            node_count: nodes().count(),
+            up_node_count: nodes().filter(|node| self.is_up(node)).count(),
+            is_loss_survivable: cpu_headroom_percent.is_some()
+                && self.report.map.is_some()
+                && self.list_placements().all(survives),
+            cpu_headroom_percent,
+        }
+    }
+
+    /// The load of gateways and compute nodes moves to the survivors. The load of a log node stays
+    /// the same, because each replica receives every record anyway.
+    fn estimate_headroom(&self, role: Role, lost_zone: &str) -> Option<i64> {
+        let get_load = |node: &NodeConfig| {
+            Some(i64::from(self.report.processes[&node.id].as_ref().ok()?.cpu_percent))
+        };
+        let survivors = self.cell.list_nodes(role).filter(|node| node.zone != lost_zone);
+        let survivor_loads: Vec<_> = survivors.filter_map(get_load).collect();
+        let lost_nodes = self.cell.list_nodes(role).filter(|node| node.zone == lost_zone);
+        let moved_load: i64 =
+            if role == Role::Log { 0 } else { lost_nodes.filter_map(get_load).sum() };
+        Some(100 - survivor_loads.iter().max()? - moved_load / survivor_loads.len() as i64)
+    }
+
+    fn list_placements(&self) -> impl Iterator<Item = (GroupId, &GroupPlacement)> {
+        self.report
+            .map
+            .iter()
+            .flat_map(|map| &map.groups)
+            .map(|(&group, placement)| (group, placement))
+    }
+
+    fn find_replica(&self, group: GroupId, member: &Member) -> Option<&ReplicaStatus> {
+        self.report
+            .log_nodes
+            .get(&member.node)?
+            .replicas
+            .iter()
+            .find(|replica| replica.group == group)
+    }
+
+    fn is_caught_up(&self, group: GroupId, member: &Member) -> bool {
+        self.find_replica(group, member).is_some_and(|replica| {
+            replica.state == ReplicaState::Voting
+                && replica.missing_record_count == 0
+                && (!member.is_full || replica.applied_lsn.is_some())
+        })
+    }
+
+    fn is_up(&self, node: &NodeConfig) -> bool {
+        self.report.processes[&node.id].is_ok()
+    }
+
+    fn get_name(&self, node: NodeId) -> String {
+        self.cell.find_node(node).map_or_else(|| format!("node-{node}"), |node| node.name.clone())
+    }
+}
+
+fn summarize_log(name: &String, log: &LogNodeStatus, groups: &[GroupStatus]) -> LogStatus {
+    let copies = log.replicas.iter().filter_map(|replica| replica.copy_progress);
+    LogStatus {
+        log_bytes: log.log_bytes,
+        is_disk_full: log.is_disk_full,
+        replica_count: groups.iter().filter(|group| group.replicas.contains(name)).count(),
+        caught_up_replica_count: groups
+            .iter()
+            .filter(|group| group.caught_up_replicas.contains(name))
+            .count(),
+        missing_record_count: log.replicas.iter().map(|replica| replica.missing_record_count).sum(),
+        missing_page_count: copies
+            .map(|(copied_count, total_count)| total_count.saturating_sub(copied_count))
+            .sum(),
+    }
+}

@@ -1,0 +1,9 @@
+//! Runs a whole region as processes on one machine, for `celldb dev`, the demo and tests.
+
+mod directory;
+mod process;
+mod region;
+
+pub use celldb_config::LocalLayout;
+pub use directory::{CONFIG_FILE_NAME, write_private_file};
+pub use region::{LaunchOptions, LocalNode, LocalRegion};

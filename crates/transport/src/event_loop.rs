@@ -1,0 +1,25 @@
+//! Threads on which channels can be opened.
+
+use std::{io, thread};
+
+use tokio::sync::oneshot;
+use tokio::task::LocalSet;
+
+/// Runs `task` on a new thread that has its own single-threaded runtime and `LocalSet`.
+pub fn spawn_event_loop<T: Send + 'static>(
+    thread_name: &str,
+    task: impl AsyncFnOnce() -> T + Send + 'static,
+) -> io::Result<thread::JoinHandle<T>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let builder = thread::Builder::new().name(thread_name.to_owned());
+    builder.spawn(move || LocalSet::new().block_on(&runtime, async { task().await }))
+}
+
+/// Runs `task` on a temporary event loop, for callers that have no `LocalSet` of their own.
+pub async fn run_on_event_loop<T: Send + 'static>(
+    task: impl AsyncFnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    spawn_event_loop("client", async move || drop(sender.send(task().await)))?;
+    receiver.await.map_err(|_| io::Error::other("the client thread panicked"))
+}
