@@ -27,6 +27,12 @@ pub struct DevArgs {
     /// The first of the region's consecutive ports [default: free ports, kept for later runs]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     base_port: Option<u16>,
+    /// The page cache size of each compute node [default: 1024, or that of the previous run]
+    #[arg(long, value_name = "MIB")]
+    cache_mib: Option<u64>,
+    /// Give each node of a new region its own loopback address, 127.0.ZONE.N, for packet filters
+    #[arg(long)]
+    distinct_addresses: bool,
 }
 
 pub async fn run(arguments: DevArgs) -> anyhow::Result<()> {
@@ -64,6 +70,7 @@ async fn serve(arguments: DevArgs) -> anyhow::Result<()> {
 fn spawn_region(arguments: &DevArgs) -> anyhow::Result<LocalRegion> {
     let mut options = LaunchOptions::new(env::current_exe()?, &arguments.data_dir);
     options.layout.cell_count = arguments.cells.unwrap_or(1);
+    options.layout.has_distinct_addresses = arguments.distinct_addresses;
     options.base_port = arguments.base_port;
     // Like a real region, the nodes depend on no other process, not even on this one.
     options.kills_orphans = false;
@@ -73,6 +80,9 @@ fn spawn_region(arguments: &DevArgs) -> anyhow::Result<LocalRegion> {
             arguments.cells.is_none_or(|cells| usize::from(cells) == cell_count),
             "the region in {directory} was created with --cells {cell_count}; omit --cells or use another --data-dir"
         );
+        for settings in config.cells.iter_mut().map(|cell| &mut cell.settings) {
+            settings.compute_cache_mib = arguments.cache_mib.unwrap_or(settings.compute_cache_mib);
+        }
         Ok(())
     })
 }
