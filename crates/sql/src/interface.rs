@@ -72,6 +72,9 @@ impl Plan {
     pub fn get_catalog(&self) -> &Rc<Catalog> {
         &self.0
     }
+    pub fn recompile(&self, catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
+        pending()
+    }
 }
 
 /// A declared type of `Type::Unknown` is inferred.
@@ -119,6 +122,17 @@ impl SqlConnection {
         Ok(())
     }
     pub fn reset_transaction_state(&self) {}
+    pub fn convert_error(&self, error: rusqlite::Error) -> SqlError {
+        SqlError::internal(error)
+    }
+    pub fn with_context<T>(
+        &self,
+        catalog: &Catalog,
+        host: &dyn Host,
+        function: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        function()
+    }
 }
 
 pub struct PlanCache(());

@@ -1,0 +1,142 @@
+//! One tenant's database during one ownership epoch.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use celldb_protocol::{DatabaseId, Lsn};
+use celldb_sql::catalog::Sequence;
+use celldb_sql_types::SqlResult;
+use tokio::sync::OnceCell;
+
+use crate::connection::{Connection, SchemaFingerprint};
+use crate::engine::EngineState;
+use crate::header::{Header, Position};
+use crate::interrupt::{Interrupt, Tenant};
+use crate::locks::LockTable;
+use crate::pages::PageStore;
+use crate::recent_commits::RecentCommits;
+use crate::{DatabaseLog, LogError, ReceiptStatus, Session, SessionContext, receipts};
+
+/// A cloneable handle. An idle database holds no connection, and its pages are evictable.
+#[derive(Clone)]
+pub struct Database(pub(crate) Rc<DatabaseState>);
+
+pub(crate) struct DatabaseState {
+    id: DatabaseId,
+    pub engine: Rc<EngineState>,
+    pub log: Rc<dyn DatabaseLog>,
+    pub store: Rc<PageStore>,
+    pub tenant: Rc<Tenant>,
+    pub locks: LockTable,
+    pub recent_commits: RefCell<RecentCommits>,
+    pub header: RefCell<Header>,
+    /// The last record of this database, be it a transaction or a sequence reservation.
+    pub last_lsn: Cell<Lsn>,
+    loaded: OnceCell<()>,
+}
+
+impl Database {
+    pub(crate) fn new(engine: Rc<EngineState>, id: DatabaseId, log: Rc<dyn DatabaseLog>) -> Self {
+        Self(Rc::new(DatabaseState {
+            id,
+            store: PageStore::new(id, log.clone(), engine.page_cache.clone()),
+            tenant: Rc::new(Tenant::new(engine.scheduler.clone())),
+            engine,
+            log,
+            locks: LockTable::default(),
+            recent_commits: RefCell::default(),
+            header: RefCell::default(),
+            last_lsn: Cell::default(),
+            loaded: OnceCell::new(),
+        }))
+    }
+
+    pub fn get_id(&self) -> DatabaseId {
+        self.0.id
+    }
+
+    pub fn get_log(&self) -> &Rc<dyn DatabaseLog> {
+        &self.0.log
+    }
+
+    /// Returns the LSN of the last record that this handle has appended, or zero.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.0.last_lsn.get()
+    }
+
+    /// Fetches the first pages. The first transaction does this if nothing else has.
+    pub async fn load(&self) -> SqlResult<()> {
+        self.0.load().await
+    }
+
+    /// Ends the epoch: running, waiting and later statements fail with 40001.
+    pub fn close(&self) {
+        self.0.tenant.cancellation.trigger(LogError::Fenced.into());
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.tenant.cancellation.check().is_err()
+    }
+
+    pub fn open_session(&self, context: Rc<dyn SessionContext>) -> Session {
+        Session::new(self.0.clone(), context)
+    }
+
+    /// Blocks to look up whether request `sequence` of `session` has committed. `sent_after` is an
+    /// LSN that was committed before the request was first sent.
+    ///
+    /// The caller must first make sure that the request can no longer commit, and must wait for
+    /// [`get_last_lsn`](Self::get_last_lsn) to reach a quorum before it reports the answer.
+    pub fn find_receipt(
+        &self,
+        session: u128,
+        sequence: u64,
+        sent_after: Lsn,
+    ) -> SqlResult<ReceiptStatus> {
+        let connection =
+            self.0.acquire_connection(Rc::new(Interrupt::new(self.0.tenant.clone())))?;
+        let status = match connection.schema == Some(SchemaFingerprint::default()) {
+            true => Ok(ReceiptStatus::NotCommitted),
+            false => connection
+                .use_sqlite(|sqlite| receipts::find_receipt(sqlite, session, sequence, sent_after)),
+        };
+        self.0.engine.pool.release_connection(connection);
+        status
+    }
+}
+
+impl DatabaseState {
+    async fn load(&self) -> SqlResult<()> {
+        let load_header = || async {
+            if let Some(bytes) = self.store.load().await? {
+                self.header.replace(Header::decode(&bytes)?);
+            }
+            Ok(())
+        };
+        self.loaded.get_or_try_init(load_header).await.copied()
+    }
+
+    /// Returns a connection that shows the newest version.
+    pub fn acquire_connection(&self, interrupt: Rc<Interrupt>) -> SqlResult<Box<Connection>> {
+        if !self.loaded.initialized() {
+            interrupt.wait(self.load())??;
+        }
+        let schema = self.header.borrow().schema;
+        self.engine.pool.acquire_connection(self.store.open_snapshot(), schema, interrupt)
+    }
+
+    pub fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {
+        self.header.borrow_mut().advance_sequence(sequence, |header| self.append_header(header))
+    }
+
+    pub fn set_sequence_position(&self, sequence: &Sequence, position: Position) -> SqlResult<()> {
+        self.header
+            .borrow_mut()
+            .set_sequence_position(sequence, position, |header| self.append_header(header))
+    }
+
+    fn append_header(&self, header: &[u8]) -> SqlResult<()> {
+        self.tenant.cancellation.check()?;
+        self.store.commit_header(header).map(|lsn| self.last_lsn.set(lsn))
+    }
+}

@@ -1,0 +1,107 @@
+//! The resources that all databases of a compute node share.
+
+use std::cell::Cell;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_protocol::{DatabaseId, PAGE_SIZE};
+
+use crate::connection::ConnectionPool;
+use crate::interrupt::Scheduler;
+use crate::pages::PageCache;
+use crate::{Database, DatabaseLog};
+
+#[derive(Clone, Debug)]
+pub struct EngineOptions {
+    /// Memory for the newest version of pages. Pages of uncommitted records may exceed it.
+    pub page_cache_bytes: usize,
+    /// Memory for replaced pages that open snapshots still see.
+    pub snapshot_bytes: usize,
+    /// Limit on the pages that one transaction changes, and separately on its buffered results.
+    pub max_transaction_bytes: usize,
+    pub max_database_bytes: u64,
+    /// Where large sorts spill.
+    pub temporary_directory: PathBuf,
+    /// Limit on the spill files of one transaction.
+    pub max_temporary_bytes: u64,
+    /// Limit on open transactions, each of which holds a SQLite connection.
+    pub max_active_connections: usize,
+    pub max_idle_connections: usize,
+    /// How long a statement runs before it lets other work use the thread.
+    pub time_slice: Duration,
+    /// Timeout of a wait for the database lock in a session that has no `lock_timeout`.
+    pub database_lock_timeout: Duration,
+}
+
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            page_cache_bytes: 512 << 20,
+            snapshot_bytes: 256 << 20,
+            max_transaction_bytes: 1 << 30,
+            max_database_bytes: 1 << 40,
+            temporary_directory: std::env::temp_dir(),
+            max_temporary_bytes: 16 << 30,
+            max_active_connections: 8192,
+            max_idle_connections: 512,
+            time_slice: Duration::from_micros(500),
+            database_lock_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EngineStatistics {
+    pub page_cache_bytes: usize,
+    pub snapshot_bytes: usize,
+    pub active_connection_count: usize,
+    pub idle_connection_count: usize,
+    pub commit_count: u64,
+    /// How often a transaction has run its statements or row changes again on a newer snapshot.
+    pub replay_count: u64,
+}
+
+/// A cloneable handle on the page cache, the connection pool and the scheduler of one thread.
+#[derive(Clone)]
+pub struct Engine(pub(crate) Rc<EngineState>);
+
+pub(crate) struct EngineState {
+    pub options: Rc<EngineOptions>,
+    pub page_cache: Rc<PageCache>,
+    pub pool: ConnectionPool,
+    pub scheduler: Rc<Scheduler>,
+    pub commit_count: Cell<u64>,
+    pub replay_count: Cell<u64>,
+}
+
+impl Engine {
+    pub fn new(options: EngineOptions) -> Self {
+        let options = Rc::new(options);
+        Self(Rc::new(EngineState {
+            page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),
+            pool: ConnectionPool::new(options.clone()),
+            scheduler: Rc::new(Scheduler::new(options.time_slice)),
+            options,
+            commit_count: Cell::new(0),
+            replay_count: Cell::new(0),
+        }))
+    }
+
+    /// Opens a database without I/O. Call it at most once per database and ownership epoch.
+    pub fn open_database(&self, id: DatabaseId, log: Rc<dyn DatabaseLog>) -> Database {
+        Database::new(self.0.clone(), id, log)
+    }
+
+    pub fn get_statistics(&self) -> EngineStatistics {
+        let EngineState { page_cache, pool, commit_count, replay_count, .. } = &*self.0;
+        EngineStatistics {
+            page_cache_bytes: page_cache.get_cached_page_count() * PAGE_SIZE,
+            snapshot_bytes: page_cache.get_preserved_page_count() * PAGE_SIZE,
+            active_connection_count: pool.get_active_count(),
+            idle_connection_count: pool.get_idle_count(),
+            commit_count: commit_count.get(),
+            replay_count: replay_count.get(),
+        }
+    }
+}

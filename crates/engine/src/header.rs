@@ -1,0 +1,187 @@
+//! The state of a database that is logged but is outside its snapshots: the fingerprint of the
+//! schema, and the positions of sequences.
+
+use std::collections::BTreeMap;
+
+use celldb_sql::catalog::{Catalog, Sequence};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use serde::{Deserialize, Serialize};
+
+use crate::connection::SchemaFingerprint;
+use crate::pages::MAX_HEADER_SIZE;
+
+const FORMAT_VERSION: u8 = 1;
+const MAX_SEQUENCE_COUNT: usize = 1000;
+// A sequence takes at most 16 bytes, and the other fields fewer than 64.
+const _: () = assert!(MAX_SEQUENCE_COUNT * 16 + 64 <= MAX_HEADER_SIZE);
+/// A takeover skips the rest of a reservation. The first is as large as PostgreSQL's, and later
+/// ones double so that a busy sequence seldom costs a record.
+const FIRST_RESERVATION: i64 = 32;
+const MAX_RESERVATION: i64 = 1024;
+
+/// PostgreSQL's `last_value` and `is_called`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub value: i64,
+    pub is_called: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct SequenceState {
+    /// Where the next owner continues. No value past it has been returned.
+    logged: Position,
+    #[serde(skip)]
+    reservation: Option<Reservation>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Reservation {
+    last_value: i64,
+    size: i64,
+    is_ascending: bool,
+}
+
+impl SequenceState {
+    fn get_position(&self) -> Position {
+        self.reservation.map_or(self.logged, |reserved| Position {
+            value: reserved.last_value,
+            is_called: true,
+        })
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub schema: SchemaFingerprint,
+    /// By `Sequence::state_id`.
+    sequences: BTreeMap<u32, SequenceState>,
+}
+
+impl Header {
+    pub fn decode(bytes: &[u8]) -> SqlResult<Self> {
+        match bytes.split_first() {
+            Some((&FORMAT_VERSION, fields)) => postcard::from_bytes(fields).map_err(|error| {
+                sql_error!(DATA_CORRUPTED, "the database header is malformed: {error}")
+            }),
+            _ => Err(sql_error!(
+                DATA_CORRUPTED,
+                "the database has format version {}, but this release reads version {FORMAT_VERSION}",
+                bytes.first().unwrap_or(&0)
+            )),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("a header is serializable")
+    }
+
+    /// Returns the header after a change of schema, without the sequences that `catalog` lacks.
+    pub fn with_schema(&self, schema: SchemaFingerprint, catalog: &Catalog) -> Self {
+        let sequences = catalog.get_sequences().filter_map(|sequence| {
+            Some((sequence.state_id, *self.sequences.get(&sequence.state_id)?))
+        });
+        Self { schema, sequences: sequences.collect() }
+    }
+
+    pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {
+        Ok(self.find_state(sequence)?.get_position())
+    }
+
+    /// Implements `setval`. `append` logs an encoded header.
+    pub fn set_sequence_position(
+        &mut self,
+        sequence: &Sequence,
+        position: Position,
+        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        if self.sequences.len() >= MAX_SEQUENCE_COUNT
+            && !self.sequences.contains_key(&sequence.state_id)
+        {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a database can have at most {MAX_SEQUENCE_COUNT} sequences"
+            ));
+        }
+        self.log_state(sequence, SequenceState { logged: position, reservation: None }, append)
+    }
+
+    /// Implements `nextval`. It calls `append` only when the logged reservation is used up.
+    pub fn advance_sequence(
+        &mut self,
+        sequence: &Sequence,
+        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+    ) -> SqlResult<i64> {
+        let state = self.find_state(sequence)?;
+        let value = compute_next_value(sequence, state.get_position())?;
+        let is_ascending = sequence.increment > 0;
+        let is_reserved = |reserved: &Reservation| match (reserved.is_ascending, is_ascending) {
+            (true, true) => reserved.last_value < value && value <= state.logged.value,
+            (false, false) => reserved.last_value > value && value >= state.logged.value,
+            _ => false,
+        };
+        if let Some(reserved) = state.reservation.filter(is_reserved) {
+            let reservation = Some(Reservation { last_value: value, ..reserved });
+            self.sequences.insert(sequence.state_id, SequenceState { reservation, ..state });
+            return Ok(value);
+        }
+        let size = state
+            .reservation
+            .map_or(FIRST_RESERVATION, |last| (last.size * 2).min(MAX_RESERVATION));
+        let bound = if is_ascending { sequence.maximum } else { sequence.minimum };
+        let increment = i128::from(sequence.increment);
+        let step_count =
+            ((i128::from(bound) - i128::from(value)) / increment).clamp(0, (size - 1).into());
+        let logged = Position {
+            value: (i128::from(value) + step_count * increment) as i64,
+            is_called: true,
+        };
+        let reservation = Some(Reservation { last_value: value, size, is_ascending });
+        self.log_state(sequence, SequenceState { logged, reservation }, append).map(|()| value)
+    }
+
+    fn find_state(&self, sequence: &Sequence) -> SqlResult<SequenceState> {
+        self.sequences.get(&sequence.state_id).copied().ok_or_else(|| {
+            let name = &sequence.name;
+            sql_error!(
+                SERIALIZATION_FAILURE,
+                "sequence \"{name}\" was concurrently dropped or restarted"
+            )
+        })
+    }
+
+    fn log_state(
+        &mut self,
+        sequence: &Sequence,
+        state: SequenceState,
+        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let mut header = self.clone();
+        header.sequences.insert(sequence.state_id, state);
+        append(&header.encode()).map(|()| *self = header)
+    }
+}
+
+fn compute_next_value(sequence: &Sequence, position: Position) -> SqlResult<i64> {
+    if !position.is_called {
+        return Ok(position.value);
+    }
+    let range = sequence.minimum..=sequence.maximum;
+    match position.value.checked_add(sequence.increment).filter(|value| range.contains(value)) {
+        Some(value) => Ok(value),
+        None if !sequence.is_cyclic => Err(create_exhausted_error(sequence)),
+        None if sequence.increment > 0 => Ok(sequence.minimum),
+        None => Ok(sequence.maximum),
+    }
+}
+
+fn create_exhausted_error(sequence: &Sequence) -> SqlError {
+    let (bound_name, bound) = match sequence.increment > 0 {
+        true => ("maximum", sequence.maximum),
+        false => ("minimum", sequence.minimum),
+    };
+    sql_error!(
+        SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+        "nextval: reached {bound_name} value of sequence \"{}\" ({bound})",
+        sequence.name
+    )
+}

@@ -1,0 +1,36 @@
+//! The SQL engine of a compute node: SQLite on a multi-version page cache, with concurrent
+//! transactions whose commits are page deltas in a replicated log.
+//!
+//! An [`Engine`] serves many [`Database`]s on one thread, inside a tokio `LocalSet`. A [`Session`]
+//! is one client's handle on a database and begins its [`Transaction`]s. Their methods block, so
+//! they are called on a coroutine ([`run_coroutine`]).
+//!
+//! A commit returns once its record is appended, and the next transaction sees it at once. Before
+//! any result or error leaves the node, the caller must therefore pass
+//! [`Session::get_visible_lsn`] to [`DatabaseLog::wait_for_quorum`].
+
+mod advisory_locks;
+mod connection;
+mod coroutine;
+mod database;
+mod engine;
+mod header;
+mod interrupt;
+mod locks;
+mod log;
+mod pages;
+mod receipts;
+mod recent_commits;
+mod session;
+pub mod testing;
+mod transaction;
+mod vfs;
+
+pub use async_trait::async_trait;
+pub use coroutine::{block_on, run_coroutine};
+pub use database::Database;
+pub use engine::{Engine, EngineOptions, EngineStatistics};
+pub use log::{DatabaseLog, LogError};
+pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus};
+pub use session::{Session, SessionContext};
+pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions};

@@ -1,0 +1,59 @@
+//! The interface between a database and the replicated log that stores it.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::{Lsn, PageNumber, Round};
+use celldb_sql_types::{SqlError, SqlState};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    /// The epoch has ended. The outcome of appended commits that are not committed is unknown.
+    #[error("the database has moved to another compute node")]
+    Fenced,
+    #[error("writes are refused because the disks of the log replicas are nearly full")]
+    DiskFull,
+}
+
+/// The error of a transaction that has appended nothing, so that it is safe to retry.
+impl From<LogError> for SqlError {
+    fn from(error: LogError) -> Self {
+        let state = match error {
+            LogError::Fenced => SqlState::SERIALIZATION_FAILURE,
+            LogError::DiskFull => SqlState::DISK_FULL,
+        };
+        Self::new(state, error.to_string())
+    }
+}
+
+/// The log of one database during one ownership epoch.
+#[async_trait(?Send)]
+pub trait DatabaseLog {
+    /// Returns the first LSN of the next [`append`](Self::append), if the caller does not yield.
+    fn get_next_lsn(&self) -> Lsn;
+
+    /// Appends an encoded commit of any size, and returns the LSN that must commit for it to be
+    /// durable. An error means that nothing was appended.
+    fn append(&self, payload: Bytes) -> Result<Lsn, LogError>;
+
+    /// Returns the LSN up to which the log is durable on a write quorum.
+    fn get_committed_lsn(&self) -> Lsn;
+
+    /// Waits until the uncommitted tail of the log has room for another commit.
+    async fn wait_for_capacity(&self) -> Result<(), LogError>;
+
+    /// Returns verified pages that include all commits of earlier epochs and those of this epoch up
+    /// to `min_lsn`. They may include later commits of this epoch, but none of a later epoch.
+    async fn fetch_pages(
+        &self,
+        pages: Vec<PageNumber>,
+        min_lsn: Lsn,
+    ) -> Result<FetchedPages, LogError>;
+
+    /// Returns the first quorum round that has not been sent yet.
+    fn get_round(&self) -> Round;
+
+    /// Waits until `lsn` is committed and a quorum has confirmed the epoch in `round` or later.
+    /// Nothing that depends on database state may leave the node before that. Zero is no condition.
+    async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError>;
+}

@@ -1,0 +1,51 @@
+//! The multi-version page cache.
+//!
+//! Log nodes keep one version of each page, so these invariants hold here:
+//!
+//! - PAGE-1: a page changed by an uncommitted record stays in the cache.
+//! - PAGE-2: a fetch names the newest LSN of any evicted page, so the reply has every change.
+//! - PAGE-3: a fetched page that was changed while the fetch was in flight is not cached.
+//! - PAGE-4: before a commit replaces a page, each open snapshot that sees it receives a reference.
+//!
+//! The first [`HEADER_PAGE_COUNT`] pages hold the engine's header, and SQLite's pages follow.
+
+mod cache;
+mod commit;
+mod header;
+mod snapshot;
+mod store;
+
+use std::rc::Rc;
+
+use celldb_protocol::{Lsn, Page, PageNumber};
+use rustc_hash::FxHashMap;
+
+pub(crate) use cache::PageCache;
+pub(crate) use header::{HEADER_PAGE_COUNT, MAX_HEADER_SIZE};
+pub(crate) use snapshot::Snapshot;
+pub(crate) use store::PageStore;
+
+pub(crate) type PageMap = FxHashMap<PageNumber, Rc<Page>>;
+
+/// Identifies the content of a database's SQLite pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Version {
+    /// Distinguishes the [`PageStore`]s of a node, also those of one database in two epochs.
+    pub store_id: u64,
+    /// The last commit that changed a SQLite page, or zero if it belongs to an earlier epoch.
+    pub lsn: Lsn,
+    /// The size of the database, header pages included.
+    pub page_count: u32,
+}
+
+/// The private changes of a transaction.
+#[derive(Default)]
+pub(crate) struct Overlay {
+    pub pages: PageMap,
+    pub page_count: u32,
+}
+
+/// Copies `bytes` to a shared page, or returns `None` if its length is not the page size.
+pub(crate) fn copy_page(bytes: &[u8]) -> Option<Rc<Page>> {
+    Rc::<[u8]>::from(bytes).try_into().ok()
+}

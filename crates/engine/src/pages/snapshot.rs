@@ -1,0 +1,101 @@
+//! A read-only view of a database's pages at one version.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use celldb_protocol::{Page, PageNumber};
+use celldb_sql_types::{SqlResult, sql_error};
+
+use super::{PageMap, PageStore, Version};
+use crate::interrupt::Interrupt;
+
+/// When old versions exceed their limit, a snapshot expires if it holds more than this part of it.
+const EXPIRY_DIVISOR: usize = 64;
+
+/// All transactions that start at one version share one snapshot.
+pub(crate) struct Snapshot {
+    store: Rc<PageStore>,
+    pub version: Version,
+    /// This version's content of the pages that later commits have replaced.
+    preserved: RefCell<PageMap>,
+    is_expired: Cell<bool>,
+}
+
+impl Snapshot {
+    pub(super) fn new(store: Rc<PageStore>) -> Self {
+        let version = store.get_head();
+        Self { store, version, preserved: RefCell::default(), is_expired: Cell::new(false) }
+    }
+
+    /// Returns whether no commit has followed this snapshot.
+    pub fn is_head(&self) -> bool {
+        self.version == self.store.get_head()
+    }
+
+    /// Returns the page if it is in memory.
+    pub fn find_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
+        Ok(self
+            .find_preserved_page(page_number)?
+            .or_else(|| self.store.get_cached_page(page_number)))
+    }
+
+    /// Blocks to fetch a page that [`find_page`](Self::find_page) has just missed. The same fetch
+    /// includes the missing pages among the next `read_ahead`.
+    pub fn fetch_page(
+        &self,
+        page_number: PageNumber,
+        read_ahead: u32,
+        interrupt: &Interrupt,
+    ) -> SqlResult<Rc<Page>> {
+        let read_ahead = read_ahead.min((self.store.cache.get_capacity() / 8) as u32);
+        let end = page_number.saturating_add(read_ahead + 1).min(self.version.page_count);
+        self.store.start_fetch(page_number..end);
+        let fetch = self.store.fetches.borrow().get(&page_number).cloned();
+        let mut page = None;
+        if let Some(fetch) = fetch {
+            let reply = interrupt.wait(fetch.wait())?.as_ref().map_err(Clone::clone)?;
+            // The reply may be newer than the snapshot only if a commit has preserved the page.
+            page =
+                self.find_preserved_page(page_number)?.or_else(|| reply.get(&page_number).cloned());
+        }
+        page.ok_or_else(|| {
+            let database = self.store.database;
+            sql_error!(DATA_CORRUPTED, "page {page_number} of database {database} does not exist")
+        })
+    }
+
+    fn find_preserved_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
+        if self.is_expired.get() {
+            return Err(sql_error!(SERIALIZATION_FAILURE, "snapshot too old")
+                .with_detail("The node has reached its memory limit for old page versions."));
+        }
+        Ok(self.preserved.borrow().get(&page_number).cloned())
+    }
+
+    /// Keeps `page`, which a commit is about to replace, unless an older version is already kept.
+    pub(super) fn preserve_page(&self, page_number: PageNumber, page: &Rc<Page>) {
+        if self.is_expired.get() || page_number >= self.version.page_count {
+            return;
+        }
+        let cache = &self.store.cache;
+        let mut preserved = self.preserved.borrow_mut();
+        preserved.entry(page_number).or_insert_with(|| {
+            cache.preserved_page_count.update(|count| count + 1);
+            page.clone()
+        });
+        if cache.preserved_page_count.get() > cache.max_preserved_page_count
+            && preserved.len() > cache.max_preserved_page_count / EXPIRY_DIVISOR
+        {
+            cache.preserved_page_count.update(|count| count - preserved.len());
+            *preserved = PageMap::default();
+            self.is_expired.set(true);
+        }
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        let released_count = self.preserved.get_mut().len();
+        self.store.cache.preserved_page_count.update(|count| count - released_count);
+    }
+}

@@ -1,0 +1,195 @@
+//! The newest version of one database's pages, fetched on demand.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber};
+use celldb_sql_types::{SqlResult, sql_error};
+use rustc_hash::FxHashMap;
+use tokio::sync::SetOnce;
+
+use super::header::join_header;
+use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, Version, copy_page};
+use crate::log::DatabaseLog;
+
+/// The SQLite pages that the first fetch includes. SQLite allocates the schema and the root of each
+/// table and index first, so they spare the first statements one serial fetch per B-tree.
+const INITIAL_PAGE_COUNT: u32 = 16;
+
+/// The reply to a fetch, shared by all readers that wait for one of its pages.
+pub(super) type Fetch = SetOnce<SqlResult<PageMap>>;
+
+pub(super) struct CachedPage {
+    pub page: Rc<Page>,
+    /// The commit that produced this version, or zero if it was fetched.
+    pub lsn: Lsn,
+    is_referenced: Cell<bool>,
+}
+
+pub(crate) struct PageStore {
+    pub(super) database: DatabaseId,
+    pub(super) log: Rc<dyn DatabaseLog>,
+    pub(super) cache: Rc<PageCache>,
+    pub(super) head: Cell<Version>,
+    /// Whether the log has the header pages, which the first commit of a database creates.
+    pub(super) has_header: Cell<bool>,
+    pub(super) pages: RefCell<FxHashMap<PageNumber, CachedPage>>,
+    /// The fetches in flight whose reply is still the newest version of the page.
+    pub(super) fetches: RefCell<FxHashMap<PageNumber, Rc<Fetch>>>,
+    /// Oldest first.
+    pub(super) snapshots: RefCell<Vec<Weak<Snapshot>>>,
+    newest_evicted_lsn: Cell<Lsn>,
+}
+
+impl PageStore {
+    pub fn new(database: DatabaseId, log: Rc<dyn DatabaseLog>, cache: Rc<PageCache>) -> Rc<Self> {
+        cache.store_count.update(|count| count + 1);
+        let store_id = cache.next_store_id.replace(cache.next_store_id.get() + 1);
+        Rc::new(Self {
+            database,
+            log,
+            cache,
+            head: Cell::new(Version { store_id, lsn: Lsn::ZERO, page_count: HEADER_PAGE_COUNT }),
+            has_header: Cell::new(false),
+            pages: RefCell::default(),
+            fetches: RefCell::default(),
+            snapshots: RefCell::default(),
+            newest_evicted_lsn: Cell::new(Lsn::ZERO),
+        })
+    }
+
+    /// Fetches the size and the first pages of the database. It must precede any other use.
+    /// Returns the header, or `None` if the database has never been written.
+    pub async fn load(self: &Rc<Self>) -> SqlResult<Option<Vec<u8>>> {
+        let first_pages = HEADER_PAGE_COUNT..HEADER_PAGE_COUNT + INITIAL_PAGE_COUNT;
+        let (page_count, mut pages) =
+            self.fetch_pages([0].into_iter().chain(first_pages).collect()).await?;
+        let Some(first_page) = pages.remove(&0) else { return Ok(None) };
+        let header = match join_header(&[first_page]) {
+            Some(header) => header,
+            None => self.fetch_long_header().await?,
+        };
+        self.head.update(|head| Version { page_count, ..head });
+        self.has_header.set(true);
+        for (page_number, page) in pages {
+            self.cache_page(page_number, page, Lsn::ZERO);
+        }
+        Ok(Some(header))
+    }
+
+    async fn fetch_long_header(&self) -> SqlResult<Vec<u8>> {
+        let (_, mut pages) = self.fetch_pages((0..HEADER_PAGE_COUNT).collect()).await?;
+        let pages: Vec<_> = (0..).map_while(|page_number| pages.remove(&page_number)).collect();
+        join_header(&pages).ok_or_else(|| {
+            sql_error!(DATA_CORRUPTED, "the header of database {} is truncated", self.database)
+        })
+    }
+
+    pub fn get_head(&self) -> Version {
+        self.head.get()
+    }
+
+    pub fn open_snapshot(self: &Rc<Self>) -> Rc<Snapshot> {
+        let mut snapshots = self.snapshots.borrow_mut();
+        let newest = snapshots.last().and_then(Weak::upgrade);
+        newest.filter(|newest| newest.is_head()).unwrap_or_else(|| {
+            let snapshot = Rc::new(Snapshot::new(self.clone()));
+            snapshots.retain(|snapshot| snapshot.strong_count() > 0);
+            snapshots.push(Rc::downgrade(&snapshot));
+            snapshot
+        })
+    }
+
+    /// Returns the LSN of the oldest open snapshot.
+    pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
+        self.snapshots.borrow().iter().find_map(Weak::upgrade).map(|oldest| oldest.version.lsn)
+    }
+
+    pub(super) fn get_cached_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {
+        self.pages.borrow().get(&page_number).map(|cached| {
+            cached.is_referenced.set(true);
+            cached.page.clone()
+        })
+    }
+
+    pub(super) fn cache_page(self: &Rc<Self>, page_number: PageNumber, page: Rc<Page>, lsn: Lsn) {
+        let cached = CachedPage { page, lsn, is_referenced: Cell::new(lsn != Lsn::ZERO) };
+        if self.pages.borrow_mut().insert(page_number, cached).is_none() {
+            self.cache.add_page(Rc::downgrade(self), page_number);
+        }
+    }
+
+    /// Evicts the page unless it is pinned, was used since the last attempt, or is one of the last
+    /// `reserved_page_count` pages of this database.
+    pub(super) fn try_evict(&self, page_number: PageNumber, reserved_page_count: usize) -> bool {
+        let mut pages = self.pages.borrow_mut();
+        let Some(cached) = pages.get(&page_number) else { return true };
+        if cached.is_referenced.replace(false)
+            || pages.len() <= reserved_page_count
+            || cached.lsn > self.log.get_committed_lsn()
+        {
+            return false;
+        }
+        self.newest_evicted_lsn.update(|lsn| lsn.max(cached.lsn));
+        pages.remove(&page_number);
+        if pages.len() * 4 < pages.capacity() {
+            pages.shrink_to_fit();
+        }
+        true
+    }
+
+    /// Starts one fetch for those of `page_numbers` that are neither cached nor in flight. The fetch
+    /// is a task of its own, so that cancelling one reader does not fail the others.
+    pub(super) fn start_fetch(self: &Rc<Self>, page_numbers: impl Iterator<Item = PageNumber>) {
+        let (pages, mut fetches) = (self.pages.borrow(), self.fetches.borrow_mut());
+        let missing: Vec<_> = page_numbers
+            .filter(|number| !pages.contains_key(number) && !fetches.contains_key(number))
+            .collect();
+        if missing.is_empty() {
+            return;
+        }
+        let fetch = Rc::new(Fetch::new());
+        fetches.extend(missing.iter().map(|&page_number| (page_number, fetch.clone())));
+        let store = self.clone();
+        tokio::task::spawn_local(async move {
+            let reply = store.fetch_pages(missing.clone()).await.map(|(_, pages)| pages);
+            store.finish_fetch(&missing, &fetch, reply);
+        });
+    }
+
+    fn finish_fetch(
+        self: &Rc<Self>,
+        page_numbers: &[PageNumber],
+        fetch: &Rc<Fetch>,
+        reply: SqlResult<PageMap>,
+    ) {
+        let mut fetches = self.fetches.borrow_mut();
+        for page_number in page_numbers {
+            if fetches.get(page_number).is_some_and(|current| Rc::ptr_eq(current, fetch)) {
+                fetches.remove(page_number);
+                if let Some(page) = reply.as_ref().ok().and_then(|pages| pages.get(page_number)) {
+                    self.cache_page(*page_number, page.clone(), Lsn::ZERO);
+                }
+            }
+        }
+        if fetches.is_empty() {
+            fetches.shrink_to_fit();
+        }
+        fetch.set(reply).expect("a fetch finishes once");
+    }
+
+    /// Returns the size of the database on the replica, and the requested pages that exist.
+    async fn fetch_pages(&self, page_numbers: Vec<PageNumber>) -> SqlResult<(u32, PageMap)> {
+        let reply =
+            self.log.fetch_pages(page_numbers.clone(), self.newest_evicted_lsn.get()).await?;
+        let pages = page_numbers.into_iter().zip(reply.pages);
+        let pages = pages.filter_map(|(number, bytes)| Some((number, copy_page(&bytes?)?)));
+        Ok((reply.page_count, pages.collect()))
+    }
+}
+
+impl Drop for PageStore {
+    fn drop(&mut self) {
+        self.cache.store_count.update(|count| count - 1);
+    }
+}

@@ -1,0 +1,51 @@
+//! Remembers which locks recent commits held, to tell whether a snapshot is too old for a lock.
+
+use celldb_protocol::Lsn;
+use celldb_sql::LockMode;
+use rustc_hash::FxHashMap;
+
+use crate::locks::{Lock, LockTarget, are_conflicting};
+
+const MAX_TARGET_COUNT: usize = 4096;
+const MODES: [LockMode; 5] = [
+    LockMode::KeyShare,
+    LockMode::Share,
+    LockMode::BlindUpdate,
+    LockMode::NoKeyUpdate,
+    LockMode::Update,
+];
+
+#[derive(Default)]
+pub(crate) struct RecentCommits {
+    /// For each of [`MODES`], the last commit that held the target in that mode.
+    targets: FxHashMap<LockTarget, [Lsn; MODES.len()]>,
+    /// Commits up to this LSN are forgotten, and count as having held every lock.
+    horizon: Lsn,
+}
+
+impl RecentCommits {
+    /// Returns whether a commit after `snapshot_lsn` may have held a lock that conflicts with `lock`.
+    pub fn has_conflict(&self, lock: Lock, snapshot_lsn: Lsn) -> bool {
+        snapshot_lsn < self.horizon
+            || self.targets.get(&lock.target).is_some_and(|lsns| {
+                let mut commits = MODES.into_iter().zip(lsns);
+                commits.any(|(mode, &lsn)| lsn > snapshot_lsn && are_conflicting(mode, lock.mode))
+            })
+    }
+
+    pub fn add_commit(&mut self, lsn: Lsn, locks: &[Lock], oldest_snapshot_lsn: Lsn) {
+        if self.targets.len() + locks.len() > MAX_TARGET_COUNT {
+            self.targets.retain(|_, lsns| lsns.iter().any(|&lsn| lsn > oldest_snapshot_lsn));
+            if self.targets.len() + locks.len() > MAX_TARGET_COUNT / 2 {
+                return self.forget_commits(lsn);
+            }
+        }
+        for lock in locks {
+            self.targets.entry(lock.target).or_default()[lock.mode as usize] = lsn;
+        }
+    }
+
+    pub fn forget_commits(&mut self, last_lsn: Lsn) {
+        *self = Self { targets: FxHashMap::default(), horizon: last_lsn };
+    }
+}

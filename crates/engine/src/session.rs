@@ -1,0 +1,169 @@
+//! One client's handle on a database, and the state that outlives its transactions.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_protocol::Lsn;
+use celldb_sql::catalog::Sequence;
+use celldb_sql_types::{SqlError, SqlResult, TimeZone};
+use rustc_hash::FxHashMap;
+
+use crate::advisory_locks::{AdvisoryLocks, LockScope};
+use crate::database::DatabaseState;
+use crate::interrupt::Interrupt;
+use crate::locks::{Acquisition, Lock, LockOwner, LockTarget};
+use crate::{Transaction, TransactionOptions};
+
+/// The settings and the identity of a client connection.
+pub trait SessionContext {
+    fn get_time_zone(&self) -> TimeZone;
+    fn get_database_name(&self) -> String;
+    fn get_user_name(&self) -> String;
+    fn get_backend_pid(&self) -> i32;
+    fn get_lock_timeout(&self) -> Option<Duration>;
+    /// Implements `current_setting`; `None` means that no setting is called `name`.
+    fn get_setting(&self, name: &str) -> Option<String>;
+    /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
+    fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
+    fn send_notice(&self, notice: SqlError);
+}
+
+/// A cloneable handle. It runs one transaction at a time.
+#[derive(Clone)]
+pub struct Session(Rc<SessionState>);
+
+pub(crate) struct SessionState {
+    pub database: Rc<DatabaseState>,
+    pub context: Rc<dyn SessionContext>,
+    pub interrupt: Rc<Interrupt>,
+    pub lock_owner: Rc<LockOwner>,
+    advisory_locks: RefCell<AdvisoryLocks>,
+    /// The results of `currval`, by sequence id, and of `lastval`, under `None`.
+    sequence_values: RefCell<FxHashMap<Option<u32>, i64>>,
+    visible_lsn: Cell<Lsn>,
+}
+
+impl Session {
+    pub(crate) fn new(database: Rc<DatabaseState>, context: Rc<dyn SessionContext>) -> Self {
+        Self(Rc::new(SessionState {
+            interrupt: Rc::new(Interrupt::new(database.tenant.clone())),
+            database,
+            context,
+            lock_owner: Rc::default(),
+            advisory_locks: RefCell::default(),
+            sequence_values: RefCell::default(),
+            visible_lsn: Cell::default(),
+        }))
+    }
+
+    /// Begins a transaction without blocking. Its first statement takes the snapshot.
+    pub fn begin(&self, options: TransactionOptions) -> Transaction {
+        Transaction::new(self.0.clone(), options)
+    }
+
+    /// Fails the running statement with `error`, and every later one until
+    /// [`clear_cancellation`](Self::clear_cancellation).
+    pub fn cancel(&self, error: SqlError) {
+        self.0.interrupt.cancellation.trigger(error);
+    }
+
+    pub fn clear_cancellation(&self) {
+        self.0.interrupt.cancellation.clear();
+    }
+
+    /// Yields if the time slice has ended, and fails if the session is cancelled.
+    pub fn check_interrupt(&self) -> SqlResult<()> {
+        self.0.interrupt.check()
+    }
+
+    /// Returns the LSN on which everything that this session has read or committed depends.
+    pub fn get_visible_lsn(&self) -> Lsn {
+        self.0.visible_lsn.get()
+    }
+
+    /// Returns whether the session holds advisory locks, which do not survive a takeover.
+    pub fn has_session_locks(&self) -> bool {
+        self.0.advisory_locks.borrow().has_session_locks()
+    }
+
+    /// Releases the session's advisory locks and forgets its `currval` results.
+    pub fn reset(&self) {
+        self.0.release_session_locks();
+        self.0.sequence_values.take();
+    }
+}
+
+impl SessionState {
+    /// Records that the session may have seen everything that the database has appended.
+    pub fn observe_database(&self) {
+        self.visible_lsn.set(self.database.last_lsn.get());
+    }
+
+    /// Returns [`Acquisition::Blocked`] only if `should_wait` is false.
+    pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
+        let locks = &self.database.locks;
+        let acquisition = locks.try_acquire(&self.lock_owner, lock);
+        if acquisition != Acquisition::Blocked || !should_wait {
+            return Ok(acquisition);
+        }
+        let default_timeout = self.database.engine.options.database_lock_timeout;
+        let default_timeout = (lock.target == LockTarget::Database).then_some(default_timeout);
+        let timeout = self.context.get_lock_timeout().or(default_timeout);
+        locks.wait_for_lock(&self.lock_owner, lock, timeout, &self.interrupt)?;
+        Ok(Acquisition::Granted)
+    }
+
+    pub fn has_advisory_lock(&self, lock: Lock, scope: LockScope) -> bool {
+        self.advisory_locks.borrow().has_lock(lock, scope)
+    }
+
+    pub fn acquire_advisory_lock(
+        &self,
+        lock: Lock,
+        scope: LockScope,
+        should_wait: bool,
+    ) -> SqlResult<bool> {
+        self.advisory_locks.borrow().check_capacity()?;
+        let is_acquired = self.acquire_lock(lock, should_wait)? != Acquisition::Blocked;
+        if is_acquired {
+            self.advisory_locks.borrow_mut().add_lock(lock, scope);
+        }
+        Ok(is_acquired)
+    }
+
+    /// Returns whether the session held `lock` in `scope`.
+    pub fn release_advisory_lock(&self, lock: Lock, scope: LockScope) -> bool {
+        let was_held = self.advisory_locks.borrow_mut().remove_lock(lock, scope);
+        self.release_if_unused(lock);
+        was_held
+    }
+
+    pub fn release_session_locks(&self) {
+        let locks = self.advisory_locks.borrow_mut().remove_session_locks();
+        locks.into_iter().for_each(|lock| self.release_if_unused(lock));
+    }
+
+    fn release_if_unused(&self, lock: Lock) {
+        if !self.has_advisory_lock(lock, LockScope::Session)
+            && !self.has_advisory_lock(lock, LockScope::Transaction)
+        {
+            self.database.locks.release(&self.lock_owner, lock);
+        }
+    }
+
+    /// Returns `currval`, or `lastval` if `sequence` is `None`.
+    pub fn get_sequence_value(&self, sequence: Option<&Sequence>) -> Option<i64> {
+        self.sequence_values.borrow().get(&sequence.map(|sequence| sequence.id)).copied()
+    }
+
+    pub fn set_sequence_value(&self, sequence: Option<&Sequence>, value: i64) {
+        self.sequence_values.borrow_mut().insert(sequence.map(|sequence| sequence.id), value);
+    }
+}
+
+impl Drop for SessionState {
+    fn drop(&mut self) {
+        self.release_session_locks();
+    }
+}

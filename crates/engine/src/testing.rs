@@ -1,0 +1,177 @@
+//! An in-memory log for tests and benchmarks.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use celldb_protocol::commit::Commit;
+use celldb_protocol::page::{FetchedPages, verify_page};
+use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page, PageNumber, Round};
+use tokio::sync::Notify;
+
+use crate::{DatabaseLog, LogError};
+
+/// A [`DatabaseLog`] with one replica. Like a log node, it keeps one version of each page, which it
+/// builds from the deltas alone.
+#[derive(Default)]
+pub struct MemoryLog {
+    replica: RefCell<Replica>,
+    uncommitted: RefCell<VecDeque<Bytes>>,
+    are_commits_paused: Cell<bool>,
+    are_fetches_paused: Cell<bool>,
+    is_disk_full: Cell<bool>,
+    is_fenced: Cell<bool>,
+    statistics: Cell<LogStatistics>,
+    state_changed: Notify,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogStatistics {
+    pub append_count: u64,
+    pub appended_bytes: u64,
+    pub fetch_count: u64,
+    pub fetched_page_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct Replica {
+    database: DatabaseId,
+    pages: Vec<Page>,
+    applied_lsn: Lsn,
+}
+
+impl Replica {
+    fn apply_commit(&mut self, payload: &[u8]) {
+        let commit = Commit::decode(payload).expect("the engine appended a malformed commit");
+        self.database = commit.database;
+        self.pages.resize(commit.page_count as usize, [0; PAGE_SIZE]);
+        for delta in commit {
+            let result =
+                delta.and_then(|delta| delta.apply(&mut self.pages[delta.page_number as usize]));
+            result.expect("the engine appended a malformed delta");
+        }
+        self.applied_lsn = self.applied_lsn.next();
+    }
+
+    fn read_page(&self, page_number: PageNumber) -> Option<Bytes> {
+        let page = self.pages.get(page_number as usize)?;
+        assert!(verify_page(page, self.database, page_number), "page {page_number} is corrupt");
+        Some(Bytes::copy_from_slice(page))
+    }
+}
+
+impl MemoryLog {
+    pub fn new() -> Rc<Self> {
+        Rc::default()
+    }
+
+    /// Fences this log, and returns the log of the next epoch, which has only committed records.
+    pub fn take_over(&self) -> Rc<Self> {
+        self.is_fenced.set(true);
+        self.state_changed.notify_waiters();
+        Rc::new(Self { replica: self.replica.clone(), ..Self::default() })
+    }
+
+    /// While commits are paused, appended records stay uncommitted.
+    pub fn set_commits_paused(&self, is_paused: bool) {
+        self.are_commits_paused.set(is_paused);
+        self.commit_records();
+    }
+
+    /// While fetches are paused, each fetch reads its pages and then withholds the reply.
+    pub fn set_fetches_paused(&self, is_paused: bool) {
+        self.are_fetches_paused.set(is_paused);
+        self.state_changed.notify_waiters();
+    }
+
+    pub fn set_disk_full(&self, is_full: bool) {
+        self.is_disk_full.set(is_full);
+    }
+
+    pub fn get_statistics(&self) -> LogStatistics {
+        self.statistics.get()
+    }
+
+    fn commit_records(&self) {
+        if !self.are_commits_paused.get() {
+            for payload in self.uncommitted.borrow_mut().drain(..) {
+                self.replica.borrow_mut().apply_commit(&payload);
+            }
+            self.state_changed.notify_waiters();
+        }
+    }
+
+    fn check_epoch(&self) -> Result<(), LogError> {
+        if self.is_fenced.get() { Err(LogError::Fenced) } else { Ok(()) }
+    }
+
+    async fn wait_until(&self, condition: impl Fn() -> bool) -> Result<(), LogError> {
+        while !self.is_fenced.get() && !condition() {
+            self.state_changed.notified().await;
+        }
+        self.check_epoch()
+    }
+}
+
+#[async_trait(?Send)]
+impl DatabaseLog for MemoryLog {
+    fn get_next_lsn(&self) -> Lsn {
+        Lsn(self.get_committed_lsn().0 + self.uncommitted.borrow().len() as u64).next()
+    }
+
+    fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        self.check_epoch()?;
+        let lsn = self.get_next_lsn();
+        self.statistics.update(|statistics| LogStatistics {
+            append_count: statistics.append_count + 1,
+            appended_bytes: statistics.appended_bytes + payload.len() as u64,
+            ..statistics
+        });
+        self.uncommitted.borrow_mut().push_back(payload);
+        self.commit_records();
+        Ok(lsn)
+    }
+
+    fn get_committed_lsn(&self) -> Lsn {
+        self.replica.borrow().applied_lsn
+    }
+
+    async fn wait_for_capacity(&self) -> Result<(), LogError> {
+        if self.is_disk_full.get() { Err(LogError::DiskFull) } else { self.check_epoch() }
+    }
+
+    async fn fetch_pages(
+        &self,
+        pages: Vec<PageNumber>,
+        min_lsn: Lsn,
+    ) -> Result<FetchedPages, LogError> {
+        assert!(min_lsn <= self.get_committed_lsn(), "min_lsn {min_lsn} is not committed");
+        self.statistics.update(|statistics| LogStatistics {
+            fetch_count: statistics.fetch_count + 1,
+            fetched_page_count: statistics.fetched_page_count + pages.len() as u64,
+            ..statistics
+        });
+        let reply = {
+            let replica = self.replica.borrow();
+            FetchedPages {
+                page_count: replica.pages.len() as u32,
+                pages: pages
+                    .into_iter()
+                    .map(|page_number| replica.read_page(page_number))
+                    .collect(),
+            }
+        };
+        tokio::task::yield_now().await;
+        self.wait_until(|| !self.are_fetches_paused.get()).await.map(|()| reply)
+    }
+
+    fn get_round(&self) -> Round {
+        Round(1)
+    }
+
+    async fn wait_for_quorum(&self, lsn: Lsn, _round: Round) -> Result<(), LogError> {
+        self.wait_until(|| self.get_committed_lsn() >= lsn).await
+    }
+}

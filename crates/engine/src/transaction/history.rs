@@ -1,0 +1,143 @@
+//! What a transaction has done, in a form that can be repeated on a newer snapshot.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
+
+use celldb_sql::{CommandTag, Plan, RowSink};
+use celldb_sql_types::{SqlResult, Value};
+
+use super::inputs::Inputs;
+use super::row_changes::RowChange;
+
+/// A savepoint is identified by the number of savepoints that enclose it.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum SavepointCommand {
+    Create { depth: usize },
+    Release { depth: usize },
+    RollBack { depth: usize },
+}
+
+/// Everything that the client has learned from a statement.
+#[derive(PartialEq)]
+pub(super) struct Outcome {
+    pub result: SqlResult<CommandTag>,
+    pub row_hash: u64,
+}
+
+pub(super) struct RecordedStatement {
+    pub plan: Rc<Plan>,
+    pub parameters: Vec<Value>,
+    pub inputs: Inputs,
+    pub outcome: Outcome,
+    /// Such a statement is still replayed, because the client has seen its outcome.
+    pub is_rolled_back: bool,
+}
+
+pub(super) enum Step {
+    /// A statement of a serializable transaction.
+    Statement(RecordedStatement),
+    /// The effect of a statement of a READ COMMITTED transaction.
+    RowChanges(Vec<RowChange>),
+    Savepoint(SavepointCommand),
+}
+
+impl Step {
+    fn get_size(&self) -> usize {
+        let content_size = match self {
+            Self::Statement(statement) => {
+                estimate_size(&statement.parameters) + statement.inputs.get_size()
+            }
+            Self::RowChanges(changes) => changes.iter().map(RowChange::get_size).sum(),
+            Self::Savepoint(_) => 0,
+        };
+        size_of::<Self>() + content_size
+    }
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    pub steps: Vec<Step>,
+    size: usize,
+    has_statements: bool,
+    is_discarded: bool,
+}
+
+impl History {
+    /// Returns the approximate memory in bytes.
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    /// Returns whether the client has seen results that tie the transaction to its snapshot.
+    pub fn has_statements(&self) -> bool {
+        self.has_statements || self.is_discarded
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        self.is_discarded
+    }
+
+    /// Frees the history. The transaction can no longer leave its snapshot.
+    pub fn discard(&mut self) {
+        *self = Self { is_discarded: true, ..Self::default() };
+    }
+
+    pub fn add_step(&mut self, step: Step) {
+        if !self.is_discarded {
+            self.size += step.get_size();
+            self.has_statements |= matches!(step, Step::Statement(_));
+            self.steps.push(step);
+        }
+    }
+
+    pub fn mark_rolled_back(&mut self, first_index: usize) {
+        for step in self.steps.iter_mut().skip(first_index) {
+            match step {
+                Step::Statement(statement) => statement.is_rolled_back = true,
+                // Their locks are released, so they may no longer apply.
+                Step::RowChanges(changes) => changes.clear(),
+                Step::Savepoint(_) => {}
+            }
+        }
+    }
+}
+
+/// Hashes the rows of a statement and passes them on.
+pub(super) struct HashingSink<'a> {
+    hasher: DefaultHasher,
+    output: Option<&'a mut dyn RowSink>,
+}
+
+impl<'a> HashingSink<'a> {
+    pub fn new(output: Option<&'a mut dyn RowSink>) -> Self {
+        Self { hasher: DefaultHasher::new(), output }
+    }
+
+    pub fn get_row_hash(&self) -> u64 {
+        self.hasher.finish()
+    }
+}
+
+impl RowSink for HashingSink<'_> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        format!("{row:?}").hash(&mut self.hasher);
+        self.output.as_mut().map_or(Ok(()), |output| output.write_row(row))
+    }
+}
+
+/// Returns the approximate memory of `values` in bytes.
+pub(super) fn estimate_size(values: &[Value]) -> usize {
+    struct ByteCounter(usize);
+    impl Hasher for ByteCounter {
+        fn write(&mut self, bytes: &[u8]) {
+            self.0 += bytes.len();
+        }
+        fn finish(&self) -> u64 {
+            self.0 as u64
+        }
+    }
+
+    let mut counter = ByteCounter(size_of_val(values));
+    format!("{values:?}").hash(&mut counter);
+    counter.0
+}

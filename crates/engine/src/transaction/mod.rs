@@ -1,0 +1,205 @@
+//! Concurrent transactions in one database.
+//!
+//! A transaction runs on a snapshot with a private overlay, and never holds a lock that stops
+//! unrelated writers while it waits for a page or for its client. It *rebases* when it needs a newer
+//! snapshot: it discards the overlay and rebuilds it from its history.
+//!
+//! - TXN-1: an overlay is committed only if it is based on the head. The check and the append are
+//!   one step of the event loop, so commits have a total order without a commit lock.
+//! - TXN-2: a serializable rebase runs every statement again, failed and rolled-back ones included,
+//!   and fails with 40001 unless the client would have seen the same. With TXN-1, a writer is
+//!   equivalent to one that ran alone at its commit, and a reader to one that ran at its snapshot.
+//! - TXN-3: a statement that locks a row or key that has changed since the snapshot is discarded
+//!   and runs again after a rebase, so writers of one row queue instead of failing.
+//! - TXN-4: a transaction holds all its locks when it commits, so no rebase finds a locked row changed.
+
+mod commit;
+mod history;
+mod host;
+mod inputs;
+mod lock_set;
+mod rebase;
+mod row_changes;
+mod savepoints;
+mod statement;
+mod workspace;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use celldb_sql::WaitPolicy;
+use celldb_sql::catalog::Catalog;
+use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
+
+use crate::session::SessionState;
+use history::History;
+use inputs::Inputs;
+use lock_set::LockSet;
+pub use savepoints::Savepoint;
+use savepoints::SavepointMark;
+use workspace::Workspace;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    /// Strictly serializable. It also serves `REPEATABLE READ`.
+    #[default]
+    Serializable,
+    /// Each statement sees the newest version, and no conflict causes 40001.
+    ReadCommitted,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionOptions {
+    pub isolation: Isolation,
+    pub is_read_only: bool,
+    /// Take the database lock before the first statement. The transaction cannot conflict, and all
+    /// other writers wait for its end.
+    pub is_exclusive: bool,
+}
+
+/// The part of a transaction that a running statement can reach.
+struct TransactionContext {
+    session: Rc<SessionState>,
+    options: TransactionOptions,
+    start_time: Timestamp,
+    locks: LockSet,
+    /// Whether the next statement should run on the newest version.
+    should_refresh: Cell<bool>,
+}
+
+impl TransactionContext {
+    fn create_inputs(&self) -> Inputs {
+        Inputs::new(self.start_time, self.session.context.get_time_zone())
+    }
+
+    fn check_writable(&self, command: &str) -> SqlResult<()> {
+        if self.options.is_read_only {
+            return Err(sql_error!(
+                READ_ONLY_SQL_TRANSACTION,
+                "cannot execute {command} in a read-only transaction"
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Methods that return a `Result` may block. Dropping the transaction rolls it back, and does not.
+pub struct Transaction {
+    context: TransactionContext,
+    /// `None` until the transaction needs a snapshot.
+    workspace: Option<Workspace>,
+    history: History,
+    savepoints: Vec<SavepointMark>,
+    has_run_statement: bool,
+    /// Whether a statement has failed, and no savepoint has been restored since.
+    is_failed: bool,
+    has_replayed: bool,
+    /// The total size of the histories that have been replayed.
+    replayed_bytes: usize,
+}
+
+impl Transaction {
+    pub(crate) fn new(session: Rc<SessionState>, options: TransactionOptions) -> Self {
+        let context = TransactionContext {
+            locks: LockSet::new(session.clone()),
+            session,
+            options,
+            start_time: host::read_clock(),
+            should_refresh: Cell::new(false),
+        };
+        Self {
+            context,
+            workspace: None,
+            history: History::default(),
+            savepoints: Vec::new(),
+            has_run_statement: false,
+            is_failed: false,
+            has_replayed: false,
+            replayed_bytes: 0,
+        }
+    }
+
+    /// Returns the value of `now()`.
+    pub fn get_start_time(&self) -> Timestamp {
+        self.context.start_time
+    }
+
+    pub fn get_options(&self) -> TransactionOptions {
+        self.context.options
+    }
+
+    /// Implements `SET TRANSACTION`.
+    pub fn set_options(&mut self, options: TransactionOptions) -> SqlResult<()> {
+        let current = self.context.options;
+        if self.has_run_statement && options.isolation != current.isolation {
+            return Err(sql_error!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+            ));
+        }
+        if self.has_run_statement && current.is_read_only && !options.is_read_only {
+            return Err(sql_error!(
+                ACTIVE_SQL_TRANSACTION,
+                "transaction read-write mode must be set before any query"
+            ));
+        }
+        self.context.options = options;
+        Ok(())
+    }
+
+    /// Returns whether [`commit`](Self::commit) would append a record.
+    pub fn has_writes(&self) -> bool {
+        self.workspace.as_ref().is_some_and(|workspace| workspace.has_changes)
+    }
+
+    /// Returns the catalog against which to compile the next statement.
+    pub fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {
+        let head_schema = self.context.session.database.header.borrow().schema;
+        match &self.workspace {
+            Some(workspace) if workspace.connection.schema == Some(head_schema) => {
+                Ok(workspace.connection.catalog.clone())
+            }
+            _ => self.update_workspace().map(|workspace| workspace.connection.catalog.clone()),
+        }
+    }
+
+    /// Implements `LOCK TABLE` by taking the database lock.
+    pub fn lock_database(&mut self, policy: WaitPolicy) -> SqlResult<()> {
+        match self.context.locks.lock_database_exclusively(policy == WaitPolicy::Wait)? {
+            true => Ok(()),
+            false => Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on the database")),
+        }
+    }
+
+    fn check_not_failed(&self) -> SqlResult<()> {
+        if self.is_failed {
+            return Err(sql_error!(
+                IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block"
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        if let Some(workspace) = self.workspace.take() {
+            self.context.session.database.engine.pool.release_connection(workspace.connection);
+        }
+    }
+}
+
+fn create_serialization_error() -> SqlError {
+    sql_error!(SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+        .with_detail("Another transaction has changed a result that this transaction has returned.")
+        .with_hint("The transaction might succeed if retried.")
+}
+
+/// Returns whether `error` is caused by timing or by a resource, not by the content of the database.
+fn is_transient(error: &SqlError) -> bool {
+    error.state == celldb_sql_types::SqlState::LOCK_NOT_AVAILABLE
+        || ["08", "40", "53", "57", "58"]
+            .iter()
+            .any(|class| error.state.as_str().starts_with(class))
+}

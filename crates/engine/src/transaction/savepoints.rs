@@ -1,0 +1,83 @@
+//! Savepoints. Each is a SQLite savepoint, a position in the history and a number of locks.
+
+use celldb_sql_types::{SqlResult, sql_error};
+
+use super::Transaction;
+use super::history::{SavepointCommand, Step};
+
+const MAX_SAVEPOINT_DEPTH: usize = 10_000;
+
+/// Valid until it is released, or until an enclosing savepoint is released or restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Savepoint {
+    depth: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct SavepointMark {
+    step_count: usize,
+    lock_count: usize,
+}
+
+impl Transaction {
+    pub fn create_savepoint(&mut self) -> SqlResult<Savepoint> {
+        self.check_not_failed()?;
+        let depth = self.savepoints.len();
+        if depth >= MAX_SAVEPOINT_DEPTH {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a transaction can have at most {MAX_SAVEPOINT_DEPTH} open savepoints"
+            ));
+        }
+        self.limit_history()?;
+        self.run_savepoint_command(SavepointCommand::Create { depth });
+        let lock_count = self.context.locks.get_lock_count();
+        self.savepoints.push(SavepointMark { step_count: self.history.steps.len(), lock_count });
+        Ok(Savepoint { depth })
+    }
+
+    /// Releases `savepoint` and all later ones, and keeps their writes.
+    pub fn release_savepoint(&mut self, savepoint: Savepoint) -> SqlResult<()> {
+        self.check_not_failed()?;
+        self.find_mark(savepoint)?;
+        self.savepoints.truncate(savepoint.depth);
+        self.run_savepoint_command(SavepointCommand::Release { depth: savepoint.depth });
+        Ok(())
+    }
+
+    /// Undoes the writes since `savepoint` and releases their row locks. `savepoint` stays valid.
+    pub fn rollback_to_savepoint(&mut self, savepoint: Savepoint) -> SqlResult<()> {
+        let mark = self.find_mark(savepoint)?;
+        self.savepoints.truncate(savepoint.depth + 1);
+        self.history.mark_rolled_back(mark.step_count);
+        self.context.locks.release_later_locks(mark.lock_count);
+        self.run_savepoint_command(SavepointCommand::RollBack { depth: savepoint.depth });
+        if let Some(workspace) = &mut self.workspace {
+            // A replay may have taken some of the released locks for an earlier statement.
+            workspace.is_valid &= !self.has_replayed || self.history.is_discarded();
+            if workspace.is_valid && workspace.connection.schema.is_none() {
+                self.context
+                    .session
+                    .database
+                    .engine
+                    .pool
+                    .load_catalog(&mut workspace.connection)?;
+            }
+        }
+        self.is_failed = false;
+        Ok(())
+    }
+
+    fn find_mark(&self, savepoint: Savepoint) -> SqlResult<SavepointMark> {
+        let mark = self.savepoints.get(savepoint.depth).copied();
+        mark.ok_or_else(|| sql_error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint does not exist"))
+    }
+
+    /// If the command cannot be applied now, the next rebase applies it.
+    fn run_savepoint_command(&mut self, command: SavepointCommand) {
+        self.history.add_step(Step::Savepoint(command));
+        if let Some(workspace) = self.workspace.as_mut().filter(|workspace| workspace.is_valid) {
+            workspace.is_valid = workspace.apply_savepoint_command(command).is_ok();
+        }
+    }
+}

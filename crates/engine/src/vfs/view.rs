@@ -1,0 +1,219 @@
+//! The database file of one connection: a snapshot, with the connection's own writes on top.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+
+use crate::EngineOptions;
+use crate::interrupt::Interrupt;
+use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, Version, copy_page};
+
+/// At the start of each transaction, SQLite reads these bytes of the file and drops its page cache
+/// if they differ from its copy.
+const FILE_VERSION_BYTES: Range<u64> = 24..40;
+/// A miss continues a scan if it is at most this many pages past the previous fetch. The pages of a
+/// table are interleaved with those of its indexes and of other tables.
+const MAX_SCAN_GAP: u32 = 16;
+const MAX_READ_AHEAD: u32 = 255;
+/// A scan that executes few instructions per page, such as `count(*)`, yields by this count.
+const PAGES_PER_INTERRUPT_CHECK: u32 = 64;
+
+struct Attachment {
+    snapshot: Rc<Snapshot>,
+    interrupt: Rc<Interrupt>,
+}
+
+pub(crate) struct View {
+    pub(super) options: Rc<EngineOptions>,
+    attachment: RefCell<Option<Attachment>>,
+    overlay: RefCell<Overlay>,
+    /// The version whose pages SQLite's own cache holds, if that is known.
+    cached_version: Cell<Option<Version>>,
+    /// The first page and the read-ahead of the last fetch.
+    last_fetch: Cell<Option<(PageNumber, u32)>>,
+    read_count: Cell<u32>,
+    pub(super) temporary_bytes: Cell<u64>,
+    /// The cause of the last error code that a callback returned to SQLite.
+    failure: Cell<Option<SqlError>>,
+}
+
+impl View {
+    pub fn new(options: Rc<EngineOptions>) -> Self {
+        Self {
+            options,
+            attachment: RefCell::default(),
+            overlay: RefCell::default(),
+            cached_version: Cell::new(None),
+            last_fetch: Cell::new(None),
+            read_count: Cell::new(0),
+            temporary_bytes: Cell::new(0),
+            failure: Cell::new(None),
+        }
+    }
+
+    /// Shows `snapshot` to SQLite, which must not be in a transaction.
+    pub fn attach(&self, snapshot: Rc<Snapshot>, interrupt: Rc<Interrupt>) {
+        let page_count = snapshot.version.page_count;
+        self.overlay.replace(Overlay { page_count, ..Overlay::default() });
+        self.attachment.replace(Some(Attachment { snapshot, interrupt }));
+        self.last_fetch.set(None);
+        self.failure.set(None);
+    }
+
+    /// Releases the snapshot. Any read fails from now on, so SQLite cannot block.
+    pub fn detach(&self) {
+        self.attachment.take();
+    }
+
+    pub fn get_snapshot(&self) -> SqlResult<Rc<Snapshot>> {
+        self.use_attachment(|attachment| Ok(attachment.snapshot.clone()))
+    }
+
+    /// Returns the LSN of the attached snapshot, or zero.
+    pub fn get_snapshot_lsn(&self) -> Lsn {
+        self.attachment
+            .borrow()
+            .as_ref()
+            .map_or(Lsn::ZERO, |attachment| attachment.snapshot.version.lsn)
+    }
+
+    /// Removes the pages that SQLite has written.
+    pub fn take_overlay(&self) -> Overlay {
+        self.overlay.take()
+    }
+
+    pub fn set_cached_version(&self, version: Option<Version>) {
+        self.cached_version.set(version);
+    }
+
+    pub fn take_failure(&self) -> Option<SqlError> {
+        self.failure.take()
+    }
+
+    pub(super) fn set_failure(&self, error: SqlError) {
+        self.failure.set(Some(error));
+    }
+
+    pub(super) fn check_interrupt(&self) -> SqlResult<()> {
+        self.attachment.borrow().as_ref().map_or(Ok(()), |attachment| attachment.interrupt.check())
+    }
+
+    pub(super) fn get_size(&self) -> u64 {
+        u64::from(self.overlay.borrow().page_count.saturating_sub(HEADER_PAGE_COUNT))
+            * PAGE_SIZE as u64
+    }
+
+    /// Fills `buffer`, which lies within one page. Returns `false` if that is past the end.
+    pub(super) fn read(&self, buffer: &mut [u8], offset: u64) -> SqlResult<bool> {
+        if (offset..offset + buffer.len() as u64) == FILE_VERSION_BYTES {
+            // SQLite's change counter cannot tell two databases apart, nor an abandoned commit from
+            // the one that took its LSN. A page count and a free page count of 2^32 - 1 never match.
+            let version = self.use_attachment(|attachment| Ok(attachment.snapshot.version))?;
+            if self.cached_version.replace(Some(version)) != Some(version) {
+                buffer.fill(0xFF);
+                return Ok(true);
+            }
+        }
+        let written = self.overlay.borrow().pages.get(&get_page_number(offset)).cloned();
+        let page = match written {
+            Some(page) => Some(page),
+            None => self.map_page(offset)?,
+        };
+        let start = offset as usize % PAGE_SIZE;
+        let bytes = page.as_ref().and_then(|page| page.get(start..start + buffer.len()));
+        match bytes {
+            Some(bytes) => buffer.copy_from_slice(bytes),
+            None => buffer.fill(0),
+        }
+        Ok(bytes.is_some())
+    }
+
+    /// Returns the snapshot's page at `offset`, unless the connection has written or added it.
+    pub(super) fn map_page(&self, offset: u64) -> SqlResult<Option<Rc<Page>>> {
+        let page_number = get_page_number(offset);
+        if self.overlay.borrow().pages.contains_key(&page_number) {
+            return Ok(None);
+        }
+        self.use_attachment(|Attachment { snapshot, interrupt }| {
+            if page_number >= snapshot.version.page_count {
+                return Ok(None);
+            }
+            self.read_count.update(|count| count.wrapping_add(1));
+            if self.read_count.get().is_multiple_of(PAGES_PER_INTERRUPT_CHECK) {
+                interrupt.check()?;
+            }
+            match snapshot.find_page(page_number)? {
+                Some(page) => Ok(Some(page)),
+                None => {
+                    let read_ahead = self.choose_read_ahead(page_number);
+                    snapshot.fetch_page(page_number, read_ahead, interrupt).map(Some)
+                }
+            }
+        })
+    }
+
+    /// Returns 0 for an isolated miss, and a window that quadruples while misses ascend.
+    fn choose_read_ahead(&self, page_number: PageNumber) -> u32 {
+        let read_ahead = match self.last_fetch.get() {
+            Some((first, read_ahead))
+                if page_number > first && page_number - first <= read_ahead + MAX_SCAN_GAP =>
+            {
+                (read_ahead * 4 + 3).min(MAX_READ_AHEAD)
+            }
+            _ => 0,
+        };
+        self.last_fetch.set(Some((page_number, read_ahead)));
+        read_ahead
+    }
+
+    pub(super) fn write(&self, bytes: &[u8], offset: u64) -> SqlResult<()> {
+        let page = copy_page(bytes)
+            .ok_or_else(|| SqlError::internal(format!("SQLite wrote {} bytes", bytes.len())))?;
+        let EngineOptions { max_transaction_bytes, max_database_bytes, .. } = *self.options;
+        if offset >= max_database_bytes.max(self.get_size()) {
+            return Err(sql_error!(
+                DISK_FULL,
+                "the database has reached its size limit of {max_database_bytes} bytes"
+            ));
+        }
+        let mut overlay = self.overlay.borrow_mut();
+        let page_number = get_page_number(offset);
+        overlay.pages.insert(page_number, page);
+        overlay.page_count = overlay.page_count.max(page_number + 1);
+        if overlay.pages.len() * PAGE_SIZE > max_transaction_bytes {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the transaction changes more than {max_transaction_bytes} bytes of pages"
+            )
+            .with_hint("Split the work into several transactions."));
+        }
+        Ok(())
+    }
+
+    pub(super) fn truncate(&self, size: u64) {
+        let mut overlay = self.overlay.borrow_mut();
+        let page_count = get_page_number(size);
+        overlay.page_count = page_count;
+        overlay.pages.retain(|&page_number, _| page_number < page_count);
+    }
+
+    fn use_attachment<T>(
+        &self,
+        function: impl FnOnce(&Attachment) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let attachment = self.attachment.borrow();
+        function(
+            attachment
+                .as_ref()
+                .ok_or_else(|| SqlError::internal("the connection has no snapshot"))?,
+        )
+    }
+}
+
+fn get_page_number(offset: u64) -> PageNumber {
+    PageNumber::try_from(offset / PAGE_SIZE as u64 + u64::from(HEADER_PAGE_COUNT))
+        .unwrap_or(PageNumber::MAX)
+}
