@@ -1,0 +1,203 @@
+#!/usr/bin/env python3
+"""Runs `celldb bench` alternately against celldb and PostgreSQL, on the same cores.
+
+Scenarios:
+  cost        server CPU per request of the sale, at --rate
+  rate        highest rate of the sale that meets the latency objective; celldb has a zone down
+  hot-tenant  highest rate of payments to one account, with 1 ms between zones (needs root)
+"""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Any
+
+from comparison.celldb import start_celldb
+from comparison.postgres import start_postgres
+from comparison.system import Deployment, RunningSystem
+from comparison.zone_delay import measure_round_trip_ms, start_zone_delay
+
+Report = dict[str, Any]
+Figures = dict[str, float]
+Bench = Callable[..., Report]
+
+SYSTEMS = ["postgres", "celldb"]
+# Each system is measured with whichever pool size suits it best.
+SALE_POOL_SIZES = [8, 32]
+HOT_TENANT_POOL_SIZES = [4, 16, 64, 256]
+MIN_RATE = 250.0
+BISECTION_COUNT = 3
+
+
+def run_bench(arguments: argparse.Namespace, system: RunningSystem, *options: str) -> Report:
+    """Runs one benchmark. Failed requests are expected in overload; wrong answers never are."""
+    command = ["taskset", "--cpu-list", arguments.client_cpus, arguments.celldb, "bench", "--json"]
+    command += ["--url-file=-", f"--server-pid={','.join(system.server_pids)}"]
+    command += [f"--duration={arguments.duration}", f"--history={arguments.history}"]
+    command += ["--request-timeout=2", *options]
+    urls = "\n".join(system.urls)
+    result = subprocess.run(command, input=urls, text=True, capture_output=True, check=False)
+    if not result.stdout:
+        sys.exit(result.stderr)
+    report: Report = json.loads(result.stdout)
+    audit = report["audit"]
+    for incidents in [report["wrong_answers"], audit["violations"], audit["failures"]]:
+        if incidents["count"]:
+            sys.exit(f"verification failed: {incidents['examples']}")
+    p99 = ", ".join(
+        f"{kind} {summary['p99_ms']:.1f}" for kind, summary in report["latency"].items()
+    )
+    print(f"  {' '.join(options)}: {report['achieved_rate']:.0f}/s, p99 ms: {p99}", file=sys.stderr)
+    return report
+
+
+def get_cpu_us(report: Report) -> float:
+    return float(sum(report["server_cpu_us"].values()))
+
+
+def measure_cost(bench: Bench, rate: float) -> Figures:
+    reports = [bench(f"--rate={rate}", f"--pool-size={size}") for size in SALE_POOL_SIZES]
+    reports = [report for report in reports if report["passed"]]
+    if not reports:
+        sys.exit(f"requests failed at --rate {rate}; choose a lower rate")
+    return {"CPU µs per request": min(map(get_cpu_us, reports))}
+
+
+def measure_sustained_rate(bench: Bench, first_rate: float) -> Figures:
+    """Doubles or halves the rate until the verdict changes, then bisects."""
+    figures = {"sustained requests/s": 0.0}
+
+    def is_sustained(rate: float) -> bool:
+        reports = (bench(f"--rate={rate:.0f}", f"--pool-size={size}") for size in SALE_POOL_SIZES)
+        report = next((report for report in reports if report["meets_latency_objective"]), None)
+        if report:
+            figures["sustained requests/s"] = rate
+            figures["CPU µs per request"] = get_cpu_us(report)
+        return report is not None
+
+    low, high = first_rate, first_rate * 2
+    while not is_sustained(low):
+        if low < MIN_RATE:
+            return figures
+        low, high = low / 2, low
+    while low >= first_rate and is_sustained(high):
+        low, high = high, high * 2
+    for _ in range(BISECTION_COUNT):
+        middle = (low * high) ** 0.5
+        low, high = (middle, high) if is_sustained(middle) else (low, middle)
+    return figures
+
+
+def measure_hot_tenant(bench: Bench) -> Figures:
+    """Raises the offered rate for each pool size until the throughput saturates."""
+    figures = {}
+    for name, percent in [("pipelined payments/s", 0), ("interactive payments/s", 100)]:
+        best_rate = 0.0
+        for size in HOT_TENANT_POOL_SIZES:
+            options = ["--hot-tenant", f"--interactive-percent={percent}", f"--pool-size={size}"]
+            is_saturated = False
+            while not is_saturated:
+                offered_rate = max(2 * best_rate, MIN_RATE)
+                rate = bench(*options, f"--rate={offered_rate:.0f}")["achieved_rate"]
+                best_rate, is_saturated = max(best_rate, rate), rate < 0.9 * offered_rate
+        figures[name] = best_rate
+    return figures
+
+
+def start_system(
+    arguments: argparse.Namespace, name: str, directory: Path
+) -> AbstractContextManager[RunningSystem]:
+    database_count = 1 if arguments.scenario == "hot-tenant" else arguments.databases
+    deployment = Deployment(directory, arguments.server_cpus, database_count, arguments.cache_mib)
+    if name == "postgres":
+        return start_postgres(deployment, arguments.postgres_bin, arguments.base_port)
+    has_zone_down = arguments.scenario == "rate"
+    port = arguments.base_port + 10
+    return start_celldb(deployment, arguments.celldb, port, has_zone_down=has_zone_down)
+
+
+def measure_system(arguments: argparse.Namespace, name: str) -> Figures:
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.data_dir) as directory,
+        start_system(arguments, name, Path(directory).resolve()) as system,
+    ):
+
+        def bench(*options: str) -> Report:
+            return run_bench(arguments, system, *options)
+
+        if arguments.scenario == "cost":
+            return measure_cost(bench, arguments.rate)
+        if arguments.scenario == "rate":
+            return measure_sustained_rate(bench, arguments.rate)
+        return measure_hot_tenant(bench)
+
+
+def print_table(results: dict[str, dict[str, list[float]]]) -> None:
+    print("| Median (range) | PostgreSQL | celldb | celldb / PostgreSQL |\n|---|---|---|---|")
+    for figure, runs in results.items():
+        medians = {name: statistics.median(values) for name, values in runs.items()}
+        cells = [
+            f"{medians[name]:,.0f} ({min(runs[name]):,.0f} to {max(runs[name]):,.0f})"
+            if name in runs
+            else "-"
+            for name in SYSTEMS
+        ]
+        has_ratio = "celldb" in medians and medians.get("postgres")
+        ratio = f"{medians['celldb'] / medians['postgres']:.2f}" if has_ratio else "-"
+        print(f"| {figure} | {' | '.join(cells)} | {ratio} |")
+
+
+def parse_arguments() -> argparse.Namespace:
+    cpus = [str(cpu) for cpu in sorted(os.sched_getaffinity(0))]
+    server_count = min(8, max(1, len(cpus) * 2 // 3))
+    executable = Path(__file__).parent.parent / "target/release/celldb"
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("scenario", choices=["cost", "rate", "hot-tenant"])
+    add("--postgres-bin", type=Path, required=True, help="directory with postgres and initdb")
+    add("--celldb", type=Path, default=executable, help="default: the release build")
+    add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    add("--server-cpus", default=",".join(cpus[:server_count]), help="default: %(default)s")
+    client_cpus = cpus[server_count : server_count + 4] or cpus
+    add("--client-cpus", default=",".join(client_cpus), help="default: %(default)s")
+    add("--relay-cpu", type=int, default=cpus[-1], help="for the zone delay; default: %(default)s")
+    add("--databases", type=int, default=200, help="default: %(default)s")
+    add("--history", type=int, default=1000, help="payments per database; default: %(default)s")
+    add("--cache-mib", type=int, default=4096, help="per server process; default: %(default)s")
+    add("--rate", type=float, default=10_000, help="fixed or first rate; default: %(default)s")
+    add("--duration", type=float, default=20, help="seconds per run; default: %(default)s")
+    add("--repeats", type=int, default=3, help="default: %(default)s")
+    add("--base-port", type=int, default=7800, help="default: %(default)s")
+    add("--data-dir", type=Path, help="on the disk to test; default: the temporary directory")
+    arguments = parser.parse_args()
+    arguments.celldb = arguments.celldb.resolve()
+    arguments.postgres_bin = arguments.postgres_bin.resolve()
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    if arguments.scenario == "hot-tenant":
+        start_zone_delay(0.001, arguments.relay_cpu)
+        print(f"Measured round trip between zones: {measure_round_trip_ms():.2f} ms\n")
+    results: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for repeat in range(1, arguments.repeats + 1):
+        for name in arguments.systems:
+            print(f"{name}, run {repeat} of {arguments.repeats}", file=sys.stderr)
+            for figure, value in measure_system(arguments, name).items():
+                results[figure][name].append(value)
+    print_table(results)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,60 @@
+"""What the comparison needs from a running system."""
+
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+START_TIMEOUT_SECONDS = 120
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """Parameters that are the same for both systems."""
+
+    directory: Path
+    cpus: str
+    database_count: int
+    cache_mib: int
+
+
+@dataclass(frozen=True)
+class RunningSystem:
+    urls: list[str]
+    server_pids: list[str]
+    """Values for `celldb bench --server-pid`."""
+
+
+def wait_until(is_done: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no {description} within {START_TIMEOUT_SECONDS} s")
+        time.sleep(0.1)
+
+
+def run_command(*command: str | Path, user: str | None = None) -> str:
+    """Runs `command` and returns its standard output."""
+    directory = "/" if user else None
+    return subprocess.check_output(command, text=True, user=user, cwd=directory)
+
+
+@contextmanager
+def run_server(
+    command: list[str | Path], cpus: str, log_path: Path, stop_signal: int, user: str | None = None
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs `command` on `cpus` until the context ends."""
+    with log_path.open("w") as log:
+        process = subprocess.Popen(
+            ["taskset", "--cpu-list", cpus, *command], stdout=log, stderr=log, user=user, cwd="/"
+        )
+    try:
+        yield process
+    except Exception:
+        print(log_path.read_text()[-2000:])
+        raise
+    finally:
+        process.send_signal(stop_signal)
+        process.wait()
