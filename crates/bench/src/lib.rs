@@ -6,6 +6,7 @@
 mod arguments;
 mod commands;
 pub mod cpu;
+pub mod faults;
 pub mod history;
 pub mod postgres;
 mod progress;
@@ -15,5 +16,7 @@ mod table;
 mod timer;
 
 pub use commands::bench::{BenchArgs, run_bench};
+pub use commands::demo::{DemoArgs, run_demo};
+pub use commands::verify::{VerifyArgs, run_verify};
 pub use runtime::run_local;
 pub use table::Incidents;

@@ -28,12 +28,18 @@ struct Arguments {
 enum Command {
     /// Run a three-zone region on this machine
     Dev(dev::DevArgs),
+    /// Run a sale on a temporary cell, fail a zone, and verify every answer
+    Demo(celldb_bench::DemoArgs),
     /// Run one node of a region
     Node(node::NodeArgs),
     /// Create, list and delete databases
     Db(db::DbArgs),
     /// Show nodes, zones, headroom and owners; works while control is down
     Status(status::StatusArgs),
+    /// Run the sale against any PostgreSQL-protocol URLs, and verify every answer
+    Bench(celldb_bench::BenchArgs),
+    /// Check client histories for strict serializability, against URLs or under injected faults
+    Verify(celldb_bench::VerifyArgs),
 }
 
 fn main() -> ExitCode {
@@ -54,6 +60,9 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Dev(arguments) => run_event_loop(dev::run(arguments)),
+        Command::Demo(arguments) => celldb_bench::run_demo(arguments),
+        Command::Bench(arguments) => celldb_bench::run_bench(arguments),
+        Command::Verify(arguments) => celldb_bench::run_verify(arguments),
         Command::Node(arguments) => run_event_loop(node::run(arguments)),
         Command::Db(arguments) => run_event_loop(db::run(arguments)),
         Command::Status(arguments) => run_event_loop(status::run(arguments)),

@@ -1,6 +1,9 @@
 //! The subcommands, and what they share.
 
 pub mod bench;
+pub mod demo;
+mod local_cell;
+pub mod verify;
 
 use std::fmt::Display;
 use std::io::Write;
@@ -23,6 +26,10 @@ struct UrlArgs {
 }
 
 impl UrlArgs {
+    fn is_present(&self) -> bool {
+        !self.urls.is_empty() || self.url_file.is_some()
+    }
+
     fn read_urls(&self) -> anyhow::Result<Vec<DatabaseUrl>> {
         let file_text = match &self.url_file {
             Some(path) if path.as_os_str() == "-" => std::io::read_to_string(std::io::stdin())?,

@@ -56,6 +56,8 @@ pub struct ZoneStatus {
 pub struct GroupStatus {
     pub id: u16,
     pub generation: u32,
+    /// The counter of the highest promised epoch. Every takeover or handoff raises it.
+    pub epoch_counter: u64,
     pub owner: Option<String>,
     pub replicas: Vec<String>,
     /// The replicas that vote, have no hole in their log, and have all pages if they are full.

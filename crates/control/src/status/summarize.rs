@@ -118,6 +118,7 @@ impl Summarizer<'_> {
         GroupStatus {
             id: group.0,
             generation: placement.generation,
+            epoch_counter: newest_promise.map_or(0, |replica| replica.promised.counter.into()),
             owner: owner.map(|node| self.get_name(node)),
             replicas: list_names(&|_| true),
             caught_up_replicas: list_names(&|member| self.is_caught_up(group, member)),

@@ -1,0 +1,272 @@
+//! `celldb demo`: the sale on a temporary cell that loses a zone.
+
+use std::fmt;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use celldb_control::status::RegionStatus;
+use celldb_launcher::LocalNode;
+use celldb_protocol::map::Role;
+use serde::Serialize;
+
+use super::local_cell::LocalCellArgs;
+use super::print_report;
+use crate::cpu::ServerProcess;
+use crate::faults::{
+    LocalCell, PROMISED_RECOVERY_TIME, PacketFilter, count_new_epochs, list_hosts,
+};
+use crate::run_local;
+use crate::sale::{Observer, Sale, SaleOptions, SaleReport};
+use crate::table::write_field;
+
+const MIN_DURATION: Duration = Duration::from_secs(3);
+/// The source address of clients on loopback.
+const CLIENT_HOST: &str = "127.0.0.1";
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum DemoFault {
+    /// SIGSTOP to every node of the zone; its sockets stay open and silent
+    Freeze,
+    /// SIGKILL to every node of the zone
+    Kill,
+    /// Drop all packets to and from the zone, in a private network namespace; needs nftables
+    Partition,
+    /// Freeze the zone, and destroy a log node of another zone
+    ZonePlusOne,
+    /// Freeze the zone, and resume it after another third of the duration
+    ZoneReturn,
+    /// Freeze only one compute node of the zone
+    Node,
+    /// No fault, to measure cost and latency
+    None,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "The exit status is 1 if a promise is broken.",
+    mut_arg("rate", |rate| rate.help("Requests per second [default: depends on the number of cores]"))
+)]
+pub struct DemoArgs {
+    /// Number of databases [default: from 300, depending on the number of cores]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    databases: Option<u32>,
+    /// The fault, which starts after a third of the duration
+    #[arg(long, default_value = "freeze")]
+    fault: DemoFault,
+    /// The zone that fails
+    #[arg(long, default_value = "a", value_parser = ["a", "b", "c"])]
+    zone: String,
+    /// Print the result and the timeline as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Workload")]
+    options: SaleOptions,
+    #[command(flatten)]
+    cell: LocalCellArgs,
+}
+
+#[derive(Serialize)]
+struct Event {
+    seconds: f64,
+    description: String,
+}
+
+#[derive(Serialize)]
+struct Failover {
+    /// Databases whose owner failed.
+    orphan_count: usize,
+    /// The longest payment of a client whose gateway survived.
+    stall_seconds: f64,
+    dark_gateway_stall_seconds: f64,
+    /// Databases that completed a payment that was scheduled after the fault.
+    writable_count: usize,
+    /// From the fault until the latency objective held again.
+    recovery_seconds: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct DemoReport {
+    #[serde(flatten)]
+    sale: SaleReport,
+    fault: DemoFault,
+    events: Vec<Event>,
+    failover: Option<Failover>,
+    /// Groups that got a new epoch during the run. Without a fault, these are spurious takeovers.
+    takeover_count: usize,
+}
+
+impl fmt::Display for DemoReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.sale)?;
+        write_field(formatter, "groups taken over", self.takeover_count)?;
+        let Some(failover) = &self.failover else { return Ok(()) };
+        let Failover { stall_seconds, dark_gateway_stall_seconds, writable_count, .. } = failover;
+        writeln!(formatter)?;
+        write_field(formatter, "orphaned databases", failover.orphan_count)?;
+        write_field(
+            formatter,
+            "writable again",
+            format!("{writable_count} of {}", self.sale.load.database_count),
+        )?;
+        write_field(
+            formatter,
+            "failover stall",
+            format!("{stall_seconds:.2} s (promised: {PROMISED_RECOVERY_TIME:?})"),
+        )?;
+        if *dark_gateway_stall_seconds > 0.0 {
+            write_field(
+                formatter,
+                "  at the dark gateway",
+                format!("{dark_gateway_stall_seconds:.2} s"),
+            )?;
+        }
+        let recovery =
+            failover.recovery_seconds.map(|seconds| format!("{seconds:.1} s after the fault"));
+        write_field(
+            formatter,
+            "p99 back under 10 ms",
+            recovery.as_deref().unwrap_or("not within the run"),
+        )
+    }
+}
+
+pub fn run_demo(mut args: DemoArgs) -> anyhow::Result<ExitCode> {
+    // The clients and all three zones share this machine, so the load is far below a cell's.
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let database_count =
+        args.databases.map_or((60 * core_count).clamp(300, 4000), |count| count as usize);
+    let options = &mut args.options;
+    options.rate.get_or_insert((500 * core_count).min(40_000) as f64);
+    // Probes must reach every database between the fault and the end.
+    options.probe_period = options.probe_period.min(options.duration / 4);
+    ensure!(options.duration >= MIN_DURATION, "--duration must be at least {MIN_DURATION:?}");
+    options.validate()?;
+    let packet_filter =
+        (args.fault == DemoFault::Partition).then(PacketFilter::create_namespace).transpose()?;
+    let run_sale = async |cell: &LocalCell| Demo { args: &args, cell }.run().await;
+    let report = run_local(args.cell.run_with_cell(
+        database_count,
+        packet_filter,
+        run_sale,
+        |report| report.sale.passed,
+    ))?;
+    print_report(&report, args.json, report.sale.passed)
+}
+
+#[derive(Clone, Copy)]
+struct Demo<'a> {
+    args: &'a DemoArgs,
+    cell: &'a LocalCell,
+}
+
+impl Observer for Demo<'_> {
+    fn list_servers(&self) -> Vec<ServerProcess> {
+        let describe =
+            |node: LocalNode| Some(ServerProcess { label: node.role.to_string(), pid: node.pid? });
+        self.cell.find_nodes(|_| true).into_iter().filter_map(describe).collect()
+    }
+}
+
+impl Demo<'_> {
+    async fn run(self) -> anyhow::Result<DemoReport> {
+        let victims = self.list_victims();
+        let dark_gateways = victims.iter().filter(|node| node.role == Role::Gateway);
+        let dark_gateways = dark_gateways.map(|node| node.address.to_string()).collect();
+        let mut sale =
+            Sale::prepare(self.args.options.clone(), self.cell.urls.clone(), dark_gateways).await?;
+        let status_before = self.cell.wait_until_healthy().await?;
+        let (start, mut observer) = (Instant::now(), self);
+        let (load, events) = tokio::try_join!(
+            sale.run_load(start, &mut observer),
+            self.inject_fault(start, &victims)
+        )?;
+        self.cell.check_no_crash()?;
+        let status_after = self.cell.get_status().await?;
+        let mut sale = SaleReport::new(load, sale.audit().await?);
+        let failover =
+            events.first().map(|event| measure_failover(&sale, event, &status_before, &victims));
+        sale.passed &= failover.as_ref().is_none_or(|failover| {
+            let stall_seconds = failover.stall_seconds.max(failover.dark_gateway_stall_seconds);
+            stall_seconds <= PROMISED_RECOVERY_TIME.as_secs_f64()
+                && failover.writable_count == sale.load.database_count
+        });
+        let takeover_count =
+            count_new_epochs(&status_before, &status_after).filter(|count| *count > 0).count();
+        Ok(DemoReport { sale, fault: self.args.fault, events, failover, takeover_count })
+    }
+
+    fn list_victims(&self) -> Vec<LocalNode> {
+        let zone = self.cell.find_nodes(|node| node.zone == self.args.zone);
+        match self.args.fault {
+            DemoFault::None => Vec::new(),
+            DemoFault::Node => {
+                zone.into_iter().filter(|node| node.role == Role::Compute).take(1).collect()
+            }
+            _ => zone,
+        }
+    }
+
+    async fn inject_fault(
+        &self,
+        start: Instant,
+        victims: &[LocalNode],
+    ) -> anyhow::Result<Vec<Event>> {
+        let Self { cell, args: DemoArgs { zone, fault, options, .. } } = self;
+        let record_event = |description: String| {
+            eprintln!("------ {description}");
+            Event { seconds: start.elapsed().as_secs_f64(), description }
+        };
+        tokio::time::sleep_until((start + options.warm_up + options.duration / 3).into()).await;
+        let others = cell.find_nodes(|node| node.zone != *zone);
+        let description = match fault {
+            DemoFault::None => return Ok(Vec::new()),
+            DemoFault::Node => {
+                cell.freeze_nodes(victims).map(|()| format!("{} frozen", victims[0].name))?
+            }
+            DemoFault::Freeze | DemoFault::ZoneReturn => {
+                cell.freeze_nodes(victims).map(|()| format!("zone {zone} frozen"))?
+            }
+            DemoFault::Kill => cell.kill_nodes(victims).map(|()| format!("zone {zone} killed"))?,
+            DemoFault::Partition => {
+                let outside = [list_hosts(&others), vec![CLIENT_HOST]].concat();
+                cell.get_packet_filter()?.drop_both_ways(&list_hosts(victims), &outside, 100)?;
+                format!("zone {zone} partitioned")
+            }
+            DemoFault::ZonePlusOne => {
+                let log_node: Vec<_> =
+                    others.into_iter().filter(|node| node.role == Role::Log).take(1).collect();
+                cell.freeze_nodes(victims)?;
+                cell.destroy_nodes(&log_node)?;
+                format!("zone {zone} frozen, {} destroyed", log_node[0].name)
+            }
+        };
+        let mut events = vec![record_event(description)];
+        if *fault == DemoFault::ZoneReturn {
+            tokio::time::sleep(options.duration / 3).await;
+            cell.heal()?;
+            events.push(record_event(format!("zone {zone} resumed")));
+        }
+        Ok(events)
+    }
+}
+
+fn measure_failover(
+    sale: &SaleReport,
+    fault: &Event,
+    status: &RegionStatus,
+    victims: &[LocalNode],
+) -> Failover {
+    let owners = status.databases.iter().filter_map(|database| database.owner.as_ref());
+    let (load, offset) = (&sale.load, Duration::from_secs_f64(fault.seconds));
+    Failover {
+        orphan_count: owners
+            .filter(|owner| victims.iter().any(|node| node.name == **owner))
+            .count(),
+        stall_seconds: load.latency.get_max_payment_ms() / 1e3,
+        dark_gateway_stall_seconds: load.dark_gateway_latency.get_max_payment_ms() / 1e3,
+        writable_count: load.count_writable_databases(offset),
+        recovery_seconds: load.find_recovery_seconds(offset),
+    }
+}

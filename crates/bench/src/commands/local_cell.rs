@@ -1,0 +1,81 @@
+//! The temporary cell of `demo` and `verify`.
+
+use std::path::PathBuf;
+
+use anyhow::bail;
+use celldb_launcher::LocalLayout;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::faults::{CellOptions, LocalCell, PacketFilter};
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Local cell")]
+pub struct LocalCellArgs {
+    /// Create the cell's temporary directory here, on the disk to test [default: $TMPDIR or /tmp]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Keep the cell's logs and data even if the run passes
+    #[arg(long)]
+    keep_data: bool,
+    /// Page cache size of each compute node
+    #[arg(long, value_name = "MIB")]
+    cache_mib: Option<u64>,
+    /// Compute nodes in each zone [default: depends on the number of cores]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=16))]
+    compute_nodes: Option<u16>,
+    /// Gateways in each zone
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16))]
+    gateways: u16,
+}
+
+impl LocalCellArgs {
+    /// Starts a cell, runs `action` on it, and stops the cell, also on SIGINT or SIGTERM.
+    /// The cell's directory is kept if `action` fails or `has_passed` rejects its result.
+    pub async fn run_with_cell<T>(
+        &self,
+        database_count: usize,
+        packet_filter: Option<PacketFilter>,
+        action: impl AsyncFnOnce(&LocalCell) -> anyhow::Result<T>,
+        has_passed: impl Fn(&T) -> bool,
+    ) -> anyhow::Result<T> {
+        let run = async {
+            let mut cell =
+                LocalCell::start(self.build_options(database_count, packet_filter)?).await?;
+            let node_count = cell.find_nodes(|_| true).len();
+            eprintln!(
+                "started {node_count} nodes in 3 zones, created {database_count} databases, stopped control"
+            );
+            let result = action(&cell).await;
+            if self.keep_data || !result.as_ref().is_ok_and(has_passed) {
+                eprintln!("the cell's logs and data are in {}", cell.keep_directory().display());
+            }
+            result
+        };
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+            result = run => result,
+        }
+    }
+
+    fn build_options(
+        &self,
+        database_count: usize,
+        packet_filter: Option<PacketFilter>,
+    ) -> anyhow::Result<CellOptions> {
+        let mut layout = LocalLayout { gateways_per_zone: self.gateways, ..LocalLayout::default() };
+        layout.compute_nodes_per_zone = self.compute_nodes.unwrap_or(layout.compute_nodes_per_zone);
+        layout.settings.compute_cache_mib =
+            self.cache_mib.unwrap_or(layout.settings.compute_cache_mib);
+        Ok(CellOptions {
+            executable: std::env::current_exe()?,
+            parent_directory: self.data_dir.clone().unwrap_or_else(std::env::temp_dir),
+            layout,
+            database_count,
+            packet_filter,
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! A temporary cell with databases, and the operations from which faults are composed.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use celldb_control::status::RegionStatus;
+use celldb_launcher::{LaunchOptions, LocalLayout, LocalNode, LocalRegion};
+use celldb_protocol::map::Role;
+use tempfile::TempDir;
+
+use super::{PacketFilter, disk};
+use crate::postgres::DatabaseUrl;
+
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(90);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct CellOptions {
+    /// The `celldb` binary.
+    pub executable: PathBuf,
+    /// Where the cell's temporary directory is created.
+    pub parent_directory: PathBuf,
+    pub layout: LocalLayout,
+    pub database_count: usize,
+    /// Needed for network faults.
+    pub packet_filter: Option<PacketFilter>,
+}
+
+/// One cell whose control process has been killed, so that nothing can depend on it.
+///
+/// Dropping it kills the nodes and deletes their data.
+pub struct LocalCell {
+    pub region: LocalRegion,
+    pub urls: Vec<DatabaseUrl>,
+    packet_filter: Option<PacketFilter>,
+    directory: TempDir,
+}
+
+impl LocalCell {
+    pub async fn start(options: CellOptions) -> anyhow::Result<Self> {
+        let CellOptions { executable, parent_directory, mut layout, database_count, packet_filter } =
+            options;
+        let directory =
+            TempDir::with_prefix_in("celldb-", &parent_directory).with_context(|| {
+                format!("cannot create a directory in {}", parent_directory.display())
+            })?;
+        layout.has_distinct_addresses |= packet_filter.is_some();
+        let launch_options =
+            LaunchOptions { layout, ..LaunchOptions::new(executable, directory.path()) };
+        let region = LocalRegion::start(launch_options).await?;
+        let names: Vec<_> = (0..database_count).map(|index| format!("tenant{index}")).collect();
+        let urls = celldb_control::create_databases(region.get_config(), None, &names).await?;
+        let urls = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
+        region.kill_node(&region.get_config().control.name)?;
+        Ok(Self { region, urls, packet_filter, directory })
+    }
+
+    /// Keeps the logs and data after the cell is dropped, and returns their directory.
+    pub fn keep_directory(&mut self) -> &Path {
+        self.directory.disable_cleanup(true);
+        self.directory.path()
+    }
+
+    /// Returns the cell's nodes that satisfy `is_included`.
+    pub fn find_nodes(&self, is_included: impl Fn(&LocalNode) -> bool) -> Vec<LocalNode> {
+        let mut nodes = self.region.list_nodes();
+        nodes.retain(|node| node.cell.is_some() && is_included(node));
+        nodes
+    }
+
+    pub fn get_packet_filter(&self) -> anyhow::Result<&PacketFilter> {
+        self.packet_filter.as_ref().context("the cell was started without a packet filter")
+    }
+
+    pub async fn get_status(&self) -> anyhow::Result<RegionStatus> {
+        celldb_control::get_status(self.region.get_config()).await
+    }
+
+    /// Returns the compute node that owns the database `urls[database_index]`.
+    pub async fn find_owner(&self, database_index: usize) -> anyhow::Result<LocalNode> {
+        let name = &self.urls[database_index].database;
+        let status = self.wait_until_healthy().await?;
+        let owner = status.find_database(name).and_then(|database| database.owner.as_ref());
+        let node = self.find_nodes(|node| Some(&node.name) == owner).pop();
+        node.with_context(|| format!("database {name} has no owner"))
+    }
+
+    pub fn kill_nodes(&self, nodes: &[LocalNode]) -> anyhow::Result<()> {
+        // Frozen first, so that all nodes stop at the same moment.
+        self.freeze_nodes(nodes)?;
+        nodes.iter().try_for_each(|node| self.region.kill_node(&node.name))
+    }
+
+    /// Kills `nodes` and deletes their data.
+    pub fn destroy_nodes(&self, nodes: &[LocalNode]) -> anyhow::Result<()> {
+        self.kill_nodes(nodes)?;
+        Ok(nodes.iter().try_for_each(|node| disk::remove_directory(&node.data_dir))?)
+    }
+
+    pub fn freeze_nodes(&self, nodes: &[LocalNode]) -> anyhow::Result<()> {
+        nodes.iter().try_for_each(|node| self.region.freeze_node(&node.name))
+    }
+
+    pub fn start_nodes(&self, nodes: &[LocalNode]) -> anyhow::Result<()> {
+        nodes.iter().try_for_each(|node| self.region.start_node(&node.name))
+    }
+
+    /// Kills every node, and deletes the directories of compute nodes and gateways.
+    pub fn power_off(&self) -> anyhow::Result<()> {
+        self.freeze_nodes(&self.find_nodes(|_| true))?;
+        self.kill_nodes(&self.find_nodes(|node| node.role == Role::Log))?;
+        self.destroy_nodes(&self.find_nodes(|node| node.role != Role::Log))
+    }
+
+    /// Ends all faults: restores the network, resumes frozen nodes and starts killed ones.
+    pub fn heal(&self) -> anyhow::Result<()> {
+        self.check_no_crash()?;
+        self.packet_filter.iter().try_for_each(PacketFilter::remove_rules)?;
+        self.find_nodes(|_| true).iter().try_for_each(|node| match node.pid {
+            Some(_) => self.region.resume_node(&node.name),
+            None => self.region.start_node(&node.name),
+        })
+    }
+
+    /// Fails if a node has exited by itself.
+    pub fn check_no_crash(&self) -> anyhow::Result<()> {
+        let Some((name, status)) = self.region.reap_exited_nodes().pop() else { return Ok(()) };
+        let log = std::fs::read_to_string(self.region.get_log_path(&name)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        bail!("{name} ended with {status}:\n{}", lines[lines.len().saturating_sub(5)..].join("\n"))
+    }
+
+    /// Waits until every replica has caught up, so that the whole fault budget is available.
+    pub async fn wait_until_healthy(&self) -> anyhow::Result<RegionStatus> {
+        let deadline = Instant::now() + HEALTH_TIMEOUT;
+        loop {
+            self.check_no_crash()?;
+            let status = self.get_status().await?;
+            if status.is_healthy() {
+                return Ok(status);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the cell is not healthy after {HEALTH_TIMEOUT:?}: {}",
+                describe_lag(&status)
+            );
+            tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn describe_lag(status: &RegionStatus) -> String {
+    let down_node = status.nodes.iter().find(|node| node.cell.is_some() && !node.is_up);
+    let mut groups = status.cells.iter().flat_map(|cell| &cell.groups);
+    let group = groups.find(|group| {
+        group.owner.is_none() || group.is_repairing || group.caught_up_replicas != group.replicas
+    });
+    match (down_node, group) {
+        (Some(node), _) => format!("{} is down", node.name),
+        (None, Some(group)) => format!("{group:?}"),
+        (None, None) => "it has no cell map, or a disk is full".to_owned(),
+    }
+}

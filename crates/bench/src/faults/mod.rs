@@ -1,0 +1,16 @@
+//! Fault injection into a cell of real processes on this machine.
+
+mod cell;
+mod disk;
+mod kind;
+mod network;
+mod scenario;
+
+pub use cell::{CellOptions, LocalCell};
+pub use kind::FaultKind;
+pub(crate) use kind::list_hosts;
+pub use network::PacketFilter;
+pub use scenario::{FaultResult, count_new_epochs, run_fault};
+
+/// Every database must accept writes within this time of a fault.
+pub const PROMISED_RECOVERY_TIME: std::time::Duration = std::time::Duration::from_secs(30);
