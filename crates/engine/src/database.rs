@@ -15,7 +15,7 @@ use crate::interrupt::{Interrupt, Tenant};
 use crate::locks::LockTable;
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
-use crate::{DatabaseLog, LogError, ReceiptStatus, Session, SessionContext, receipts};
+use crate::{DatabaseLog, LogError, Receipt, ReceiptStatus, Session, SessionContext, receipts};
 
 /// A cloneable handle. An idle database holds no connection, and its pages are evictable.
 #[derive(Clone)]
@@ -123,6 +123,49 @@ impl DatabaseState {
         }
         let schema = self.header.borrow().schema;
         self.engine.pool.acquire_connection(self.store.open_snapshot(), schema, interrupt)
+    }
+
+    /// Appends the writes of `connection`, and leaves it without a snapshot. Returns `None` if that
+    /// snapshot is no longer the head, or if `has_locks` is false, after the last wait for a page.
+    pub fn try_commit(
+        &self,
+        connection: &Connection,
+        receipt: Option<&Receipt>,
+        interrupt: &Interrupt,
+        has_locks: impl FnOnce() -> bool,
+    ) -> SqlResult<Option<Lsn>> {
+        connection.begin_writing()?;
+        let mut new_schema = None;
+        // The first transaction of every database runs DDL.
+        if connection.schema.is_none() {
+            connection.use_sqlite(receipts::create_table)?;
+            new_schema = Some(connection.compute_fingerprint()?);
+        }
+        if let Some(receipt) = receipt {
+            connection.use_sqlite(|sqlite| {
+                receipts::write_receipt(sqlite, receipt, self.log.get_next_lsn())
+            })?;
+        }
+        let (overlay, snapshot) = connection.finish_writing()?;
+        let replaced = snapshot.fetch_replaced_pages(&overlay, interrupt)?;
+
+        // Nothing below yields.
+        if !snapshot.is_head() || !has_locks() {
+            return Ok(None);
+        }
+        drop(snapshot);
+        interrupt.check_cancellation()?;
+        let header =
+            new_schema.map(|schema| self.header.borrow().with_schema(schema, &connection.catalog));
+        let encoded_header = header.as_ref().map(Header::encode);
+        let lsn = self.store.commit_overlay(overlay, &replaced, encoded_header.as_deref())?;
+        if let Some(header) = header {
+            self.header.replace(header);
+        }
+        self.last_lsn.set(lsn);
+        self.engine.commit_count.update(|count| count + 1);
+        connection.get_view().set_cached_version(Some(self.store.get_head()));
+        Ok(Some(lsn))
     }
 
     pub fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {

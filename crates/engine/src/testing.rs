@@ -13,12 +13,17 @@ use tokio::sync::Notify;
 
 use crate::{DatabaseLog, LogError};
 
+const MAX_REPLICA_LAG: u64 = 8;
+
 /// A [`DatabaseLog`] with one replica. Like a log node, it keeps one version of each page, which it
-/// builds from the deltas alone.
+/// builds from the deltas alone, and it may lag: a fetch sees no more than its `min_lsn` demands.
 #[derive(Default)]
 pub struct MemoryLog {
     replica: RefCell<Replica>,
-    uncommitted: RefCell<VecDeque<Bytes>>,
+    /// The records after the replica's `applied_lsn`.
+    unapplied: RefCell<VecDeque<Bytes>>,
+    last_lsn: Cell<Lsn>,
+    committed_lsn: Cell<Lsn>,
     are_commits_paused: Cell<bool>,
     are_fetches_paused: Cell<bool>,
     is_disk_full: Cell<bool>,
@@ -71,7 +76,9 @@ impl MemoryLog {
     pub fn take_over(&self) -> Rc<Self> {
         self.is_fenced.set(true);
         self.state_changed.notify_waiters();
-        Rc::new(Self { replica: self.replica.clone(), ..Self::default() })
+        self.apply_records(self.committed_lsn.get());
+        let (last_lsn, committed_lsn) = (self.committed_lsn.clone(), self.committed_lsn.clone());
+        Rc::new(Self { replica: self.replica.clone(), last_lsn, committed_lsn, ..Self::default() })
     }
 
     /// While commits are paused, appended records stay uncommitted.
@@ -96,10 +103,17 @@ impl MemoryLog {
 
     fn commit_records(&self) {
         if !self.are_commits_paused.get() {
-            for payload in self.uncommitted.borrow_mut().drain(..) {
-                self.replica.borrow_mut().apply_commit(&payload);
-            }
+            self.committed_lsn.set(self.last_lsn.get());
+            self.apply_records(Lsn(self.last_lsn.get().0.saturating_sub(MAX_REPLICA_LAG)));
             self.state_changed.notify_waiters();
+        }
+    }
+
+    fn apply_records(&self, last_lsn: Lsn) {
+        let mut replica = self.replica.borrow_mut();
+        let record_count = last_lsn.0.saturating_sub(replica.applied_lsn.0) as usize;
+        for payload in self.unapplied.borrow_mut().drain(..record_count) {
+            replica.apply_commit(&payload);
         }
     }
 
@@ -118,7 +132,7 @@ impl MemoryLog {
 #[async_trait(?Send)]
 impl DatabaseLog for MemoryLog {
     fn get_next_lsn(&self) -> Lsn {
-        Lsn(self.get_committed_lsn().0 + self.uncommitted.borrow().len() as u64).next()
+        self.last_lsn.get().next()
     }
 
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
@@ -129,13 +143,14 @@ impl DatabaseLog for MemoryLog {
             appended_bytes: statistics.appended_bytes + payload.len() as u64,
             ..statistics
         });
-        self.uncommitted.borrow_mut().push_back(payload);
+        self.last_lsn.set(lsn);
+        self.unapplied.borrow_mut().push_back(payload);
         self.commit_records();
         Ok(lsn)
     }
 
     fn get_committed_lsn(&self) -> Lsn {
-        self.replica.borrow().applied_lsn
+        self.committed_lsn.get()
     }
 
     async fn wait_for_capacity(&self) -> Result<(), LogError> {
@@ -153,6 +168,7 @@ impl DatabaseLog for MemoryLog {
             fetched_page_count: statistics.fetched_page_count + pages.len() as u64,
             ..statistics
         });
+        self.apply_records(min_lsn);
         let reply = {
             let replica = self.replica.borrow();
             FetchedPages {

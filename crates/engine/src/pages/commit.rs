@@ -22,10 +22,10 @@ impl Snapshot {
     /// With no other reader, nothing is fetched and the commit logs an uncached page whole.
     pub fn fetch_replaced_pages(
         self: &Rc<Self>,
-        store: &Rc<PageStore>,
         overlay: &Overlay,
         interrupt: &Interrupt,
     ) -> SqlResult<PageMap> {
+        let store = &self.store;
         let mut replaced = PageMap::default();
         let reader_count: usize = store.snapshots.borrow().iter().map(Weak::strong_count).sum();
         if reader_count == 1 {

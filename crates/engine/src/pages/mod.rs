@@ -14,6 +14,8 @@ mod commit;
 mod header;
 mod snapshot;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::rc::Rc;
 

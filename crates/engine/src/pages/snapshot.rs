@@ -14,7 +14,7 @@ const EXPIRY_DIVISOR: usize = 64;
 
 /// All transactions that start at one version share one snapshot.
 pub(crate) struct Snapshot {
-    store: Rc<PageStore>,
+    pub(super) store: Rc<PageStore>,
     pub version: Version,
     /// This version's content of the pages that later commits have replaced.
     preserved: RefCell<PageMap>,

@@ -5,8 +5,8 @@ use celldb_sql_types::{SqlError, SqlResult};
 use super::host::RunMode;
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
-use crate::connection::{Connection, SchemaFingerprint};
-use crate::{MAX_RECEIPT_RESULT_SIZE, Receipt, receipts};
+
+use crate::{MAX_RECEIPT_RESULT_SIZE, Receipt};
 
 impl Transaction {
     /// Appends the transaction to the log, with `receipt`, and releases its locks without waiting
@@ -63,42 +63,11 @@ fn try_commit(
         return Ok(false);
     }
     result?;
-    connection.begin_writing()?;
-    let new_schema = finish_schema_change(connection)?;
-    if let Some(receipt) = receipt {
-        connection.use_sqlite(|sqlite| {
-            receipts::write_receipt(sqlite, receipt, database.log.get_next_lsn())
-        })?;
-    }
-    let (overlay, snapshot) = connection.finish_writing()?;
-    let replaced = snapshot.fetch_replaced_pages(&database.store, &overlay, &session.interrupt)?;
-
-    // Nothing below yields (TXN-1).
-    if !snapshot.is_head() || locks.find_revoked_lock().is_some() {
+    let has_locks = || locks.find_revoked_lock().is_none();
+    let Some(lsn) = database.try_commit(connection, receipt, &session.interrupt, has_locks)? else {
         return Ok(false);
-    }
-    drop(snapshot);
-    session.interrupt.check_cancellation()?;
-    let header =
-        new_schema.map(|schema| database.header.borrow().with_schema(schema, &connection.catalog));
-    let encoded_header = header.as_ref().map(|header| header.encode());
-    let lsn = database.store.commit_overlay(overlay, &replaced, encoded_header.as_deref())?;
-    if let Some(header) = header {
-        database.header.replace(header);
-    }
-    database.last_lsn.set(lsn);
-    database.engine.commit_count.update(|count| count + 1);
-    connection.get_view().set_cached_version(Some(database.store.get_head()));
+    };
     locks.publish_commit(lsn);
     session.observe_database();
     Ok(true)
-}
-
-/// Returns the new fingerprint if the transaction has run DDL, as a database's first one has.
-fn finish_schema_change(connection: &Connection) -> SqlResult<Option<SchemaFingerprint>> {
-    if connection.schema.is_some() {
-        return Ok(None);
-    }
-    connection.use_sqlite(receipts::create_table)?;
-    connection.compute_fingerprint().map(Some)
 }

@@ -4,6 +4,8 @@
 
 mod file;
 mod temporary_file;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::cell::RefCell;

@@ -1,0 +1,186 @@
+//! Tests of the invariants PAGE-1 to PAGE-4, without SQLite.
+
+use std::time::Duration;
+
+use celldb_protocol::{DatabaseId, PAGE_SIZE};
+use celldb_sql_types::{SqlResult, SqlState};
+use tokio::task::{LocalSet, spawn_local, yield_now};
+
+use super::*;
+use crate::interrupt::{Interrupt, Scheduler, Tenant};
+use crate::testing::MemoryLog;
+use crate::{block_on, run_coroutine};
+
+const CACHE_PAGE_COUNT: usize = 8;
+const SNAPSHOT_PAGE_COUNT: usize = 32;
+const PAGES: std::ops::Range<PageNumber> = HEADER_PAGE_COUNT..100;
+/// A page that the first fetch of a database does not include.
+const COLD_PAGE: PageNumber = 50;
+
+struct Fixture {
+    log: Rc<MemoryLog>,
+    cache: Rc<PageCache>,
+    store: Rc<PageStore>,
+}
+
+fn create_interrupt() -> Interrupt {
+    Interrupt::new(Rc::new(Tenant::new(Rc::new(Scheduler::new(Duration::MAX)))))
+}
+
+/// Returns the first byte of the page.
+fn read_page(snapshot: &Snapshot, page_number: PageNumber) -> SqlResult<u8> {
+    match snapshot.find_page(page_number)? {
+        Some(page) => Ok(page[0]),
+        None => Ok(snapshot.fetch_page(page_number, 0, &create_interrupt())?[0]),
+    }
+}
+
+impl Fixture {
+    fn open(log: Rc<MemoryLog>) -> (Self, Option<Vec<u8>>) {
+        let cache =
+            Rc::new(PageCache::new(CACHE_PAGE_COUNT * PAGE_SIZE, SNAPSHOT_PAGE_COUNT * PAGE_SIZE));
+        let store = PageStore::new(DatabaseId(9), log.clone(), cache.clone());
+        let header = block_on(store.load()).unwrap();
+        (Self { log, cache, store }, header)
+    }
+
+    /// Fills the pages with `byte` without reading them, as SQLite does with a free page.
+    fn write_pages(&self, page_numbers: impl IntoIterator<Item = PageNumber>, byte: u8) {
+        let pages = page_numbers.into_iter().map(|number| (number, Rc::new([byte; PAGE_SIZE])));
+        let overlay = Overlay { pages: pages.collect(), page_count: PAGES.end };
+        let snapshot = self.store.open_snapshot();
+        let replaced = snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
+        drop(snapshot);
+        self.store.commit_overlay(overlay, &replaced, Some(b"header")).unwrap();
+    }
+
+    /// Evicts everything that can be evicted.
+    fn scan_other_pages(&self) {
+        let snapshot = self.store.open_snapshot();
+        for page_number in COLD_PAGE + 1..PAGES.end {
+            read_page(&snapshot, page_number).unwrap();
+        }
+    }
+}
+
+/// Runs `test` on a database whose pages are filled with 1, just after a takeover.
+async fn run_test(test: fn(Fixture)) {
+    let coroutine = run_coroutine(move || {
+        let (first_owner, header) = Fixture::open(MemoryLog::new());
+        assert_eq!(header, None);
+        first_owner.write_pages(PAGES, 1);
+        let (second_owner, header) = Fixture::open(first_owner.log.take_over());
+        assert_eq!(header.as_deref(), Some(&b"header"[..]));
+        test(second_owner);
+    });
+    LocalSet::new().run_until(coroutine).await;
+}
+
+#[tokio::test]
+async fn pins_uncommitted_page() {
+    run_test(|fixture| {
+        fixture.log.set_commits_paused(true);
+        fixture.write_pages([COLD_PAGE], 2);
+        fixture.scan_other_pages();
+        assert_eq!(fixture.store.get_cached_page(COLD_PAGE).map(|page| page[0]), Some(2));
+
+        fixture.log.set_commits_paused(false);
+        fixture.scan_other_pages();
+        assert_eq!(fixture.store.get_cached_page(COLD_PAGE), None);
+        assert_eq!(fixture.cache.get_cached_page_count(), CACHE_PAGE_COUNT);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn fetches_evicted_change_from_lagging_replica() {
+    run_test(|fixture| {
+        fixture.write_pages([COLD_PAGE], 2);
+        fixture.scan_other_pages();
+        assert_eq!(fixture.store.get_cached_page(COLD_PAGE), None);
+        assert_eq!(read_page(&fixture.store.open_snapshot(), COLD_PAGE), Ok(2));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn discards_reply_for_page_changed_during_fetch() {
+    run_test(|fixture| {
+        fixture.log.set_fetches_paused(true);
+        fixture.store.start_fetch([COLD_PAGE].into_iter());
+        block_on(yield_now());
+        fixture.write_pages([COLD_PAGE], 2);
+        fixture.log.set_fetches_paused(false);
+        block_on(yield_now());
+        block_on(yield_now());
+        assert_eq!(read_page(&fixture.store.open_snapshot(), COLD_PAGE), Ok(2));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn preserves_uncached_page_that_is_overwritten_unread() {
+    run_test(|fixture| {
+        let first_snapshot = fixture.store.open_snapshot();
+        fixture.write_pages([COLD_PAGE], 2);
+        let second_snapshot = fixture.store.open_snapshot();
+        fixture.write_pages([COLD_PAGE], 3);
+        fixture.scan_other_pages();
+        assert_eq!(read_page(&first_snapshot, COLD_PAGE), Ok(1));
+        assert_eq!(read_page(&second_snapshot, COLD_PAGE), Ok(2));
+        assert_eq!(read_page(&fixture.store.open_snapshot(), COLD_PAGE), Ok(3));
+        assert_eq!(fixture.cache.get_preserved_page_count(), 2);
+        drop((first_snapshot, second_snapshot));
+        assert_eq!(fixture.cache.get_preserved_page_count(), 0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn logs_whole_page_without_previous_version() {
+    run_test(|fixture| {
+        fixture.write_pages([COLD_PAGE], 0);
+        assert_eq!(fixture.log.get_statistics().fetch_count, 1);
+        let (next_owner, _) = Fixture::open(fixture.log.take_over());
+        assert_eq!(read_page(&next_owner.store.open_snapshot(), COLD_PAGE), Ok(0));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn shares_one_fetch_between_readers() {
+    run_test(|fixture| {
+        let readers = [(); 3].map(|()| {
+            let snapshot = fixture.store.open_snapshot();
+            spawn_local(run_coroutine(move || read_page(&snapshot, COLD_PAGE)))
+        });
+        assert_eq!(readers.map(|reader| block_on(reader).unwrap()), [Ok(1), Ok(1), Ok(1)]);
+        assert_eq!(fixture.log.get_statistics().fetch_count, 2);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn expires_snapshot_beyond_memory_limit() {
+    run_test(|fixture| {
+        let snapshot = fixture.store.open_snapshot();
+        fixture.write_pages(PAGES, 2);
+        assert_eq!(fixture.cache.get_preserved_page_count(), 0);
+        let error = read_page(&snapshot, COLD_PAGE).unwrap_err();
+        assert_eq!(
+            (error.state, &*error.message),
+            (SqlState::SERIALIZATION_FAILURE, "snapshot too old")
+        );
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn loads_header_that_spans_pages() {
+    run_test(|fixture| {
+        let header: Vec<_> = (0..MAX_HEADER_SIZE).map(|index| index as u8).collect();
+        fixture.store.commit_header(&header).unwrap();
+        assert_eq!(Fixture::open(fixture.log.take_over()).1, Some(header));
+    })
+    .await;
+}
