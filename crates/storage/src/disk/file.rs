@@ -38,15 +38,23 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
+/// Callers read exactly what they need. Readahead would also cache data in large units, which a
+/// later write of one block dirties as a whole.
+fn disable_readahead(file: File) -> Arc<dyn DiskFile> {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    Arc::new(file)
+}
+
 impl Disk for FileDisk {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(true);
-        Ok(Arc::new(options.open(self.path.join(name))?))
+        Ok(disable_readahead(options.open(self.path.join(name))?))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(File::options().read(true).write(true).open(self.path.join(name))?))
+        Ok(disable_readahead(File::options().read(true).write(true).open(self.path.join(name))?))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {

@@ -12,9 +12,6 @@ use crate::header::Header;
 use crate::{Disk, DiskFile};
 
 const TEMPORARY_NAME: &str = "segment.tmp";
-/// The page cache keeps written data in units as large as the write, and a later frame would
-/// have to process a whole unit. Pre-writing therefore uses small writes.
-const PREWRITE_SIZE: usize = 4 * BLOCK_SIZE;
 /// Pre-writing syncs this often, so that it never queues much I/O ahead of a flush.
 const PREWRITE_SYNC_BYTES: u64 = 1 << 20;
 const MAX_OPEN_FILE_COUNT: usize = 8;
@@ -38,9 +35,10 @@ impl WritableSegment {
     /// Writes every block of a new file, so that a flush changes no file system metadata.
     pub fn create(disk: &dyn Disk, header: SegmentHeader) -> io::Result<WritableSegment> {
         let file = disk.create_file(TEMPORARY_NAME)?;
-        for offset in (0..header.length).step_by(PREWRITE_SIZE) {
-            let length = PREWRITE_SIZE.min((header.length - offset) as usize);
-            file.write_at(offset, &[0; PREWRITE_SIZE][..length])?;
+        // The kernel caches a write in units as large as the write, and a later frame would dirty
+        // a whole unit. Hence one block per write.
+        for offset in (0..header.length).step_by(BLOCK_SIZE) {
+            file.write_at(offset, &[0; BLOCK_SIZE])?;
             if offset > 0 && offset.is_multiple_of(PREWRITE_SYNC_BYTES) {
                 file.sync_data()?;
             }

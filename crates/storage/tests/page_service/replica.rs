@@ -1,0 +1,148 @@
+//! A [`PageService`] with the plumbing that a log node gives it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::transfer::FetchId;
+use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
+use celldb_storage::{
+    CheckpointJob, PageCommand, PageEvent, PageOptions, PageProgress, PageService, SimulatedDisk,
+    StorageError,
+};
+
+use crate::history::{GROUP, History};
+
+/// Limits so small that evictions, checkpoints and copies overlap with applying.
+pub fn build_small_options() -> PageOptions {
+    PageOptions {
+        cache_page_count: 8,
+        checkpoint_interval_ticks: 6,
+        checkpoint_pages_per_tick: 3,
+        request_timeout_ticks: 5,
+        peer_timeout_ticks: 3,
+        copy_pages_per_tick: 5,
+        scrub_pages_per_tick: 4,
+        scrub_pause_ticks: 5,
+    }
+}
+
+pub struct Replica {
+    pub node: NodeId,
+    pub disk: SimulatedDisk,
+    pub progress: PageProgress,
+    pub fetch_results: Vec<Option<FetchedPages>>,
+    pub databases: Vec<(Lsn, Vec<Bytes>)>,
+    pub outbox: Vec<(NodeId, Bytes)>,
+    pub checkpoint_job: Option<CheckpointJob>,
+    service: PageService,
+}
+
+impl Replica {
+    /// Opens node 0 or 1, which are each other's peers.
+    pub fn open(node: u32, disk: &SimulatedDisk) -> Result<Replica, StorageError> {
+        let mut replica = Replica {
+            node: NodeId(node),
+            disk: disk.clone(),
+            progress: PageProgress::default(),
+            fetch_results: Vec::new(),
+            databases: Vec::new(),
+            outbox: Vec::new(),
+            checkpoint_job: None,
+            service: PageService::open(Arc::new(disk.clone()), build_small_options())?,
+        };
+        replica.handle(PageCommand::AddGroup { group: GROUP, peers: vec![NodeId(1 - node)] })?;
+        Ok(replica)
+    }
+
+    /// Returns a replica that has applied and checkpointed all of `history`.
+    pub fn from_history(node: u32, history: &History) -> Replica {
+        let mut replica = Replica::open(node, &SimulatedDisk::new()).unwrap();
+        replica.apply(history, usize::MAX).unwrap();
+        replica.wait_for_checkpoint();
+        replica
+    }
+
+    pub fn handle(&mut self, command: PageCommand) -> Result<(), StorageError> {
+        let mut events = Vec::new();
+        self.service.handle(command, &mut events)?;
+        for event in events {
+            match event {
+                PageEvent::Progress { progress, .. } => self.progress = progress,
+                PageEvent::Fetched { pages, .. } => self.fetch_results.push(pages),
+                PageEvent::Database { lsn, pages, .. } => self.databases.push((lsn, pages)),
+                PageEvent::Send { to, message } => self.outbox.push((to, message)),
+                PageEvent::RunCheckpoint(job) => self.checkpoint_job = Some(job),
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies up to `record_count` records after `applied_lsn`.
+    pub fn apply(&mut self, history: &History, record_count: usize) -> Result<(), StorageError> {
+        let records = history.records.iter().skip(self.progress.applied_lsn.0 as usize);
+        let records = records.take(record_count).cloned().collect();
+        self.handle(PageCommand::Apply { group: GROUP, records })
+    }
+
+    /// Finishes the checkpoint job of the previous tick, and starts the next tick.
+    pub fn run_tick(&mut self) -> Result<(), StorageError> {
+        if let Some(job) = self.checkpoint_job.take() {
+            self.handle(PageCommand::CheckpointDone(job.run()))?;
+        }
+        self.handle(PageCommand::Tick)
+    }
+
+    pub fn wait_for_checkpoint(&mut self) {
+        (0..20).for_each(|_| self.run_tick().unwrap());
+        assert_eq!(self.progress.checkpoint_lsn, self.progress.applied_lsn);
+    }
+
+    /// Delivers this replica's messages to `peer`, and returns their total size.
+    pub fn deliver_messages(&mut self, peer: &mut Replica) -> Result<usize, StorageError> {
+        let mut byte_count = 0;
+        for (_, message) in self.outbox.drain(..) {
+            byte_count += message.len();
+            peer.handle(PageCommand::Peer { from: self.node, message })?;
+        }
+        Ok(byte_count)
+    }
+
+    pub fn start_fetch(&mut self, database: DatabaseId, pages: Vec<u32>, min_lsn: Lsn) {
+        let token = (NodeId(9), FetchId { boot: BootId(0), sequence: 0 });
+        self.handle(PageCommand::Fetch { token, group: GROUP, database, pages, min_lsn }).unwrap();
+    }
+
+    pub fn fetch_page(&mut self, database: DatabaseId, page_number: u32) -> Option<FetchedPages> {
+        self.start_fetch(database, vec![page_number], Lsn::ZERO);
+        self.fetch_results.pop().unwrap()
+    }
+
+    /// Asserts that every page that is served is the one at `applied_lsn`, and returns the number
+    /// of refused fetches.
+    pub fn verify_pages(&mut self, history: &History) -> usize {
+        let state = &history.states[&self.progress.applied_lsn];
+        let mut refusal_count = 0;
+        for database in (0..history.database_count).map(DatabaseId) {
+            let pages = state.get(&database).map_or(&[][..], Vec::as_slice);
+            let page_count = pages.len() as u32;
+            for page_number in 0..=page_count {
+                let expected = vec![pages.get(page_number as usize).cloned()];
+                match self.fetch_page(database, page_number) {
+                    Some(actual) => assert!(actual == FetchedPages { page_count, pages: expected }),
+                    None => refusal_count += 1,
+                }
+            }
+        }
+        refusal_count
+    }
+
+    /// Applies the rest of `history` without a peer, and asserts that all pages are then served.
+    pub fn verify_replay(&mut self, history: &History) {
+        while self.progress.applied_lsn < history.get_last_lsn() {
+            self.verify_pages(history);
+            self.apply(history, 15).unwrap();
+        }
+        assert_eq!(self.verify_pages(history), 0);
+    }
+}
