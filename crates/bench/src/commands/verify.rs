@@ -21,7 +21,7 @@ use crate::faults::{
     FaultKind, FaultResult, LocalCell, PROMISED_RECOVERY_TIME, PacketFilter, run_fault,
 };
 use crate::history::{HistoryOptions, HistoryReport, HistoryRun};
-use crate::postgres::DatabaseUrl;
+use crate::postgres::{DatabaseUrl, check_connection};
 use crate::run_local;
 use crate::table::{Incidents, write_field};
 
@@ -134,6 +134,7 @@ struct Verifier<'a> {
 impl Verifier<'_> {
     async fn verify_urls(&self, urls: &[DatabaseUrl]) -> anyhow::Result<VerifyReport> {
         ensure!(!urls.is_empty(), "--url-file contains no URL");
+check_connection(&urls[0]).await?;
         let clients = HistoryRun::start(&self.args.options, urls).await?;
         let mut remaining = self.args.duration;
         while !remaining.is_zero() {

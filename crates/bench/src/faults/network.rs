@@ -17,14 +17,22 @@ pub struct PacketFilter {
 }
 
 impl PacketFilter {
+    /// Checks, in a child process with its own namespace, that this machine can drop packets.
+    pub fn check_support() -> anyhow::Result<()> {
+        let script = "ip link set lo up && nft add table inet celldb";
+        let user_option = (!geteuid().is_root()).then_some("--map-root-user");
+        let arguments: Vec<_> =
+            user_option.into_iter().chain(["--net", "sh", "-c", script]).collect();
+        run_program("unshare", &arguments)
+    }
+
     /// Moves the calling thread, with the threads and processes that it starts later, into a new
     /// network namespace that has only a loopback interface.
     ///
     /// Without root this needs a user namespace, and so a process with no other thread.
     pub fn create_namespace() -> anyhow::Result<Self> {
         // Checked first, so that a caller that continues without the filter still has a network.
-        run_program("nft", &["--version"])?;
-        run_program("ip", &["-Version"])?;
+        Self::check_support()?;
         unshare_network().context("cannot create a network namespace")?;
         run_program("ip", &["link", "set", "lo", "up"])?;
         // A drop on input is silent, whereas a drop on output returns an error to the sender.

@@ -97,6 +97,18 @@ impl Client {
     }
 }
 
+/// Fails unless a host of `url` accepts a connection. Unlike set-up, it tries each host only once.
+pub async fn check_connection(url: &DatabaseUrl) -> anyhow::Result<()> {
+    let mut errors = Vec::new();
+    for address in &url.addresses {
+        match open_connection(address, url, &ClientOptions::default()).await {
+            Ok(_) => return Ok(()),
+            Err(error) => errors.push(format!("{address}: {error}")),
+        }
+    }
+    anyhow::bail!("cannot connect to database {:?}: {}", url.database, errors.join("; "))
+}
+
 /// Repeats `attempt` after transient errors until `deadline`, with jittered exponential backoff.
 pub async fn retry_until<T>(
     deadline: Instant,

@@ -10,8 +10,7 @@ use fallible_iterator::FallibleIterator;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{DataRowBody, Message};
 use postgres_protocol::message::frontend;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::QueryError;
@@ -64,9 +63,13 @@ impl StatementResult {
     }
 }
 
+pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+
 /// One authenticated session. The `queue_*` methods only buffer messages; `sync` sends them.
 pub struct Connection {
-    stream: TcpStream,
+    stream: Box<dyn Stream>,
     pub(super) output: BytesMut,
     input: BytesMut,
     /// The longest time that the server may be silent while a response is outstanding.
@@ -75,7 +78,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(stream: TcpStream, response_timeout: Duration) -> Self {
+    pub(super) fn new(stream: Box<dyn Stream>, response_timeout: Duration) -> Self {
         let (output, input) = (BytesMut::new(), BytesMut::new());
         Self { stream, output, input, response_timeout, is_idle: true }
     }
@@ -203,6 +206,7 @@ impl Connection {
             self.input.reserve(READ_SIZE);
             let transfer = async {
                 self.stream.write_all_buf(&mut self.output).await?;
+                self.stream.flush().await?;
                 self.stream.read_buf(&mut self.input).await
             };
             match timeout(self.response_timeout, transfer).await {

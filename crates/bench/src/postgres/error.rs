@@ -16,6 +16,9 @@ pub enum QueryError {
     Io(#[from] io::Error),
     #[error("the server did not respond within the timeout")]
     Timeout,
+    /// TLS or authentication cannot be negotiated.
+    #[error("{0}")]
+    Setup(String),
     /// The server answered, and the answer is wrong.
     #[error("{0}")]
     WrongAnswer(String),
@@ -59,7 +62,7 @@ impl QueryError {
                     || matches!(sqlstate.as_str(), "55P03" | "25P03")
             }
             Self::Io(_) | Self::Timeout => true,
-            Self::WrongAnswer(_) => false,
+            Self::Setup(_) | Self::WrongAnswer(_) => false,
         }
     }
 
@@ -69,6 +72,7 @@ impl QueryError {
             Self::Server { sqlstate, .. } => sqlstate,
             Self::Io(_) => "disconnect",
             Self::Timeout => "timeout",
+            Self::Setup(_) => "setup",
             Self::WrongAnswer(_) => "wrong answer",
         }
     }

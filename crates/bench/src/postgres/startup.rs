@@ -8,6 +8,8 @@ use postgres_protocol::message::frontend;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::connection::Stream;
+use super::tls::start_tls;
 use super::{BEGIN, COMMIT, ClientOptions, Connection, DatabaseUrl, QueryError};
 
 /// Connects to `address`, authenticates, and prepares the statements of `options`.
@@ -20,6 +22,10 @@ pub(super) async fn open_connection(
     let first_exchange = async {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        let stream: Box<dyn Stream> = match &url.tls_connector {
+            Some(connector) => Box::new(start_tls(stream, address, connector).await?),
+            None => Box::new(stream),
+        };
         let mut connection = Connection::new(stream, options.response_timeout);
         let identity = [("user", url.user.as_str()), ("database", url.database.as_str())];
         let parameters = identity.into_iter().chain(options.settings.iter().copied());
@@ -68,7 +74,7 @@ async fn authenticate(
             }
             Message::AuthenticationSaslFinal(body) => scram.finish(body.data())?,
             Message::ErrorResponse(body) => return Err(QueryError::from_response(&body)),
-            _ => return Err(QueryError::WrongAnswer("unsupported authentication request".into())),
+            _ => return Err(QueryError::Setup("unsupported authentication request".into())),
         }
         request = connection.receive().await?;
     }

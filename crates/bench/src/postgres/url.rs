@@ -1,9 +1,13 @@
 //! Connection URLs.
 
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use tokio_postgres::config::{Host, SslMode};
+use tokio_rustls::TlsConnector;
+
+use super::tls;
 
 const DEFAULT_PORT: u16 = 5432;
 
@@ -15,14 +19,17 @@ pub struct DatabaseUrl {
     pub database: String,
     pub user: String,
     pub password: Vec<u8>,
+    /// Present if `sslmode` is `require` or stricter.
+    pub tls_connector: Option<TlsConnector>,
 }
 
 impl FromStr for DatabaseUrl {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (text, root_path) = extract_tls_parameters(text);
         let config: tokio_postgres::Config = text.parse()?;
-        ensure!(config.get_ssl_mode() != SslMode::Require, "sslmode=require is not supported");
+        let requires_tls = config.get_ssl_mode() == SslMode::Require;
         let user = config.get_user().context("the URL has no user name")?;
         let ports = config.get_ports();
         let mut addresses = Vec::new();
@@ -42,8 +49,29 @@ impl FromStr for DatabaseUrl {
             database: config.get_dbname().unwrap_or(user).to_owned(),
             user: user.to_owned(),
             password: config.get_password().unwrap_or_default().to_vec(),
+            tls_connector: requires_tls.then(|| load_connector(root_path)).transpose()?,
         })
     }
+}
+
+/// Returns `url` in a form that `tokio_postgres` parses, and the value of `sslrootcert`.
+fn extract_tls_parameters(url: &str) -> (String, Option<PathBuf>) {
+    let Some((base, query)) = url.split_once('?') else { return (url.to_owned(), None) };
+    let (mut parameters, mut root_path) = (Vec::new(), None);
+    for parameter in query.split('&') {
+        match parameter.split_once('=') {
+            Some(("sslrootcert", path)) => root_path = Some(path.into()),
+            Some(("sslmode", "verify-ca" | "verify-full")) => parameters.push("sslmode=require"),
+            _ => parameters.push(parameter),
+        }
+    }
+    (format!("{base}?{}", parameters.join("&")), root_path)
+}
+
+fn load_connector(root_path: Option<PathBuf>) -> anyhow::Result<TlsConnector> {
+    let path = root_path.or_else(|| std::env::var_os("PGSSLROOTCERT").map(PathBuf::from));
+    let path = path.context("TLS needs the CA certificate: set sslrootcert or PGSSLROOTCERT")?;
+    tls::create_connector(&path).with_context(|| format!("cannot load {}", path.display()))
 }
 
 #[cfg(test)]
@@ -55,6 +83,15 @@ mod tests {
         let url: DatabaseUrl = "postgres://ann:a%40b@one:1,[::1]:2,three/shop".parse().unwrap();
         assert_eq!(url.addresses, ["one:1", "[::1]:2", "three:5432"]);
         assert_eq!((&*url.user, &*url.password, &*url.database), ("ann", &b"a@b"[..], "shop"));
+    }
+
+    #[test]
+    fn loads_root_certificate_only_if_tls_is_required() {
+        let parse = |mode| {
+            format!("postgres://ann@one?sslmode={mode}&sslrootcert=/absent").parse::<DatabaseUrl>()
+        };
+        assert!(parse("prefer").unwrap().tls_connector.is_none());
+        assert_eq!(parse("verify-full").err().unwrap().to_string(), "cannot load /absent");
     }
 
     #[test]

@@ -30,7 +30,7 @@ pub use timeline::{Observer, TimelineInterval};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use worker::{Command, Event, Plan, Worker};
 
-use crate::postgres::{DatabaseUrl, QueryError};
+use crate::postgres::{DatabaseUrl, QueryError, check_connection};
 use crate::progress::Progress;
 use crate::run_local;
 
@@ -55,6 +55,7 @@ impl Sale {
     ) -> anyhow::Result<Self> {
         options.validate()?;
         ensure!(!urls.is_empty(), "the sale needs at least one database URL");
+        check_connection(&urls[0]).await?;
         if options.hot_tenant {
             urls.truncate(1);
         }
