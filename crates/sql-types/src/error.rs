@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::SqlState;
+use crate::{Category, SqlState, Type};
 
 pub type SqlResult<T> = Result<T, SqlError>;
 
@@ -59,6 +59,19 @@ impl SqlError {
     /// Returns XX000, for a state that only a bug can produce.
     pub fn internal(message: impl fmt::Display) -> Self {
         sql_error!(INTERNAL_ERROR, "{message}")
+    }
+
+    /// Returns the error of a type's input function for malformed `text`.
+    pub(crate) fn invalid_input(data_type: Type, text: &str) -> Self {
+        let state = match data_type.get_category() {
+            Category::DateTime | Category::Timespan => SqlState::INVALID_DATETIME_FORMAT,
+            _ => SqlState::INVALID_TEXT_REPRESENTATION,
+        };
+        Self::new(state, format!("invalid input syntax for type {data_type}: \"{text}\""))
+    }
+
+    pub(crate) fn division_by_zero() -> Self {
+        sql_error!(DIVISION_BY_ZERO, "division by zero")
     }
 
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {

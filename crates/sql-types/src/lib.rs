@@ -1,12 +1,61 @@
 //! PostgreSQL's data types: codecs, casts, operators and functions.
-#![allow(unused_variables, clippy::ptr_arg)]
+//!
+//! Every operation gives the result or the SQLSTATE of PostgreSQL 18 under the C locale, or fails
+//! with 0A000. The crate performs no I/O: the time, the time zone, randomness and enum definitions
+//! come from a [`Context`].
+//!
+//! - [`Type`] and [`Value`] are the data model.
+//! - `codec` converts values to and from the wire formats and the form that SQLite stores.
+//! - `cast` and `function` answer the binder's questions and hold the implementations.
+//! - The other modules each implement one family of types and register its functions.
 
-mod data_type;
+#[macro_use]
 mod error;
-mod interface;
-mod sql_state;
+#[macro_use]
+mod function;
 
+mod aggregate;
+mod array;
+mod boolean;
+mod bytea;
+mod cast;
+mod codec;
+mod compare;
+mod context;
+mod data_type;
+mod datetime;
+mod enumeration;
+mod float;
+mod integer;
+mod json;
+mod numeric;
+mod record;
+mod sql_state;
+mod text;
+mod typmod;
+mod uuid;
+mod value;
+
+pub use aggregate::{Accumulator, AccumulatorFactory, SlidingAccumulator};
+pub use cast::{Cast, CastContext, cast_value, find_cast, select_common_type};
+pub use codec::binary::{parse_binary, write_binary};
+pub use codec::collation::Collation;
+pub use codec::storage::{StoredValue, decode_storage, encode_storage};
+pub use codec::text::{decode_utf8, format_text, parse_text, write_text};
+pub use compare::{compare_values, hash_value};
+pub use context::{Context, FixedTimeContext, TimeContext};
 pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
+pub use datetime::{Date, Interval, TimeZone, Timestamp};
+pub use enumeration::{EnumLabel, EnumType, LabelPosition};
 pub use error::{ErrorFields, SqlError, SqlResult};
-pub use interface::*;
+pub use function::registry::{find_overloads, list_functions};
+pub use function::resolve::{ResolvedCall, resolve_function, resolve_operator, select_overload};
+pub use function::{
+    Function, Implementation, RowIterator, ScalarFunction, SetFunction, Volatility,
+};
+pub use json::Jsonb;
+pub use numeric::Numeric;
 pub use sql_state::SqlState;
+pub use text::quote::{quote_identifier, quote_literal};
+pub use typmod::{NO_TYPMOD, apply_typmod};
+pub use value::{MAX_VALUE_BYTES, Value};

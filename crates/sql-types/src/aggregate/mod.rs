@@ -1,0 +1,85 @@
+//! Aggregate functions, and their use over a window frame.
+
+mod collect;
+mod ordered_set;
+mod reduce;
+mod statistics;
+
+use std::collections::VecDeque;
+
+use crate::function::registry::Registry;
+use crate::{Context, Implementation, SqlError, SqlResult, Type, Value};
+
+pub type AccumulatorFactory = fn() -> Box<dyn Accumulator>;
+
+/// The state of one aggregate call. It receives every row, null arguments included.
+pub trait Accumulator {
+    fn add_row(&mut self, arguments: &[Value], context: &dyn Context) -> SqlResult<()>;
+
+    /// May be called repeatedly, between rows.
+    fn get_result(&self, context: &dyn Context) -> SqlResult<Value>;
+}
+
+/// Adapts any aggregate to a window frame from which rows are also removed.
+///
+/// It recomputes the aggregate after a removal, which is exact for every type (subtraction would
+/// change the rounding of floats and the scale of numerics), and costs one pass over the frame.
+pub struct SlidingAccumulator {
+    create_accumulator: AccumulatorFactory,
+    rows: VecDeque<Vec<Value>>,
+    /// Holds the aggregate of `rows`, unless a row was removed since the last result.
+    accumulator: Option<Box<dyn Accumulator>>,
+}
+
+impl SlidingAccumulator {
+    pub fn new(create_accumulator: AccumulatorFactory) -> Self {
+        Self { create_accumulator, rows: VecDeque::new(), accumulator: None }
+    }
+
+    pub fn add_row(&mut self, arguments: Vec<Value>, context: &dyn Context) -> SqlResult<()> {
+        if let Some(accumulator) = &mut self.accumulator {
+            accumulator.add_row(&arguments, context)?;
+        }
+        self.rows.push_back(arguments);
+        Ok(())
+    }
+
+    pub fn remove_oldest_row(&mut self) {
+        self.rows.pop_front();
+        self.accumulator = None;
+    }
+
+    pub fn get_result(&mut self, context: &dyn Context) -> SqlResult<Value> {
+        if let Some(accumulator) = &self.accumulator {
+            return accumulator.get_result(context);
+        }
+        let mut accumulator = (self.create_accumulator)();
+        self.rows.iter().try_for_each(|row| accumulator.add_row(row, context))?;
+        self.accumulator.insert(accumulator).get_result(context)
+    }
+}
+
+pub(crate) fn register_functions(registry: &mut Registry) {
+    collect::register_functions(registry);
+    ordered_set::register_functions(registry);
+    reduce::register_functions(registry);
+    statistics::register_functions(registry);
+}
+
+impl Registry {
+    fn add_aggregate(
+        &mut self,
+        names: &'static str,
+        parameter_types: &[Type],
+        result_type: Type,
+        create_accumulator: AccumulatorFactory,
+    ) {
+        let implementation = Implementation::Aggregate(create_accumulator);
+        self.add(names, parameter_types, result_type, implementation).is_strict = false;
+    }
+}
+
+fn get_arguments<const N: usize>(arguments: &[Value]) -> SqlResult<&[Value; N]> {
+    let create_error = |_| SqlError::internal(format_args!("the aggregate takes {N} arguments"));
+    arguments.try_into().map_err(create_error)
+}

@@ -1,0 +1,78 @@
+//! The `WITHIN GROUP` aggregates. Rows must arrive in the order of that clause, each with the
+//! direct argument, if there is one, before the sorted value.
+
+use super::Accumulator;
+use crate::compare::compare_untyped;
+use crate::function::registry::Registry;
+use crate::value::check_value_size;
+use crate::{Context, SqlResult, Type, Value};
+
+struct OrderedSet {
+    /// The non-null inputs.
+    values: Vec<Value>,
+    fraction: Value,
+    /// Receives at least one value.
+    select: fn(&[Value], f64) -> SqlResult<Value>,
+}
+
+impl Accumulator for OrderedSet {
+    fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
+        if let [fraction, _] = arguments {
+            self.fraction = fraction.clone();
+        }
+        self.values.extend(arguments.last().filter(|value| !value.is_null()).cloned());
+        check_value_size(size_of_val(&self.values[..]))
+    }
+
+    fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {
+        match self.fraction {
+            Value::Float8(fraction) if !(0.0..=1.0).contains(&fraction) => Err(sql_error!(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "percentile value {fraction} is not between 0 and 1"
+            )),
+            Value::Float8(fraction) if !self.values.is_empty() => {
+                (self.select)(&self.values, fraction)
+            }
+            _ => Ok(Value::Null),
+        }
+    }
+}
+
+fn select_discrete(values: &[Value], fraction: f64) -> SqlResult<Value> {
+    let position = (fraction * values.len() as f64).ceil() as usize;
+    Ok(values[position.saturating_sub(1)].clone())
+}
+
+fn interpolate(values: &[Value], fraction: f64) -> SqlResult<Value> {
+    let position = fraction * (values.len() - 1) as f64;
+    let weight = position.fract();
+    match (&values[position.floor() as usize], &values[position.ceil() as usize]) {
+        (low, _) if weight == 0.0 => Ok(low.clone()),
+        (Value::Float8(low), Value::Float8(high)) => Ok(Value::Float8(low + weight * (high - low))),
+        (Value::Interval(low), Value::Interval(high)) => {
+            high.add(low.negate()?)?.multiply(weight)?.add(*low).map(Value::Interval)
+        }
+        (low, _) => Err(low.create_mismatch_error()),
+    }
+}
+
+/// Returns the first of the most frequent values.
+fn select_mode(values: &[Value], _: f64) -> SqlResult<Value> {
+    let runs = values.chunk_by(|left, right| compare_untyped(left, right).is_eq());
+    Ok(runs.rev().max_by_key(|run| run.len()).map_or(Value::Null, |run| run[0].clone()))
+}
+
+fn create_ordered_set(select: fn(&[Value], f64) -> SqlResult<Value>) -> Box<dyn Accumulator> {
+    Box::new(OrderedSet { values: Vec::new(), fraction: Value::Float8(0.0), select })
+}
+
+pub(super) fn register_functions(registry: &mut Registry) {
+    use Type::*;
+    for data_type in [Float8, Interval] {
+        let create = || create_ordered_set(interpolate);
+        registry.add_aggregate("percentile_cont", &[Float8, data_type], data_type, create);
+    }
+    let create = || create_ordered_set(select_discrete);
+    registry.add_aggregate("percentile_disc", &[Float8, AnyElement], AnyElement, create);
+    registry.add_aggregate("mode", &[AnyElement], AnyElement, || create_ordered_set(select_mode));
+}

@@ -1,0 +1,133 @@
+//! Aggregates that fold their non-null inputs into one value: `sum`, `avg`, `bool_and` and so on.
+
+use super::{Accumulator, get_arguments};
+use crate::function::registry::Registry;
+use crate::{Context, Numeric, SqlResult, Type, Value, float, integer};
+
+struct Reduction {
+    /// Null until the first non-null input.
+    state: Value,
+    count: i64,
+    /// Converts an input to the type of the state.
+    convert: fn(&Value) -> Value,
+    combine: fn(&Value, &Value) -> SqlResult<Value>,
+    is_average: bool,
+}
+
+impl Reduction {
+    fn new(combine: fn(&Value, &Value) -> SqlResult<Value>) -> Self {
+        Self { state: Value::Null, count: 0, convert: Value::clone, combine, is_average: false }
+    }
+}
+
+impl Accumulator for Reduction {
+    fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
+        let [input] = get_arguments(arguments)?;
+        if !input.is_null() {
+            let input = (self.convert)(input);
+            self.state = if self.count == 0 { input } else { (self.combine)(&self.state, &input)? };
+            self.count += 1;
+        }
+        Ok(())
+    }
+
+    fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {
+        Ok(match &self.state {
+            Value::Numeric(sum) if self.is_average => {
+                Value::Numeric(sum.divide(&self.count.into())?)
+            }
+            Value::Float8(sum) if self.is_average => Value::Float8((sum + 0.0) / self.count as f64),
+            Value::Interval(sum) if self.is_average => {
+                Value::Interval(sum.divide(self.count as f64)?)
+            }
+            state => state.clone(),
+        })
+    }
+}
+
+/// Converts integers to `numeric`, and `float4` to `float8`.
+pub(super) fn widen(value: &Value) -> Value {
+    match value {
+        Value::Int(integer) => Value::Numeric(Numeric::from(*integer)),
+        Value::Float4(float) => Value::Float8((*float).into()),
+        _ => value.clone(),
+    }
+}
+
+fn add_values(left: &Value, right: &Value) -> SqlResult<Value> {
+    use Value::*;
+    Ok(match (left, right) {
+        (Int(left), Int(right)) => {
+            Int(integer::check_range(i128::from(*left) + i128::from(*right), Type::Int8)?)
+        }
+        (Numeric(left), Numeric(right)) => Numeric(left.add(right)?),
+        (Float4(left), Float4(right)) => Float4(float::add(*left, *right)?),
+        (Float8(left), Float8(right)) => Float8(float::add(*left, *right)?),
+        (Interval(left), Interval(right)) => Interval(left.add(*right)?),
+        _ => return Err(right.create_mismatch_error()),
+    })
+}
+
+fn combine_bits(left: &Value, right: &Value, combine: fn(i64, i64) -> i64) -> SqlResult<Value> {
+    match (left, right) {
+        (Value::Int(left), Value::Int(right)) => Ok(Value::Int(combine(*left, *right))),
+        (Value::Bool(left), Value::Bool(right)) => {
+            Ok(Value::Bool(combine((*left).into(), (*right).into()) != 0))
+        }
+        _ => Err(right.create_mismatch_error()),
+    }
+}
+
+pub(super) fn register_functions(registry: &mut Registry) {
+    use Type::*;
+    for (input, result) in [
+        (Int2, Int8),
+        (Int4, Int8),
+        (Numeric, Numeric),
+        (Float4, Float4),
+        (Float8, Float8),
+        (Interval, Interval),
+    ] {
+        registry.add_aggregate("sum", &[input], result, || Box::new(Reduction::new(add_values)));
+    }
+    registry.add_aggregate("sum", &[Int8], Numeric, || {
+        Box::new(Reduction { convert: widen, ..Reduction::new(add_values) })
+    });
+    for (input, result) in [
+        (Int2, Numeric),
+        (Int4, Numeric),
+        (Int8, Numeric),
+        (Numeric, Numeric),
+        (Float4, Float8),
+        (Float8, Float8),
+        (Interval, Interval),
+    ] {
+        registry.add_aggregate("avg", &[input], result, || {
+            Box::new(Reduction { convert: widen, is_average: true, ..Reduction::new(add_values) })
+        });
+    }
+    for data_type in [Bool, Int2, Int4, Int8] {
+        let (and, or) =
+            if data_type == Bool { ("bool_and every", "bool_or") } else { ("bit_and", "bit_or") };
+        registry.add_aggregate(and, &[data_type], data_type, || {
+            Box::new(Reduction::new(|left, right| {
+                combine_bits(left, right, |left, right| left & right)
+            }))
+        });
+        registry.add_aggregate(or, &[data_type], data_type, || {
+            Box::new(Reduction::new(|left, right| {
+                combine_bits(left, right, |left, right| left | right)
+            }))
+        });
+    }
+    for data_type in [Int2, Int4, Int8] {
+        registry.add_aggregate("bit_xor", &[data_type], data_type, || {
+            Box::new(Reduction::new(|left, right| {
+                combine_bits(left, right, |left, right| left ^ right)
+            }))
+        });
+    }
+    registry.add_aggregate("any_value", &[AnyElement], AnyElement, || {
+        Box::new(Reduction::new(|first, _| Ok(first.clone())))
+    });
+}

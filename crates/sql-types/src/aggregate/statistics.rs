@@ -1,0 +1,102 @@
+//! Variance and standard deviation: exact for integers and `numeric`, and by the Youngs-Cramer
+//! recurrence for floats, as in PostgreSQL.
+
+use super::reduce::widen;
+use super::{Accumulator, AccumulatorFactory, get_arguments};
+use crate::function::registry::Registry;
+use crate::{Context, Numeric, SqlResult, Type, Value};
+
+enum Moments {
+    Empty,
+    Exact { sum: Numeric, square_sum: Numeric },
+    Float { sum: f64, deviation_square_sum: f64 },
+}
+
+struct Variance {
+    moments: Moments,
+    count: i64,
+    is_sample: bool,
+    is_deviation: bool,
+}
+
+impl Accumulator for Variance {
+    fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
+        let [input] = get_arguments(arguments)?;
+        let count = self.count as f64 + 1.0;
+        self.moments = match (&self.moments, widen(input)) {
+            (_, Value::Null) => return Ok(()),
+            (Moments::Empty, Value::Numeric(input)) => {
+                Moments::Exact { square_sum: input.multiply(&input)?, sum: input }
+            }
+            (Moments::Exact { sum, square_sum }, Value::Numeric(input)) => Moments::Exact {
+                sum: sum.add(&input)?,
+                square_sum: square_sum.add(&input.multiply(&input)?)?,
+            },
+            (Moments::Empty, Value::Float8(input)) => Moments::Float {
+                sum: input,
+                deviation_square_sum: if input.is_finite() { 0.0 } else { f64::NAN },
+            },
+            (&Moments::Float { sum: old_sum, deviation_square_sum }, Value::Float8(input)) => {
+                let sum = crate::float::add(old_sum, input)?;
+                let deviation = input * count - sum;
+                let increment = deviation * deviation / (count * (count - 1.0));
+                if increment.is_infinite() && sum.is_finite() {
+                    return Err(sql_error!(
+                        NUMERIC_VALUE_OUT_OF_RANGE,
+                        "value out of range: overflow"
+                    ));
+                }
+                let increment = if sum.is_finite() { increment } else { f64::NAN };
+                Moments::Float { sum, deviation_square_sum: deviation_square_sum + increment }
+            }
+            (_, input) => return Err(input.create_mismatch_error()),
+        };
+        self.count += 1;
+        Ok(())
+    }
+
+    fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {
+        let degrees_of_freedom = self.count - i64::from(self.is_sample);
+        Ok(match &self.moments {
+            Moments::Exact { sum, square_sum } if degrees_of_freedom > 0 => {
+                let count = Numeric::from(self.count);
+                let numerator = count.multiply(square_sum)?.subtract(&sum.multiply(sum)?)?;
+                let variance = if numerator == 0.into() {
+                    0.into()
+                } else {
+                    numerator.divide(&count.multiply(&degrees_of_freedom.into())?)?
+                };
+                Value::Numeric(if self.is_deviation {
+                    variance.compute_root_at_same_scale()
+                } else {
+                    variance
+                })
+            }
+            Moments::Float { deviation_square_sum, .. } if degrees_of_freedom > 0 => {
+                let variance = deviation_square_sum / degrees_of_freedom as f64;
+                Value::Float8(if self.is_deviation { variance.sqrt() } else { variance })
+            }
+            _ => Value::Null,
+        })
+    }
+}
+
+fn create_variance(is_sample: bool, is_deviation: bool) -> Box<dyn Accumulator> {
+    Box::new(Variance { moments: Moments::Empty, count: 0, is_sample, is_deviation })
+}
+
+pub(super) fn register_functions(registry: &mut Registry) {
+    use Type::*;
+    let aggregates: [(&str, AccumulatorFactory); 4] = [
+        ("variance var_samp", || create_variance(true, false)),
+        ("var_pop", || create_variance(false, false)),
+        ("stddev stddev_samp", || create_variance(true, true)),
+        ("stddev_pop", || create_variance(false, true)),
+    ];
+    for (names, create_accumulator) in aggregates {
+        for input in [Int2, Int4, Int8, Numeric, Float4, Float8] {
+            let result = if matches!(input, Float4 | Float8) { Float8 } else { Numeric };
+            registry.add_aggregate(names, &[input], result, create_accumulator);
+        }
+    }
+}

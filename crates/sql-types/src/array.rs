@@ -1,0 +1,200 @@
+//! One-dimensional arrays whose first index is 1.
+
+use std::iter::Peekable;
+use std::str::Chars;
+
+use crate::codec::text::{is_space, trim_spaces};
+use crate::compare::compare_untyped;
+use crate::function::into_rows;
+use crate::function::registry::Registry;
+use crate::text::join_strings;
+use crate::{
+    Context, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, format_text, parse_text,
+};
+
+pub(crate) fn parse(
+    input: &str,
+    element_type: Type,
+    context: &dyn TimeContext,
+) -> SqlResult<Vec<Value>> {
+    let create_error =
+        || sql_error!(INVALID_TEXT_REPRESENTATION, "malformed array literal: \"{input}\"");
+    let text = trim_spaces(input);
+    if text.starts_with('[') && text.contains("]=") {
+        return Err(SqlError::unsupported("an array literal with explicit bounds"));
+    }
+    let body = text.strip_prefix('{').and_then(|text| text.strip_suffix('}'));
+    let body = body.ok_or_else(create_error)?.trim_start_matches(is_space);
+    if body.starts_with('{') {
+        return Err(SqlError::unsupported("a multidimensional array"));
+    }
+    let mut elements = Vec::new();
+    let mut characters = body.chars().peekable();
+    let mut has_element = !body.is_empty();
+    while has_element {
+        elements.push(match read_element(&mut characters).ok_or_else(create_error)? {
+            Element::Null => Value::Null,
+            Element::Text(text) => parse_text(&text, element_type, context)?,
+        });
+        has_element = characters.next().is_some();
+    }
+    Ok(elements)
+}
+
+enum Element {
+    Null,
+    Text(String),
+}
+
+/// Reads up to the next separator. Returns `None` if the element is malformed.
+fn read_element(characters: &mut Peekable<Chars>) -> Option<Element> {
+    let skip_spaces = |characters: &mut Peekable<Chars>| {
+        while characters.next_if(|character| is_space(*character)).is_some() {}
+    };
+    skip_spaces(characters);
+    let mut text = String::new();
+    if characters.next_if_eq(&'"').is_some() {
+        loop {
+            match characters.next()? {
+                '"' => break,
+                '\\' => text.push(characters.next()?),
+                character => text.push(character),
+            }
+        }
+        skip_spaces(characters);
+        return matches!(characters.peek(), None | Some(',')).then_some(Element::Text(text));
+    }
+    let (mut trimmed_length, mut has_escape) = (0, false);
+    while let Some(character) = characters.next_if(|character| *character != ',') {
+        match character {
+            '"' | '{' | '}' => return None,
+            '\\' => text.push(characters.next()?),
+            _ => text.push(character),
+        }
+        has_escape |= character == '\\';
+        if !is_space(character) {
+            trimmed_length = text.len();
+        }
+    }
+    text.truncate(trimmed_length);
+    if !has_escape && text.eq_ignore_ascii_case("null") {
+        return Some(Element::Null);
+    }
+    (!text.is_empty()).then_some(Element::Text(text))
+}
+
+pub(crate) fn write(elements: &[Value], time_zone: &TimeZone, output: &mut Vec<u8>) {
+    output.push(b'{');
+    for (index, element) in elements.iter().enumerate() {
+        if index > 0 {
+            output.push(b',');
+        }
+        let text = format_text(element, time_zone);
+        let is_special = |character| is_space(character) || "\"\\{},".contains(character);
+        if element.is_null() {
+            output.extend(b"NULL");
+        } else if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special)
+        {
+            let escaped = text.replace('\\', "\\\\").replace('"', "\\\"");
+            output.extend(format!("\"{escaped}\"").as_bytes());
+        } else {
+            output.extend(text.as_bytes());
+        }
+    }
+    output.push(b'}');
+}
+
+fn is_same(element: &Value, target: Option<&Value>) -> bool {
+    compare_untyped(element, target.unwrap_or(&Value::Null)).is_eq()
+}
+
+fn contains_element(array: &[Value], target: &Value) -> bool {
+    !target.is_null() && array.iter().any(|element| is_same(element, Some(target)))
+}
+
+fn contains_array(array: &[Value], targets: &[Value]) -> bool {
+    targets.iter().all(|target| contains_element(array, target))
+}
+
+/// Returns the one-based indexes of the elements that are not distinct from `target`.
+fn find_indexes(array: &[Value], target: Option<&Value>) -> impl Iterator<Item = i64> {
+    (1..).zip(array).filter(move |(_, element)| is_same(element, target)).map(|(index, _)| index)
+}
+
+/// Returns the length of `dimension`. An empty array has no dimensions.
+fn get_length(array: &[Value], dimension: i64) -> Option<usize> {
+    (dimension == 1 && !array.is_empty()).then_some(array.len())
+}
+
+fn concatenate(left: Option<&[Value]>, right: Option<&[Value]>) -> Option<Vec<Value>> {
+    left.or(right).map(|_| [left.unwrap_or_default(), right.unwrap_or_default()].concat())
+}
+
+fn wrap_element(element: Option<&Value>) -> Option<&[Value]> {
+    Some(std::slice::from_ref(element.unwrap_or(&Value::Null)))
+}
+
+fn replace_elements(array: &[Value], old: Option<&Value>, new: Option<&Value>) -> Vec<Value> {
+    let new = new.unwrap_or(&Value::Null);
+    array.iter().map(|element| if is_same(element, old) { new } else { element }).cloned().collect()
+}
+
+fn join_elements(
+    array: &[Value],
+    separator: &str,
+    null_text: Option<&str>,
+    context: &dyn Context,
+) -> SqlResult<String> {
+    let time_zone = context.get_time_zone();
+    let format_element = |element: &Value| match element {
+        Value::Null => null_text.map(str::to_owned),
+        _ => Some(format_text(element, &time_zone)),
+    };
+    join_strings(array.iter().filter_map(format_element), separator)
+}
+
+pub(crate) fn register_functions(registry: &mut Registry) {
+    define_functions! { registry, context;
+        "@>"(left: AnyArray, right: AnyArray) -> Bool = contains_array(left, right);
+        "<@"(left: AnyArray, right: AnyArray) -> Bool = contains_array(right, left);
+        "&&"(left: AnyArray, right: AnyArray) -> Bool =
+            left.iter().any(|element| contains_element(right, element));
+        "|| array_cat"(left: Nullable<AnyCompatibleArray>, right: Nullable<AnyCompatibleArray>)
+            -> Nullable<AnyCompatibleArray> = concatenate(left, right);
+        "|| array_append"(array: Nullable<AnyCompatibleArray>, element: Nullable<AnyCompatible>)
+            -> Nullable<AnyCompatibleArray> = concatenate(array, wrap_element(element));
+        "|| array_prepend"(element: Nullable<AnyCompatible>, array: Nullable<AnyCompatibleArray>)
+            -> Nullable<AnyCompatibleArray> = concatenate(wrap_element(element), array);
+        "cardinality"(array: AnyArray) -> Int4 = array.len();
+        "array_length array_upper"(array: AnyArray, dimension: Int4) -> Nullable<Int4> =
+            get_length(array, dimension);
+        "array_lower"(array: AnyArray, dimension: Int4) -> Nullable<Int4> =
+            get_length(array, dimension).map(|_| 1);
+        "array_ndims"(array: AnyArray) -> Nullable<Int4> = get_length(array, 1).map(|_| 1);
+        "array_dims"(array: AnyArray) -> Nullable<Text> =
+            get_length(array, 1).map(|length| format!("[1:{length}]"));
+        "array_position"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
+            -> Nullable<Int4> = find_indexes(array, target).next();
+        "array_position"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>, start: Int4)
+            -> Nullable<Int4> = find_indexes(array, target).find(|index| *index >= start);
+        "array_positions"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
+            -> Int4Array = find_indexes(array, target).map(Value::Int).collect::<Vec<_>>();
+        "array_remove"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
+            -> AnyCompatibleArray =
+            array.iter().filter(|element| !is_same(element, target)).cloned().collect::<Vec<_>>();
+        "array_replace"(
+            array: AnyCompatibleArray, old: Nullable<AnyCompatible>, new: Nullable<AnyCompatible>
+        ) -> AnyCompatibleArray = replace_elements(array, old, new);
+        "array_reverse"(array: AnyArray) -> AnyArray =
+            array.iter().rev().cloned().collect::<Vec<_>>();
+        #[Stable] "array_to_string"(array: AnyArray, separator: Text) -> Text =
+            join_elements(array, separator, None, context)?;
+        #[Stable] "array_to_string"(array: AnyArray, separator: Text, null_text: Nullable<Text>)
+            -> Text = join_elements(array, separator, null_text, context)?;
+    }
+    define_set_functions! { registry, context;
+        "unnest"(array: AnyArray) -> AnyElement = into_rows(array.to_vec());
+        "generate_subscripts"(array: AnyArray, dimension: Int4) -> Int4 =
+            into_rows((1..=get_length(array, dimension).unwrap_or(0) as i64).map(Value::Int));
+    }
+}

@@ -1,0 +1,181 @@
+//! The binary format of the wire protocol and of COPY.
+
+use super::text::write_display;
+use crate::datetime::MICROS_PER_DAY;
+use crate::{
+    Date, FixedTimeContext, Interval, Numeric, SqlError, SqlResult, TimeZone, Timestamp, Type,
+    Value, decode_utf8, parse_text,
+};
+
+const JSONB_VERSION: u8 = 1;
+
+/// A cursor over the bytes of one value.
+pub(crate) struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn read_slice(&mut self, length: usize) -> SqlResult<&'a [u8]> {
+        self.0.split_off(..length).ok_or_else(create_truncation_error)
+    }
+
+    pub(crate) fn read_array<const N: usize>(&mut self) -> SqlResult<[u8; N]> {
+        let (bytes, rest) = self.0.split_first_chunk().ok_or_else(create_truncation_error)?;
+        self.0 = rest;
+        Ok(*bytes)
+    }
+
+    fn read_i32(&mut self) -> SqlResult<i32> {
+        self.read_array().map(i32::from_be_bytes)
+    }
+
+    fn read_i64(&mut self) -> SqlResult<i64> {
+        self.read_array().map(i64::from_be_bytes)
+    }
+
+    fn read_remainder(&mut self) -> &'a [u8] {
+        std::mem::take(&mut self.0)
+    }
+}
+
+fn create_truncation_error() -> SqlError {
+    sql_error!(PROTOCOL_VIOLATION, "insufficient data left in message")
+}
+
+pub(crate) fn create_format_error(data_type: Type) -> SqlError {
+    sql_error!(INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type {data_type}")
+}
+
+/// Parses a non-null value. An enum label is validated later, when it is cast or stored.
+pub fn parse_binary(bytes: &[u8], data_type: Type) -> SqlResult<Value> {
+    let mut reader = Reader(bytes);
+    let value = read_value(&mut reader, data_type)?;
+    if reader.0.is_empty() { Ok(value) } else { Err(create_format_error(data_type)) }
+}
+
+fn read_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
+    Ok(match data_type {
+        Type::Bool => Value::Bool(reader.read_array()? != [0]),
+        Type::Int2 => Value::Int(i16::from_be_bytes(reader.read_array()?).into()),
+        Type::Int4 => Value::Int(reader.read_i32()?.into()),
+        Type::Int8 => Value::Int(reader.read_i64()?),
+        _ if data_type.is_object_id() => Value::Int(reader.read_i32()?.cast_unsigned().into()),
+        Type::Numeric => Value::Numeric(Numeric::read_binary(reader)?),
+        Type::Float4 => Value::Float4(f32::from_be_bytes(reader.read_array()?)),
+        Type::Float8 => Value::Float8(f64::from_be_bytes(reader.read_array()?)),
+        Type::Char if reader.0 == [0] => reader.read_slice(1).map(|_| "".into())?,
+        Type::Bytea => Value::Bytea(reader.read_remainder().to_vec()),
+        Type::Uuid => Value::Uuid(reader.read_array()?),
+        Type::Date => match Date(reader.read_i32()?) {
+            date if date.is_finite() => Value::Date(Date::new(date.0.into())?),
+            infinity => Value::Date(infinity),
+        },
+        Type::Time => match reader.read_i64()? {
+            micros @ 0..=MICROS_PER_DAY => Value::Time(micros),
+            _ => return Err(sql_error!(DATETIME_FIELD_OVERFLOW, "time out of range")),
+        },
+        Type::Timestamp => Value::Timestamp(read_timestamp(reader)?),
+        Type::Timestamptz => Value::Timestamptz(read_timestamp(reader)?),
+        Type::Interval => {
+            let (micros, days) = (reader.read_i64()?, reader.read_i32()?);
+            Value::Interval(Interval::new(reader.read_i32()?.into(), days.into(), micros.into())?)
+        }
+        Type::Array(element) => Value::Array(read_elements(reader, element.get_type())?),
+        _ => {
+            if data_type == Type::Jsonb && reader.read_array()? != [JSONB_VERSION] {
+                return Err(create_format_error(data_type));
+            }
+            // The remaining types are sent as text, and none of them reads the context.
+            let context =
+                FixedTimeContext { time_zone: TimeZone::default(), transaction_time: Timestamp(0) };
+            parse_text(decode_utf8(reader.read_remainder())?, data_type, &context)?
+        }
+    })
+}
+
+fn read_timestamp(reader: &mut Reader) -> SqlResult<Timestamp> {
+    let timestamp = Timestamp(reader.read_i64()?);
+    if timestamp.is_finite() { Timestamp::new(timestamp.0.into()) } else { Ok(timestamp) }
+}
+
+fn read_elements(reader: &mut Reader, element_type: Type) -> SqlResult<Vec<Value>> {
+    let (dimension_count, _has_null) = (reader.read_i32()?, reader.read_i32()?);
+    let element_oid = reader.read_i32()?.cast_unsigned();
+    if element_oid != element_type.get_oid() {
+        return Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "binary data has array element type {element_oid} instead of expected {}",
+            element_type.get_oid()
+        ));
+    }
+    let (length, lower_bound) = match dimension_count {
+        0 => return Ok(Vec::new()),
+        1 => (reader.read_i32()?, reader.read_i32()?),
+        2.. => return Err(SqlError::unsupported("a multidimensional array")),
+        _ => return Err(create_format_error(element_type)),
+    };
+    if lower_bound != 1 && length > 0 {
+        return Err(SqlError::unsupported(format_args!("array lower bound {lower_bound}")));
+    }
+    let read_element = |_| match reader.read_i32()? {
+        -1 => Ok(Value::Null),
+        size => parse_binary(reader.read_slice(size.cast_unsigned() as usize)?, element_type),
+    };
+    (0..length).map(read_element).collect()
+}
+
+/// Appends the binary format of a non-null `value`.
+pub fn write_binary(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResult<()> {
+    match (value, data_type) {
+        (Value::Bool(boolean), _) => output.push(u8::from(*boolean)),
+        (Value::Int(integer), _) => {
+            let size = data_type.get_size().clamp(2, 8) as usize;
+            output.extend(&integer.to_be_bytes()[8 - size..]);
+        }
+        (Value::Numeric(number), _) => number.write_binary(output),
+        (Value::Float4(float), _) => output.extend(float.to_be_bytes()),
+        (Value::Float8(float), _) => output.extend(float.to_be_bytes()),
+        (Value::Text(text), Type::Char) => output.push(text.bytes().next().unwrap_or(0)),
+        (Value::Text(text) | Value::Json(text), _) if !data_type.is_object_id() => {
+            output.extend(text.as_bytes());
+        }
+        (Value::Bytea(bytes), _) => output.extend(bytes),
+        (Value::Uuid(bytes), _) => output.extend(bytes),
+        (Value::Date(date), _) => output.extend(date.0.to_be_bytes()),
+        (Value::Time(micros), _) => output.extend(micros.to_be_bytes()),
+        (Value::Timestamp(time) | Value::Timestamptz(time), _) => {
+            output.extend(time.0.to_be_bytes());
+        }
+        (Value::Interval(interval), _) => {
+            output.extend(interval.micros.to_be_bytes());
+            output.extend(interval.days.to_be_bytes());
+            output.extend(interval.months.to_be_bytes());
+        }
+        (Value::Jsonb(json), _) => {
+            output.push(JSONB_VERSION);
+            write_display(json, output);
+        }
+        (Value::Array(elements), Type::Array(element)) => {
+            write_elements(elements, element.get_type(), output)?;
+        }
+        _ => return Err(SqlError::unsupported(format_args!("binary output of type {data_type}"))),
+    }
+    Ok(())
+}
+
+fn write_elements(elements: &[Value], element_type: Type, output: &mut Vec<u8>) -> SqlResult<()> {
+    let has_null = elements.iter().any(Value::is_null);
+    let dimension_count = u32::from(!elements.is_empty());
+    let header =
+        [dimension_count, has_null.into(), element_type.get_oid(), elements.len() as u32, 1];
+    let header_length = if elements.is_empty() { 3 } else { 5 };
+    output.extend(header[..header_length].iter().flat_map(|field| field.to_be_bytes()));
+    for element in elements {
+        output.extend((-1i32).to_be_bytes());
+        if !element.is_null() {
+            let start = output.len();
+            write_binary(element, element_type, output)?;
+            let size = (output.len() - start) as u32;
+            output[start - 4..start].copy_from_slice(&size.to_be_bytes());
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! The SQLite collations under which stored values compare as they do in PostgreSQL.
+
+use std::cmp::Ordering;
+
+use super::composite;
+use super::storage::decode_interval;
+use crate::{Interval, Jsonb, Type, numeric};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Collation {
+    Binary,
+    /// SQLite's own RTRIM, for `char(n)`.
+    Rtrim,
+    Numeric,
+    Interval,
+    Jsonb,
+    /// Arrays and records.
+    Composite,
+}
+
+impl Collation {
+    /// The collations that a connection must register.
+    pub const CUSTOM: [Collation; 4] =
+        [Self::Numeric, Self::Interval, Self::Jsonb, Self::Composite];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Binary => "BINARY",
+            Self::Rtrim => "RTRIM",
+            Self::Numeric => "pg_numeric",
+            Self::Interval => "pg_interval",
+            Self::Jsonb => "pg_jsonb",
+            Self::Composite => "pg_composite",
+        }
+    }
+
+    /// Compares two stored values. A collation cannot fail, so malformed text has some position.
+    pub fn compare(self, left: &[u8], right: &[u8]) -> Ordering {
+        let to_str = |bytes| std::str::from_utf8(bytes).unwrap_or_default();
+        match self {
+            Self::Binary => left.cmp(right),
+            Self::Rtrim => {
+                to_str(left).trim_end_matches(' ').cmp(to_str(right).trim_end_matches(' '))
+            }
+            Self::Numeric => numeric::compare_formatted(left, right),
+            Self::Interval => {
+                let get_span = |bytes| decode_interval(to_str(bytes)).map(Interval::get_span);
+                get_span(left).cmp(&get_span(right))
+            }
+            Self::Jsonb => match (Jsonb::parse(to_str(left)), Jsonb::parse(to_str(right))) {
+                (Ok(left), Ok(right)) => left.compare(&right),
+                (left, right) => left.is_ok().cmp(&right.is_ok()),
+            },
+            Self::Composite => composite::compare(to_str(left), to_str(right)),
+        }
+    }
+}
+
+impl Type {
+    pub fn get_collation(self) -> Collation {
+        match self {
+            Type::Bpchar => Collation::Rtrim,
+            Type::Numeric => Collation::Numeric,
+            Type::Interval => Collation::Interval,
+            Type::Jsonb => Collation::Jsonb,
+            Type::Array(_) | Type::Record => Collation::Composite,
+            _ => Collation::Binary,
+        }
+    }
+}

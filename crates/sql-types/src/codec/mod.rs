@@ -1,0 +1,7 @@
+//! Conversions between values and bytes. Each codec dispatches to the module of the type.
+
+pub(crate) mod binary;
+pub(crate) mod collation;
+mod composite;
+pub(crate) mod storage;
+pub(crate) mod text;

@@ -1,0 +1,124 @@
+//! The text format of the wire protocol, of literals and of COPY.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use crate::datetime::{self, LocalTime};
+use crate::{
+    Jsonb, Numeric, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, array, boolean, bytea,
+    float, integer, json, record, text, uuid,
+};
+
+/// Validates client bytes as UTF-8 without NUL.
+pub fn decode_utf8(bytes: &[u8]) -> SqlResult<&str> {
+    let create_error = |byte: u8| {
+        sql_error!(
+            CHARACTER_NOT_IN_REPERTOIRE,
+            "invalid byte sequence for encoding \"UTF8\": {byte:#04x}"
+        )
+    };
+    if bytes.contains(&0) {
+        return Err(create_error(0));
+    }
+    std::str::from_utf8(bytes).map_err(|error| create_error(bytes[error.valid_up_to()]))
+}
+
+/// Parses a non-null value. An enum label is validated later, when it is cast or stored.
+pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlResult<Value> {
+    use Type::*;
+    Ok(match data_type {
+        Bool => Value::Bool(boolean::parse(input)?),
+        Int2 | Int4 | Int8 | Oid => Value::Int(integer::parse(input, data_type)?),
+        Regclass | Regtype | Regproc | Regnamespace => {
+            let feature = format_args!("the name \"{input}\" as {data_type} here");
+            Value::Int(integer::parse(input, Oid).map_err(|_| SqlError::unsupported(feature))?)
+        }
+        Numeric => Value::Numeric(self::Numeric::parse(input)?),
+        Float4 => Value::Float4(float::parse(input)?),
+        Float8 => Value::Float8(float::parse(input)?),
+        Text | Varchar | Bpchar | Unknown | Enum(_) => input.into(),
+        Name => input[..input.floor_char_boundary(text::MAX_NAME_BYTES)].into(),
+        Char => input[..input.floor_char_boundary(1)].into(),
+        Void => "".into(),
+        Bytea => Value::Bytea(bytea::parse(input)?),
+        Uuid => Value::Uuid(uuid::parse(input)?),
+        Date => Value::Date(datetime::parse_date(input, context)?),
+        Time => Value::Time(datetime::parse_time(input, context)?),
+        Timestamp => Value::Timestamp(datetime::parse_timestamp(input, context)?),
+        Timestamptz => Value::Timestamptz(datetime::parse_timestamptz(input, context)?),
+        Interval => Value::Interval(datetime::parse_interval(input)?),
+        Json => Value::Json(json::validate(input)?.to_owned()),
+        Jsonb => Value::Jsonb(self::Jsonb::parse(input)?),
+        Array(element) => Value::Array(array::parse(input, element.get_type(), context)?),
+        Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum | AnyCompatible
+        | AnyCompatibleArray => {
+            return Err(SqlError::unsupported(format_args!("input of type {data_type}")));
+        }
+    })
+}
+
+/// Appends the text format of `value`, which is nothing for null.
+pub fn write_text(value: &Value, time_zone: &TimeZone, output: &mut Vec<u8>) {
+    match value {
+        Value::Null => {}
+        Value::Bool(boolean) => output.push(if *boolean { b't' } else { b'f' }),
+        Value::Int(integer) => output.extend(itoa::Buffer::new().format(*integer).as_bytes()),
+        Value::Numeric(number) => write_display(number, output),
+        Value::Float4(float) => output.extend(float::format(*float).as_bytes()),
+        Value::Float8(float) => output.extend(float::format(*float).as_bytes()),
+        Value::Text(text) | Value::Json(text) => output.extend(text.as_bytes()),
+        Value::Bytea(bytes) => {
+            output.extend(b"\\x");
+            bytea::write_hex(bytes, output);
+        }
+        Value::Uuid(bytes) => uuid::write(bytes, output),
+        Value::Date(date) => datetime::write_date(*date, output),
+        Value::Time(micros) => datetime::write_time(*micros, output),
+        Value::Timestamp(local) => LocalTime::from_timestamp(*local).write_iso(output),
+        Value::Timestamptz(instant) => time_zone.localize(*instant).write_iso(output),
+        Value::Interval(interval) => write_display(interval, output),
+        Value::Jsonb(json) => write_display(json, output),
+        Value::Array(elements) => array::write(elements, time_zone, output),
+        Value::Record(fields) => record::write(fields, time_zone, output),
+    }
+}
+
+pub fn format_text(value: &Value, time_zone: &TimeZone) -> String {
+    match value {
+        Value::Text(text) | Value::Json(text) => text.clone(),
+        _ => collect_text(|output| write_text(value, time_zone, output)),
+    }
+}
+
+/// Returns as a string what `write` appends to a buffer.
+pub(crate) fn collect_text(write: impl FnOnce(&mut Vec<u8>)) -> String {
+    let mut output = Vec::new();
+    write(&mut output);
+    String::from_utf8(output).expect("the text format is UTF-8")
+}
+
+pub(crate) fn write_display(value: impl Display, output: &mut Vec<u8>) {
+    write!(output, "{value}").expect("a write to a Vec succeeds");
+}
+
+/// Returns whether C's `isspace` accepts `character`.
+pub(crate) fn is_space(character: char) -> bool {
+    matches!(character, ' ' | '\t'..='\r')
+}
+
+pub(crate) fn trim_spaces(text: &str) -> &str {
+    text.trim_matches(is_space)
+}
+
+/// Removes a leading sign, and returns whether it was a minus.
+pub(crate) fn split_sign(text: &str) -> (bool, &str) {
+    match text.strip_prefix('-') {
+        Some(rest) => (true, rest),
+        None => (false, text.strip_prefix('+').unwrap_or(text)),
+    }
+}
+
+/// Splits `text` before the first character that does not satisfy `predicate`.
+pub(crate) fn split_while(text: &str, predicate: impl Fn(char) -> bool) -> (&str, &str) {
+    text.split_at(text.find(|character| !predicate(character)).unwrap_or(text.len()))
+}

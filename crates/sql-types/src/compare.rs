@@ -1,0 +1,101 @@
+//! PostgreSQL's sort order and equality of values. Null sorts last.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+
+use crate::context::get_enum;
+use crate::{Context, SqlResult, Type, Value, float};
+
+/// Compares two values of `data_type`.
+pub fn compare_values(
+    left: &Value,
+    right: &Value,
+    data_type: Type,
+    context: &dyn Context,
+) -> SqlResult<Ordering> {
+    Ok(match (data_type, left, right) {
+        (Type::Bpchar, Value::Text(left), Value::Text(right)) => {
+            left.trim_end_matches(' ').cmp(right.trim_end_matches(' '))
+        }
+        (Type::Enum(oid), Value::Text(left), Value::Text(right)) => {
+            let enum_type = get_enum(context, oid)?;
+            enum_type.get_rank(left)?.cmp(&enum_type.get_rank(right)?)
+        }
+        (Type::Array(element), Value::Array(left), Value::Array(right)) => {
+            for (left, right) in left.iter().zip(right) {
+                let ordering = compare_values(left, right, element.get_type(), context)?;
+                if ordering.is_ne() {
+                    return Ok(ordering);
+                }
+            }
+            left.len().cmp(&right.len())
+        }
+        _ => compare_untyped(left, right),
+    })
+}
+
+/// Compares two values of one type, with all strings and enum labels in byte order.
+pub(crate) fn compare_untyped(left: &Value, right: &Value) -> Ordering {
+    use Value::*;
+    match (left, right) {
+        (Bool(left), Bool(right)) => left.cmp(right),
+        (Int(left), Int(right)) | (Time(left), Time(right)) => left.cmp(right),
+        (Numeric(left), Numeric(right)) => left.cmp(right),
+        (Float4(left), Float4(right)) => float::compare((*left).into(), (*right).into()),
+        (Float8(left), Float8(right)) => float::compare(*left, *right),
+        (Text(left), Text(right)) | (Json(left), Json(right)) => left.cmp(right),
+        (Bytea(left), Bytea(right)) => left.cmp(right),
+        (Uuid(left), Uuid(right)) => left.cmp(right),
+        (Date(left), Date(right)) => left.cmp(right),
+        (Timestamp(left), Timestamp(right)) | (Timestamptz(left), Timestamptz(right)) => {
+            left.cmp(right)
+        }
+        (Interval(left), Interval(right)) => left.get_span().cmp(&right.get_span()),
+        (Jsonb(left), Jsonb(right)) => left.compare(right),
+        (Array(left), Array(right)) => compare_sequences(left, right, compare_untyped),
+        (Record(left), Record(right)) => {
+            compare_sequences(left, right, |left, right| compare_untyped(&left.1, &right.1))
+        }
+        _ => left.is_null().cmp(&right.is_null()),
+    }
+}
+
+/// Compares two sequences lexicographically.
+pub(crate) fn compare_sequences<T>(
+    left: &[T],
+    right: &[T],
+    compare_items: impl Fn(&T, &T) -> Ordering,
+) -> Ordering {
+    let mut orderings = left.iter().zip(right).map(|(left, right)| compare_items(left, right));
+    orderings.find(|ordering| ordering.is_ne()).unwrap_or_else(|| left.len().cmp(&right.len()))
+}
+
+/// Hashes `value` so that values that compare as equal have equal hashes.
+pub fn hash_value(value: &Value, data_type: Type, hasher: &mut impl Hasher) {
+    // Adding zero turns -0.0 into 0.0.
+    let normalize_float = |float: f64| (!float.is_nan()).then(|| (float + 0.0).to_bits());
+    match value {
+        Value::Null => hasher.write_u8(0xff),
+        Value::Bool(boolean) => boolean.hash(hasher),
+        Value::Int(integer) | Value::Time(integer) => integer.hash(hasher),
+        Value::Numeric(number) => number.hash(hasher),
+        Value::Float4(float) => normalize_float((*float).into()).hash(hasher),
+        Value::Float8(float) => normalize_float(*float).hash(hasher),
+        Value::Text(text) if data_type == Type::Bpchar => text.trim_end_matches(' ').hash(hasher),
+        Value::Text(text) | Value::Json(text) => text.hash(hasher),
+        Value::Bytea(bytes) => bytes.hash(hasher),
+        Value::Uuid(bytes) => bytes.hash(hasher),
+        Value::Date(date) => date.hash(hasher),
+        Value::Timestamp(time) | Value::Timestamptz(time) => time.hash(hasher),
+        Value::Interval(interval) => interval.get_span().hash(hasher),
+        Value::Jsonb(json) => json.hash(hasher),
+        Value::Array(elements) => {
+            let element_type = data_type.get_element_type().unwrap_or(Type::Unknown);
+            elements.len().hash(hasher);
+            elements.iter().for_each(|element| hash_value(element, element_type, hasher));
+        }
+        Value::Record(fields) => {
+            fields.iter().for_each(|(_, field)| hash_value(field, Type::Unknown, hasher));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Enum types.
+//!
+//! A label is stored as its rank, an integer that never changes, so SQLite sorts and indexes enum
+//! columns natively. Ranks leave gaps, so `ADD VALUE ... BEFORE` rewrites no row.
+
+use serde::{Deserialize, Serialize};
+
+use crate::text::MAX_NAME_BYTES;
+use crate::{SqlError, SqlResult};
+
+/// The distance between the ranks of appended labels. It allows 24 nested insertions into one gap,
+/// and the first 127 ranks take four bytes in a row.
+const RANK_GAP: i64 = 1 << 24;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EnumType {
+    pub name: String,
+    /// Sorted by rank.
+    labels: Vec<EnumLabel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EnumLabel {
+    pub text: String,
+    pub rank: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum LabelPosition<'a> {
+    Last,
+    Before(&'a str),
+    After(&'a str),
+}
+
+impl EnumType {
+    pub fn new(name: String, labels: &[String]) -> SqlResult<Self> {
+        let mut enum_type = Self { name, labels: Vec::with_capacity(labels.len()) };
+        for label in labels {
+            if enum_type.find_label(label).is_some() {
+                // PostgreSQL leaves this check to an index of its catalog.
+                return Err(sql_error!(UNIQUE_VIOLATION, "enum label \"{label}\" is repeated")
+                    .with_constraint("pg_enum_typid_label_index"));
+            }
+            enum_type.add_label(label, LabelPosition::Last)?;
+        }
+        Ok(enum_type)
+    }
+
+    pub fn get_labels(&self) -> &[EnumLabel] {
+        &self.labels
+    }
+
+    pub fn add_label(&mut self, text: &str, position: LabelPosition<'_>) -> SqlResult<()> {
+        self.check_new_label(text)?;
+        let index = match position {
+            LabelPosition::Last => self.labels.len(),
+            LabelPosition::Before(neighbor) => self.get_label_index(neighbor)?,
+            LabelPosition::After(neighbor) => self.get_label_index(neighbor)? + 1,
+        };
+        let (previous, next) = self.labels.split_at(index);
+        let rank = match (previous.last(), next.first()) {
+            (None, None) => 0,
+            (Some(previous), None) => previous.rank + RANK_GAP,
+            (None, Some(next)) => next.rank - RANK_GAP,
+            (Some(previous), Some(next)) if next.rank - previous.rank > 1 => {
+                previous.rank.midpoint(next.rank)
+            }
+            (Some(previous), Some(next)) => {
+                return Err(SqlError::unsupported(format_args!(
+                    "another enum label between \"{}\" and \"{}\"",
+                    previous.text, next.text
+                )));
+            }
+        };
+        self.labels.insert(index, EnumLabel { text: text.to_owned(), rank });
+        Ok(())
+    }
+
+    pub fn rename_label(&mut self, old_text: &str, new_text: &str) -> SqlResult<()> {
+        let index = self.get_label_index(old_text)?;
+        self.check_new_label(new_text)?;
+        self.labels[index].text = new_text.to_owned();
+        Ok(())
+    }
+
+    pub(crate) fn get_rank(&self, text: &str) -> SqlResult<i64> {
+        let index = self.find_label(text).ok_or_else(|| {
+            let name = &self.name;
+            sql_error!(
+                INVALID_TEXT_REPRESENTATION,
+                "invalid input value for enum {name}: \"{text}\""
+            )
+        })?;
+        Ok(self.labels[index].rank)
+    }
+
+    pub(crate) fn get_text(&self, rank: i64) -> SqlResult<&str> {
+        match self.labels.binary_search_by_key(&rank, |label| label.rank) {
+            Ok(index) => Ok(&self.labels[index].text),
+            Err(_) => Err(sql_error!(DATA_CORRUPTED, "enum {} has no rank {rank}", self.name)),
+        }
+    }
+
+    fn find_label(&self, text: &str) -> Option<usize> {
+        self.labels.iter().position(|label| label.text == text)
+    }
+
+    fn get_label_index(&self, text: &str) -> SqlResult<usize> {
+        self.find_label(text).ok_or_else(|| {
+            sql_error!(INVALID_PARAMETER_VALUE, "\"{text}\" is not an existing enum label")
+        })
+    }
+
+    fn check_new_label(&self, text: &str) -> SqlResult<()> {
+        if text.len() > MAX_NAME_BYTES {
+            return Err(sql_error!(INVALID_NAME, "invalid enum label \"{text}\"")
+                .with_detail(format!("Labels must be {MAX_NAME_BYTES} bytes or less.")));
+        }
+        match self.find_label(text) {
+            Some(_) => Err(sql_error!(DUPLICATE_OBJECT, "enum label \"{text}\" already exists")),
+            None => Ok(()),
+        }
+    }
+}

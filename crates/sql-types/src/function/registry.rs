@@ -1,0 +1,85 @@
+//! Look-up of overloads by name.
+
+use std::sync::LazyLock;
+
+use rustc_hash::FxHashMap;
+
+use super::native;
+use crate::{
+    Function, Implementation, Type, Volatility, aggregate, array, bytea, datetime, float, integer,
+    json, numeric, text, uuid,
+};
+
+/// Functions of PostgreSQL, one per line, that are missing here entirely or in some overloads.
+/// A call that does not resolve fails with 0A000 if it is listed, and with 42883 otherwise.
+const UNSUPPORTED_FUNCTIONS: &str = include_str!("unsupported_functions.txt");
+
+/// Collects definitions. `Function::name` holds the name and its aliases, separated by spaces.
+#[derive(Default)]
+pub(crate) struct Registry(Vec<Function>);
+
+impl Registry {
+    /// Adds an immutable, strict overload and returns it for further changes.
+    pub(crate) fn add(
+        &mut self,
+        names: &'static str,
+        parameter_types: &[Type],
+        result_type: Type,
+        implementation: Implementation,
+    ) -> &mut Function {
+        self.0.push_mut(Function {
+            name: names,
+            parameter_types: parameter_types.to_vec().leak(),
+            is_variadic: false,
+            result_type,
+            volatility: Volatility::Immutable,
+            is_strict: true,
+            implementation,
+        })
+    }
+}
+
+static FUNCTIONS: LazyLock<Vec<Function>> = LazyLock::new(|| {
+    let mut registry = Registry::default();
+    for register_functions in [
+        aggregate::register_functions,
+        array::register_functions,
+        bytea::register_functions,
+        datetime::register_functions,
+        float::register_functions,
+        integer::register_functions,
+        json::register_functions,
+        native::register_functions,
+        numeric::register_functions,
+        text::register_functions,
+        uuid::register_functions,
+    ] {
+        register_functions(&mut registry);
+    }
+    let expand_aliases = |function: Function| {
+        function.name.split(' ').map(move |name| Function { name, ..function.clone() })
+    };
+    registry.0.into_iter().flat_map(expand_aliases).collect()
+});
+
+static OVERLOADS: LazyLock<FxHashMap<&str, Vec<&Function>>> = LazyLock::new(|| {
+    let mut overloads = FxHashMap::<_, Vec<_>>::default();
+    for function in list_functions() {
+        overloads.entry(function.name).or_default().push(function);
+    }
+    overloads
+});
+
+/// Returns every overload of every function and operator.
+pub fn list_functions() -> &'static [Function] {
+    &FUNCTIONS
+}
+
+/// Returns the overloads of the function or operator `name`.
+pub fn find_overloads(name: &str) -> &'static [&'static Function] {
+    OVERLOADS.get(name).map_or(&[], Vec::as_slice)
+}
+
+pub(super) fn is_unsupported_function(name: &str) -> bool {
+    name.starts_with("pg_") || UNSUPPORTED_FUNCTIONS.lines().any(|line| line == name)
+}

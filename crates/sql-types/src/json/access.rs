@@ -1,0 +1,225 @@
+//! Reading parts of `json` and `jsonb` values.
+
+use super::parser::{Child, split_children, trim_whitespace};
+use super::{Jsonb, create_kind_error, find_member, parse_index, resolve_index};
+use crate::function::registry::Registry;
+use crate::{SqlResult, Value};
+
+/// A JSON value in either representation.
+trait Node: Copy {
+    fn get_kind(self) -> &'static str;
+    fn list_children(self) -> SqlResult<Vec<Child<Self>>>;
+    fn to_value(self) -> Value;
+    /// Returns the result of `->>`: a string without its quotes, and SQL null for JSON null.
+    fn to_text(self) -> SqlResult<Option<String>>;
+
+    fn get_member(self, key: &str) -> SqlResult<Option<Self>> {
+        let mut children = self.list_children()?.into_iter();
+        Ok(children.rfind(|(candidate, _)| candidate.as_deref() == Some(key)).map(|child| child.1))
+    }
+
+    fn get_element(self, index: i64) -> SqlResult<Option<Self>> {
+        let children = if self.get_kind() == "array" { self.list_children()? } else { Vec::new() };
+        Ok(resolve_index(index, children.len()).map(|index| children[index].1))
+    }
+
+    fn follow_path(self, path: &[Value]) -> SqlResult<Option<Self>> {
+        path.iter().try_fold(Some(self), |node, step| match (node, step.as_str()) {
+            (Some(node), Some(step)) if node.get_kind() == "array" => {
+                parse_index(step).map_or(Ok(None), |index| node.get_element(index))
+            }
+            (Some(node), Some(key)) => node.get_member(key),
+            _ => Ok(None),
+        })
+    }
+
+    /// Returns the children of a node that must be of `kind`.
+    fn expand(self, kind: &str) -> SqlResult<Vec<Child<Self>>> {
+        if self.get_kind() != kind {
+            return Err(create_kind_error(&format!("read an {kind} from"), self.get_kind()));
+        }
+        self.list_children()
+    }
+}
+
+impl Node for &str {
+    fn get_kind(self) -> &'static str {
+        match trim_whitespace(self).bytes().next() {
+            Some(b'{') => "object",
+            Some(b'[') => "array",
+            Some(b'"') => "string",
+            Some(b't' | b'f') => "boolean",
+            Some(b'n') => "null",
+            _ => "number",
+        }
+    }
+
+    fn list_children(self) -> SqlResult<Vec<Child<Self>>> {
+        split_children(self)
+    }
+
+    fn to_value(self) -> Value {
+        Value::Json(trim_whitespace(self).to_owned())
+    }
+
+    fn to_text(self) -> SqlResult<Option<String>> {
+        match self.get_kind() {
+            "string" | "null" => Jsonb::parse(self)?.to_text(),
+            _ => Ok(Some(trim_whitespace(self).to_owned())),
+        }
+    }
+}
+
+impl Node for &Jsonb {
+    fn get_kind(self) -> &'static str {
+        self.get_type_name()
+    }
+
+    fn list_children(self) -> SqlResult<Vec<Child<Self>>> {
+        Ok(match self {
+            Jsonb::Array(elements) => elements.iter().map(|value| (None, value)).collect(),
+            Jsonb::Object(members) => {
+                members.iter().map(|(key, value)| (Some(key.clone()), value)).collect()
+            }
+            _ => Vec::new(),
+        })
+    }
+
+    fn to_value(self) -> Value {
+        Value::Jsonb(self.clone())
+    }
+
+    fn to_text(self) -> SqlResult<Option<String>> {
+        Ok(match self {
+            Jsonb::Null => None,
+            Jsonb::String(text) => Some(text.clone()),
+            _ => Some(self.to_string()),
+        })
+    }
+
+    fn get_member(self, key: &str) -> SqlResult<Option<Self>> {
+        let Jsonb::Object(members) = self else { return Ok(None) };
+        Ok(find_member(members, key).ok().map(|index| &members[index].1))
+    }
+
+    /// PostgreSQL stores a scalar as an array of one element, and `->` exposes that.
+    fn get_element(self, index: i64) -> SqlResult<Option<Self>> {
+        let elements = match self {
+            Jsonb::Array(elements) => elements,
+            Jsonb::Object(_) => &[][..],
+            _ => std::slice::from_ref(self),
+        };
+        Ok(resolve_index(index, elements.len()).map(|index| &elements[index]))
+    }
+}
+
+fn extract_text(node: Option<impl Node>) -> SqlResult<Option<String>> {
+    node.map_or(Ok(None), Node::to_text)
+}
+
+fn to_text_value(node: impl Node) -> SqlResult<Value> {
+    Ok(node.to_text()?.map_or(Value::Null, Value::Text))
+}
+
+/// Returns a row for each child of `node`: its key, if it has one, and its converted value.
+fn expand_to_rows<N: Node>(
+    node: N,
+    kind: &str,
+    convert: impl Fn(N) -> SqlResult<Value>,
+) -> SqlResult<std::vec::IntoIter<SqlResult<Vec<Value>>>> {
+    let to_row = |(key, child): Child<N>| {
+        Ok(key.map(Value::Text).into_iter().chain([convert(child)?]).collect())
+    };
+    Ok(node.expand(kind)?.into_iter().map(to_row).collect::<Vec<_>>().into_iter())
+}
+
+fn list_keys(node: impl Node) -> SqlResult<Vec<Value>> {
+    Ok(node.expand("object")?.into_iter().filter_map(|(key, _)| key).map(Value::Text).collect())
+}
+
+/// Implements `@>`. Only at the top level does an array contain a bare scalar.
+fn contains(outer: &Jsonb, inner: &Jsonb) -> bool {
+    match outer {
+        Jsonb::Array(elements) if inner.is_scalar() => elements.contains(inner),
+        _ => contains_nested(outer, inner),
+    }
+}
+
+fn contains_nested(outer: &Jsonb, inner: &Jsonb) -> bool {
+    match (outer, inner) {
+        (Jsonb::Object(outer), Jsonb::Object(inner)) => inner.iter().all(|(key, value)| {
+            find_member(outer, key).is_ok_and(|index| contains_nested(&outer[index].1, value))
+        }),
+        (Jsonb::Array(outer), Jsonb::Array(inner)) => {
+            inner.iter().all(|value| outer.iter().any(|element| contains_nested(element, value)))
+        }
+        _ => outer == inner,
+    }
+}
+
+/// Implements `?`: `key` is a key of the object, an element of the array, or the string itself.
+fn has_key(json: &Jsonb, key: &str) -> bool {
+    match json {
+        Jsonb::Object(members) => find_member(members, key).is_ok(),
+        _ => contains(json, &Jsonb::String(key.to_owned())),
+    }
+}
+
+pub(super) fn register_functions(registry: &mut Registry) {
+    macro_rules! define_accessors {
+        ($type:ident, $to_owned:path, [
+            $typeof:literal, $array_length:literal, $extract_path:literal, $extract_path_text:literal,
+            $elements:literal, $elements_text:literal, $each:literal, $each_text:literal, $keys:literal
+        ]) => {
+            define_functions! { registry;
+                "->"(json: $type, key: Text) -> Nullable<$type> = json.get_member(key)?.map($to_owned);
+                "->"(json: $type, index: Int4) -> Nullable<$type> =
+                    json.get_element(index)?.map($to_owned);
+                "#>"(json: $type, path: TextArray) -> Nullable<$type> =
+                    json.follow_path(path)?.map($to_owned);
+                $extract_path(json: $type, path: Variadic<Text>) -> Nullable<$type> =
+                    json.follow_path(path)?.map($to_owned);
+                "->>"(json: $type, key: Text) -> Nullable<Text> = extract_text(json.get_member(key)?)?;
+                "->>"(json: $type, index: Int4) -> Nullable<Text> =
+                    extract_text(json.get_element(index)?)?;
+                "#>>"(json: $type, path: TextArray) -> Nullable<Text> =
+                    extract_text(json.follow_path(path)?)?;
+                $extract_path_text(json: $type, path: Variadic<Text>) -> Nullable<Text> =
+                    extract_text(json.follow_path(path)?)?;
+                $typeof(json: $type) -> Text = json.get_kind();
+                $array_length(json: $type) -> Int4 = json.expand("array")?.len();
+            }
+            define_set_functions! { registry, context;
+                $elements(json: $type) -> $type [value: $type] =
+                    expand_to_rows(json, "array", |child| Ok(child.to_value()))?;
+                $elements_text(json: $type) -> Text [value: Text] =
+                    expand_to_rows(json, "array", to_text_value)?;
+                $each(json: $type) -> Record [key: Text, value: $type] =
+                    expand_to_rows(json, "object", |child| Ok(child.to_value()))?;
+                $each_text(json: $type) -> Record [key: Text, value: Text] =
+                    expand_to_rows(json, "object", to_text_value)?;
+                $keys(json: $type) -> Text = crate::function::into_rows(list_keys(json)?);
+            }
+        };
+    }
+    define_accessors! { Json, trim_whitespace, [
+        "json_typeof", "json_array_length", "json_extract_path", "json_extract_path_text",
+        "json_array_elements", "json_array_elements_text", "json_each", "json_each_text",
+        "json_object_keys"
+    ]}
+    define_accessors! { Jsonb, Jsonb::clone, [
+        "jsonb_typeof", "jsonb_array_length", "jsonb_extract_path", "jsonb_extract_path_text",
+        "jsonb_array_elements", "jsonb_array_elements_text", "jsonb_each", "jsonb_each_text",
+        "jsonb_object_keys"
+    ]}
+    define_functions! { registry;
+        "@> jsonb_contains"(outer: Jsonb, inner: Jsonb) -> Bool = contains(outer, inner);
+        "<@ jsonb_contained"(inner: Jsonb, outer: Jsonb) -> Bool = contains(outer, inner);
+        "? jsonb_exists"(json: Jsonb, key: Text) -> Bool = has_key(json, key);
+        "?| jsonb_exists_any"(json: Jsonb, keys: TextArray) -> Bool =
+            keys.iter().filter_map(Value::as_str).any(|key| has_key(json, key));
+        "?& jsonb_exists_all"(json: Jsonb, keys: TextArray) -> Bool =
+            keys.iter().filter_map(Value::as_str).all(|key| has_key(json, key));
+        "jsonb_pretty"(json: Jsonb) -> Text = format!("{json:#}");
+    }
+}

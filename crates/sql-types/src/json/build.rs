@@ -1,0 +1,105 @@
+//! Conversion of SQL values to JSON. A `jsonb` result is the parsed `json` result.
+
+use super::Jsonb;
+use super::output::Quoted;
+use crate::datetime::LocalTime;
+use crate::function::registry::Registry;
+use crate::text::join_strings;
+use crate::{Context, SqlResult, TimeZone, Value, format_text};
+
+pub(crate) fn format_json(value: &Value, time_zone: &TimeZone) -> SqlResult<String> {
+    let quote = |text: String| Quoted(&text).to_string();
+    Ok(match value {
+        Value::Null => "null".to_owned(),
+        Value::Bool(boolean) => boolean.to_string(),
+        Value::Int(_) | Value::Numeric(_) | Value::Float4(_) | Value::Float8(_) => {
+            // JSON has no number for NaN or an infinity.
+            let text = format_text(value, time_zone);
+            if text.ends_with(|c: char| c.is_ascii_digit()) { text } else { quote(text) }
+        }
+        Value::Json(_) | Value::Jsonb(_) => format_text(value, time_zone),
+        Value::Timestamp(local) => quote(LocalTime::from_timestamp(*local).format_for_json()),
+        Value::Timestamptz(instant) => quote(time_zone.localize(*instant).format_for_json()),
+        Value::Array(elements) => format_array(elements, ",", time_zone)?,
+        Value::Record(fields) => {
+            let format_field = |(name, value): &(String, Value)| {
+                Ok(format!("{}:{}", Quoted(name), format_json(value, time_zone)?))
+            };
+            format!("{{{}}}", join_results(fields.iter().map(format_field), ",")?)
+        }
+        _ => quote(format_text(value, time_zone)),
+    })
+}
+
+fn join_results(
+    parts: impl Iterator<Item = SqlResult<String>>,
+    separator: &str,
+) -> SqlResult<String> {
+    join_strings(parts.collect::<SqlResult<Vec<_>>>()?, separator)
+}
+
+fn format_array(elements: &[Value], separator: &str, time_zone: &TimeZone) -> SqlResult<String> {
+    let elements = elements.iter().map(|element| format_json(element, time_zone));
+    Ok(format!("[{}]", join_results(elements, separator)?))
+}
+
+/// Returns `"key" : value`. The key must not be null.
+pub(crate) fn format_member(key: &Value, value: &Value, time_zone: &TimeZone) -> SqlResult<String> {
+    if matches!(key, Value::Json(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_)) {
+        return Err(sql_error!(
+            INVALID_PARAMETER_VALUE,
+            "key value must be scalar, not array, composite, or json"
+        ));
+    }
+    let key = format_json(key, time_zone)?;
+    let quote = if key.starts_with('"') { "" } else { "\"" };
+    Ok(format!("{quote}{key}{quote} : {}", format_json(value, time_zone)?))
+}
+
+/// The two JSON types report a null key with different SQLSTATEs.
+pub(crate) fn check_key(key: &Value, is_jsonb: bool) -> SqlResult<()> {
+    match (key, is_jsonb) {
+        (Value::Null, true) => Err(sql_error!(INVALID_PARAMETER_VALUE, "key must not be null")),
+        (Value::Null, false) => Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "key must not be null")),
+        _ => Ok(()),
+    }
+}
+
+fn build_object(arguments: &[Value], is_jsonb: bool, context: &dyn Context) -> SqlResult<String> {
+    let (pairs, []) = arguments.as_chunks() else {
+        return Err(sql_error!(
+            INVALID_PARAMETER_VALUE,
+            "argument list must have even number of elements"
+        ));
+    };
+    let time_zone = context.get_time_zone();
+    let format_pair = |[key, value]: &[Value; 2]| {
+        check_key(key, is_jsonb)?;
+        format_member(key, value, &time_zone)
+    };
+    Ok(format!("{{{}}}", join_results(pairs.iter().map(format_pair), ", ")?))
+}
+
+pub(super) fn register_functions(registry: &mut Registry) {
+    define_functions! { registry, context;
+        #[Stable] "to_json"(value: AnyElement) -> Json =
+            format_json(value, &context.get_time_zone())?;
+        #[Stable] "to_jsonb"(value: AnyElement) -> Jsonb =
+            Jsonb::parse(&format_json(value, &context.get_time_zone())?)?;
+        #[Stable] "row_to_json"(row: Record) -> Json = format_json(row, &context.get_time_zone())?;
+        #[Stable] "array_to_json"(array: AnyArray) -> Json =
+            format_array(array, ",", &context.get_time_zone())?;
+        #[Stable] "json_build_array"() -> Json = "[]";
+        #[Stable] "jsonb_build_array"() -> Jsonb = Jsonb::Array(Vec::new());
+        #[Stable] "json_build_array"(values: Variadic<Any>) -> Json =
+            format_array(values, ", ", &context.get_time_zone())?;
+        #[Stable] "jsonb_build_array"(values: Variadic<Any>) -> Jsonb =
+            Jsonb::parse(&format_array(values, ",", &context.get_time_zone())?)?;
+        #[Stable] "json_build_object"() -> Json = "{}";
+        #[Stable] "jsonb_build_object"() -> Jsonb = Jsonb::Object(Vec::new());
+        #[Stable] "json_build_object"(arguments: Variadic<Any>) -> Json =
+            build_object(arguments, false, context)?;
+        #[Stable] "jsonb_build_object"(arguments: Variadic<Any>) -> Jsonb =
+            Jsonb::parse(&build_object(arguments, true, context)?)?;
+    }
+}

@@ -1,0 +1,149 @@
+//! The operators and functions that return a changed copy of a `jsonb` value.
+
+use super::{Jsonb, create_kind_error, find_member, parse_index, resolve_index};
+use crate::function::registry::Registry;
+use crate::{SqlResult, Value};
+
+fn concatenate(left: &Jsonb, right: &Jsonb) -> Jsonb {
+    let to_elements = |json: &Jsonb| match json {
+        Jsonb::Array(elements) => elements.clone(),
+        _ => vec![json.clone()],
+    };
+    match (left, right) {
+        (Jsonb::Object(left), Jsonb::Object(right)) => {
+            Jsonb::from_members([&left[..], right].concat())
+        }
+        _ => Jsonb::Array([to_elements(left), to_elements(right)].concat()),
+    }
+}
+
+fn delete_keys(json: &Jsonb, keys: &[Value]) -> SqlResult<Jsonb> {
+    let is_deleted = |key: &str| keys.iter().any(|candidate| candidate.as_str() == Some(key));
+    let mut json = json.clone();
+    match &mut json {
+        Jsonb::Object(members) => members.retain(|(key, _)| !is_deleted(key)),
+        Jsonb::Array(elements) => {
+            elements.retain(|element| !matches!(element, Jsonb::String(text) if is_deleted(text)));
+        }
+        scalar => return Err(create_kind_error("delete from", scalar.get_type_name())),
+    }
+    Ok(json)
+}
+
+fn delete_element(json: &Jsonb, index: i64) -> SqlResult<Jsonb> {
+    let Jsonb::Array(mut elements) = json.clone() else {
+        return Err(create_kind_error("delete an index from", json.get_type_name()));
+    };
+    if let Some(index) = resolve_index(index, elements.len()) {
+        elements.remove(index);
+    }
+    Ok(Jsonb::Array(elements))
+}
+
+fn strip_nulls(json: &Jsonb) -> Jsonb {
+    match json {
+        Jsonb::Array(elements) => Jsonb::Array(elements.iter().map(strip_nulls).collect()),
+        Jsonb::Object(members) => {
+            let members = members.iter().filter(|(_, value)| *value != Jsonb::Null);
+            Jsonb::Object(members.map(|(key, value)| (key.clone(), strip_nulls(value))).collect())
+        }
+        _ => json.clone(),
+    }
+}
+
+/// What happens at the end of a path.
+#[derive(Clone, Copy)]
+enum Edit<'a> {
+    Delete,
+    Set { value: &'a Jsonb, may_create: bool },
+    Insert { value: &'a Jsonb, is_after: bool },
+}
+
+impl<'a> Edit<'a> {
+    /// Returns the value to add where the path names nothing.
+    fn get_created_value(self) -> Option<&'a Jsonb> {
+        match self {
+            Self::Set { value, may_create: true } | Self::Insert { value, .. } => Some(value),
+            _ => None,
+        }
+    }
+}
+
+fn edit_path(json: &Jsonb, path: &[Value], edit: Edit) -> SqlResult<Jsonb> {
+    if json.is_scalar() {
+        return Err(create_kind_error("change a path in", json.get_type_name()));
+    }
+    let mut json = json.clone();
+    let is_empty = json == Jsonb::Array(Vec::new()) || json == Jsonb::Object(Vec::new());
+    if !is_empty || edit.get_created_value().is_some() {
+        edit_node(&mut json, path, edit)?;
+    }
+    Ok(json)
+}
+
+fn edit_node(node: &mut Jsonb, path: &[Value], edit: Edit) -> SqlResult<()> {
+    let Some((step, rest)) = path.split_first() else { return Ok(()) };
+    let step = step
+        .as_str()
+        .ok_or_else(|| sql_error!(NULL_VALUE_NOT_ALLOWED, "a path element is null"))?;
+    match node {
+        Jsonb::Object(members) => match (find_member(members, step), edit) {
+            (Ok(index), _) if !rest.is_empty() => edit_node(&mut members[index].1, rest, edit)?,
+            (Ok(index), Edit::Delete) => drop(members.remove(index)),
+            (Ok(index), Edit::Set { value, .. }) => members[index].1 = value.clone(),
+            (Ok(_), Edit::Insert { .. }) => {
+                return Err(sql_error!(
+                    INVALID_PARAMETER_VALUE,
+                    "cannot replace existing key \"{step}\""
+                ));
+            }
+            (Err(index), _) => {
+                if let Some(value) = edit.get_created_value().filter(|_| rest.is_empty()) {
+                    members.insert(index, (step.to_owned(), value.clone()));
+                }
+            }
+        },
+        Jsonb::Array(elements) => {
+            let position = parse_index(step).ok_or_else(|| {
+                sql_error!(INVALID_TEXT_REPRESENTATION, "path element \"{step}\" is not an integer")
+            })?;
+            match (resolve_index(position, elements.len()), edit) {
+                (Some(index), _) if !rest.is_empty() => {
+                    edit_node(&mut elements[index], rest, edit)?
+                }
+                (Some(index), Edit::Delete) => drop(elements.remove(index)),
+                (Some(index), Edit::Set { value, .. }) => elements[index] = value.clone(),
+                (Some(index), Edit::Insert { value, is_after }) => {
+                    elements.insert(index + usize::from(is_after), value.clone());
+                }
+                (None, _) => {
+                    if let Some(value) = edit.get_created_value().filter(|_| rest.is_empty()) {
+                        elements
+                            .insert(if position < 0 { 0 } else { elements.len() }, value.clone());
+                    }
+                }
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+pub(super) fn register_functions(registry: &mut Registry) {
+    define_functions! { registry;
+        "|| jsonb_concat"(left: Jsonb, right: Jsonb) -> Jsonb = concatenate(left, right);
+        "-"(json: Jsonb, key: Text) -> Jsonb = delete_keys(json, &[key.into()])?;
+        "-"(json: Jsonb, keys: TextArray) -> Jsonb = delete_keys(json, keys)?;
+        "-"(json: Jsonb, index: Int4) -> Jsonb = delete_element(json, index)?;
+        "#-"(json: Jsonb, path: TextArray) -> Jsonb = edit_path(json, path, Edit::Delete)?;
+        "jsonb_set"(json: Jsonb, path: TextArray, value: Jsonb) -> Jsonb =
+            edit_path(json, path, Edit::Set { value, may_create: true })?;
+        "jsonb_set"(json: Jsonb, path: TextArray, value: Jsonb, may_create: Bool) -> Jsonb =
+            edit_path(json, path, Edit::Set { value, may_create })?;
+        "jsonb_insert"(json: Jsonb, path: TextArray, value: Jsonb) -> Jsonb =
+            edit_path(json, path, Edit::Insert { value, is_after: false })?;
+        "jsonb_insert"(json: Jsonb, path: TextArray, value: Jsonb, is_after: Bool) -> Jsonb =
+            edit_path(json, path, Edit::Insert { value, is_after })?;
+        "jsonb_strip_nulls"(json: Jsonb) -> Jsonb = strip_nulls(json);
+    }
+}

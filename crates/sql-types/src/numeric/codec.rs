@@ -1,0 +1,222 @@
+//! The text and binary formats of `numeric`, and the order of its text format.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use super::Number::{Finite, Infinity, NaN, NegativeInfinity};
+use super::coefficient::Coefficient;
+use super::decimal::{DIGITS_PER_GROUP, Decimal, Rounding};
+use super::{MAX_INTEGER_DIGITS, MAX_SCALE, Numeric, create_overflow_error};
+use crate::codec::binary::{Reader, create_format_error};
+use crate::codec::text::{split_sign, trim_spaces};
+use crate::integer::{is_digit_sequence, split_radix};
+use crate::{SqlError, SqlResult, Type};
+
+const SIGN_POSITIVE: u16 = 0x0000;
+const SIGN_NEGATIVE: u16 = 0x4000;
+const SIGN_NAN: u16 = 0xc000;
+const SIGN_INFINITY: u16 = 0xd000;
+const SIGN_NEGATIVE_INFINITY: u16 = 0xf000;
+const GROUP_BASE: u16 = 10_000;
+
+impl Numeric {
+    pub fn parse(input: &str) -> SqlResult<Self> {
+        let trimmed = trim_spaces(input);
+        let (is_negative, text) = split_sign(trimmed);
+        let magnitude = match parse_short_decimal(text) {
+            Some(decimal) => Self(Finite(decimal)),
+            None if trimmed.eq_ignore_ascii_case("nan") => Self(NaN),
+            None if text.eq_ignore_ascii_case("infinity") || text.eq_ignore_ascii_case("inf") => {
+                Self(Infinity)
+            }
+            None => {
+                let create_error = || SqlError::invalid_input(Type::Numeric, input);
+                DecimalLiteral::split(text).ok_or_else(create_error)?.evaluate()?
+            }
+        };
+        Ok(if is_negative { magnitude.negate() } else { magnitude })
+    }
+
+    /// Returns the text format, with one allocation.
+    pub(crate) fn format(&self) -> String {
+        let mut text = String::with_capacity(24);
+        self.write_text(&mut text).expect("a write to a String succeeds");
+        text
+    }
+
+    fn write_text(&self, output: &mut impl fmt::Write) -> fmt::Result {
+        let decimal = match &self.0 {
+            Finite(decimal) => decimal,
+            NegativeInfinity => return output.write_str("-Infinity"),
+            Infinity => return output.write_str("Infinity"),
+            NaN => return output.write_str("NaN"),
+        };
+        if decimal.get_sign().is_lt() {
+            output.write_char('-')?;
+        }
+        decimal.coefficient.with_digits(|digits| {
+            let scale = decimal.scale as usize;
+            let (integer, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+            output.write_str(if integer.is_empty() { "0" } else { integer })?;
+            if scale > 0 {
+                output.write_char('.')?;
+            }
+            (fraction.len()..scale).try_for_each(|_| output.write_char('0'))?;
+            output.write_str(fraction)
+        })
+    }
+
+    pub(crate) fn read_binary(reader: &mut Reader) -> SqlResult<Self> {
+        let mut read_field = || reader.read_array().map(u16::from_be_bytes);
+        let (group_count, weight) = (read_field()?, read_field()?.cast_signed());
+        let (sign, scale) = (read_field()?, i32::from(read_field()?));
+        let mut coefficient = Coefficient::Small(0);
+        for _ in 0..group_count {
+            let group @ 0..GROUP_BASE = read_field()? else {
+                return Err(create_format_error(Type::Numeric));
+            };
+            coefficient = &coefficient.shift(DIGITS_PER_GROUP) + &Coefficient::Small(group.into());
+        }
+        let coefficient = match sign {
+            SIGN_POSITIVE if scale <= MAX_SCALE => coefficient,
+            SIGN_NEGATIVE if scale <= MAX_SCALE => -&coefficient,
+            SIGN_NAN => return Ok(Self(NaN)),
+            SIGN_INFINITY => return Ok(Self(Infinity)),
+            SIGN_NEGATIVE_INFINITY => return Ok(Self(NegativeInfinity)),
+            _ => return Err(create_format_error(Type::Numeric)),
+        };
+        let group_scale = (i32::from(group_count) - 1 - i32::from(weight)) * DIGITS_PER_GROUP;
+        Self::from_decimal(
+            Decimal::new(coefficient, group_scale).round(scale, Rounding::TowardZero),
+        )
+    }
+
+    pub(crate) fn write_binary(&self, output: &mut Vec<u8>) {
+        let mut write_field = |field: u16| output.extend(field.to_be_bytes());
+        let decimal = match &self.0 {
+            Finite(decimal) => decimal,
+            NegativeInfinity => {
+                return [0, 0, SIGN_NEGATIVE_INFINITY, 0].into_iter().for_each(write_field);
+            }
+            Infinity => return [0, 0, SIGN_INFINITY, 0].into_iter().for_each(write_field),
+            NaN => return [0, 0, SIGN_NAN, 0].into_iter().for_each(write_field),
+        };
+        let sign = if decimal.get_sign().is_lt() { SIGN_NEGATIVE } else { SIGN_POSITIVE };
+        decimal.coefficient.with_digits(|digits| {
+            let digits = digits.trim_end_matches('0').as_bytes();
+            let (exponent, weight) = (decimal.get_exponent(), decimal.get_weight());
+            // The first group is padded on the left, and the last one on the right.
+            let padding = (3 - exponent.rem_euclid(DIGITS_PER_GROUP)) as usize;
+            let group_count =
+                if digits.is_empty() { 0 } else { (padding + digits.len()).div_ceil(4) };
+            let get_digit = |index: usize| {
+                let digit = index.checked_sub(padding).and_then(|index| digits.get(index));
+                digit.map_or(0, |digit| u16::from(digit - b'0'))
+            };
+            for field in [group_count as u16, weight as u16, sign, decimal.scale as u16] {
+                write_field(field);
+            }
+            for start in (0..group_count).map(|group_index| group_index * 4) {
+                write_field((start..start + 4).fold(0, |sum, index| sum * 10 + get_digit(index)));
+            }
+        });
+    }
+}
+
+impl fmt::Display for Numeric {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_text(formatter)
+    }
+}
+
+/// Parses up to 19 digits with an optional decimal point in one pass.
+fn parse_short_decimal(text: &str) -> Option<Decimal> {
+    if !(1..=19).contains(&text.len()) || text == "." {
+        return None;
+    }
+    let (mut coefficient, mut scale) = (0u64, None);
+    for (index, byte) in text.bytes().enumerate() {
+        match byte {
+            b'0'..=b'9' => coefficient = coefficient * 10 + u64::from(byte - b'0'),
+            b'.' if scale.is_none() => scale = Some((text.len() - 1 - index) as i32),
+            _ => return None,
+        }
+    }
+    Some(Decimal { coefficient: Coefficient::Small(coefficient.into()), scale: scale.unwrap_or(0) })
+}
+
+/// The parts of an unsigned number. Digits may be separated by underscores.
+struct DecimalLiteral<'a> {
+    radix: u32,
+    integer: &'a str,
+    fraction: &'a str,
+    exponent: i64,
+}
+
+impl<'a> DecimalLiteral<'a> {
+    fn split(text: &'a str) -> Option<Self> {
+        let (radix, text) = split_radix(text);
+        if radix != 10 {
+            let literal = Self { radix, integer: text, fraction: "", exponent: 0 };
+            return is_digit_sequence(text, radix).then_some(literal);
+        }
+        let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+        let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let (is_negative, exponent) = split_sign(exponent);
+        let is_valid =
+            [integer, fraction].iter().all(|part| part.is_empty() || is_digit_sequence(part, 10))
+                && integer.len() + fraction.len() > 0
+                && is_digit_sequence(exponent, 10);
+        let magnitude = i64::from(exponent.replace('_', "").parse().unwrap_or(i32::MAX));
+        let exponent = if is_negative { -magnitude } else { magnitude };
+        is_valid.then_some(Self { radix, integer, fraction, exponent })
+    }
+
+    fn evaluate(&self) -> SqlResult<Numeric> {
+        let get_digits = |text: &'a str| {
+            text.chars().filter_map(|digit| digit.to_digit(self.radix)).map(|digit| digit as u8)
+        };
+        let scale = get_digits(self.fraction).count() as i64 - self.exponent;
+        let digits = get_digits(self.integer).chain(get_digits(self.fraction));
+        let digits = digits.skip_while(|digit| *digit == 0);
+        let digit_count = digits.clone().count() as i64;
+        // Checked before the conversion, whose cost is quadratic in the number of digits.
+        let is_too_large = digit_count > 0 && digit_count - scale > MAX_INTEGER_DIGITS.into();
+        if is_too_large || scale > MAX_SCALE.into() || self.exponent > i64::from(i32::MAX / 2) {
+            return Err(create_overflow_error());
+        }
+        let scale = if digit_count == 0 { scale.max(0) } else { scale };
+        Numeric::from_decimal(Decimal::new(
+            Coefficient::from_digits(digits, self.radix),
+            scale as i32,
+        ))
+    }
+}
+
+/// Compares two numbers in the text format without parsing them.
+pub(crate) fn compare_formatted(left: &[u8], right: &[u8]) -> Ordering {
+    const NEGATIVE: u8 = 1;
+    let get_rank = |text: &[u8]| match text {
+        [b'-', b'I', ..] => 0,
+        [b'-', ..] => NEGATIVE,
+        [b'I', ..] => 3,
+        [b'N', ..] => 4,
+        _ => 2,
+    };
+    get_rank(left).cmp(&get_rank(right)).then_with(|| {
+        let ordering = compare_magnitudes(left, right);
+        if get_rank(left) == NEGATIVE { ordering.reverse() } else { ordering }
+    })
+}
+
+/// The integer part has no leading zeros, so a longer one is larger. With equal lengths the digits
+/// are aligned, and the remaining fractional digits of one side matter unless they are all zero.
+fn compare_magnitudes(left: &[u8], right: &[u8]) -> Ordering {
+    let get_integer_length = |text: &[u8]| text.iter().take_while(|byte| **byte != b'.').count();
+    let length = left.len().min(right.len());
+    let has_nonzero_tail = |text: &[u8]| text[length..].iter().any(|byte| *byte > b'0');
+    get_integer_length(left)
+        .cmp(&get_integer_length(right))
+        .then_with(|| left[..length].cmp(&right[..length]))
+        .then_with(|| has_nonzero_tail(left).cmp(&has_nonzero_tail(right)))
+}

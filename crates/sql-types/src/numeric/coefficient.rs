@@ -1,0 +1,156 @@
+//! An integer of any size that does not allocate while it fits in 128 bits.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::ops::{Add, Div, Mul, Neg, Rem, Sub};
+
+use num_bigint::{BigInt, Sign};
+
+/// Invariant: `Large` holds only values outside the range of `i128`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Coefficient {
+    Small(i128),
+    Large(Box<BigInt>),
+}
+
+use Coefficient::{Large, Small};
+
+const POWERS_OF_TEN: [i128; 39] = {
+    let mut powers = [1; 39];
+    let mut exponent = 1;
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
+impl From<BigInt> for Coefficient {
+    fn from(value: BigInt) -> Self {
+        i128::try_from(&value).map_or_else(|_| Large(Box::new(value)), Small)
+    }
+}
+
+impl Coefficient {
+    pub fn get_power_of_ten(exponent: u32) -> Self {
+        match POWERS_OF_TEN.get(exponent as usize) {
+            Some(power) => Small(*power),
+            None => BigInt::from(10).pow(exponent).into(),
+        }
+    }
+
+    /// Converts digit values, most significant first. Each must be less than `radix`.
+    pub fn from_digits(digits: impl Iterator<Item = u8> + Clone, radix: u32) -> Self {
+        let append_digit =
+            |sum: u64, digit: u8| sum.checked_mul(radix.into())?.checked_add(digit.into());
+        match digits.clone().try_fold(0, append_digit) {
+            Some(value) => Small(value.into()),
+            None => BigInt::from_radix_be(Sign::Plus, &digits.collect::<Vec<_>>(), radix)
+                .expect("digits are less than the radix")
+                .into(),
+        }
+    }
+
+    pub fn to_big(&self) -> Cow<'_, BigInt> {
+        match self {
+            Small(value) => Cow::Owned(BigInt::from(*value)),
+            Large(value) => Cow::Borrowed(value),
+        }
+    }
+
+    pub fn get_sign(&self) -> Ordering {
+        match self {
+            Small(value) => value.cmp(&0),
+            Large(value) => value.sign().cmp(&Sign::NoSign),
+        }
+    }
+
+    pub fn abs(&self) -> Self {
+        if self.get_sign().is_lt() { -self } else { self.clone() }
+    }
+
+    /// Returns the number of decimal digits, which is 0 for zero.
+    pub fn count_digits(&self) -> i32 {
+        match self {
+            Small(value) => value.unsigned_abs().checked_ilog10().map_or(0, |log| log as i32 + 1),
+            Large(value) => {
+                let estimate = (value.bits() as f64 * std::f64::consts::LOG10_2) as u32;
+                estimate as i32 + i32::from(self.abs() >= Self::get_power_of_ten(estimate))
+            }
+        }
+    }
+
+    /// Calls `consume` with the decimal digits of the absolute value.
+    pub fn with_digits<T>(&self, consume: impl FnOnce(&str) -> T) -> T {
+        match self {
+            Small(value) => match u64::try_from(value.unsigned_abs()) {
+                Ok(magnitude) => consume(itoa::Buffer::new().format(magnitude)),
+                Err(_) => consume(itoa::Buffer::new().format(value.unsigned_abs())),
+            },
+            Large(value) => consume(&value.magnitude().to_string()),
+        }
+    }
+
+    /// Multiplies by `10^exponent`, truncating toward zero if `exponent` is negative.
+    pub fn shift(&self, exponent: i32) -> Self {
+        match exponent {
+            0 => self.clone(),
+            1.. => self * &Self::get_power_of_ten(exponent.unsigned_abs()),
+            _ => self / &Self::get_power_of_ten(exponent.unsigned_abs()),
+        }
+    }
+
+    /// Divides by a non-zero `divisor`, rounding half away from zero.
+    pub fn divide_rounded(&self, divisor: &Self) -> Self {
+        let doubled_quotient = &(self + self) / divisor;
+        &(&doubled_quotient + &Small(doubled_quotient.get_sign() as i128)) / &Small(2)
+    }
+}
+
+macro_rules! implement_operators {
+    ($($trait:ident $method:ident $checked_method:ident;)+) => {$(
+        impl $trait for &Coefficient {
+            type Output = Coefficient;
+
+            fn $method(self, other: Self) -> Coefficient {
+                if let (Small(left), Small(right)) = (self, other)
+                    && let Some(result) = left.$checked_method(*right)
+                {
+                    return Small(result);
+                }
+                self.to_big().as_ref().$method(other.to_big().as_ref()).into()
+            }
+        }
+    )+};
+}
+
+implement_operators! {
+    Add add checked_add;
+    Sub sub checked_sub;
+    Mul mul checked_mul;
+    Div div checked_div;
+    Rem rem checked_rem;
+}
+
+impl Neg for &Coefficient {
+    type Output = Coefficient;
+
+    fn neg(self) -> Coefficient {
+        &Small(0) - self
+    }
+}
+
+impl Ord for Coefficient {
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Small(left), Small(right)) => left.cmp(right),
+            _ => self.to_big().cmp(&other.to_big()),
+        }
+    }
+}
+
+impl PartialOrd for Coefficient {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

@@ -1,0 +1,254 @@
+//! Regular expression operators and functions. Matching takes linear time.
+//!
+//! PostgreSQL selects the longest match and the engine the first in pattern order. Whether a match
+//! exists is the same for both. A function that returns matched text also computes the longest
+//! match, and fails with 0A000 in the rare case that the two differ.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use regex_automata::meta::{Config, Regex};
+use regex_automata::util::captures::Captures;
+use regex_automata::{Anchored, Input, MatchKind, Span};
+
+use super::regex_syntax::{Translation, create_syntax_error, translate};
+use crate::function::into_rows;
+use crate::function::registry::Registry;
+use crate::value::check_value_size;
+use crate::{SqlError, SqlResult, Value};
+
+const CACHE_CAPACITY: usize = 32;
+/// With the capacity, this bounds the memory of a thread's cache.
+const MAX_AUTOMATON_BYTES: usize = 256 << 10;
+
+thread_local! {
+    static CACHE: RefCell<VecDeque<Rc<Pattern>>> = const { RefCell::new(VecDeque::new()) };
+}
+
+struct Pattern {
+    source: String,
+    ignores_case: bool,
+    first_match: Regex,
+    longest_match: Regex,
+    has_greedy_part: bool,
+    has_lazy_part: bool,
+}
+
+impl Pattern {
+    fn get_cached(source: &str, ignores_case: bool) -> SqlResult<Rc<Self>> {
+        CACHE.with_borrow_mut(|cache| {
+            let is_same =
+                |entry: &&Rc<Self>| entry.source == source && entry.ignores_case == ignores_case;
+            if let Some(pattern) = cache.iter().find(is_same) {
+                return Ok(Rc::clone(pattern));
+            }
+            let pattern = Rc::new(Self::compile(source, ignores_case)?);
+            cache.truncate(CACHE_CAPACITY - 1);
+            cache.push_front(Rc::clone(&pattern));
+            Ok(pattern)
+        })
+    }
+
+    fn compile(source: &str, ignores_case: bool) -> SqlResult<Self> {
+        let Translation { pattern, has_greedy_part, has_lazy_part } =
+            translate(source, ignores_case)?;
+        let build = |match_kind| {
+            let config = Config::new()
+                .match_kind(match_kind)
+                .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
+                .hybrid_cache_capacity(MAX_AUTOMATON_BYTES);
+            // The nesting limit bounds the stack that compilation uses.
+            let syntax = regex_automata::util::syntax::Config::new().nest_limit(50);
+            Regex::builder().configure(config).syntax(syntax).build(&pattern).map_err(|error| {
+                match error.size_limit() {
+                    Some(_) => SqlError::unsupported("a regular expression of this size"),
+                    None => create_syntax_error(format_args!("\"{source}\"")),
+                }
+            })
+        };
+        let (first_match, longest_match) =
+            (build(MatchKind::LeftmostFirst)?, build(MatchKind::All)?);
+        let source = source.to_owned();
+        Ok(Self {
+            source,
+            ignores_case,
+            first_match,
+            longest_match,
+            has_greedy_part,
+            has_lazy_part,
+        })
+    }
+
+    /// Returns the first match that starts at or after the byte offset `start`.
+    fn find_match(&self, text: &str, start: usize) -> SqlResult<Option<(Span, Captures)>> {
+        let mut captures = self.first_match.create_captures();
+        self.first_match.search_captures(&Input::new(text).range(start..), &mut captures);
+        let Some(span) = captures.get_group(0) else { return Ok(None) };
+        let anchored = Input::new(text).range(span.start..).anchored(Anchored::Yes);
+        let is_same_match = if self.has_lazy_part {
+            !self.has_greedy_part
+        } else {
+            self.longest_match.search_half(&anchored).is_some_and(|end| end.offset() == span.end)
+        };
+        if !is_same_match {
+            let feature = format_args!("extracting an ambiguous match of \"{}\"", self.source);
+            return Err(SqlError::unsupported(feature));
+        }
+        Ok(Some((span, captures)))
+    }
+}
+
+/// Returns the first match, or all of them with the flag `g`. An empty match may directly follow
+/// another match.
+fn find_matches(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<(Span, Captures)>> {
+    let pattern = Pattern::get_cached(pattern, flags.ignores_case)?;
+    let (mut matches, mut start) = (Vec::new(), 0);
+    while let Some((span, captures)) = pattern.find_match(text, start)? {
+        matches.push((span, captures));
+        if !flags.is_global || span.start == text.len() {
+            break;
+        }
+        start = if span.is_empty() { text.ceil_char_boundary(span.end + 1) } else { span.end };
+    }
+    Ok(matches)
+}
+
+#[derive(Clone, Copy, Default)]
+struct Flags {
+    ignores_case: bool,
+    is_global: bool,
+}
+
+impl Flags {
+    fn parse(letters: &str) -> SqlResult<Self> {
+        letters.chars().try_fold(Self::default(), |flags, letter| match letter {
+            'g' => Ok(Self { is_global: true, ..flags }),
+            'i' | 'c' => Ok(Self { ignores_case: letter == 'i', ..flags }),
+            's' | 't' => Ok(flags),
+            'b' | 'e' | 'm' | 'n' | 'p' | 'q' | 'w' | 'x' => {
+                Err(SqlError::unsupported(format_args!("regular expression option \"{letter}\"")))
+            }
+            _ => Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "invalid regular expression option: \"{letter}\""
+            )),
+        })
+    }
+
+    /// Parses the flags of a function that decides itself whether to find all matches.
+    fn parse_with_scope(letters: &str, is_global: bool) -> SqlResult<Self> {
+        match Self::parse(letters)? {
+            Self { is_global: true, .. } => Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "the function does not support the \"global\" option"
+            )),
+            flags => Ok(Self { is_global, ..flags }),
+        }
+    }
+}
+
+fn is_match(text: &str, pattern: &str, ignores_case: bool) -> SqlResult<bool> {
+    Ok(Pattern::get_cached(pattern, ignores_case)?.first_match.is_match(text))
+}
+
+/// Returns, for each match, its groups, or the whole match if the pattern has none.
+fn extract_groups(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<Vec<Value>>> {
+    let to_values = |(_, captures): (Span, Captures)| {
+        let groups = captures.iter().skip(usize::from(captures.group_len() > 1));
+        groups.map(|span| span.map_or(Value::Null, |span| text[span].into())).collect()
+    };
+    Ok(find_matches(text, pattern, flags)?.into_iter().map(to_values).collect())
+}
+
+fn extract_first_group(text: &str, pattern: &str) -> SqlResult<Option<String>> {
+    let groups = extract_groups(text, pattern, Flags::default())?.concat();
+    Ok(groups.first().and_then(Value::as_str).map(str::to_owned))
+}
+
+fn replace_matches(
+    text: &str,
+    pattern: &str,
+    replacement: &str,
+    flags: Flags,
+) -> SqlResult<String> {
+    let (mut output, mut position) = (String::new(), 0);
+    for (span, captures) in find_matches(text, pattern, flags)? {
+        output += &text[position..span.start];
+        position = span.end;
+        let mut characters = replacement.chars().peekable();
+        while let Some(character) = characters.next() {
+            let is_escaped =
+                |next: &char| character == '\\' && matches!(next, '1'..='9' | '&' | '\\');
+            match characters.next_if(is_escaped) {
+                None | Some('\\') => output.push(character),
+                Some(reference) => {
+                    let group = captures.get_group(reference.to_digit(10).unwrap_or(0) as usize);
+                    output += group.map_or("", |span| &text[span]);
+                }
+            }
+            check_value_size(output.len())?;
+        }
+    }
+    Ok(output + &text[position..])
+}
+
+/// An empty match at either end of `text`, or directly after another match, does not split.
+fn split_text(text: &str, pattern: &str, flags: &str) -> SqlResult<Vec<Value>> {
+    let (mut fields, mut position) = (Vec::new(), 0);
+    for (span, _) in find_matches(text, pattern, Flags::parse_with_scope(flags, true)?)? {
+        if span.start < text.len() && span.end > position {
+            fields.push(text[position..span.start].into());
+            position = span.end;
+        }
+    }
+    fields.push(text[position..].into());
+    Ok(fields)
+}
+
+pub(super) fn register_functions(registry: &mut Registry) {
+    macro_rules! define_operators {
+        ($($type:ident),+) => {$(define_functions! { registry;
+            "~"(text: $type, pattern: Text) -> Bool = is_match(text, pattern, false)?;
+            "!~"(text: $type, pattern: Text) -> Bool = !is_match(text, pattern, false)?;
+            "~*"(text: $type, pattern: Text) -> Bool = is_match(text, pattern, true)?;
+            "!~*"(text: $type, pattern: Text) -> Bool = !is_match(text, pattern, true)?;
+        })+};
+    }
+    define_operators!(Text, Bpchar, Name);
+    define_functions! { registry;
+        "regexp_like"(text: Text, pattern: Text) -> Bool = is_match(text, pattern, false)?;
+        "regexp_like"(text: Text, pattern: Text, flags: Text) -> Bool =
+            is_match(text, pattern, Flags::parse_with_scope(flags, false)?.ignores_case)?;
+        "substring"(text: Text, pattern: Text) -> Nullable<Text> =
+            extract_first_group(text, pattern)?;
+        "regexp_substr"(text: Text, pattern: Text) -> Nullable<Text> =
+            find_matches(text, pattern, Flags::default())?.pop().map(|(span, _)| &text[span]);
+        "regexp_count"(text: Text, pattern: Text) -> Int4 =
+            find_matches(text, pattern, Flags::parse("g")?)?.len();
+        "regexp_match"(text: Text, pattern: Text) -> Nullable<TextArray> =
+            extract_groups(text, pattern, Flags::default())?.pop();
+        "regexp_match"(text: Text, pattern: Text, flags: Text) -> Nullable<TextArray> =
+            extract_groups(text, pattern, Flags::parse_with_scope(flags, false)?)?.pop();
+        "regexp_replace"(text: Text, pattern: Text, replacement: Text) -> Text =
+            replace_matches(text, pattern, replacement, Flags::default())?;
+        "regexp_replace"(text: Text, pattern: Text, replacement: Text, flags: Text) -> Text =
+            replace_matches(text, pattern, replacement, Flags::parse(flags)?)?;
+        "regexp_split_to_array"(text: Text, pattern: Text) -> TextArray =
+            split_text(text, pattern, "")?;
+        "regexp_split_to_array"(text: Text, pattern: Text, flags: Text) -> TextArray =
+            split_text(text, pattern, flags)?;
+    }
+    define_set_functions! { registry, context;
+        "regexp_matches"(text: Text, pattern: Text) -> TextArray = into_rows(
+            extract_groups(text, pattern, Flags::default())?.into_iter().map(Value::Array),
+        );
+        "regexp_matches"(text: Text, pattern: Text, flags: Text) -> TextArray = into_rows(
+            extract_groups(text, pattern, Flags::parse(flags)?)?.into_iter().map(Value::Array),
+        );
+        "regexp_split_to_table"(text: Text, pattern: Text) -> Text =
+            into_rows(split_text(text, pattern, "")?);
+        "regexp_split_to_table"(text: Text, pattern: Text, flags: Text) -> Text =
+            into_rows(split_text(text, pattern, flags)?);
+    }
+}
