@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use celldb_config::RegionConfig;
-use celldb_control::{Operation, apply_operation, list_databases};
+use celldb_control::{Operation, apply_operation, create_certificates, list_databases};
 use celldb_launcher::{LaunchOptions, LocalRegion};
 use clap::value_parser;
 use tokio::signal::unix::{SignalKind, signal};
@@ -33,6 +33,9 @@ pub struct DevArgs {
     /// Give each node of a new region its own loopback address, 127.0.ZONE.N, for packet filters
     #[arg(long)]
     distinct_addresses: bool,
+    /// Create certificates in DIR/tls, and require TLS between nodes and from clients
+    #[arg(long)]
+    tls: bool,
 }
 
 pub async fn run(arguments: DevArgs) -> anyhow::Result<()> {
@@ -71,6 +74,7 @@ fn spawn_region(arguments: &DevArgs) -> anyhow::Result<LocalRegion> {
     let mut options = LaunchOptions::new(env::current_exe()?, &arguments.data_dir);
     options.layout.cell_count = arguments.cells.unwrap_or(1);
     options.layout.has_distinct_addresses = arguments.distinct_addresses;
+    options.layout.has_routers = true;
     options.base_port = arguments.base_port;
     // Like a real region, the nodes depend on no other process, not even on this one.
     options.kills_orphans = false;
@@ -82,6 +86,10 @@ fn spawn_region(arguments: &DevArgs) -> anyhow::Result<LocalRegion> {
         );
         for settings in config.cells.iter_mut().map(|cell| &mut cell.settings) {
             settings.compute_cache_mib = arguments.cache_mib.unwrap_or(settings.compute_cache_mib);
+        }
+        if arguments.tls {
+            config.security.tls_dir = Some(arguments.data_dir.canonicalize()?.join("tls"));
+            create_certificates(config)?;
         }
         Ok(())
     })

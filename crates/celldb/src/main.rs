@@ -1,9 +1,13 @@
 //! The `celldb` command line.
 
+mod certs;
+mod config;
 mod config_option;
 mod db;
 mod dev;
+mod drain;
 mod node;
+mod plan;
 mod status;
 mod table;
 
@@ -40,6 +44,16 @@ enum Command {
     Bench(celldb_bench::BenchArgs),
     /// Check client histories for strict serializability, against URLs or under injected faults
     Verify(celldb_bench::VerifyArgs),
+    /// Move every database off compute nodes, for maintenance
+    Drain(drain::DrainArgs),
+    /// Let drained compute nodes take their databases back
+    Undrain(drain::DrainArgs),
+    /// Check a configuration, or add its new nodes to the running cells
+    Config(config::ConfigArgs),
+    /// Size a fixed pool for a workload
+    Plan(plan::PlanArgs),
+    /// Create the certificates for TLS
+    Certs(certs::CertsArgs),
 }
 
 fn main() -> ExitCode {
@@ -66,6 +80,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => run_event_loop(node::run(arguments)),
         Command::Db(arguments) => run_event_loop(db::run(arguments)),
         Command::Status(arguments) => run_event_loop(status::run(arguments)),
+        Command::Drain(arguments) => run_event_loop(drain::run(arguments, true)),
+        Command::Undrain(arguments) => run_event_loop(drain::run(arguments, false)),
+        Command::Config(arguments) => run_event_loop(config::run(arguments)),
+        Command::Plan(arguments) => plan::run(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::Certs(arguments) => certs::run(&arguments).map(|()| ExitCode::SUCCESS),
     }
 }
 

@@ -39,10 +39,12 @@ pub async fn run(arguments: NodeArgs) -> anyhow::Result<()> {
     let _lock = lock_data_dir(process.data_dir)?;
     start_logging(arguments.log_format);
     abort_on_panic();
+    celldb_transport::start_monitoring(&process)?;
     tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");
     match role {
         Role::Log => celldb_log_node::run(config, name).await,
         Role::Gateway => celldb_gateway::run(config, name).await,
+        Role::Router => celldb_router::run(config, name).await,
         Role::Control => celldb_control::run(config, name).await,
         _ => bail!("this build cannot run the role {role}"),
     }

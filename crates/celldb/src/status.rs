@@ -55,15 +55,16 @@ fn format_cell(cell: &CellStatus) -> String {
     let repairing_count = cell.groups.iter().filter(|group| group.is_repairing).count();
     let summary = match cell.map_version {
         Some(_) => format!(
-            "databases: {}, groups with an owner: {owned_count}/{}, in repair: {repairing_count}",
+            "databases: {}/{}, groups with an owner: {owned_count}/{}, in repair: {repairing_count}",
             cell.database_count,
+            cell.database_limit,
             cell.groups.len()
         ),
         None => "no log node serves the cell map".to_owned(),
     };
     let header = ["ZONE", "NODES UP", "SURVIVES ITS LOSS", "CPU HEADROOM WITHOUT IT"];
     let zones = format_table(header, cell.zones.iter().map(format_zone));
-    format!("{} is {}; {summary}\n{zones}", cell.name, format!("{:?}", cell.health).to_lowercase())
+    format!("{} is {}; {summary}\n{zones}", cell.name, cell.health)
 }
 
 fn format_zone(zone: &ZoneStatus) -> [String; 4] {

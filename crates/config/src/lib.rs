@@ -4,6 +4,7 @@
 //! validated configuration.
 
 mod address;
+mod file;
 mod local;
 mod process;
 mod region;
@@ -13,6 +14,7 @@ mod settings;
 mod validation;
 
 pub use address::{Address, AddressError};
+pub use file::write_private_file;
 pub use local::{LocalLayout, PortReservation};
 pub use process::Process;
 pub use region::{CellConfig, ConfigError, ControlConfig, NodeConfig, RegionConfig, RouterConfig};

@@ -9,8 +9,8 @@ use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 
 use crate::{
-    Address, CellConfig, CellSettings, ControlConfig, NodeConfig, RegionConfig, Secret,
-    SecurityConfig,
+    Address, CellConfig, CellSettings, ControlConfig, NodeConfig, RegionConfig, RouterConfig,
+    Secret, SecurityConfig,
 };
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
@@ -25,6 +25,8 @@ pub struct LocalLayout {
     pub log_nodes_per_zone: u16,
     pub compute_nodes_per_zone: u16,
     pub gateways_per_zone: u16,
+    /// Whether each zone has a router.
+    pub has_routers: bool,
     /// Gives each zone the subnet 127.0.Z.0/24 (Z from 1 to 3) and each of its nodes an address of
     /// its own, so that packet filters can tell them apart. Control stays on 127.0.0.1.
     pub has_distinct_addresses: bool,
@@ -40,6 +42,7 @@ impl Default for LocalLayout {
             log_nodes_per_zone: 3,
             compute_nodes_per_zone: if core_count >= 8 { 2 } else { 1 },
             gateways_per_zone: 1,
+            has_routers: false,
             has_distinct_addresses: false,
             settings: CellSettings::default(),
         }
@@ -51,7 +54,8 @@ impl LocalLayout {
     pub fn get_port_count(&self) -> u16 {
         let per_zone =
             self.log_nodes_per_zone + self.compute_nodes_per_zone + 2 * self.gateways_per_zone;
-        1 + self.cell_count * per_zone * ZONES.len() as u16
+        let per_router = if self.has_routers { 2 + self.cell_count } else { 0 };
+        1 + (self.cell_count * per_zone + per_router) * ZONES.len() as u16
     }
 
     /// Returns a configuration with new secrets. Its nodes are named like `cell1-log-a1`.
@@ -63,8 +67,12 @@ impl LocalLayout {
             ports: base_port..=u16::MAX,
             host_counts: self.has_distinct_addresses.then_some([0; ZONES.len()]),
         };
-        let cells = (1..=self.cell_count)
+        let cells: Vec<_> = (1..=self.cell_count)
             .map(|number| self.build_cell(format!("cell{number}"), data_dir, &mut allocator))
+            .collect();
+        let router_zones = 0..if self.has_routers { ZONES.len() } else { 0 };
+        let routers = router_zones
+            .map(|zone_index| build_router(zone_index, &cells, data_dir, &mut allocator))
             .collect();
         RegionConfig {
             zones: ZONES.map(String::from).into(),
@@ -76,7 +84,7 @@ impl LocalLayout {
                 data_dir: data_dir.join("control"),
                 secret: Secret::generate(),
             },
-            routers: Vec::new(),
+            routers,
             cells,
         }
     }
@@ -111,6 +119,27 @@ impl LocalLayout {
             }
         }
         CellConfig { name, secret: Secret::generate(), settings: self.settings.clone(), nodes }
+    }
+}
+
+fn build_router(
+    zone_index: usize,
+    cells: &[CellConfig],
+    data_dir: &Path,
+    allocator: &mut AddressAllocator,
+) -> RouterConfig {
+    let name = format!("router-{}", ZONES[zone_index]);
+    let host = allocator.allocate_host(zone_index);
+    RouterConfig {
+        zone: ZONES[zone_index].to_owned(),
+        address: allocator.allocate_port(host),
+        client_address: allocator.allocate_port(host),
+        cell_addresses: cells
+            .iter()
+            .map(|cell| (cell.name.clone(), allocator.allocate_port(host)))
+            .collect(),
+        data_dir: data_dir.join(&name),
+        name,
     }
 }
 

@@ -24,6 +24,16 @@ pub struct CellSettings {
     pub max_client_connections: u32,
     /// Client connections that each gateway accepts for one database.
     pub max_database_connections: u32,
+    /// For the capacity check: memory of each compute node for sessions, besides its page cache.
+    pub session_memory_mib: u64,
+    /// For the capacity check: disk space of each log node for pages, besides its log.
+    pub page_disk_mib: u64,
+    /// For the capacity check: the peak request rate of an average database.
+    pub planned_requests_per_second: f64,
+    /// For the capacity check: the open connections of an average database.
+    pub planned_connections: f64,
+    /// For the capacity check: the size of an average database.
+    pub planned_size_mib: f64,
 }
 
 impl Default for CellSettings {
@@ -36,6 +46,11 @@ impl Default for CellSettings {
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,
             max_database_connections: 2_000,
+            session_memory_mib: 1024,
+            page_disk_mib: 128 * 1024,
+            planned_requests_per_second: 1.0,
+            planned_connections: 2.0,
+            planned_size_mib: 10.0,
         }
     }
 }
@@ -67,6 +82,17 @@ impl CellSettings {
             ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
             ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),
+            ("session_memory_mib", self.session_memory_mib, 1..=1 << 24),
+            ("page_disk_mib", self.page_disk_mib, 1..=1 << 42),
+        ]
+    }
+
+    /// Returns the name and value of each setting that may be any non-negative number.
+    pub(crate) fn list_averages(&self) -> [(&'static str, f64); 3] {
+        [
+            ("planned_requests_per_second", self.planned_requests_per_second),
+            ("planned_connections", self.planned_connections),
+            ("planned_size_mib", self.planned_size_mib),
         ]
     }
 }

@@ -53,6 +53,8 @@ pub enum ValidationError {
     TooFewNodes { cell: String, zone: String, role: Role, count: usize, min_count: usize },
     #[error("{setting} of {cell} is {value}, but must be from {min} to {max}")]
     Setting { cell: String, setting: &'static str, value: u64, min: u64, max: u64 },
+    #[error("{setting} of {cell} must be a finite number that is not negative")]
+    Average { cell: String, setting: &'static str },
 }
 
 impl RegionConfig {
@@ -105,6 +107,11 @@ impl RegionConfig {
             if !range.contains(&value) {
                 let (cell, (min, max)) = (cell.name.clone(), range.into_inner());
                 return Err(ValidationError::Setting { cell, setting, value, min, max });
+            }
+        }
+        for (setting, value) in cell.settings.list_averages() {
+            if !value.is_finite() || value.is_sign_negative() {
+                return Err(ValidationError::Average { cell: cell.name.clone(), setting });
             }
         }
         Ok(())

@@ -32,7 +32,7 @@ fn round_trips_and_resolves_relative_paths() {
 
 #[test]
 fn uses_exactly_the_announced_ports() {
-    let layout = LocalLayout { cell_count: 3, ..LocalLayout::default() };
+    let layout = LocalLayout { cell_count: 3, has_routers: true, ..LocalLayout::default() };
     let config = layout.build_config(Path::new("data"), 7000);
     let mut ports: Vec<_> = config.list_addresses().map(|(address, _)| address.port).collect();
     ports.sort_unstable();

@@ -11,20 +11,25 @@ use celldb_protocol::CellMap;
 use celldb_protocol::admin::AdminMessage;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapChange;
-use celldb_transport::{Channel, MapClient, MapClientError, MapSubscription, Network};
+use celldb_protocol::routing::{CellRoutes, RouterMessage};
+use celldb_transport::{
+    Channel, MapClient, MapClientError, MapSubscription, Network, SOLE_NODE_ID,
+};
 use futures_util::future::join_all;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Long enough for the cell map to fail over to another log node.
 pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(15);
 /// A node that takes longer is treated as down. It fetches the map by itself when it returns.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct CellHandle {
     pub config: CellConfig,
     network: Network,
     subscription: MapSubscription,
+    routers: Vec<Network>,
     /// Whether `subscription` has every change that an earlier control process made.
     is_current: Cell<bool>,
 }
@@ -33,13 +38,17 @@ impl CellHandle {
     pub fn start(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<Rc<Self>> {
         let network = Network::connect(config, &cell.name)?;
         let subscription = MapSubscription::start(&network)?;
+        let routers =
+            config.routers.iter().map(|router| Network::connect_to_process(config, &router.name));
+        let routers = routers.collect::<Result<_, _>>()?;
         let handle = Rc::new(Self {
             config: cell.clone(),
             network,
             subscription,
+            routers,
             is_current: Cell::new(false),
         });
-        spawn_local(Rc::clone(&handle).catch_up());
+        spawn_local(Rc::clone(&handle).follow_cell());
         Ok(handle)
     }
 
@@ -48,7 +57,7 @@ impl CellHandle {
         self.subscription.get_map().filter(|_| self.is_current.get())
     }
 
-    /// Commits `changes` in order. Returns once control and the cell's live nodes have them.
+    /// Commits `changes` in order. Returns once the live routers and the cell's live nodes know.
     pub async fn change_map(&self, changes: Vec<MapChange>) -> anyhow::Result<()> {
         let mut client = MapClient::new(&self.network);
         let mut version = 0;
@@ -60,14 +69,51 @@ impl CellHandle {
                 Err(error) => bail!("{name}: {error}; the change may still take effect"),
             };
         }
-        let own_copy = timeout(MAP_TIMEOUT, self.subscription.wait_for_version(version));
-        let (_, own_copy) = tokio::join!(wait_for_map_delivery(&self.network, version), own_copy);
-        own_copy
-            .ok()
-            .with_context(|| format!("{name} committed the change, but then stopped answering"))
+        let update_routers = async {
+            let result = timeout(MAP_TIMEOUT, self.subscription.wait_for_version(version)).await;
+            self.update_routers().await;
+            result
+                .with_context(|| format!("{name} committed the change, but then stopped answering"))
+        };
+        tokio::join!(wait_for_map_delivery(&self.network, version), update_routers).1
     }
 
-    async fn catch_up(self: Rc<Self>) {
+    async fn follow_cell(self: Rc<Self>) {
+        self.catch_up().await;
+        loop {
+            self.update_routers().await;
+            sleep(ROUTER_UPDATE_INTERVAL).await;
+        }
+    }
+
+    /// A router that does not answer gets the table in a later round.
+    async fn update_routers(&self) {
+        if let Some(map) = self.subscription.get_map() {
+            join_all(self.routers.iter().map(|router| self.update_router(router, &map))).await;
+        }
+    }
+
+    async fn update_router(&self, router: &Network, map: &CellMap) {
+        let send = async |request| {
+            router.send_request(SOLE_NODE_ID, Channel::Control, &request, DELIVERY_TIMEOUT).await
+        };
+        let cell = self.config.name.clone();
+        if let Ok(RouterMessage::Version(version)) =
+            send(RouterMessage::GetVersion { cell: cell.clone() }).await
+            && version < map.version
+        {
+            let names = map.databases.values().map(|entry| entry.name.clone()).collect();
+            drop(
+                send(RouterMessage::Update {
+                    cell,
+                    routes: CellRoutes { version: map.version, names },
+                })
+                .await,
+            );
+        }
+    }
+
+    async fn catch_up(&self) {
         let mut client = MapClient::new(&self.network);
         loop {
             match client.change_map(MapChange::ReadVersion, MAP_TIMEOUT).await {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use celldb_config::RegionConfig;
-use celldb_transport::{CONTROL_NODE_ID, Channel, Network, run_on_event_loop};
+use celldb_transport::{Channel, Network, SOLE_NODE_ID, run_on_event_loop};
 
 use crate::api::{ControlMessage, Reply, Request};
 use crate::{DatabaseListing, MAX_NAMES_PER_REQUEST, Operation};
@@ -46,10 +46,10 @@ pub async fn list_databases(config: &RegionConfig) -> anyhow::Result<DatabaseLis
 }
 
 async fn send_request(config: &RegionConfig, request: Request) -> anyhow::Result<Reply> {
-    let network = Network::connect_to_control(config)?;
+    let network = Network::connect_to_process(config, &config.control.name)?;
     let request = ControlMessage::Request(request);
     let reply = run_on_event_loop(async move || {
-        network.send_request(CONTROL_NODE_ID, Channel::Control, &request, REQUEST_TIMEOUT).await
+        network.send_request(SOLE_NODE_ID, Channel::Control, &request, REQUEST_TIMEOUT).await
     });
     let reply = reply
         .await?

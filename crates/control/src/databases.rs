@@ -1,6 +1,7 @@
 //! Control's operations on the databases of a region.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cell::{CellHandle, MAP_TIMEOUT};
 use crate::credentials::{build_url, compute_verifiers};
-use crate::{DatabaseListing, DatabaseLocation};
+use crate::{DatabaseListing, DatabaseLocation, compute_database_limit};
 
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -68,7 +69,7 @@ impl Databases {
         DatabaseListing { databases, unreachable_cells: self.list_unreachable_cells() }
     }
 
-    /// Creates the databases in `cell_name`, or else in the cells that have the fewest.
+    /// Creates the databases in `cell_name`, or else in the cells that have the most room.
     pub async fn create(
         &self,
         cell_name: Option<&str>,
@@ -145,13 +146,23 @@ impl Databases {
         database_count: usize,
     ) -> anyhow::Result<Vec<usize>> {
         cell_name.map(|name| self.config.get_cell(name)).transpose()?;
+        let limits: Vec<_> = self
+            .cells
+            .iter()
+            .map(|cell| compute_database_limit(&self.config, &cell.config))
+            .collect();
         let mut counts: Vec<_> = self.list_maps().map(|(_, map)| map.databases.len()).collect();
         self.pending_names.borrow().values().for_each(|&cell_index| counts[cell_index] += 1);
         let is_eligible =
             |&index: &usize| cell_name.is_none_or(|name| name == self.cells[index].config.name);
         let choose = |_| {
-            let index = (0..counts.len()).filter(is_eligible).min_by_key(|&index| counts[index]);
+            let get_room =
+                |index: usize| limits[index].database_count.saturating_sub(counts[index]);
+            let index =
+                (0..counts.len()).filter(is_eligible).min_by_key(|&index| Reverse(get_room(index)));
             let index = index.context("the region has no cell")?;
+            let name = &self.cells[index].config.name;
+            ensure!(get_room(index) > 0, "the pool is full: {name} has {}", limits[index]);
             counts[index] += 1;
             Ok(index)
         };

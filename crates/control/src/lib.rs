@@ -5,15 +5,22 @@
 //! maintenance functions talk to the cells directly, so they work while control is down.
 
 mod api;
+mod capacity;
 mod cell;
+mod certificates;
 mod client;
 mod credentials;
 mod databases;
+mod maintenance;
+mod monitor;
 mod server;
 pub mod status;
 
 pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
+pub use capacity::{compute_database_limit, get_node_resources};
 pub use cell::wait_for_map_delivery;
+pub use certificates::create_certificates;
 pub use client::{apply_operation, create_databases, list_databases};
+pub use maintenance::{add_configured_nodes, set_drained};
 pub use server::run;
 pub use status::get_status;

@@ -1,12 +1,11 @@
 //! The files of a local region's data directory.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use celldb_config::RegionConfig;
+use celldb_config::{RegionConfig, write_private_file};
 
 /// The configuration for commands and for the user to edit. It is written once the region serves.
 pub const CONFIG_FILE_NAME: &str = "region.toml";
@@ -50,11 +49,14 @@ impl RegionDirectory {
         for entry in config.list_paths_mut() {
             *entry = entry.strip_prefix(&self.path).unwrap_or(entry).to_owned();
         }
-        write_private_file(path, config.to_toml()?.as_bytes())
+        Ok(write_private_file(path, config.to_toml()?.as_bytes())?)
     }
 
     pub fn write_node_list(&self, nodes: &impl serde::Serialize) -> anyhow::Result<()> {
-        write_private_file(&self.path.join(NODE_LIST_FILE_NAME), &serde_json::to_vec_pretty(nodes)?)
+        Ok(write_private_file(
+            &self.path.join(NODE_LIST_FILE_NAME),
+            &serde_json::to_vec_pretty(nodes)?,
+        )?)
     }
 
     pub fn get_config_path(&self) -> PathBuf {
@@ -68,21 +70,4 @@ impl RegionDirectory {
     pub fn get_log_path(&self, node_name: &str) -> PathBuf {
         self.path.join(LOG_DIRECTORY_NAME).join(format!("{node_name}.log"))
     }
-}
-
-/// Atomically replaces `path` with a file that only its owner can read.
-pub fn write_private_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
-    let write = || {
-        let temporary_path = path.with_added_extension("tmp");
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&temporary_path)?;
-        file.write_all(content)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

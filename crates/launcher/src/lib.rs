@@ -5,5 +5,5 @@ mod process;
 mod region;
 
 pub use celldb_config::LocalLayout;
-pub use directory::{CONFIG_FILE_NAME, write_private_file};
+pub use directory::CONFIG_FILE_NAME;
 pub use region::{LaunchOptions, LocalNode, LocalRegion};

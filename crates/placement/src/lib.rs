@@ -2,6 +2,7 @@
 //!
 //! Every function is deterministic, so nodes that start from the same input agree on the result.
 
+pub mod capacity;
 mod change;
 mod layout;
 mod repair;

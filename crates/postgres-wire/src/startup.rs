@@ -11,6 +11,9 @@ const CANCEL_CODE: i32 = 80_877_102;
 const TLS_CODE: i32 = 80_877_103;
 const GSS_ENCRYPTION_CODE: i32 = 80_877_104;
 
+/// The encoding of [`StartupPacket::TlsRequest`]: its length and its code.
+pub const TLS_REQUEST: [u8; 8] = (8 << 32 | TLS_CODE as u64).to_be_bytes();
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StartupPacket {
     TlsRequest,

@@ -13,6 +13,7 @@ pub mod map;
 pub mod map_service;
 pub mod page;
 mod record;
+pub mod routing;
 pub mod session;
 pub mod transfer;
 

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use celldb_config::{Address, CellConfig, RegionConfig, Secret};
+use celldb_config::{Address, CellConfig, Process, RegionConfig, Secret};
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use ring::hmac;
 
 use crate::tls::{TlsContext, TlsError};
 
-/// The only peer of [`Network::connect_to_control`](crate::Network::connect_to_control).
-pub const CONTROL_NODE_ID: NodeId = NodeId(0);
+/// The identifier of a router or of control, each of which is the only node of its realm.
+pub const SOLE_NODE_ID: NodeId = NodeId(0);
 
-/// A group of processes that share a secret: one cell, or control.
+/// A group of processes that share a secret: one cell, one router, or control.
 ///
 /// The peers of a cell's realm are that cell's nodes only. A serving node therefore has no address
 /// with which it could dial control or another cell.
@@ -40,10 +40,11 @@ impl Realm {
         Self::new(format!("cell {}", cell.name), &cell.secret, peers.collect())
     }
 
-    pub fn from_control(config: &RegionConfig) -> Self {
-        let (name, address) = (config.control.name.clone(), config.control.address.clone());
-        let peers = [(CONTROL_NODE_ID, Peer { name, role: Role::Control, address })];
-        Self::new("control".to_owned(), &config.control.secret, peers.into())
+    pub fn from_process(config: &RegionConfig, process: &Process) -> Self {
+        let name = process.name.to_owned();
+        let peer =
+            Peer { name: name.clone(), role: process.role, address: process.address.clone() };
+        Self::new(name, &config.control.secret, [(SOLE_NODE_ID, peer)].into())
     }
 
     fn new(name: String, secret: &Secret, peers: BTreeMap<NodeId, Peer>) -> Self {

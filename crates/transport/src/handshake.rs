@@ -24,10 +24,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::rustls::pki_types::ServerName;
 
 use crate::endpoint::{Endpoint, Peer};
-use crate::{Channel, get_certificate_name, socket};
+use crate::{Channel, socket};
 
 /// Bounds each side's handshake. A paused peer's kernel accepts connections that never answer.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -135,10 +134,7 @@ pub(crate) async fn dial(
     let mut socket = socket::connect(&peer.address, endpoint.source_ip).await?;
     Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
     let mut stream: Stream = match &endpoint.tls {
-        Some(tls) => {
-            let name = ServerName::try_from(get_certificate_name(&peer.name));
-            Box::new(tls.connector.connect(name.map_err(io::Error::other)?, socket).await?)
-        }
+        Some(tls) => Box::new(tls.connect(&peer.name, socket).await?),
         None => Box::new(socket),
     };
 

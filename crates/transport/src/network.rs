@@ -3,31 +3,29 @@
 use std::net::TcpListener;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
 use std::{array, io};
 
 use celldb_config::{ConfigError, RegionConfig};
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinSet, spawn_local};
-use tokio::time::{sleep, timeout};
-use tracing::{debug, warn};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+use tracing::debug;
 
 use crate::admin::{self, MapVersions};
 use crate::endpoint::{Endpoint, Realm};
 use crate::handshake::{HANDSHAKE_TIMEOUT, HandshakeError, Preamble};
 use crate::link::Links;
 use crate::{
-    CONTROL_NODE_ID, ListenError, Message, Receiver, Sender, TlsError, socket, spawn_event_loop,
+    ListenError, Message, Receiver, SOLE_NODE_ID, Sender, TlsError, monitoring, socket,
+    spawn_event_loop,
 };
 
 const CHANNEL_COUNT: usize = Channel::Control as usize + 1;
 /// Bounds the connections that await their preamble, and those that await each channel's thread.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
-/// The pause after a failed `accept`, whose usual cause is a lack of file descriptors.
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A class of traffic with its own connections, so that it never queues behind another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +37,7 @@ pub enum Channel {
     Map,
     /// Served by the transport itself on every node.
     Admin,
-    /// The API of the control process.
+    /// The API of the control process, and the routing tables that it pushes to routers.
     Control,
 }
 
@@ -75,13 +73,11 @@ struct Listener {
 }
 
 impl Network {
-    /// Listens on the address of the node, or the control process, named `node_name`.
+    /// Listens on the address of the process named `node_name`.
     pub fn bind(config: &RegionConfig, node_name: &str) -> Result<Self, NetworkError> {
-        let (realm, local_id) = if node_name == config.control.name {
-            (Realm::from_control(config), CONTROL_NODE_ID)
-        } else {
-            let (cell, node) = config.get_node(node_name)?;
-            (Realm::from_cell(cell), node.id)
+        let (realm, local_id) = match config.get_node(node_name) {
+            Ok((cell, node)) => (Realm::from_cell(cell), node.id),
+            Err(_) => (Realm::from_process(config, &config.get_process(node_name)?), SOLE_NODE_ID),
         };
         let mut endpoint = Endpoint::load(config, realm, node_name)?;
         let port = socket::bind_listener(&endpoint.realm.peers[&local_id].address)?;
@@ -97,9 +93,10 @@ impl Network {
         Ok(Self::from_endpoint(Endpoint::load(config, realm, &config.control.name)?))
     }
 
-    /// Returns an administrator's network whose only peer is [`CONTROL_NODE_ID`].
-    pub fn connect_to_control(config: &RegionConfig) -> Result<Self, NetworkError> {
-        let realm = Realm::from_control(config);
+    /// Returns an administrator's network whose only peer, [`SOLE_NODE_ID`], is the router or the
+    /// control process named `name`.
+    pub fn connect_to_process(config: &RegionConfig, name: &str) -> Result<Self, NetworkError> {
+        let realm = Realm::from_process(config, &config.get_process(name)?);
         Ok(Self::from_endpoint(Endpoint::load(config, realm, &config.control.name)?))
     }
 
@@ -168,36 +165,25 @@ fn open_channel<M: Message>(
 }
 
 async fn accept_all(port: TcpListener, endpoint: Arc<Endpoint>, senders: SocketSenders) {
-    let port = tokio::net::TcpListener::from_std(port).expect("a new listener can be registered");
     let senders = Rc::new(senders);
-    let mut dispatches = JoinSet::new();
-    loop {
-        tokio::select! {
-            result = port.accept(), if dispatches.len() < MAX_PENDING_CONNECTIONS => match result {
-                Ok((socket, _)) => {
-                    let preamble = Preamble::new(&endpoint, 0);
-                    dispatches.spawn_local(dispatch(socket, preamble, Rc::clone(&senders)));
-                }
-                Err(error) => {
-                    warn!("cannot accept a connection: {error}");
-                    sleep(ACCEPT_RETRY_INTERVAL).await;
-                }
-            },
-            Some(result) = dispatches.join_next() => {
-                if let Ok(Err(error)) = result {
-                    debug!("refused a connection: {error}");
-                }
-            }
-        }
-    }
+    let permits = Arc::new(Semaphore::new(MAX_PENDING_CONNECTIONS));
+    socket::serve_connections(port, permits, |socket| {
+        let dispatch = dispatch(socket, Preamble::new(&endpoint, 0), Rc::clone(&senders));
+        async { dispatch.await.unwrap_or_else(|error| debug!("refused a connection: {error}")) }
+    })
+    .await;
 }
 
-/// Reads the preamble of `socket` and hands the socket to the thread of its channel.
+/// Reads the preamble of `socket` and hands the socket to the thread of its channel. It
+/// answers an HTTP request itself.
 async fn dispatch(
     mut socket: TcpStream,
     own_preamble: Preamble,
     senders: Rc<SocketSenders>,
 ) -> Result<(), HandshakeError> {
+    if timeout(HANDSHAKE_TIMEOUT, monitoring::is_http_request(&socket)).await?? {
+        return Ok(timeout(HANDSHAKE_TIMEOUT, monitoring::answer_request(socket)).await??);
+    }
     socket::configure_stream(&socket)?;
     let preamble = timeout(HANDSHAKE_TIMEOUT, own_preamble.exchange(&mut socket)).await??;
     if let Some(sender) = senders.get(usize::from(preamble.channel_index)) {

@@ -27,8 +27,9 @@ impl ProcessMonitor {
         self.cpu_percent =
             (100.0 * (cpu_time - self.last_sample.1).div_duration_f64(elapsed)) as u32;
         self.last_sample = (time, cpu_time);
-        metrics::gauge!("process_cpu_seconds_total").set(cpu_time);
-        metrics::gauge!("process_resident_memory_bytes").set(read_resident_bytes() as f64);
+        metrics::counter!("celldb_process_cpu_milliseconds_total")
+            .absolute(cpu_time.as_millis() as u64);
+        metrics::gauge!("celldb_process_resident_bytes").set(read_resident_bytes() as f64);
     }
 
     pub fn get_status(&self) -> ProcessStatus {

@@ -2,12 +2,15 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_config::Address;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::time::timeout;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
 
 /// Holds every client of a zone reconnecting at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
@@ -16,6 +19,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long sent data may stay unacknowledged. The kernel retransmits after about 0.2, 0.6 and
 /// 1.4 s, and would next wait until 3 s; a new connection is faster from there on.
 const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The pause after a failed `accept`, whose usual cause is a lack of file descriptors.
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +42,43 @@ pub fn bind_listener(address: &Address) -> Result<TcpListener, ListenError> {
         Ok(socket.into())
     };
     bind().map_err(|error| ListenError { address: address.clone(), error })
+}
+
+/// Runs `serve` as a local task for each connection of `listener`, forever. Each task holds one of
+/// `permits`; while none is left, new connections wait in the kernel's backlog.
+pub async fn serve_connections<F: Future<Output = ()> + 'static>(
+    listener: TcpListener,
+    permits: Arc<Semaphore>,
+    serve: impl Fn(TcpStream) -> F,
+) {
+    let listener =
+        tokio::net::TcpListener::from_std(listener).expect("a new listener can be registered");
+    while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let connection = serve(socket);
+                spawn_local(async move {
+                    connection.await;
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Prepares the socket of a PostgreSQL client. Keepalive frees the session and the locks of a client
+/// whose machine has failed silently. The options fail only on a socket that is already broken,
+/// which the first read reports.
+pub fn configure_client_socket(socket: &TcpStream) {
+    let keepalive = TcpKeepalive::new()
+        .with_time(Duration::from_secs(15))
+        .with_interval(Duration::from_secs(2));
+    drop(socket.set_nodelay(true));
+    drop(SockRef::from(socket).set_tcp_keepalive(&keepalive));
 }
 
 /// Connects to `address`, from `source_ip` if that can reach it.

@@ -1,12 +1,15 @@
 //! Mutual TLS between nodes, and server-only TLS towards PostgreSQL clients.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use celldb_config::{SecurityConfig, TlsFiles};
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
@@ -22,9 +25,10 @@ pub enum TlsError {
     InvalidAuthority(#[from] VerifierBuilderError),
 }
 
-pub(crate) struct TlsContext {
-    pub connector: TlsConnector,
-    pub acceptor: TlsAcceptor,
+/// A process's certificate, and the authority that it trusts.
+pub struct TlsContext {
+    connector: TlsConnector,
+    pub(crate) acceptor: TlsAcceptor,
 }
 
 impl TlsContext {
@@ -49,6 +53,17 @@ impl TlsContext {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    /// Starts TLS on `socket`, and verifies that the peer is the process `node_name`.
+    pub async fn connect(
+        &self,
+        node_name: &str,
+        socket: TcpStream,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let name =
+            ServerName::try_from(get_certificate_name(node_name)).map_err(io::Error::other)?;
+        self.connector.connect(name, socket).await
     }
 }
 

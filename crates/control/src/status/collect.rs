@@ -9,7 +9,7 @@ use celldb_protocol::admin::{AdminMessage, ProcessStatus};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{LogNodeStatus, MapMessage};
 use celldb_protocol::{CellMap, NodeId};
-use celldb_transport::{CONTROL_NODE_ID, Channel, Network, run_on_event_loop};
+use celldb_transport::{Channel, Network, SOLE_NODE_ID, run_on_event_loop};
 use futures_util::future::{join_all, try_join_all};
 
 use super::RegionStatus;
@@ -36,22 +36,21 @@ pub async fn get_status(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
 }
 
 async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
-    let control_network = Network::connect_to_control(config)?;
-    let (cell_reports, control_report) = tokio::join!(
+    let regional_processes = config.list_processes().filter(|process| process.cell.is_none());
+    let regional_statuses = regional_processes.map(async |process| {
+        let report =
+            query_process(&Network::connect_to_process(config, process.name)?, SOLE_NODE_ID).await;
+        Ok(summarize_process(process.name, process.role, process.zone, &report))
+    });
+    let (cell_reports, regional_statuses) = tokio::try_join!(
         try_join_all(config.cells.iter().map(|cell| collect_cell(config, cell))),
-        query_process(&control_network, CONTROL_NODE_ID),
-    );
+        try_join_all(regional_statuses),
+    )?;
     let mut status = RegionStatus::default();
-    for (cell, report) in config.cells.iter().zip(cell_reports?) {
+    for (cell, report) in config.cells.iter().zip(cell_reports) {
         add_cell(&mut status, config, cell, &report);
     }
-    let control = &config.control;
-    status.nodes.push(summarize_process(
-        &control.name,
-        Role::Control,
-        &control.zone,
-        &control_report,
-    ));
+    status.nodes.extend(regional_statuses);
     Ok(status)
 }
 

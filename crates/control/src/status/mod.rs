@@ -5,6 +5,9 @@
 mod collect;
 mod summarize;
 
+use std::fmt;
+
+use celldb_config::ConfigError;
 use celldb_protocol::map::Role;
 pub use collect::get_status;
 use serde::Serialize;
@@ -23,6 +26,8 @@ pub struct CellStatus {
     /// `None` if no log node served the map.
     pub map_version: Option<u64>,
     pub database_count: usize,
+    /// How many databases the capacity check admits.
+    pub database_limit: usize,
     pub zones: Vec<ZoneStatus>,
     /// Includes group 0, which holds the cell map.
     pub groups: Vec<GroupStatus>,
@@ -110,7 +115,22 @@ impl RegionStatus {
         self.cells.iter().all(|cell| cell.health == Health::Healthy)
     }
 
+    pub fn get_cell(&self, name: &str) -> Result<&CellStatus, ConfigError> {
+        let cell = self.cells.iter().find(|cell| cell.name == name);
+        cell.ok_or_else(|| ConfigError::UnknownCell(name.to_owned()))
+    }
+
     pub fn find_database(&self, name: &str) -> Option<&DatabaseStatus> {
         self.databases.iter().find(|database| database.name == name)
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Healthy => "healthy",
+            Self::Degraded => "degraded",
+            Self::Unavailable => "unavailable",
+        })
     }
 }

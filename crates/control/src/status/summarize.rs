@@ -13,6 +13,7 @@ use super::{
     CellStatus, DatabaseStatus, GroupStatus, Health, LogStatus, NodeStatus, RegionStatus,
     ZoneStatus,
 };
+use crate::compute_database_limit;
 
 /// Appends the cell, its nodes and its databases to `status`.
 pub(super) fn add_cell(
@@ -45,6 +46,7 @@ pub(super) fn add_cell(
         health: summarizer.assess_health(&groups),
         map_version: report.map.as_ref().map(|map| map.version),
         database_count: databases().count(),
+        database_limit: compute_database_limit(config, cell).database_count,
         zones: zones.map(|(zone, name)| summarizer.summarize_zone(zone, name)).collect(),
         groups,
     });

@@ -1,0 +1,82 @@
+//! `celldb plan`: sizes a fixed pool for a workload.
+
+use std::io::{Write, stdout};
+
+use celldb_config::CellSettings;
+use celldb_control::get_node_resources;
+use celldb_placement::capacity::{DatabaseDemand, list_database_limits, plan_pool};
+use celldb_protocol::map::Role;
+use clap::value_parser;
+
+use crate::table::format_table;
+
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    /// Databases in the region
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    databases: u32,
+    /// The total size of the databases, in GiB
+    #[arg(long, value_name = "GIB")]
+    data_gib: u32,
+    /// Requests per second at peak, one in five of them a write transaction
+    #[arg(long, value_name = "RATE")]
+    requests_per_second: u32,
+    /// Open client connections at peak [default: two per database]
+    #[arg(long)]
+    connections: Option<u32>,
+    /// The most databases that one cell holds
+    #[arg(long, value_name = "N", default_value_t = 4000, value_parser = value_parser!(u32).range(1..))]
+    databases_per_cell: u32,
+    /// Disk space for pages on each log node, in GiB
+    #[arg(long, value_name = "GIB", default_value_t = 2048, value_parser = value_parser!(u32).range(1..))]
+    page_disk_gib: u32,
+}
+
+pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
+    let cell_count = arguments.databases.div_ceil(arguments.databases_per_cell) as usize;
+    let databases_per_cell = (arguments.databases as usize).div_ceil(cell_count);
+    let divide = |total: u32| f64::from(total) / f64::from(arguments.databases);
+    let demand = DatabaseDemand {
+        requests_per_second: divide(arguments.requests_per_second),
+        connection_count: arguments.connections.map_or(2.0, divide),
+        size_mib: divide(arguments.data_gib) * 1024.0,
+    };
+    let settings = CellSettings {
+        page_disk_mib: u64::from(arguments.page_disk_gib) * 1024,
+        ..CellSettings::default()
+    };
+    let resources = get_node_resources(&settings);
+    let pool = plan_pool(databases_per_cell, &demand, &resources)?;
+    let limits = list_database_limits(&pool, &demand, &resources);
+
+    let format_role = |(role, [per_zone, ..]): (Role, [usize; 3])| {
+        let limit = limits
+            .iter()
+            .find(|limit| limit.resource.get_role() == role)
+            .expect("every role has a limit");
+        [
+            role.to_string(),
+            per_zone.to_string(),
+            (per_zone * 3).to_string(),
+            (per_zone * 3 * cell_count).to_string(),
+            limit.resource.to_string(),
+            format!("{}%", databases_per_cell * 100 / limit.database_count),
+        ]
+    };
+    let header = ["ROLE", "PER ZONE", "PER CELL", "TOTAL", "LIMITED BY", "SHARE OF LIMIT"];
+    let roles = [
+        (Role::Gateway, pool.gateways),
+        (Role::Compute, pool.compute_nodes),
+        (Role::Log, pool.log_nodes),
+    ];
+    let table = format_table(header, roles.into_iter().map(format_role));
+    let DatabaseDemand { requests_per_second, connection_count, size_mib } = demand;
+    writeln!(
+        stdout(),
+        "Cells: {cell_count}, each with {databases_per_cell} databases. Each node needs one core.\n\n{table}\n\
+         [cells.settings]\npage_disk_mib = {}\nplanned_requests_per_second = {requests_per_second:?}\n\
+         planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}",
+        settings.page_disk_mib
+    )?;
+    Ok(())
+}

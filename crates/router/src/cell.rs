@@ -1,0 +1,204 @@
+//! The thread that relays all connections of one cell.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::TcpListener;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use celldb_config::{CellConfig, RegionConfig, RouterConfig};
+use celldb_postgres_wire::{Reader, split_frame};
+use celldb_sql_types::sql_error;
+use celldb_transport::{
+    bind_listener, configure_client_socket, serve_connections, spawn_event_loop,
+};
+use tokio::io::{AsyncReadExt, copy_bidirectional};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::spawn_local;
+
+use crate::gateways::Gateways;
+use crate::stream::{Stream, adopt_stream, refuse_client, write_bytes};
+
+/// The process id and the secret with which a client cancels its session's query.
+type CancelKey = (i32, i32);
+
+/// A client of the shared port, and its first packet, which the router has already read.
+pub(crate) struct RoutedClient {
+    pub stream: Stream,
+    pub packet: Vec<u8>,
+}
+
+/// The main thread's handle on a cell's thread.
+pub(crate) struct CellProxy {
+    /// Bounded by `permits`.
+    clients: mpsc::UnboundedSender<(RoutedClient, OwnedSemaphorePermit)>,
+    /// One per connection, on either port.
+    permits: Arc<Semaphore>,
+    sessions: Arc<Sessions>,
+}
+
+/// The keys of the sessions that came through the shared port.
+#[derive(Default)]
+struct Sessions(Mutex<HashSet<CancelKey>>);
+
+struct Relay {
+    gateways: Rc<Gateways>,
+    sessions: Arc<Sessions>,
+    connection_gauge: metrics::Gauge,
+}
+
+impl CellProxy {
+    pub fn start(
+        config: &RegionConfig,
+        router: &RouterConfig,
+        cell: &CellConfig,
+        connection_limit: usize,
+    ) -> anyhow::Result<Self> {
+        let listener = router.cell_addresses.get(&cell.name).map(bind_listener).transpose()?;
+        let gateways = Gateways::new(config, router, cell)?;
+        let (clients, receiver) = mpsc::unbounded_channel();
+        let proxy = Self {
+            clients,
+            permits: Arc::new(Semaphore::new(connection_limit)),
+            sessions: Arc::default(),
+        };
+        let (permits, sessions) = (Arc::clone(&proxy.permits), Arc::clone(&proxy.sessions));
+        let connection_gauge =
+            metrics::gauge!("celldb_router_connections", "cell" => cell.name.clone());
+        spawn_event_loop(&cell.name, async move || {
+            let relay =
+                Rc::new(Relay { gateways: gateways.start_probes(), sessions, connection_gauge });
+            if let Some(listener) = listener {
+                spawn_local(Rc::clone(&relay).serve_cell_port(listener, permits));
+            }
+            relay.serve_routed_clients(receiver).await;
+        })?;
+        Ok(proxy)
+    }
+
+    pub fn has_session(&self, key: CancelKey) -> bool {
+        self.sessions.lock().contains(&key)
+    }
+
+    /// Hands `client` to the cell's thread, or refuses it if the cell has no connection left.
+    pub async fn submit_client(&self, mut client: RoutedClient) -> io::Result<()> {
+        let Ok(permit) = Arc::clone(&self.permits).try_acquire_owned() else {
+            let error = sql_error!(
+                TOO_MANY_CONNECTIONS,
+                "the router has too many connections to this cell"
+            );
+            return refuse_client(client.stream.as_mut(), &error).await;
+        };
+        self.clients.send((client, permit)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+}
+
+impl Sessions {
+    fn lock(&self) -> MutexGuard<'_, HashSet<CancelKey>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Relay {
+    async fn serve_cell_port(self: Rc<Self>, listener: TcpListener, permits: Arc<Semaphore>) {
+        serve_connections(listener, permits, |socket| Rc::clone(&self).relay_unparsed(socket))
+            .await;
+    }
+
+    async fn serve_routed_clients(
+        self: Rc<Self>,
+        mut clients: mpsc::UnboundedReceiver<(RoutedClient, OwnedSemaphorePermit)>,
+    ) {
+        while let Some((client, permit)) = clients.recv().await {
+            let relay = Rc::clone(&self);
+            spawn_local(async move {
+                relay.relay_routed(client).await;
+                drop(permit);
+            });
+        }
+    }
+
+    /// Relays a connection of the cell's own port from its first byte, so TLS ends at the gateway.
+    async fn relay_unparsed(self: Rc<Self>, client: TcpStream) {
+        configure_client_socket(&client);
+        let mut client: Stream = Box::new(client);
+        self.run_session(&mut client, async |client, mut server, _| {
+            copy_bidirectional(client, &mut server).await.map(drop)
+        })
+        .await;
+    }
+
+    async fn relay_routed(&self, RoutedClient { mut stream, packet }: RoutedClient) {
+        let mut cancel_key = None;
+        self.run_session(&mut stream, async |client, server, gateway_name| {
+            adopt_stream(client)?;
+            let mut server = self.gateways.start_encryption(server, gateway_name).await?;
+            write_bytes(&mut server, &packet).await?;
+            relay_authentication(client, &mut server, &self.sessions, &mut cancel_key).await?;
+            copy_bidirectional(client, &mut server).await.map(drop)
+        })
+        .await;
+        if let Some(key) = cancel_key {
+            self.sessions.lock().remove(&key);
+        }
+    }
+
+    /// Connects to a gateway, and runs `relay` until it ends or the gateway goes dark. The client
+    /// learns of any failure from its closed connection.
+    async fn run_session(
+        &self,
+        client: &mut Stream,
+        relay: impl AsyncFnOnce(&mut Stream, TcpStream, &str) -> io::Result<()>,
+    ) {
+        let Some((gateway, server)) = self.gateways.connect().await else {
+            let error =
+                sql_error!(CANNOT_CONNECT_NOW, "the router can reach no gateway of this cell");
+            return drop(refuse_client(client.as_mut(), &error).await);
+        };
+        self.connection_gauge.increment(1);
+        tokio::select! {
+            _ = relay(client, server, gateway.get_name()) => {}
+            () = gateway.wait_for_eviction() => {}
+        }
+        self.connection_gauge.decrement(1);
+    }
+}
+
+/// Relays the authentication exchange until the gateway sends the session's key. Registers the key
+/// in `sessions` and `cancel_key` before the client can use it.
+async fn relay_authentication(
+    client: &mut Stream,
+    server: &mut Stream,
+    sessions: &Sessions,
+    cancel_key: &mut Option<CancelKey>,
+) -> io::Result<()> {
+    let (mut request, mut responses) = (Vec::new(), Vec::new());
+    while cancel_key.is_none() {
+        let relayed_length = responses.len();
+        let length = tokio::select! {
+            result = client.read_buf(&mut request) => result?,
+            result = server.read_buf(&mut responses) => result?,
+        };
+        if length == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        *cancel_key = find_cancel_key(&responses);
+        sessions.lock().extend(*cancel_key);
+        write_bytes(server, &request).await?;
+        write_bytes(client, &responses[relayed_length..]).await?;
+        request.clear();
+    }
+    Ok(())
+}
+
+fn find_cancel_key(mut responses: &[u8]) -> Option<CancelKey> {
+    loop {
+        let frame = split_frame(responses).ok()??;
+        if frame.tag == b'K' {
+            let mut reader = Reader::new(frame.body);
+            return Some((reader.read_i32().ok()?, reader.read_i32().ok()?));
+        }
+        responses = &responses[frame.get_encoded_length()..];
+    }
+}

@@ -1,0 +1,77 @@
+//! The optional regional endpoint that connects clients to the cell of their database.
+//!
+//! The main thread serves the shared port: it reads a client's startup packet, looks the database
+//! up in a table on the router's own disk, and hands the connection to that cell's thread. Each
+//! cell's thread has its own connection limit, and optionally its own port, which shares no queue
+//! with any other cell. The router asks nobody anything per connection, and never tries another cell.
+
+mod cell;
+
+mod gateways;
+mod shared_port;
+mod stream;
+mod table;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Context;
+use celldb_config::RegionConfig;
+use celldb_protocol::routing::RouterMessage;
+use celldb_transport::{Channel, Event, Network, bind_listener};
+use rustix::process::{Resource, getrlimit};
+
+use crate::cell::CellProxy;
+use crate::shared_port::{MAX_PENDING_CLIENTS, SharedPort};
+use crate::table::RoutingTable;
+
+/// Runs the router named `node_name`. It must be called on a `LocalSet`.
+pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
+    let router = config.routers.iter().find(|router| router.name == node_name);
+    let router = router.with_context(|| format!("{node_name} is not a router"))?;
+    let listener = bind_listener(&router.client_address)?;
+    let table = Rc::new(RoutingTable::load(
+        &router.data_dir,
+        config.cells.iter().map(|cell| cell.name.as_str()),
+    ));
+    let connection_limit = compute_connection_limit(config.cells.len());
+    let cells =
+        config.cells.iter().map(|cell| CellProxy::start(&config, router, cell, connection_limit));
+    let shared_port = SharedPort::new(
+        &config,
+        node_name,
+        Rc::clone(&table),
+        cells.collect::<anyhow::Result<_>>()?,
+    )?;
+    let network = Network::bind(&config, node_name)?;
+    tokio::select! {
+        () = shared_port.serve(listener) => Ok(()),
+        () = receive_routes(&network, &table) => Ok(()),
+    }
+}
+
+/// Divides the file descriptors evenly, so that no cell can use up those of another. A connection
+/// needs two.
+fn compute_connection_limit(cell_count: usize) -> usize {
+    let descriptor_count =
+        getrlimit(Resource::Nofile).current.map_or(u32::MAX as usize, |limit| limit as usize);
+    let reserved_count = (2 * MAX_PENDING_CLIENTS).min(descriptor_count / 2);
+    (descriptor_count - reserved_count) / 2 / cell_count
+}
+
+async fn receive_routes(network: &Network, table: &RoutingTable) {
+    let (sender, mut receiver) = network.open_channel(Channel::Control);
+    loop {
+        let (peer, cell) = match receiver.recv().await {
+            Event::Message(peer, RouterMessage::GetVersion { cell }) => (peer, cell),
+            Event::Message(peer, RouterMessage::Update { cell, routes }) => {
+                if let Err(error) = table.update_routes(&cell, routes).await {
+                    tracing::error!(cell, "cannot update the routing table: {error:#}");
+                }
+                (peer, cell)
+            }
+            Event::Message(_, RouterMessage::Version(_)) | Event::Disconnected(_) => continue,
+        };
+        sender.send(peer, &RouterMessage::Version(table.get_version(&cell)));
+    }
+}

@@ -1,0 +1,128 @@
+//! The port that accepts clients of every cell.
+
+use std::io;
+use std::net::TcpListener;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use celldb_config::RegionConfig;
+use celldb_postgres_wire::startup::StartupPacket;
+use celldb_sql_types::sql_error;
+use celldb_transport::{configure_client_socket, load_client_facing_tls, serve_connections};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsStream};
+
+use crate::cell::{CellProxy, RoutedClient};
+use crate::stream::{ByteStream, Stream, refuse_client};
+use crate::table::RoutingTable;
+
+/// Bounds the clients that have not named their database yet.
+pub(crate) const MAX_PENDING_CLIENTS: usize = 1024;
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct SharedPort {
+    table: Rc<RoutingTable>,
+    /// In the order of the routing table's cells.
+    cells: Vec<CellProxy>,
+    tls_acceptor: Option<TlsAcceptor>,
+    is_tls_required: bool,
+}
+
+impl SharedPort {
+    pub fn new(
+        config: &RegionConfig,
+        node_name: &str,
+        table: Rc<RoutingTable>,
+        cells: Vec<CellProxy>,
+    ) -> anyhow::Result<Rc<Self>> {
+        let tls_acceptor =
+            load_client_facing_tls(&config.security, node_name)?.map(TlsAcceptor::from);
+        Ok(Rc::new(Self {
+            table,
+            cells,
+            tls_acceptor,
+            is_tls_required: config.security.is_client_tls_required(),
+        }))
+    }
+
+    pub async fn serve(self: Rc<Self>, listener: TcpListener) {
+        serve_connections(listener, Arc::new(Semaphore::new(MAX_PENDING_CLIENTS)), |socket| {
+            let port = Rc::clone(&self);
+            // A client that fails before it is routed concerns nobody else.
+            async move { drop(timeout(STARTUP_TIMEOUT, port.negotiate_encryption(socket)).await) }
+        })
+        .await;
+    }
+
+    async fn negotiate_encryption(&self, mut socket: TcpStream) -> io::Result<()> {
+        configure_client_socket(&socket);
+        loop {
+            match (read_packet(&mut socket).await?, &self.tls_acceptor) {
+                ((StartupPacket::TlsRequest, _), Some(acceptor)) => {
+                    socket.write_all(b"S").await?;
+                    let mut stream = TlsStream::from(acceptor.accept(socket).await?);
+                    let packet = read_packet(&mut stream).await?;
+                    return self.route_client(Box::new(stream), packet, true).await;
+                }
+                ((StartupPacket::TlsRequest | StartupPacket::GssEncryptionRequest, _), _) => {
+                    socket.write_all(b"N").await?;
+                }
+                (packet, _) => return self.route_client(Box::new(socket), packet, false).await,
+            }
+        }
+    }
+
+    async fn route_client(
+        &self,
+        mut stream: Stream,
+        (packet, bytes): Packet,
+        has_tls: bool,
+    ) -> io::Result<()> {
+        let cell = match packet {
+            StartupPacket::Startup(_) if self.is_tls_required && !has_tls => {
+                Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "the router requires TLS"))
+            }
+            StartupPacket::Startup(startup) => self.table.find_cell(&startup.database),
+            StartupPacket::CancelRequest { process_id, secret } => {
+                // As in PostgreSQL, a request with an unknown key gets no answer.
+                let index =
+                    self.cells.iter().position(|cell| cell.has_session((process_id, secret)));
+                Ok(index.ok_or(io::ErrorKind::NotFound)?)
+            }
+            StartupPacket::TlsRequest | StartupPacket::GssEncryptionRequest => {
+                Err(sql_error!(PROTOCOL_VIOLATION, "the connection is already encrypted"))
+            }
+        };
+        match cell {
+            Ok(index) => {
+                self.cells[index].submit_client(RoutedClient { stream, packet: bytes }).await
+            }
+            Err(error) => refuse_client(stream.as_mut(), &error).await,
+        }
+    }
+}
+
+/// A decoded packet, and its bytes for the gateway.
+type Packet = (StartupPacket, Vec<u8>);
+
+/// Reads exactly one packet, so that no plaintext byte can become part of a TLS stream.
+async fn read_packet(stream: &mut impl ByteStream) -> io::Result<Packet> {
+    let mut bytes = vec![0; size_of::<u32>()];
+    let mut read_length = 0;
+    loop {
+        read_length += stream.read_exact(&mut bytes[read_length..]).await?;
+        match StartupPacket::decode(&bytes) {
+            Ok(Some((packet, _))) => return Ok((packet, bytes)),
+            // The decoder has checked the length.
+            Ok(None) => bytes.resize(bytes.as_slice().read_u32().await? as usize, 0),
+            Err(error) => {
+                refuse_client(stream, &error).await?;
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! A connection with or without TLS that can move between threads.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_sql_types::SqlError;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {
+    fn get_socket(&mut self) -> &mut TcpStream;
+}
+
+impl ByteStream for TcpStream {
+    fn get_socket(&mut self) -> &mut TcpStream {
+        self
+    }
+}
+
+impl ByteStream for TlsStream<TcpStream> {
+    fn get_socket(&mut self) -> &mut TcpStream {
+        self.get_mut().0
+    }
+}
+
+pub(crate) type Stream = Box<dyn ByteStream>;
+
+/// Registers the socket with the current thread's event loop, so that the thread that accepted it
+/// does no further work for it.
+pub(crate) fn adopt_stream(stream: &mut Stream) -> io::Result<()> {
+    let socket = stream.get_socket();
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
+
+pub(crate) async fn write_bytes(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+/// Sends `error` with severity FATAL and closes the connection.
+pub(crate) async fn refuse_client(client: &mut dyn ByteStream, error: &SqlError) -> io::Result<()> {
+    metrics::counter!("celldb_router_refused_connections_total").increment(1);
+    client.write_all(&encode_fatal_error(error)).await?;
+    client.shutdown().await
+}

@@ -1,0 +1,131 @@
+//! The table from database names to cells, with one file per cell.
+//!
+//! ```text
+//! file = version:u8 checksum:u64 routes        the checksum covers the encoded `CellRoutes`
+//! ```
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, ensure};
+use celldb_config::write_private_file;
+use celldb_protocol::encoding::{decode, encode};
+use celldb_protocol::routing::CellRoutes;
+use celldb_sql_types::{SqlResult, sql_error};
+use tokio::task::spawn_blocking;
+use xxhash_rust::xxh3::xxh3_64;
+
+const FORMAT_VERSION: u8 = 1;
+
+pub(crate) struct RoutingTable {
+    /// In the order of the configuration's cells.
+    cells: Vec<CellEntry>,
+}
+
+struct CellEntry {
+    name: String,
+    path: PathBuf,
+    /// Has version 0 until control has sent the cell's routes.
+    routes: RefCell<CellRoutes>,
+}
+
+impl RoutingTable {
+    /// Reads the files in `directory`. A damaged file is ignored, and control sends it again.
+    pub fn load<'a>(directory: &Path, cell_names: impl Iterator<Item = &'a str>) -> Self {
+        let load_cell = |name: &str| {
+            let path = directory.join(format!("{name}.routes"));
+            let routes = read_routes(&path).unwrap_or_else(|error| {
+                tracing::warn!("ignoring {}: {error:#}", path.display());
+                CellRoutes::default()
+            });
+            CellEntry { name: name.to_owned(), path, routes: routes.into() }
+        };
+        Self { cells: cell_names.map(load_cell).collect() }
+    }
+
+    /// Returns the index of the cell that has the database `name`.
+    pub fn find_cell(&self, name: &str) -> SqlResult<usize> {
+        let index = self.cells.iter().position(|cell| cell.routes.borrow().names.contains(name));
+        index.ok_or_else(|| {
+            match self.cells.iter().find(|cell| cell.routes.borrow().version == 0) {
+                Some(cell) => {
+                    sql_error!(CANNOT_CONNECT_NOW, "the router has no routes for {} yet", cell.name)
+                }
+                None => sql_error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"),
+            }
+        })
+    }
+
+    pub fn get_version(&self, cell_name: &str) -> u64 {
+        self.find_entry(cell_name).map_or(0, |cell| cell.routes.borrow().version)
+    }
+
+    /// Stores `routes` durably and then uses them, unless they are older than the current ones.
+    pub async fn update_routes(&self, cell_name: &str, routes: CellRoutes) -> anyhow::Result<()> {
+        let cell =
+            self.find_entry(cell_name).context("the router's configuration has no such cell")?;
+        if routes.version > self.get_version(cell_name) {
+            let path = cell.path.clone();
+            let write = spawn_blocking(move || write_routes(&path, &routes).map(|()| routes));
+            cell.routes.replace(write.await??);
+        }
+        Ok(())
+    }
+
+    fn find_entry(&self, cell_name: &str) -> Option<&CellEntry> {
+        self.cells.iter().find(|cell| cell.name == cell_name)
+    }
+}
+
+fn read_routes(path: &Path) -> anyhow::Result<CellRoutes> {
+    let content = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(CellRoutes::default()),
+        result => result?,
+    };
+    let (&[version, checksum @ ..], body) =
+        content.split_first_chunk::<9>().context("the file is truncated")?;
+    ensure!(
+        version == FORMAT_VERSION,
+        "the file has format version {version}, but this release reads version {FORMAT_VERSION}"
+    );
+    ensure!(checksum == xxh3_64(body).to_le_bytes(), "the checksum does not match");
+    Ok(decode(body)?)
+}
+
+fn write_routes(path: &Path, routes: &CellRoutes) -> io::Result<()> {
+    let body = encode(routes);
+    write_private_file(
+        path,
+        &[&[FORMAT_VERSION][..], &xxh3_64(&body).to_le_bytes(), &body].concat(),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_routes(version: u64, name: &str) -> CellRoutes {
+        CellRoutes { version, names: [name.to_owned()].into() }
+    }
+
+    #[tokio::test]
+    async fn keeps_newest_routes_across_restart_and_ignores_damaged_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let load = || RoutingTable::load(directory.path(), ["cell1", "cell2"].into_iter());
+        let find = |name| load().find_cell(name).map_err(|error| error.message.clone());
+        let table = load();
+        table.update_routes("cell1", build_routes(1, "first")).await.unwrap();
+        table.update_routes("cell2", build_routes(5, "second")).await.unwrap();
+        table.update_routes("cell2", build_routes(4, "stale")).await.unwrap();
+        assert_eq!((find("first"), find("second")), (Ok(0), Ok(1)));
+        assert_eq!(find("stale"), Err(r#"database "stale" does not exist"#.to_owned()));
+
+        let path = directory.path().join("cell2.routes");
+        let mut content = fs::read(&path).unwrap();
+        *content.last_mut().unwrap() ^= 1;
+        fs::write(path, content).unwrap();
+        assert_eq!(find("first"), Ok(0));
+        assert_eq!(find("second"), Err("the router has no routes for cell2 yet".to_owned()));
+    }
+}
