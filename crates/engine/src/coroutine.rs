@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
@@ -68,13 +68,12 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
     }
 }
 
-/// Returns how long the current coroutine has run since it was last resumed.
-pub(crate) fn get_running_time() -> Duration {
+/// Returns when the current coroutine was last resumed.
+pub(crate) fn get_resume_time() -> Option<Instant> {
     let running = RUNNING.take();
-    let running_time =
-        running.as_ref().map_or(Duration::ZERO, |running| running.resumed_at.elapsed());
+    let resumed_at = running.as_ref().map(|running| running.resumed_at);
     RUNNING.set(running);
-    running_time
+    resumed_at
 }
 
 struct CoroutineFuture<T>(Option<Box<Coroutine<Waker, (), T>>>);

@@ -11,10 +11,11 @@ use tokio::sync::OnceCell;
 use crate::connection::{Connection, SchemaFingerprint};
 use crate::engine::EngineState;
 use crate::header::{Header, Position};
-use crate::interrupt::{Interrupt, Tenant};
+use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
+use crate::scheduler::Tenant;
 use crate::{DatabaseLog, LogError, Receipt, ReceiptStatus, Session, SessionContext, receipts};
 
 /// A cloneable handle. An idle database holds no connection, and its pages are evictable.
@@ -121,6 +122,7 @@ impl DatabaseState {
         if !self.loaded.initialized() {
             interrupt.wait(self.load())??;
         }
+        interrupt.wait_for_share()?;
         let schema = self.header.borrow().schema;
         self.engine.pool.acquire_connection(self.store.open_snapshot(), schema, interrupt)
     }

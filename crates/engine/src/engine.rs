@@ -8,8 +8,8 @@ use std::time::Duration;
 use celldb_protocol::{DatabaseId, PAGE_SIZE};
 
 use crate::connection::ConnectionPool;
-use crate::interrupt::Scheduler;
 use crate::pages::PageCache;
+use crate::scheduler::Scheduler;
 use crate::{Database, DatabaseLog};
 
 #[derive(Clone, Debug)]

@@ -3,12 +3,12 @@
 use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use celldb_sql_types::{SqlError, SqlResult};
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Notify;
 
-use crate::coroutine::{block_on, get_running_time};
+use crate::coroutine::block_on;
+use crate::scheduler::Tenant;
 
 /// An error that stops all work that watches it.
 #[derive(Default)]
@@ -41,41 +41,6 @@ impl Cancellation {
     }
 }
 
-/// Shares the thread between the coroutines that have used up a time slice.
-///
-/// One of them resumes per turn of the event loop, so sockets and short requests are served between
-/// any two slices. Databases take turns, however many coroutines each one has waiting.
-pub(crate) struct Scheduler {
-    time_slice: Duration,
-    run_queue: Mutex<()>,
-}
-
-impl Scheduler {
-    pub fn new(time_slice: Duration) -> Self {
-        Self { time_slice, run_queue: Mutex::new(()) }
-    }
-}
-
-/// The scheduling state of one database.
-pub(crate) struct Tenant {
-    scheduler: Rc<Scheduler>,
-    run_queue: Mutex<()>,
-    /// Triggered when the database is closed.
-    pub cancellation: Cancellation,
-}
-
-impl Tenant {
-    pub fn new(scheduler: Rc<Scheduler>) -> Self {
-        Self { scheduler, run_queue: Mutex::new(()), cancellation: Cancellation::default() }
-    }
-
-    async fn wait_for_turn(&self) {
-        let _tenant_turn = self.run_queue.lock().await;
-        let _node_turn = self.scheduler.run_queue.lock().await;
-        tokio::task::yield_now().await;
-    }
-}
-
 /// The handle through which one session's work waits, yields and is cancelled.
 pub(crate) struct Interrupt {
     tenant: Rc<Tenant>,
@@ -89,10 +54,20 @@ impl Interrupt {
 
     /// Yields if the time slice has ended, and fails if the work is cancelled.
     pub fn check(&self) -> SqlResult<()> {
-        if get_running_time() >= self.tenant.scheduler.time_slice {
+        if self.tenant.charge_running_time() {
             self.wait(self.tenant.wait_for_turn())?;
         }
         self.check_cancellation()
+    }
+
+    /// Yields if the database has used more than its share of the thread. This is for the start of a
+    /// transaction, where waiting holds no connection and causes no rebase.
+    pub fn wait_for_share(&self) -> SqlResult<()> {
+        if self.tenant.has_exceeded_share() {
+            self.wait(self.tenant.wait_for_turn())
+        } else {
+            Ok(())
+        }
     }
 
     pub fn check_cancellation(&self) -> SqlResult<()> {

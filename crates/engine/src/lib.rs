@@ -21,6 +21,7 @@ mod log;
 mod pages;
 mod receipts;
 mod recent_commits;
+mod scheduler;
 mod session;
 pub mod testing;
 mod transaction;

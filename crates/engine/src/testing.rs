@@ -1,17 +1,19 @@
-//! An in-memory log for tests and benchmarks.
+//! An in-memory log and a session context for tests and benchmarks.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use celldb_protocol::commit::Commit;
 use celldb_protocol::page::{FetchedPages, verify_page};
 use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page, PageNumber, Round};
+use celldb_sql_types::{SqlError, SqlResult, TimeZone};
 use tokio::sync::Notify;
 
-use crate::{DatabaseLog, LogError};
+use crate::{DatabaseLog, LogError, SessionContext};
 
 const MAX_REPLICA_LAG: u64 = 8;
 
@@ -190,4 +192,42 @@ impl DatabaseLog for MemoryLog {
     async fn wait_for_quorum(&self, lsn: Lsn, _round: Round) -> Result<(), LogError> {
         self.wait_until(|| self.get_committed_lsn() >= lsn).await
     }
+}
+
+/// A session in UTC that has no settings.
+#[derive(Default)]
+pub struct TestContext {
+    pub lock_timeout: Cell<Option<Duration>>,
+}
+
+impl SessionContext for TestContext {
+    fn get_time_zone(&self) -> TimeZone {
+        TimeZone::default()
+    }
+
+    fn get_database_name(&self) -> String {
+        "test".into()
+    }
+
+    fn get_user_name(&self) -> String {
+        "test".into()
+    }
+
+    fn get_backend_pid(&self) -> i32 {
+        1
+    }
+
+    fn get_lock_timeout(&self) -> Option<Duration> {
+        self.lock_timeout.get()
+    }
+
+    fn get_setting(&self, _name: &str) -> Option<String> {
+        None
+    }
+
+    fn set_setting(&self, name: &str, _value: Option<&str>, _is_local: bool) -> SqlResult<String> {
+        Err(SqlError::unsupported(name))
+    }
+
+    fn send_notice(&self, _notice: SqlError) {}
 }

@@ -7,7 +7,8 @@ use celldb_sql_types::{SqlResult, SqlState};
 use tokio::task::{LocalSet, spawn_local, yield_now};
 
 use super::*;
-use crate::interrupt::{Interrupt, Scheduler, Tenant};
+use crate::interrupt::Interrupt;
+use crate::scheduler::{Scheduler, Tenant};
 use crate::testing::MemoryLog;
 use crate::{block_on, run_coroutine};
 

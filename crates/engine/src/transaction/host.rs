@@ -56,13 +56,9 @@ impl StatementHost<'_> {
             return inputs.reject_call();
         }
         let reply = perform();
-        let TransactionContext { session, locks, .. } = self.transaction;
-        let limit = if locks.is_exclusive() {
-            0
-        } else {
-            session.database.engine.options.max_transaction_bytes / 4
-        };
-        inputs.record_call(call, reply.clone(), limit / CALL_SIZE);
+        let max_size = self.transaction.session.database.engine.options.max_transaction_bytes / 4;
+        let is_pinned = self.transaction.is_pinned_at(self.snapshot_lsn);
+        inputs.record_call(call, reply.clone(), if is_pinned { 0 } else { max_size / CALL_SIZE });
         reply
     }
 
@@ -77,10 +73,6 @@ impl StatementHost<'_> {
             self.is_stale.set(true);
         }
         Ok(is_acquired)
-    }
-
-    fn check_writable(&self, function_name: &str) -> SqlResult<()> {
-        self.transaction.check_writable(function_name)
     }
 
     fn perform_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool> {
@@ -182,7 +174,7 @@ impl Host for StatementHost<'_> {
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {
         let session = &self.transaction.session;
         let reply = self.make_call(Call::AdvanceSequence { id: sequence.id }, || {
-            self.check_writable("nextval()")?;
+            self.transaction.check_writable("nextval()")?;
             let value = session.database.advance_sequence(sequence);
             session.observe_database();
             value.map(Reply::from_integer)
@@ -197,7 +189,7 @@ impl Host for StatementHost<'_> {
     fn set_sequence(&self, sequence: &Sequence, value: i64, is_called: bool) -> SqlResult<()> {
         let session = &self.transaction.session;
         let reply = self.make_call(Call::SetSequence { id: sequence.id, value, is_called }, || {
-            self.check_writable("setval()")?;
+            self.transaction.check_writable("setval()")?;
             session.database.set_sequence_position(sequence, Position { value, is_called })?;
             session.observe_database();
             if is_called {

@@ -27,9 +27,10 @@ mod workspace;
 use std::cell::Cell;
 use std::rc::Rc;
 
+use celldb_protocol::Lsn;
 use celldb_sql::WaitPolicy;
 use celldb_sql::catalog::Catalog;
-use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 
 use crate::session::SessionState;
 use history::History;
@@ -70,6 +71,12 @@ struct TransactionContext {
 impl TransactionContext {
     fn create_inputs(&self) -> Inputs {
         Inputs::new(self.start_time, self.session.context.get_time_zone())
+    }
+
+    /// Returns whether the snapshot is the head and nobody else can move that, so that the
+    /// transaction needs no history.
+    fn is_pinned_at(&self, snapshot_lsn: Lsn) -> bool {
+        self.locks.is_exclusive() && snapshot_lsn == self.session.database.store.get_head().lsn
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {
@@ -185,7 +192,9 @@ impl Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         if let Some(workspace) = self.workspace.take() {
-            self.context.session.database.engine.pool.release_connection(workspace.connection);
+            let database = &self.context.session.database;
+            database.engine.pool.release_connection(workspace.connection);
+            database.tenant.charge_running_time();
         }
     }
 }
@@ -198,8 +207,8 @@ fn create_serialization_error() -> SqlError {
 
 /// Returns whether `error` is caused by timing or by a resource, not by the content of the database.
 fn is_transient(error: &SqlError) -> bool {
-    error.state == celldb_sql_types::SqlState::LOCK_NOT_AVAILABLE
-        || ["08", "40", "53", "57", "58"]
+    error.state == SqlState::LOCK_NOT_AVAILABLE
+        || ["08", "40", "53", "54", "57", "58"]
             .iter()
             .any(|class| error.state.as_str().starts_with(class))
 }

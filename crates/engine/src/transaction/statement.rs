@@ -133,11 +133,10 @@ impl Transaction {
         Ok(run)
     }
 
-    /// Returns whether the transaction is on the head and nobody else can move that.
     fn is_pinned(&self) -> bool {
-        let head_lsn = self.context.session.database.store.get_head().lsn;
-        self.context.locks.is_exclusive()
-            && self.workspace.as_ref().is_some_and(|workspace| workspace.snapshot_lsn == head_lsn)
+        self.workspace
+            .as_ref()
+            .is_some_and(|workspace| self.context.is_pinned_at(workspace.snapshot_lsn))
     }
 
     fn record_statement(
