@@ -41,4 +41,6 @@ pub use monitoring::{check_health, start_monitoring};
 pub use network::{Channel, Network, NetworkError};
 pub use request::RequestError;
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
-pub use tls::{TlsContext, TlsError, get_certificate_name, load_client_facing_tls};
+pub use tls::{
+    TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,
+};

@@ -88,11 +88,12 @@ pub fn load_client_facing_tls(
     Ok(Some(Arc::new(server)))
 }
 
+/// Returns the cryptography that all TLS connections use.
 #[expect(
     deprecated,
     reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
 )]
-fn create_provider() -> Arc<CryptoProvider> {
+pub fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 

@@ -134,7 +134,7 @@ struct Verifier<'a> {
 impl Verifier<'_> {
     async fn verify_urls(&self, urls: &[DatabaseUrl]) -> anyhow::Result<VerifyReport> {
         ensure!(!urls.is_empty(), "--url-file contains no URL");
-check_connection(&urls[0]).await?;
+        check_connection(&urls[0]).await?;
         let clients = HistoryRun::start(&self.args.options, urls).await?;
         let mut remaining = self.args.duration;
         while !remaining.is_zero() {
