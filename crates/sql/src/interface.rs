@@ -153,7 +153,7 @@ impl PlanCache {
         &self,
         text: &str,
         catalog: &Rc<Catalog>,
-        host: &dyn Host,
+        context: &dyn celldb_sql_types::TimeContext,
     ) -> Option<(Rc<Plan>, Vec<Value>)> {
         None
     }

@@ -1,0 +1,256 @@
+//! The handle through which the server and a running request signal each other.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_engine::{Database, block_on};
+use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_protocol::GroupId;
+use celldb_protocol::session::{
+    AttachmentId, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, ToGateway, count_ticks,
+};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+
+use crate::gate::GateCondition;
+use crate::link::Link;
+
+/// A session's stay on this node, in one epoch and on one link.
+pub struct Attachment {
+    pub id: AttachmentId,
+    pub link: Rc<Link>,
+    pub group: GroupId,
+    pub database: Database,
+    pub engine: celldb_engine::Session,
+    signals: Signals,
+}
+
+#[derive(Default)]
+struct Signals {
+    is_closed: Cell<bool>,
+    is_running: Cell<bool>,
+    acknowledged_count: Cell<u32>,
+    /// The reason for which the session ends after this many more ticks.
+    deadline: Cell<Option<(Expiry, u32)>>,
+    changed: Notify,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Expiry {
+    IdleInTransaction,
+    NoQuorum { may_have_committed: bool },
+}
+
+impl Attachment {
+    pub fn new(
+        id: AttachmentId,
+        link: Rc<Link>,
+        group: GroupId,
+        database: Database,
+        engine: celldb_engine::Session,
+    ) -> Self {
+        Self { id, link, group, database, engine, signals: Signals::default() }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.signals.is_closed.get()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.signals.is_running.get()
+    }
+
+    /// Stops the running request at its next check, and discards all further output.
+    pub fn close(&self) {
+        self.signals.is_closed.set(true);
+        self.cancel_statement(create_closed_error());
+    }
+
+    /// Closes the attachment and lets the gateway attach the session again.
+    pub fn detach(&self) {
+        self.send(ToGateway::Detached(self.id));
+        self.close();
+    }
+
+    /// Closes the attachment and the client's connection.
+    pub fn terminate(&self, error: &SqlError) {
+        self.send(ToGateway::Terminate(self.id, encode_fatal_error(error).into()));
+        self.close();
+    }
+
+    pub fn cancel_statement(&self, error: SqlError) {
+        self.engine.cancel(error);
+        self.signals.changed.notify_waiters();
+    }
+
+    /// Ends the effect of [`cancel_statement`](Self::cancel_statement).
+    pub fn clear_cancellation(&self) {
+        if !self.is_closed() {
+            self.engine.clear_cancellation();
+        }
+    }
+
+    /// Cancels the statement after `timeout`, unless the timer is dropped first.
+    pub fn start_statement_timer(self: &Rc<Self>, timeout: Duration) -> StatementTimer {
+        let (attachment, sleep) = (Rc::clone(self), tokio::time::sleep(timeout));
+        let task = tokio::task::spawn_local(async move {
+            sleep.await;
+            attachment.cancel_statement(sql_error!(
+                QUERY_CANCELED,
+                "canceling statement due to statement timeout"
+            ));
+        });
+        StatementTimer { attachment: Rc::clone(self), task }
+    }
+
+    /// `reply_count` replies to earlier attempts of the request have reached the gateway.
+    pub fn begin_request(&self, reply_count: u32) {
+        self.signals.is_running.set(true);
+        self.signals.deadline.set(None);
+        self.signals.acknowledged_count.set(reply_count);
+    }
+
+    /// The session ends unless its next request arrives within `idle_timeout`.
+    pub fn finish_request(&self, idle_timeout: Option<Duration>) {
+        self.signals.is_running.set(false);
+        let tick_count = idle_timeout.map(|timeout| count_ticks(timeout).saturating_add(1));
+        self.signals.deadline.set(tick_count.map(|count| (Expiry::IdleInTransaction, count)));
+        self.signals.changed.notify_waiters();
+    }
+
+    pub fn handle_acknowledgement(&self, reply_count: u32) {
+        self.signals.acknowledged_count.set(reply_count);
+        self.signals.changed.notify_waiters();
+    }
+
+    pub fn handle_tick(&self) {
+        match self.signals.deadline.get() {
+            Some((expiry, ..=1)) => self.terminate(&expiry.create_error()),
+            Some((expiry, count)) => self.signals.deadline.set(Some((expiry, count - 1))),
+            None => {}
+        }
+    }
+
+    pub async fn wait_until_idle(&self) {
+        self.wait_until(|| !self.is_running()).await;
+    }
+
+    /// Waits for the output gate's `condition`. A cancellation does not end the wait, because the
+    /// client must get the true outcome of a commit.
+    pub async fn wait_for_quorum(
+        &self,
+        condition: GateCondition,
+        may_have_committed: bool,
+    ) -> SqlResult<()> {
+        let expiry = Expiry::NoQuorum { may_have_committed };
+        self.signals.deadline.set(Some((expiry, count_ticks(HOLD_TIMEOUT))));
+        tokio::select! {
+            biased;
+            result = self.database.get_log().wait_for_quorum(condition.lsn, condition.round) => {
+                if result.is_err() {
+                    self.detach();
+                }
+            }
+            () = self.wait_until(|| self.is_closed()) => {}
+        }
+        self.signals.deadline.set(None);
+        self.check_open()
+    }
+
+    /// Blocks until the client has been given `reply_count` replies.
+    pub fn wait_for_acknowledgement(
+        &self,
+        reply_count: u32,
+        is_cancellable: bool,
+    ) -> SqlResult<()> {
+        loop {
+            if is_cancellable {
+                self.engine.check_interrupt()?;
+            }
+            self.check_open()?;
+            if self.signals.acknowledged_count.get() >= reply_count {
+                return Ok(());
+            }
+            block_on(self.signals.changed.notified());
+        }
+    }
+
+    /// Waits until a large reply cannot overflow the transport's queue.
+    pub async fn wait_for_link_capacity(&self) {
+        while !self.is_closed() && self.link.get_queued_bytes() > LINK_BACKLOG_BYTES {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    pub fn send_reply(&self, reply: Reply) -> SqlResult<()> {
+        self.check_open()?;
+        self.send(ToGateway::Reply(self.id, reply));
+        Ok(())
+    }
+
+    /// A closed database fails every statement. The client must not see those errors, because the
+    /// next owner can run the statements.
+    pub fn check_open(&self) -> SqlResult<()> {
+        if self.database.is_closed() {
+            self.detach();
+        }
+        if self.is_closed() { Err(create_closed_error()) } else { Ok(()) }
+    }
+
+    fn send(&self, body: ToGateway) {
+        if !self.is_closed() {
+            self.link.send(body);
+        }
+    }
+
+    async fn wait_until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.signals.changed.notified().await;
+        }
+    }
+}
+
+impl Expiry {
+    fn create_error(self) -> SqlError {
+        match self {
+            Self::IdleInTransaction => sql_error!(
+                IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                "terminating connection due to idle-in-transaction timeout"
+            ),
+            Self::NoQuorum { may_have_committed: true } => create_unknown_outcome_error(
+                "The owner of the database cannot reach a quorum of log replicas.",
+            ),
+            Self::NoQuorum { may_have_committed: false } => {
+                sql_error!(CANNOT_CONNECT_NOW, "the database cannot reach a quorum of log replicas")
+                    .with_hint("Reconnect and retry the transaction.")
+            }
+        }
+    }
+}
+
+pub struct StatementTimer {
+    attachment: Rc<Attachment>,
+    task: JoinHandle<()>,
+}
+
+impl Drop for StatementTimer {
+    fn drop(&mut self) {
+        // A timer that fired after the statement's last check must not cancel the next statement.
+        if self.task.is_finished() {
+            self.attachment.clear_cancellation();
+        }
+        self.task.abort();
+    }
+}
+
+pub fn create_unknown_outcome_error(detail: &str) -> SqlError {
+    sql_error!(TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the request is unknown")
+        .with_detail(detail)
+}
+
+/// Unwinds a request whose attachment has closed. No client receives it.
+fn create_closed_error() -> SqlError {
+    sql_error!(CONNECTION_FAILURE, "the session is closed")
+}

@@ -1,0 +1,90 @@
+//! The part of a session that SQL functions can reach while a statement runs.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use celldb_engine::SessionContext;
+use celldb_postgres_wire::backend::{self, Severity};
+use celldb_protocol::session::SessionState;
+use celldb_sql_types::{SqlError, SqlResult, TimeZone};
+
+use crate::settings::Settings;
+
+/// Further notices of the same statement are dropped.
+const MAX_NOTICE_COUNT: usize = 1000;
+
+pub struct Context {
+    pub settings: RefCell<Settings>,
+    user: String,
+    database_name: String,
+    process_id: i32,
+    notices: RefCell<Vec<(Severity, SqlError)>>,
+}
+
+impl Context {
+    /// Fails if a startup setting is invalid.
+    pub fn new(state: &SessionState) -> SqlResult<Self> {
+        Ok(Self {
+            settings: RefCell::new(Settings::new(&state.user, &state.startup_settings)?),
+            user: state.user.clone(),
+            database_name: state.database_name.clone(),
+            process_id: state.process_id,
+            notices: RefCell::default(),
+        })
+    }
+
+    pub fn add_notice(&self, severity: Severity, notice: SqlError) {
+        let mut notices = self.notices.borrow_mut();
+        if notices.len() < MAX_NOTICE_COUNT && self.settings.borrow().is_reported(severity) {
+            notices.push((severity, notice));
+        }
+    }
+
+    /// Moves the pending notices to `output`.
+    pub fn write_notices(&self, output: &mut Vec<u8>) {
+        for (severity, notice) in self.notices.take() {
+            backend::write_error(output, severity, &notice);
+        }
+    }
+
+    pub fn discard_notices(&self) {
+        self.notices.take();
+    }
+}
+
+impl SessionContext for Context {
+    fn get_time_zone(&self) -> TimeZone {
+        self.settings.borrow().get_values().time_zone.clone()
+    }
+
+    fn get_database_name(&self) -> String {
+        self.database_name.clone()
+    }
+
+    fn get_user_name(&self) -> String {
+        self.user.clone()
+    }
+
+    fn get_backend_pid(&self) -> i32 {
+        self.process_id
+    }
+
+    fn get_setting(&self, name: &str) -> Option<String> {
+        self.settings.borrow().find_value(&name.to_ascii_lowercase())
+    }
+
+    fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
+        let name = name.to_ascii_lowercase();
+        let mut settings = self.settings.borrow_mut();
+        settings.set_value(&name, value, is_local)?;
+        Ok(settings.find_value(&name).unwrap_or_default())
+    }
+
+    fn send_notice(&self, notice: SqlError) {
+        self.add_notice(Severity::Notice, notice);
+    }
+
+    fn get_lock_timeout(&self) -> Option<Duration> {
+        self.settings.borrow().get_values().lock_timeout
+    }
+}

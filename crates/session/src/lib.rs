@@ -1,0 +1,21 @@
+//! PostgreSQL sessions on a compute node.
+//!
+//! [`SessionServer`] receives requests from gateways and admits them fairly. Each request runs on a
+//! coroutine, in blocking style, against the engine. Its output leaves only through the output gate
+//! (I2), and each commit stores a receipt from which another owner can finish the request (I4).
+
+mod attachment;
+mod context;
+mod copy;
+mod gate;
+mod link;
+mod output;
+mod receipt;
+mod rows;
+mod server;
+mod session;
+mod settings;
+mod spool;
+
+pub use link::MessageSender;
+pub use server::{DatabaseDirectory, EventSource, SessionServer};

@@ -1,0 +1,137 @@
+//! The compute node's end of the links to gateways.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use celldb_protocol::session::{Envelope, LinkId, SessionMessage, ToGateway};
+use celldb_protocol::{BootId, NodeId};
+use celldb_transport::Sender;
+
+/// A closed link stays in the table as a fence against its own delayed messages. The table has one
+/// entry per gateway process, so an entry is evicted only after this many gateway restarts.
+const MAX_LINK_COUNT: usize = 4096;
+
+/// The sending half of the `Session` channel.
+pub trait MessageSender {
+    fn send(&self, peer: NodeId, message: &SessionMessage);
+    fn get_queued_bytes(&self, peer: NodeId) -> usize;
+}
+
+impl MessageSender for Sender<SessionMessage> {
+    fn send(&self, peer: NodeId, message: &SessionMessage) {
+        Sender::send(self, peer, message);
+    }
+
+    fn get_queued_bytes(&self, peer: NodeId) -> usize {
+        Sender::get_queued_bytes(self, peer)
+    }
+}
+
+pub struct Link {
+    pub id: LinkId,
+    /// The gateway, or the peer that relays for it.
+    next_hop: NodeId,
+    sender: Rc<dyn MessageSender>,
+    sent_count: Cell<u64>,
+    received_count: Cell<u64>,
+    silent_tick_count: Cell<u32>,
+    is_closed: Cell<bool>,
+}
+
+impl Link {
+    pub fn send(&self, body: ToGateway) {
+        if !self.is_closed() || body == ToGateway::LinkClosed {
+            let index = self.sent_count.replace(self.sent_count.get() + 1);
+            let envelope = Envelope { link: self.id, index, body };
+            self.sender.send(self.next_hop, &SessionMessage::ToGateway(envelope));
+        }
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.sender.get_queued_bytes(self.next_hop)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.get()
+    }
+}
+
+#[derive(Default)]
+pub struct LinkTable {
+    links: BTreeMap<(NodeId, BootId), Rc<Link>>,
+    has_closed_link: bool,
+}
+
+impl LinkTable {
+    /// Returns the link of the message with `index`, or `None` if the message must be ignored.
+    pub fn accept_message(
+        &mut self,
+        id: LinkId,
+        index: u64,
+        next_hop: NodeId,
+        sender: &Rc<dyn MessageSender>,
+    ) -> Option<Rc<Link>> {
+        let key = (id.gateway, id.gateway_boot);
+        if self.links.get(&key).is_none_or(|link| link.id.generation < id.generation) {
+            self.close_links(|link| (link.id.gateway, link.id.gateway_boot) == key);
+            self.evict_link();
+            let link = Link {
+                id,
+                next_hop,
+                sender: Rc::clone(sender),
+                sent_count: Cell::new(0),
+                received_count: Cell::new(0),
+                silent_tick_count: Cell::new(0),
+                is_closed: Cell::new(false),
+            };
+            self.links.insert(key, Rc::new(link));
+        }
+        let link = self.links.get(&key).filter(|link| link.id == id)?;
+        if link.is_closed() || link.received_count.get() != index {
+            self.has_closed_link |= !link.is_closed.replace(true);
+            link.send(ToGateway::LinkClosed);
+            return None;
+        }
+        link.received_count.set(index + 1);
+        link.silent_tick_count.set(0);
+        Some(Rc::clone(link))
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.close_links(|link| link.next_hop == node);
+    }
+
+    /// Closes the links that have been silent for more than `silence_tick_count` ticks. No reset
+    /// arrives from a dark zone, and the transactions of its gateway may hold locks.
+    pub fn handle_tick(&mut self, silence_tick_count: u32) {
+        for link in self.links.values() {
+            link.silent_tick_count.update(|count| count.saturating_add(1));
+        }
+        self.close_links(|link| link.silent_tick_count.get() > silence_tick_count);
+    }
+
+    /// Returns whether a link has closed since the last call.
+    pub fn take_closure(&mut self) -> bool {
+        std::mem::take(&mut self.has_closed_link)
+    }
+
+    fn close_links(&mut self, is_selected: impl Fn(&Link) -> bool) {
+        for link in self.links.values().filter(|link| !link.is_closed() && is_selected(link)) {
+            tracing::debug!(gateway = %link.id.gateway, link.id.generation, "closing a link");
+            link.is_closed.set(true);
+            self.has_closed_link = true;
+        }
+    }
+
+    fn evict_link(&mut self) {
+        if self.links.len() >= MAX_LINK_COUNT {
+            let closed_links = self.links.iter().filter(|(_, link)| link.is_closed());
+            if let Some((&key, _)) =
+                closed_links.max_by_key(|(_, link)| link.silent_tick_count.get())
+            {
+                self.links.remove(&key);
+            }
+        }
+    }
+}

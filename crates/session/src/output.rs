@@ -1,0 +1,112 @@
+//! The pending reply of a request: the only path from a session to its client.
+
+use std::rc::Rc;
+
+use celldb_engine::block_on;
+use celldb_protocol::Round;
+use celldb_protocol::session::{Progress, Reply, Retry};
+use celldb_sql_types::SqlResult;
+
+use crate::attachment::Attachment;
+use crate::gate::OutputGate;
+
+/// Output is sent in replies of about this size.
+const FULL_REPLY_BYTES: usize = 64 << 10;
+/// A session waits while more than this many replies are unacknowledged.
+const REPLY_WINDOW: u32 = 8;
+/// A larger reply waits for room on the link.
+const SMALL_REPLY_BYTES: usize = 4 << 10;
+/// Enough for a payment or a point look-up without reallocation.
+const INITIAL_BUFFER_BYTES: usize = 1024;
+
+pub struct Output {
+    /// Whole PostgreSQL messages that have not been sent.
+    pub buffer: Vec<u8>,
+    /// The position that the request has reached at the end of `buffer`.
+    pub progress: Progress,
+    pub gate: OutputGate,
+    /// The number of replies sent for the request, by all its attempts.
+    pub reply_count: u32,
+    /// Whether any attempt of the request may have committed a write.
+    pub may_have_committed: bool,
+    attachment: Rc<Attachment>,
+}
+
+/// A point to which pending output can be rolled back.
+#[derive(Clone, Debug)]
+pub struct OutputMark {
+    reply_count: u32,
+    buffer_length: usize,
+    change_count: usize,
+    /// Without its changes.
+    progress: Progress,
+}
+
+impl Output {
+    pub fn new(attachment: Rc<Attachment>) -> Self {
+        Self {
+            buffer: Vec::new(),
+            progress: Progress::default(),
+            gate: OutputGate::default(),
+            reply_count: 0,
+            may_have_committed: false,
+            attachment,
+        }
+    }
+
+    pub fn begin_request(&mut self, arrival_round: Round, retry: Option<Retry>) {
+        self.gate.begin_request(arrival_round);
+        self.buffer.reserve(INITIAL_BUFFER_BYTES);
+        self.reply_count = retry.map_or(0, |retry| retry.reply_count);
+        self.progress.message_offset = retry.map_or(0, |retry| retry.message_offset);
+        self.may_have_committed = retry.is_some();
+    }
+
+    pub fn create_mark(&self) -> OutputMark {
+        OutputMark {
+            reply_count: self.reply_count,
+            buffer_length: self.buffer.len(),
+            change_count: self.progress.changes.len(),
+            progress: Progress { changes: Vec::new(), ..self.progress },
+        }
+    }
+
+    /// Discards everything after `mark`. Returns `false` if some of it has already been sent.
+    pub fn roll_back(&mut self, mark: OutputMark) -> bool {
+        if mark.reply_count != self.reply_count {
+            return false;
+        }
+        self.buffer.truncate(mark.buffer_length);
+        let mut changes = std::mem::take(&mut self.progress.changes);
+        changes.truncate(mark.change_count);
+        self.progress = Progress { changes, ..mark.progress };
+        true
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.buffer.len() >= FULL_REPLY_BYTES
+    }
+
+    /// Sends a partial reply, and blocks while the client is too far behind.
+    pub fn flush(&mut self, is_cancellable: bool) -> SqlResult<()> {
+        block_on(self.send_reply(false))?;
+        self.attachment
+            .wait_for_acknowledgement(self.reply_count.saturating_sub(REPLY_WINDOW), is_cancellable)
+    }
+
+    /// Sends the pending output once the gate allows it. It fails only if the attachment closes.
+    pub async fn send_reply(&mut self, is_last: bool) -> SqlResult<()> {
+        if let Some(condition) = self.gate.get_condition(self.attachment.engine.get_visible_lsn()) {
+            self.attachment.wait_for_quorum(condition, self.may_have_committed).await?;
+            self.gate.confirm(condition);
+        }
+        if self.buffer.len() > SMALL_REPLY_BYTES {
+            self.attachment.wait_for_link_capacity().await;
+        }
+        let data = std::mem::take(&mut self.buffer).into();
+        let progress =
+            Progress { changes: std::mem::take(&mut self.progress.changes), ..self.progress };
+        self.reply_count += 1;
+        self.attachment.send_reply(Reply { data, progress, is_last })
+    }
+}

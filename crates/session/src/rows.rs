@@ -1,0 +1,206 @@
+//! Result rows and their descriptions in wire format.
+
+use std::rc::Rc;
+
+use celldb_postgres_wire::Format;
+use celldb_postgres_wire::backend::{self, FieldDescription};
+use celldb_postgres_wire::frontend::FormatCodes;
+use celldb_sql::{Plan, ResultColumn, RowSink};
+use celldb_sql_types::{
+    NO_TYPMOD, SqlResult, TimeZone, Type, Value, sql_error, write_binary, write_text,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::output::Output;
+use crate::spool::{SpoolReader, SpoolWriter};
+
+/// The columns of a statement that returns rows.
+#[derive(Clone)]
+pub enum Columns {
+    Planned(Rc<Plan>),
+    Text(Rc<[ResultColumn]>),
+}
+
+impl Columns {
+    pub fn from_plan(plan: &Rc<Plan>) -> Option<Self> {
+        plan.returns_rows().then(|| Self::Planned(Rc::clone(plan)))
+    }
+
+    pub fn from_text_names(names: &[&str]) -> Self {
+        let create_column = |&name: &&str| ResultColumn {
+            name: name.to_owned(),
+            data_type: Type::Text,
+            type_modifier: NO_TYPMOD,
+            table_oid: 0,
+            column_number: 0,
+        };
+        Self::Text(names.iter().map(create_column).collect())
+    }
+
+    pub fn as_slice(&self) -> &[ResultColumn] {
+        match self {
+            Self::Planned(plan) => plan.get_columns(),
+            Self::Text(columns) => columns,
+        }
+    }
+}
+
+/// Hashes what a client may have cached of a RowDescription.
+pub fn hash_description(columns: &[ResultColumn]) -> u64 {
+    columns.iter().fold(0, |hash, column| {
+        let type_bits =
+            u64::from(column.data_type.get_oid()) << 32 | u64::from(column.type_modifier as u32);
+        xxh3_64_with_seed(column.name.as_bytes(), xxh3_64_with_seed(&type_bits.to_le_bytes(), hash))
+    })
+}
+
+#[derive(Clone)]
+pub enum Formats {
+    All(Format),
+    PerColumn(Rc<[Format]>),
+}
+
+impl Formats {
+    pub fn from_codes(codes: FormatCodes<'_>, column_count: usize) -> SqlResult<Self> {
+        codes.check_count(column_count, "result column")?;
+        Ok(match codes.find_common_format() {
+            Some(format) => Self::All(format),
+            None => {
+                Self::PerColumn((0..column_count).map(|index| codes.get_format(index)).collect())
+            }
+        })
+    }
+
+    fn get_format(&self, index: usize) -> Format {
+        match self {
+            Self::All(format) => *format,
+            Self::PerColumn(formats) => formats.get(index).copied().unwrap_or(Format::Text),
+        }
+    }
+}
+
+pub fn write_description(output: &mut Vec<u8>, columns: &[ResultColumn], formats: &Formats) {
+    let fields = columns.iter().enumerate().map(|(index, column)| FieldDescription {
+        name: &column.name,
+        table_oid: column.table_oid,
+        column_number: column.column_number,
+        type_oid: column.data_type.get_oid(),
+        type_size: column.data_type.get_size(),
+        type_modifier: column.type_modifier,
+        format: formats.get_format(index),
+    });
+    backend::write_row_description(output, fields);
+}
+
+/// Appends a field count and the length-prefixed fields, as in DataRow and binary `COPY`.
+pub fn write_fields(
+    output: &mut Vec<u8>,
+    row: &[Value],
+    columns: &[ResultColumn],
+    formats: &Formats,
+    time_zone: &TimeZone,
+) -> SqlResult<()> {
+    output.extend_from_slice(&(row.len() as u16).to_be_bytes());
+    for (index, (value, column)) in row.iter().zip(columns).enumerate() {
+        if matches!(value, Value::Null) {
+            backend::write_null(output);
+            continue;
+        }
+        backend::write_value(output, |output| match formats.get_format(index) {
+            Format::Binary => write_binary(value, column.data_type, output),
+            Format::Text => {
+                write_text(value, time_zone, output);
+                Ok(())
+            }
+        })?;
+    }
+    Ok(())
+}
+
+/// Where the rows of a statement go.
+pub struct Destination {
+    pub formats: Formats,
+    /// The simple protocol sends a RowDescription before the rows.
+    pub is_simple: bool,
+    /// How many more rows the client takes now.
+    pub remaining_count: u64,
+    pub overflow: Overflow,
+}
+
+/// What happens to rows beyond the row limit.
+pub enum Overflow {
+    Spool(Box<SpoolWriter>),
+    /// Nobody can fetch them, so the first one stops the statement.
+    Stop {
+        is_reached: bool,
+    },
+}
+
+impl Overflow {
+    /// Returns the spooled rows.
+    pub fn finish_spool(self) -> SqlResult<Option<Box<SpoolReader>>> {
+        match self {
+            Self::Spool(spool) => Ok(Some(Box::new(spool.finish()?))),
+            Self::Stop { .. } => Ok(None),
+        }
+    }
+}
+
+impl Destination {
+    pub fn new(formats: Formats, is_simple: bool) -> Self {
+        Self {
+            formats,
+            is_simple,
+            remaining_count: u64::MAX,
+            overflow: Overflow::Stop { is_reached: false },
+        }
+    }
+
+    /// Begins a result with `columns`.
+    pub fn open_sink<'a>(
+        &'a mut self,
+        output: &'a mut Output,
+        columns: Option<&'a [ResultColumn]>,
+        time_zone: TimeZone,
+    ) -> ClientSink<'a> {
+        if let Some(columns) = columns.filter(|_| self.is_simple) {
+            write_description(&mut output.buffer, columns, &self.formats);
+        }
+        ClientSink { destination: self, output, columns: columns.unwrap_or_default(), time_zone }
+    }
+}
+
+pub struct ClientSink<'a> {
+    destination: &'a mut Destination,
+    output: &'a mut Output,
+    columns: &'a [ResultColumn],
+    time_zone: TimeZone,
+}
+
+impl RowSink for ClientSink<'_> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        let Some(remaining_count) = self.destination.remaining_count.checked_sub(1) else {
+            return match &mut self.destination.overflow {
+                Overflow::Spool(spool) => spool.write_row(row, self.columns),
+                Overflow::Stop { is_reached } => {
+                    *is_reached = true;
+                    Err(sql_error!(QUERY_CANCELED, "the row limit is reached"))
+                }
+            };
+        };
+        self.destination.remaining_count = remaining_count;
+        backend::write_row_message(&mut self.output.buffer, b'D', |output| {
+            write_fields(output, row, self.columns, &self.destination.formats, &self.time_zone)
+        })?;
+        if self.output.is_full() { self.output.flush(true) } else { Ok(()) }
+    }
+}
+
+/// The sink of a statement whose rows nobody reads.
+pub struct DiscardSink;
+
+impl RowSink for DiscardSink {
+    fn write_row(&mut self, _row: &[Value]) -> SqlResult<()> {
+        Ok(())
+    }
+}

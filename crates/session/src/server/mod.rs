@@ -1,0 +1,382 @@
+//! The server of the `Session` channel: links, attachments and the start of requests.
+
+mod admission;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use celldb_config::CellSettings;
+use celldb_engine::Database;
+use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use celldb_protocol::session::{
+    self as messages, AttachmentId, Envelope, Request, ServedGroup, SessionMessage, ToCompute,
+    ToGateway, count_ticks,
+};
+use celldb_protocol::{DatabaseId, Epoch, GroupId, NodeId};
+use celldb_sql_types::sql_error;
+use celldb_transport::{Channel, Event, Network, Receiver};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::MissedTickBehavior;
+
+use self::admission::{Admission, AdmissionQueue};
+use crate::attachment::{Attachment, create_unknown_outcome_error};
+use crate::context::Context;
+use crate::link::{Link, LinkTable, MessageSender};
+use crate::receipt::SessionKey;
+use crate::session::{Job, Restoration, Session, SharedState};
+
+/// At most this many transactions begin per turn of the event loop. The rest wait in the fair
+/// queue, so replies from log nodes and statements of open transactions go first.
+const ADMISSIONS_PER_TURN: usize = 48;
+
+/// The databases that a compute node serves.
+pub trait DatabaseDirectory {
+    fn list_served_groups(&self) -> Vec<ServedGroup>;
+
+    /// Returns `None` unless the node serves `group` in exactly `epoch`.
+    fn open_database(&self, group: GroupId, epoch: Epoch, database: DatabaseId)
+    -> Option<Database>;
+}
+
+/// The receiving half of the `Session` channel.
+pub trait EventSource {
+    /// Must be cancel safe.
+    fn receive(&mut self) -> impl Future<Output = Event<SessionMessage>>;
+    fn try_receive(&mut self) -> Option<Event<SessionMessage>>;
+}
+
+impl EventSource for Receiver<SessionMessage> {
+    fn receive(&mut self) -> impl Future<Output = Event<SessionMessage>> {
+        self.recv()
+    }
+
+    fn try_receive(&mut self) -> Option<Event<SessionMessage>> {
+        self.try_recv()
+    }
+}
+
+/// An attached session.
+struct Slot {
+    key: SessionKey,
+    attachment: Rc<Attachment>,
+    /// Empty while a request has the session.
+    session: Cell<Option<Box<Session>>>,
+    /// Whether a handoff would abort work: a request has started, or a transaction has statements.
+    has_open_work: Cell<bool>,
+}
+
+struct QueuedJob {
+    slot: Rc<Slot>,
+    session: Box<Session>,
+    job: Job,
+    /// The session's previous attachment, which may still be committing the same request.
+    predecessor: Option<Rc<Attachment>>,
+}
+
+pub struct SessionServer {
+    directory: Rc<dyn DatabaseDirectory>,
+    shared: Rc<SharedState>,
+    silence_tick_count: u32,
+    links: RefCell<LinkTable>,
+    /// A closed slot stays until its request has stopped, so that a retry can wait for that.
+    slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
+    /// The slots that have an admitted request or a transaction block.
+    active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
+    queue: RefCell<AdmissionQueue<QueuedJob>>,
+    group_released: Notify,
+    request_counter: metrics::Counter,
+    refusal_counter: metrics::Counter,
+}
+
+impl SessionServer {
+    pub fn new(directory: Rc<dyn DatabaseDirectory>, settings: &CellSettings) -> Rc<Self> {
+        Rc::new(Self {
+            directory,
+            shared: Rc::new(SharedState::new()),
+            silence_tick_count: count_ticks(settings.get_failure_timeout()),
+            links: RefCell::default(),
+            slots: RefCell::default(),
+            active_slots: RefCell::default(),
+            queue: RefCell::new(AdmissionQueue::new()),
+            group_released: Notify::new(),
+            request_counter: metrics::counter!("celldb_compute_requests_total"),
+            refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
+        })
+    }
+
+    /// Opens the `Session` channel and serves it for ever. It must run on a `LocalSet`.
+    pub async fn run(self: &Rc<Self>, network: &Network) {
+        let (sender, receiver) = network.open_channel(Channel::Session);
+        self.serve(Rc::new(sender), receiver).await;
+    }
+
+    /// Serves any implementation of the channel for ever. It must run on a `LocalSet`.
+    pub async fn serve(
+        self: &Rc<Self>,
+        sender: Rc<dyn MessageSender>,
+        mut events: impl EventSource,
+    ) {
+        let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
+        // A pause of this process counts as one tick, and so is not mistaken for a peer's silence.
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let has_backlog = !self.queue.borrow().is_empty();
+            tokio::select! {
+                biased;
+                _ = interval.tick() => self.handle_tick(),
+                () = tokio::task::yield_now(), if has_backlog => {}
+                event = events.receive(), if !has_backlog => self.handle_event(&sender, event),
+                () = self.group_released.notified() => {}
+            }
+            while let Some(event) = events.try_receive() {
+                self.handle_event(&sender, event);
+            }
+            for _ in 0..ADMISSIONS_PER_TURN {
+                let Some(admission) = self.queue.borrow_mut().pop() else { break };
+                self.start_job(admission);
+            }
+        }
+    }
+
+    /// Holds the requests of `group` that would begin a transaction, for a handoff.
+    pub fn hold_group(&self, group: GroupId) {
+        self.queue.borrow_mut().hold_group(group);
+    }
+
+    pub fn release_group(&self, group: GroupId) {
+        if self.queue.borrow().is_held(group) {
+            self.queue.borrow_mut().release_group(group);
+            self.group_released.notify_one();
+        }
+    }
+
+    /// Counts the sessions of `group` that have an open transaction or a running request.
+    pub fn count_open_transactions(&self, group: GroupId) -> usize {
+        self.active_slots
+            .borrow()
+            .values()
+            .filter(|slot| slot.attachment.group == group && slot.has_open_work.get())
+            .count()
+    }
+
+    /// Detaches every session of `group`, which the node no longer serves, and ends any hold.
+    pub fn drop_group(&self, group: GroupId) {
+        self.detach_sessions(|attachment| attachment.group == group);
+        self.release_group(group);
+    }
+
+    fn handle_tick(&self) {
+        self.queue.borrow_mut().handle_tick();
+        self.links.borrow_mut().handle_tick(self.silence_tick_count);
+        self.detach_closed_links();
+        let active_slots: Vec<_> = self.active_slots.borrow().values().cloned().collect();
+        for slot in active_slots {
+            slot.attachment.handle_tick();
+            self.remove_if_finished(&slot);
+        }
+        metrics::gauge!("celldb_compute_sessions").set(self.slots.borrow().len() as f64);
+    }
+
+    fn handle_event(self: &Rc<Self>, sender: &Rc<dyn MessageSender>, event: Event<SessionMessage>) {
+        match event {
+            Event::Message(peer, SessionMessage::ToCompute(envelope)) => {
+                self.handle_envelope(sender, peer, envelope)
+            }
+            Event::Message(peer, SessionMessage::Probe) => {
+                sender.send(peer, &SessionMessage::ProbeReply)
+            }
+            Event::Message(..) => {}
+            Event::Disconnected(peer) => {
+                self.links.borrow_mut().handle_disconnect(peer);
+                self.detach_closed_links();
+            }
+        }
+    }
+
+    fn handle_envelope(
+        self: &Rc<Self>,
+        sender: &Rc<dyn MessageSender>,
+        peer: NodeId,
+        envelope: Envelope<ToCompute>,
+    ) {
+        let link =
+            self.links.borrow_mut().accept_message(envelope.link, envelope.index, peer, sender);
+        self.detach_closed_links();
+        let Some(link) = link else { return };
+        match envelope.body {
+            ToCompute::Ping => link.send(ToGateway::Pong(self.directory.list_served_groups())),
+            ToCompute::Request(id, request) => self.handle_request(&link, id, request),
+            ToCompute::Acknowledge(id, reply_count) => {
+                if let Some(slot) = self.find_slot(&link, id) {
+                    slot.attachment.handle_acknowledgement(reply_count);
+                }
+            }
+            ToCompute::Cancel(id) => {
+                if let Some(slot) =
+                    self.find_slot(&link, id).filter(|slot| slot.attachment.is_running())
+                {
+                    let error =
+                        sql_error!(QUERY_CANCELED, "canceling statement due to user request");
+                    slot.attachment.cancel_statement(error);
+                }
+            }
+            ToCompute::Close(id) => {
+                if let Some(slot) = self.find_slot(&link, id) {
+                    slot.attachment.close();
+                    self.remove_if_finished(&slot);
+                }
+            }
+        }
+    }
+
+    fn handle_request(self: &Rc<Self>, link: &Rc<Link>, id: AttachmentId, request: Request) {
+        let mut predecessor = None;
+        let restoration = request.attachment.and_then(|attachment| {
+            let slot = self.create_slot(link, id, &attachment)?;
+            self.active_slots.borrow_mut().remove(&slot.key);
+            predecessor = self
+                .slots
+                .borrow_mut()
+                .insert(slot.key, slot)
+                .map(|slot| Rc::clone(&slot.attachment));
+            predecessor.iter().for_each(|attachment| attachment.close());
+            Some(Box::new(Restoration { state: attachment.state, retry: attachment.retry }))
+        });
+        let slot = self.find_slot(link, id);
+        let Some((session, slot)) = slot.and_then(|slot| Some((slot.session.take()?, slot))) else {
+            return link.send(ToGateway::Detached(id));
+        };
+        let attachment = &slot.attachment;
+        let retry = restoration.as_ref().and_then(|restoration| restoration.retry);
+        attachment.begin_request(retry.map_or(0, |retry| retry.reply_count));
+        let (group, database) = (attachment.group, attachment.database.get_id());
+        let arrival_round = attachment.database.get_log().get_round();
+        let job = Job {
+            sequence: request.sequence,
+            data: request.data,
+            arrival_round,
+            restoration,
+            is_refused: false,
+        };
+        let is_continuation = session.has_open_transaction();
+        let job = QueuedJob { slot, session, job, predecessor };
+        if is_continuation {
+            self.start_job(Admission { job, is_refused: false });
+        } else {
+            self.queue.borrow_mut().push(group, database, job);
+        }
+    }
+
+    fn create_slot(
+        &self,
+        link: &Rc<Link>,
+        id: AttachmentId,
+        request: &messages::Attachment,
+    ) -> Option<Rc<Slot>> {
+        let database =
+            self.directory.open_database(request.group, request.epoch, request.database)?;
+        let context = Context::new(&request.state).map(Rc::new).inspect_err(|error| {
+            // Only the first request of a session can fail here, and it commits nothing.
+            link.send(ToGateway::Terminate(id, encode_fatal_error(error).into()));
+        });
+        let context = context.ok()?;
+        let engine = database.open_session(Rc::clone(&context) as _);
+        let attachment =
+            Rc::new(Attachment::new(id, Rc::clone(link), request.group, database, engine));
+        let key = get_session_key(link, id);
+        let session = Session::new(key, Rc::clone(&attachment), context, Rc::clone(&self.shared));
+        let session = Cell::new(Some(Box::new(session)));
+        Some(Rc::new(Slot { key, attachment, session, has_open_work: Cell::new(false) }))
+    }
+
+    fn start_job(self: &Rc<Self>, admission: Admission<QueuedJob>) {
+        let QueuedJob { slot, session, mut job, predecessor } = admission.job;
+        job.is_refused = admission.is_refused;
+        self.request_counter.increment(1);
+        self.refusal_counter.increment(job.is_refused.into());
+        slot.has_open_work.set(true);
+        if !slot.attachment.is_closed() {
+            self.active_slots.borrow_mut().insert(slot.key, Rc::clone(&slot));
+        }
+        let server = Rc::clone(self);
+        tokio::task::spawn_local(async move {
+            let guard = PanicGuard(&server, &slot);
+            if let Some(predecessor) = predecessor {
+                predecessor.wait_until_idle().await;
+            }
+            let session = session.run_job(job).await;
+            std::mem::forget(guard);
+            server.finish_job(&slot, session);
+        });
+    }
+
+    fn finish_job(&self, slot: &Rc<Slot>, session: Box<Session>) {
+        slot.attachment.finish_request(session.get_idle_timeout());
+        slot.has_open_work.set(session.has_open_transaction());
+        if session.is_idle() {
+            remove_slot(&self.active_slots, slot);
+        }
+        slot.session.set(Some(session));
+        self.remove_if_finished(slot);
+    }
+
+    fn find_slot(&self, link: &Link, id: AttachmentId) -> Option<Rc<Slot>> {
+        let slots = self.slots.borrow();
+        slots.get(&get_session_key(link, id)).filter(|slot| slot.attachment.id == id).cloned()
+    }
+
+    fn detach_closed_links(&self) {
+        if self.links.borrow_mut().take_closure() {
+            self.detach_sessions(|attachment| attachment.link.is_closed());
+        }
+    }
+
+    fn detach_sessions(&self, is_selected: impl Fn(&Attachment) -> bool) {
+        let slots: Vec<_> = self
+            .slots
+            .borrow()
+            .values()
+            .filter(|slot| is_selected(&slot.attachment))
+            .cloned()
+            .collect();
+        for slot in slots {
+            slot.attachment.detach();
+            self.remove_if_finished(&slot);
+        }
+    }
+
+    /// Dropping a slot rolls its transaction back and releases its locks.
+    fn remove_if_finished(&self, slot: &Rc<Slot>) {
+        if slot.attachment.is_closed() && !slot.attachment.is_running() {
+            remove_slot(&self.active_slots, slot);
+            remove_slot(&self.slots, slot);
+        }
+    }
+}
+
+/// Confines a panic in a request to its session. The request may have committed.
+struct PanicGuard<'a>(&'a SessionServer, &'a Rc<Slot>);
+
+impl Drop for PanicGuard<'_> {
+    fn drop(&mut self) {
+        let Self(server, slot) = self;
+        slot.attachment
+            .terminate(&create_unknown_outcome_error("An internal error ended the session."));
+        slot.attachment.finish_request(None);
+        server.remove_if_finished(slot);
+    }
+}
+
+fn get_session_key(link: &Link, id: AttachmentId) -> SessionKey {
+    SessionKey::from(link.id.gateway_boot.0) << 64 | SessionKey::from(id.session.0)
+}
+
+/// Removes `slot` from `slots`, unless a later attachment has replaced it.
+fn remove_slot(slots: &RefCell<FxHashMap<SessionKey, Rc<Slot>>>, slot: &Rc<Slot>) {
+    let mut slots = slots.borrow_mut();
+    if slots.get(&slot.key).is_some_and(|current| Rc::ptr_eq(current, slot)) {
+        slots.remove(&slot.key);
+    }
+}

@@ -1,0 +1,278 @@
+//! Transaction control statements, and the end of statements and transactions.
+
+use celldb_engine::Receipt;
+use celldb_postgres_wire::backend::{self, EmptyMessage, Severity};
+use celldb_protocol::session::{
+    IsolationLevel, Phase, StateChange, TransactionModes, TransactionState,
+};
+use celldb_sql::CommandTag;
+use celldb_sql_parser::ast::{self, TransactionStatement};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+
+use super::Session;
+use super::transaction::Status;
+use crate::receipt;
+
+/// How a statement has ended. The client learns of it only after any commit that follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completion {
+    Command(CommandTag),
+    Message(EmptyMessage),
+    /// A `COMMIT` that is still to be carried out.
+    Commit {
+        is_chained: bool,
+    },
+    /// Nothing is sent: this is a Sync, or a `COPY FROM` that awaits its data.
+    Silent,
+}
+
+impl Completion {
+    pub const fn from_command(command: &'static str) -> Self {
+        Self::Command(CommandTag { command, row_count: None })
+    }
+
+    fn write_message(self, output: &mut Vec<u8>) {
+        match self {
+            Self::Command(tag) => {
+                backend::write_command_complete(output, tag.command, tag.row_count)
+            }
+            Self::Message(message) => backend::write_empty(output, message),
+            Self::Commit { .. } => backend::write_command_complete(output, "COMMIT", None),
+            Self::Silent => {}
+        }
+    }
+}
+
+/// The place in a request that follows a statement.
+#[derive(Clone, Copy)]
+pub struct Position {
+    pub message_offset: u32,
+    pub phase: Phase,
+}
+
+impl Session {
+    pub(super) fn run_transaction_statement(
+        &mut self,
+        statement: &TransactionStatement,
+    ) -> SqlResult<Completion> {
+        let command = match statement {
+            TransactionStatement::Begin { modes, is_start } => {
+                self.begin_block(*modes)?;
+                if *is_start { "START TRANSACTION" } else { "BEGIN" }
+            }
+            &TransactionStatement::Commit { is_chained } if self.block.status != Status::Failed => {
+                self.check_block_end("COMMIT", is_chained)?;
+                return Ok(Completion::Commit { is_chained });
+            }
+            &(TransactionStatement::Commit { is_chained }
+            | TransactionStatement::Rollback { is_chained }) => {
+                self.check_block_end("ROLLBACK", is_chained)?;
+                let modes = self.block.get_modes();
+                self.roll_back_transaction();
+                if is_chained {
+                    self.block.begin_explicit(modes, &mut self.output.gate);
+                }
+                "ROLLBACK"
+            }
+            TransactionStatement::Savepoint(name) => {
+                self.require_explicit_block("SAVEPOINT")?;
+                self.block.create_savepoint(
+                    name,
+                    self.portals.get_last_id(),
+                    &mut self.output.gate,
+                )?;
+                "SAVEPOINT"
+            }
+            TransactionStatement::Release(name) => {
+                self.require_explicit_block("RELEASE SAVEPOINT")?;
+                self.block.release_savepoint(name, &mut self.output.gate)?;
+                "RELEASE"
+            }
+            TransactionStatement::RollbackTo(name) => {
+                self.require_explicit_block("ROLLBACK TO SAVEPOINT")?;
+                let last_portal_id =
+                    self.block.roll_back_to_savepoint(name, &mut self.output.gate)?;
+                self.portals.remove_after(last_portal_id);
+                "ROLLBACK"
+            }
+            TransactionStatement::SetModes(modes) => {
+                self.warn_outside_block("SET TRANSACTION");
+                self.block.set_modes(merge_modes(self.block.get_modes(), *modes))?;
+                "SET"
+            }
+        };
+        Ok(Completion::from_command(command))
+    }
+
+    fn begin_block(&mut self, requested_modes: ast::TransactionModes) -> SqlResult<()> {
+        let modes = merge_modes(self.block.get_modes(), requested_modes);
+        if self.block.status == Status::Explicit {
+            let warning =
+                sql_error!(ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+            self.context.add_notice(Severity::Warning, warning);
+        } else if !self.block.has_statements() {
+            self.block.begin_explicit(modes, &mut self.output.gate);
+        }
+        self.block.status = Status::Explicit;
+        if modes == self.block.get_modes() { Ok(()) } else { self.block.set_modes(modes) }
+    }
+
+    fn check_block_end(&self, command: &str, is_chained: bool) -> SqlResult<()> {
+        if is_chained {
+            return self.require_explicit_block(&format!("{command} AND CHAIN"));
+        }
+        if self.block.status == Status::Implicit {
+            let warning =
+                sql_error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+            self.context.add_notice(Severity::Warning, warning);
+        }
+        Ok(())
+    }
+
+    fn require_explicit_block(&self, command: &str) -> SqlResult<()> {
+        if self.block.status == Status::Implicit {
+            Err(create_no_block_error(command))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns whether the statement is in a transaction block, or in a Query with other statements.
+    pub(super) fn is_in_block(&self) -> bool {
+        self.block.status != Status::Implicit || self.is_multi_statement
+    }
+
+    pub(super) fn require_block(&self, command: &str) -> SqlResult<()> {
+        if self.is_in_block() { Ok(()) } else { Err(create_no_block_error(command)) }
+    }
+
+    pub(super) fn warn_outside_block(&self, command: &str) {
+        if let Err(warning) = self.require_block(command) {
+            self.context.add_notice(Severity::Warning, warning);
+        }
+    }
+
+    pub(super) fn forbid_block(&self, command: &str) -> SqlResult<()> {
+        if !self.is_in_block() {
+            return Ok(());
+        }
+        Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{command} cannot run inside a transaction block"))
+    }
+
+    /// Reports `completion` and advances to `next`. First commits if the statement is a `COMMIT`,
+    /// or if it `is_last` in an implicit transaction.
+    pub(super) fn complete_statement(
+        &mut self,
+        completion: Completion,
+        next: Position,
+        is_last: bool,
+    ) -> SqlResult<()> {
+        self.context.write_notices(&mut self.output.buffer);
+        let is_chained = match completion {
+            Completion::Commit { is_chained } => is_chained,
+            _ if is_last && self.block.status == Status::Implicit => false,
+            _ => {
+                self.advance_position(completion, next);
+                return Ok(());
+            }
+        };
+        let chained_modes = is_chained.then(|| self.block.get_modes());
+        // A failed commit ends the block too. The restart point stays, so that it can run again.
+        self.commit_transaction(completion, next, chained_modes)
+            .inspect_err(|_| self.block.status = Status::Implicit)?;
+        self.context.settings.borrow_mut().commit();
+        self.portals.commit();
+        self.block.finish();
+        self.restart_point = None;
+        if let Some(modes) = chained_modes {
+            self.block.begin_explicit(modes, &mut self.output.gate);
+        }
+        Ok(())
+    }
+
+    fn advance_position(&mut self, completion: Completion, next: Position) {
+        completion.write_message(&mut self.output.buffer);
+        self.output.progress.message_offset = next.message_offset;
+        self.output.progress.phase = next.phase;
+    }
+
+    /// Writes the reply as it will be after the commit, and commits it as the receipt.
+    fn commit_transaction(
+        &mut self,
+        completion: Completion,
+        next: Position,
+        chained_modes: Option<TransactionModes>,
+    ) -> SqlResult<()> {
+        self.block.check_not_lost()?;
+        let has_writes = self.block.has_writes();
+        let (mark, receipt) = loop {
+            self.record_progress();
+            let mark = self.output.create_mark();
+            let has_earlier_output =
+                !self.output.buffer.is_empty() || !self.output.progress.changes.is_empty();
+            self.advance_position(completion, next);
+            self.output.progress.transaction =
+                chained_modes.map_or(TransactionState::Idle, TransactionState::Begun);
+            let settings = self.context.settings.borrow().find_uncommitted_change();
+            self.output.progress.changes.extend(settings.map(StateChange::Settings));
+            if !has_writes {
+                break (mark, None);
+            }
+            let reply = receipt::encode_reply(&self.output);
+            if reply.is_some() || !has_earlier_output {
+                break (mark, Some(receipt::create_receipt(self.key, self.sequence, reply)));
+            }
+            // Earlier output makes the receipt too large, so that output goes first.
+            self.output.roll_back(mark);
+            self.output.flush(true)?;
+        };
+        self.commit_in_engine(receipt).inspect_err(|_| {
+            self.output.roll_back(mark);
+        })
+    }
+
+    fn commit_in_engine(&mut self, receipt: Option<Receipt>) -> SqlResult<()> {
+        if receipt.is_some() {
+            self.attachment.wait_for_acknowledgement(self.output.reply_count, true)?;
+            self.output.may_have_committed = true;
+        }
+        match self.block.take_transaction() {
+            Some(transaction) => transaction.commit(receipt.as_ref()),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn roll_back_transaction(&mut self) {
+        self.context.settings.borrow_mut().roll_back();
+        self.portals.roll_back();
+        self.block.finish();
+        self.restart_point = None;
+    }
+
+    /// Applies an error: an explicit block fails, and anything else rolls back.
+    pub(super) fn fail_transaction(&mut self) {
+        self.restart_point = None;
+        match self.block.status {
+            Status::Idle | Status::Implicit => self.roll_back_transaction(),
+            Status::Explicit | Status::Failed => self.block.fail(),
+        }
+    }
+}
+
+pub fn merge_modes(modes: TransactionModes, changes: ast::TransactionModes) -> TransactionModes {
+    let isolation_level = match changes.isolation_level {
+        None => modes.isolation_level,
+        Some(ast::IsolationLevel::ReadUncommitted) => IsolationLevel::ReadUncommitted,
+        Some(ast::IsolationLevel::ReadCommitted) => IsolationLevel::ReadCommitted,
+        Some(ast::IsolationLevel::RepeatableRead) => IsolationLevel::RepeatableRead,
+        Some(ast::IsolationLevel::Serializable) => IsolationLevel::Serializable,
+    };
+    TransactionModes {
+        isolation_level,
+        is_read_only: changes.is_read_only.unwrap_or(modes.is_read_only),
+    }
+}
+
+fn create_no_block_error(command: &str) -> SqlError {
+    sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks")
+}

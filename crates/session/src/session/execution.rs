@@ -1,0 +1,239 @@
+//! Planning and running of statements, for both protocols.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use celldb_engine::SessionContext;
+use celldb_postgres_wire::backend::EmptyMessage;
+use celldb_sql::catalog::Catalog;
+use celldb_sql::{CommandTag, Plan, RowSink};
+use celldb_sql_parser::ast::{SessionStatement, Statement, TransactionStatement};
+use celldb_sql_types::{FixedTimeContext, SqlResult, Type, Value, sql_error};
+
+use super::Session;
+use super::commit::Completion;
+use super::portals::PortalState;
+use super::statements::{Command, PreparedStatement};
+use super::utility::get_show_columns;
+use crate::attachment::StatementTimer;
+use crate::rows::{Columns, Destination, Formats, Overflow, hash_description};
+use crate::spool::SpoolWriter;
+
+impl Session {
+    /// Checks that `command` may run, and returns the timer that enforces `statement_timeout`.
+    pub(super) fn begin_statement(
+        &mut self,
+        command: &Command,
+    ) -> SqlResult<Option<StatementTimer>> {
+        self.check_command(command)?;
+        self.block.begin_implicit();
+        if !matches!(command, Command::Utility(statement) if matches!(**statement, Statement::Transaction(TransactionStatement::Begin { .. })))
+        {
+            self.block.record_statement();
+        }
+        self.record_progress();
+        Ok(self.start_statement_timer())
+    }
+
+    pub(super) fn start_statement_timer(&self) -> Option<StatementTimer> {
+        let timeout = self.context.settings.borrow().get_values().statement_timeout;
+        timeout.map(|timeout| self.attachment.start_statement_timer(timeout))
+    }
+
+    pub(super) fn check_command(&self, command: &Command) -> SqlResult<()> {
+        if command.can_end_failure() { Ok(()) } else { self.block.check_usable() }
+    }
+
+    pub(super) fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {
+        self.block.access_database(&mut self.output.gate)?.get_catalog()
+    }
+
+    pub(super) fn get_time_context(&mut self) -> FixedTimeContext {
+        let transaction_time = self.block.get_start_time(&mut self.output.gate);
+        FixedTimeContext { time_zone: self.context.get_time_zone(), transaction_time }
+    }
+
+    /// Fixes the parameter types and the result columns of `command`.
+    pub(super) fn prepare_statement(
+        &mut self,
+        text: &str,
+        command: Command,
+        mut parameter_types: Vec<Type>,
+    ) -> SqlResult<Rc<PreparedStatement>> {
+        let mut plan = None;
+        if let Some(query_text) = command.find_query_text(text) {
+            let catalog = self.get_catalog()?;
+            let plan =
+                plan.insert(self.shared.plans.prepare(query_text, &parameter_types, &catalog)?);
+            parameter_types = plan.get_parameter_types().to_vec();
+        } else if let Some(index) =
+            parameter_types.iter().position(|&data_type| data_type == Type::Unknown)
+        {
+            return Err(sql_error!(
+                INDETERMINATE_DATATYPE,
+                "could not determine data type of parameter ${}",
+                index + 1
+            ));
+        }
+        let description_hash = plan.as_ref().map_or(0, |plan| hash_description(plan.get_columns()));
+        let plan = RefCell::new(plan);
+        Ok(Rc::new(PreparedStatement {
+            text: text.into(),
+            command,
+            parameter_types,
+            description_hash,
+            plan,
+        }))
+    }
+
+    /// Returns the current plan of the statement's query, or `None` if it has no query.
+    fn find_plan(&mut self, statement: &PreparedStatement) -> SqlResult<Option<Rc<Plan>>> {
+        let Some(text) = statement.command.find_query_text(&statement.text) else {
+            return Ok(None);
+        };
+        let catalog = self.get_catalog()?;
+        let cached_plan = statement.plan.borrow().clone();
+        if let Some(plan) =
+            cached_plan.filter(|plan| plan.get_catalog().get_hash() == catalog.get_hash())
+        {
+            return Ok(Some(plan));
+        }
+        let plan = self.shared.plans.prepare(text, &statement.parameter_types, &catalog)?;
+        if hash_description(plan.get_columns()) != statement.description_hash {
+            return Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "cached plan must not change result type"
+            ));
+        }
+        statement.plan.replace(Some(Rc::clone(&plan)));
+        Ok(Some(plan))
+    }
+
+    /// Returns the result columns, or `None` if the statement returns no rows.
+    pub(super) fn describe_statement(
+        &mut self,
+        statement: &PreparedStatement,
+    ) -> SqlResult<Option<Columns>> {
+        let utility = match &statement.command {
+            Command::Empty => return Ok(None),
+            Command::Data => {
+                return Ok(self.find_plan(statement)?.as_ref().and_then(Columns::from_plan));
+            }
+            Command::Utility(utility) => &**utility,
+        };
+        match utility {
+            Statement::Session(SessionStatement::Show(name)) => {
+                Ok(Some(get_show_columns(name.as_deref())))
+            }
+            Statement::Session(SessionStatement::Fetch { name, is_move: false, .. }) => {
+                Ok(self.portals.find_portal(name).and_then(|portal| portal.columns.clone()))
+            }
+            Statement::Session(SessionStatement::Execute { name, .. }) => {
+                let statement = self.get_data_statement(name)?;
+                self.describe_statement(&statement)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns the target of `EXECUTE name`. Allowing only data statements rules out recursion.
+    pub(super) fn get_data_statement(&self, name: &str) -> SqlResult<Rc<PreparedStatement>> {
+        let statement = self.statements.get_statement(name)?;
+        match statement.command {
+            Command::Data => Ok(statement),
+            _ => Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "EXECUTE of a utility statement is not supported"
+            )),
+        }
+    }
+
+    pub(super) fn run_prepared(
+        &mut self,
+        statement: &PreparedStatement,
+        parameters: &[Value],
+        destination: &mut Destination,
+    ) -> SqlResult<Completion> {
+        let plan = self.find_plan(statement)?;
+        self.run_command(
+            &statement.command,
+            plan.as_ref().map(|plan| (plan, parameters)),
+            destination,
+        )
+    }
+
+    /// `query` is the plan for [`Command::find_query_text`] and its parameters.
+    pub(super) fn run_command(
+        &mut self,
+        command: &Command,
+        query: Option<(&Rc<Plan>, &[Value])>,
+        destination: &mut Destination,
+    ) -> SqlResult<Completion> {
+        match (command, query) {
+            (Command::Utility(statement), _) => self.run_utility(statement, query, destination),
+            (_, Some((plan, parameters))) => {
+                self.run_plan(plan, parameters, destination).map(Completion::Command)
+            }
+            (_, None) => Ok(Completion::Message(EmptyMessage::EmptyQueryResponse)),
+        }
+    }
+
+    pub(super) fn run_plan(
+        &mut self,
+        plan: &Rc<Plan>,
+        parameters: &[Value],
+        destination: &mut Destination,
+    ) -> SqlResult<CommandTag> {
+        let transaction = self.block.access_database(&mut self.output.gate)?;
+        let columns = plan.returns_rows().then(|| plan.get_columns());
+        let mut sink =
+            destination.open_sink(&mut self.output, columns, self.context.get_time_zone());
+        transaction.execute(plan, parameters, &mut sink)
+    }
+
+    /// Returns a destination that sends `row_limit` rows to the client and spools the rest.
+    pub(super) fn create_spooling_destination(
+        &self,
+        formats: Formats,
+        row_limit: u64,
+    ) -> Destination {
+        let overflow = Overflow::Spool(Box::new(SpoolWriter::new(&self.shared.spool_budget)));
+        Destination { formats, is_simple: false, remaining_count: row_limit, overflow }
+    }
+
+    /// Sends up to `row_limit` unfetched rows of the open portal `name` to `destination`, or skips
+    /// them if there is none. Returns the start of the portal's tag, and the number of rows.
+    pub(super) fn fetch_rows(
+        &mut self,
+        name: &str,
+        row_limit: Option<u64>,
+        destination: Option<&mut Destination>,
+    ) -> SqlResult<(&'static str, u64)> {
+        let portal = self.portals.get_portal("cursor", name)?;
+        let (PortalState::Open { command, rows }, Some(columns)) =
+            (&mut portal.state, &portal.columns)
+        else {
+            return Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "portal \"{name}\" cannot be run"
+            ));
+        };
+        let (columns, time_zone) = (columns.as_slice(), self.context.get_time_zone());
+        let mut sink = destination
+            .map(|destination| destination.open_sink(&mut self.output, Some(columns), time_zone));
+        let mut row_count = 0;
+        while Some(row_count) != row_limit
+            && let Some(spool) = rows
+        {
+            self.attachment.engine.check_interrupt()?;
+            match spool.read_row(columns)? {
+                Some(row) => {
+                    sink.as_mut().map_or(Ok(()), |sink| sink.write_row(&row))?;
+                    row_count += 1;
+                }
+                None => *rows = None,
+            }
+        }
+        Ok((command, row_count))
+    }
+}

@@ -1,0 +1,228 @@
+//! The extended query protocol.
+
+use celldb_postgres_wire::Format;
+use celldb_postgres_wire::backend::{self, EmptyMessage};
+use celldb_postgres_wire::frontend::{Bind, Parse, Target};
+use celldb_protocol::session::{ByteRange, Phase, StateChange};
+use celldb_sql::CommandTag;
+use celldb_sql_types::{SqlResult, Type, Value, decode_utf8, parse_binary, parse_text, sql_error};
+
+use super::commit::{Completion, Position};
+use super::portals::{Lifetime, PortalState};
+use super::statements::{Command, PreparedStatement, find_parameter_type};
+use super::transaction::Status;
+use super::{MessageSpan, Session};
+use crate::rows::{Columns, Destination, Formats, Overflow, write_description};
+
+/// The tag and the length of a message.
+const HEADER_BYTES: u32 = 5;
+
+const SUSPENDED: Completion = Completion::Message(EmptyMessage::PortalSuspended);
+
+impl Session {
+    pub(super) fn handle_parse(&mut self, parse: Parse<'_>) -> SqlResult<()> {
+        let result = self.add_parsed_statement(parse);
+        if result.is_err() && parse.name.is_empty() {
+            self.statements.remove("", &mut self.output.progress.changes);
+        }
+        result
+    }
+
+    fn add_parsed_statement(&mut self, parse: Parse<'_>) -> SqlResult<()> {
+        let command = Command::parse(parse.text)?;
+        self.check_command(&command)?;
+        let declared_types =
+            parse.list_parameter_oids().map(find_parameter_type).collect::<SqlResult<_>>()?;
+        let statement = self.prepare_statement(parse.text, command, declared_types)?;
+
+        let name = ByteRange {
+            offset: self.output.progress.message_offset + HEADER_BYTES,
+            length: parse.name.len() as u32,
+        };
+        let text =
+            ByteRange { offset: name.offset + name.length + 1, length: parse.text.len() as u32 };
+        let (parameter_oids, description_hash) =
+            (statement.list_parameter_oids().collect(), statement.description_hash);
+        self.statements.insert(parse.name, statement)?;
+        self.output.progress.changes.push(StateChange::Parse {
+            name,
+            text,
+            parameter_oids,
+            description_hash,
+        });
+        backend::write_empty(&mut self.output.buffer, EmptyMessage::ParseComplete);
+        Ok(())
+    }
+
+    pub(super) fn handle_bind(&mut self, bind: Bind<'_>) -> SqlResult<()> {
+        let statement = self.statements.get_statement(bind.statement)?;
+        let (actual_count, expected_count) =
+            (bind.parameter_count, statement.parameter_types.len());
+        if actual_count != expected_count {
+            return Err(sql_error!(
+                PROTOCOL_VIOLATION,
+                "bind message supplies {actual_count} parameters, but prepared statement \"{}\" requires {expected_count}",
+                bind.statement
+            ));
+        }
+        self.check_command(&statement.command)?;
+        self.block.begin_implicit();
+        let columns = self.describe_statement(&statement)?;
+        let parameters = self.decode_parameters(bind, &statement.parameter_types)?;
+        let formats = match &columns {
+            Some(columns) => Formats::from_codes(bind.result_formats, columns.as_slice().len())?,
+            None => Formats::All(Format::Text),
+        };
+        let state = PortalState::Bound { statement, parameters };
+        self.portals.insert(bind.portal, columns, formats, state, Lifetime::Transaction)?;
+        backend::write_empty(&mut self.output.buffer, EmptyMessage::BindComplete);
+        Ok(())
+    }
+
+    fn decode_parameters(&mut self, bind: Bind<'_>, types: &[Type]) -> SqlResult<Vec<Value>> {
+        if types.is_empty() {
+            return Ok(Vec::new());
+        }
+        let time_context = self.get_time_context();
+        let mut parameters = Vec::with_capacity(types.len());
+        for (index, (value, &data_type)) in bind.list_values().zip(types).enumerate() {
+            parameters.push(match (value, bind.parameter_formats.get_format(index)) {
+                (None, _) => Value::Null,
+                (Some(bytes), Format::Text) => {
+                    parse_text(decode_utf8(bytes)?, data_type, &time_context)?
+                }
+                (Some(bytes), Format::Binary) => parse_binary(bytes, data_type)?,
+            });
+        }
+        Ok(parameters)
+    }
+
+    pub(super) fn handle_describe(&mut self, target: Target<'_>) -> SqlResult<()> {
+        let (columns, formats) = match target {
+            Target::Statement(name) => {
+                let statement = self.statements.get_statement(name)?;
+                self.check_command(&statement.command)?;
+                let columns = self.describe_statement(&statement)?;
+                backend::write_parameter_description(
+                    &mut self.output.buffer,
+                    statement.list_parameter_oids(),
+                );
+                (columns, Formats::All(Format::Text))
+            }
+            Target::Portal(name) => self.describe_portal(name)?,
+        };
+        match columns {
+            Some(columns) => {
+                write_description(&mut self.output.buffer, columns.as_slice(), &formats)
+            }
+            None => backend::write_empty(&mut self.output.buffer, EmptyMessage::NoData),
+        }
+        Ok(())
+    }
+
+    fn describe_portal(&mut self, name: &str) -> SqlResult<(Option<Columns>, Formats)> {
+        // A takeover loses the portals together with their transaction.
+        let portal = self.portals.get_portal("portal", name);
+        let portal = portal.map_err(|error| self.block.check_not_lost().err().unwrap_or(error))?;
+        if portal.columns.is_some() {
+            self.block.check_usable()?;
+        }
+        Ok((portal.columns.clone(), portal.formats.clone()))
+    }
+
+    pub(super) fn handle_execute(
+        &mut self,
+        name: &str,
+        row_limit: Option<u64>,
+        span: MessageSpan,
+    ) -> SqlResult<()> {
+        self.is_multi_statement = false;
+        let (columns, formats) = self.describe_portal(name)?;
+        let row_limit = row_limit.filter(|_| columns.is_some());
+        let is_last = span.is_before_sync
+            && !self.block.has_statements()
+            && self.block.status == Status::Implicit;
+        let bound = self.portals.get_portal("portal", name)?.take_binding();
+        let timer = self.begin_statement(
+            bound.as_ref().map_or(&Command::Data, |(statement, _)| &statement.command),
+        )?;
+        let completion = match bound {
+            Some((statement, parameters)) => {
+                let destination = match row_limit {
+                    None => Destination::new(formats, false),
+                    // The Sync will close the portal, so nobody can fetch further rows.
+                    Some(row_limit) if is_last && statement.is_plain_query() => Destination {
+                        remaining_count: row_limit,
+                        ..Destination::new(formats, false)
+                    },
+                    Some(row_limit) => self.create_spooling_destination(formats, row_limit),
+                };
+                self.start_portal(name, &statement, &parameters, destination)?
+            }
+            None => match self.fetch_rows(
+                name,
+                row_limit,
+                Some(&mut Destination::new(formats, false)),
+            )? {
+                (_, row_count) if Some(row_count) == row_limit => SUSPENDED,
+                (command, row_count) => {
+                    Completion::Command(CommandTag { command, row_count: Some(row_count) })
+                }
+            },
+        };
+        if let Some(copy) = &mut self.copy {
+            copy.timer = timer;
+            self.output.progress.phase = Phase::CopyExecute;
+            return Ok(());
+        }
+        self.complete_statement(
+            completion,
+            Position { message_offset: span.next_offset, phase: Phase::Ready },
+            false,
+        )
+    }
+
+    /// Runs the statement of the portal `name`, which keeps any rows that `destination` spools.
+    pub(super) fn start_portal(
+        &mut self,
+        name: &str,
+        statement: &PreparedStatement,
+        parameters: &[Value],
+        mut destination: Destination,
+    ) -> SqlResult<Completion> {
+        let result = self.run_prepared(statement, parameters, &mut destination);
+        if matches!(destination.overflow, Overflow::Stop { is_reached: true }) {
+            // The transaction has only this query, so dropping it equals committing it.
+            self.block.take_transaction();
+            return Ok(SUSPENDED);
+        }
+        let (completion, rows) = (result?, destination.overflow.finish_spool()?);
+        if let Completion::Command(CommandTag { command, .. }) = completion
+            && let Some(portal) =
+                self.portals.find_portal(name).filter(|portal| portal.columns.is_some())
+        {
+            portal.state = PortalState::Open { command, rows };
+        }
+        // Like PostgreSQL, suspend at the limit even if no row follows.
+        Ok(if destination.remaining_count == 0 { SUSPENDED } else { completion })
+    }
+
+    pub(super) fn handle_close(&mut self, target: Target<'_>) {
+        match target {
+            Target::Statement(name) => {
+                self.statements.remove(name, &mut self.output.progress.changes)
+            }
+            Target::Portal(name) => self.portals.remove(name),
+        }
+        backend::write_empty(&mut self.output.buffer, EmptyMessage::CloseComplete);
+    }
+
+    pub(super) fn handle_sync(&mut self) -> SqlResult<()> {
+        // A retry that finds the commit's receipt runs this Sync again, to no effect but its reply.
+        let next =
+            Position { message_offset: self.output.progress.message_offset, phase: Phase::Ready };
+        self.complete_statement(Completion::Silent, next, true)?;
+        self.write_ready_for_query();
+        Ok(())
+    }
+}

@@ -1,0 +1,359 @@
+//! One session: the loop over a request's messages, and recovery from errors and takeovers.
+//!
+//! The submodules extend [`Session`] with one part of the protocol each. Except for
+//! [`Session::run_job`], its methods block and run on a coroutine.
+
+mod commit;
+mod copy;
+mod execution;
+mod extended;
+mod portals;
+mod simple;
+mod statements;
+mod transaction;
+mod utility;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use celldb_engine::run_coroutine;
+use celldb_postgres_wire::backend::{self, Severity};
+use celldb_postgres_wire::frontend::FrontendMessage;
+use celldb_postgres_wire::{Frame, split_frame};
+use celldb_protocol::Round;
+use celldb_protocol::session::{Phase, Retry, SessionState, StateChange, TransactionState};
+use celldb_sql::PlanCache;
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
+
+use self::copy::CopyIn;
+use self::portals::PortalTable;
+use self::statements::StatementTable;
+use self::transaction::{Status, TransactionBlock, create_takeover_error};
+use crate::attachment::{Attachment, create_unknown_outcome_error};
+use crate::context::Context;
+use crate::output::{Output, OutputMark};
+use crate::receipt::{self, SessionKey};
+use crate::spool::SpoolBudget;
+
+const PLAN_CACHE_BYTES: usize = 128 << 20;
+
+/// What all sessions of a node share.
+pub struct SharedState {
+    plans: PlanCache,
+    spool_budget: SpoolBudget,
+}
+
+impl SharedState {
+    pub fn new() -> Self {
+        Self { plans: PlanCache::new(PLAN_CACHE_BYTES), spool_budget: SpoolBudget::default() }
+    }
+}
+
+/// One attempt of a request.
+pub struct Job {
+    pub sequence: u64,
+    pub data: Bytes,
+    pub arrival_round: Round,
+    /// Present in the first job of an attachment.
+    pub restoration: Option<Box<Restoration>>,
+    /// The node is overloaded, so every statement that needs the database fails with 53000.
+    pub is_refused: bool,
+}
+
+pub struct Restoration {
+    pub state: SessionState,
+    pub retry: Option<Retry>,
+}
+
+/// A point in the current request from which the open transaction can run again.
+struct RestartPoint {
+    output: OutputMark,
+    statement_version: usize,
+}
+
+pub struct Session {
+    key: SessionKey,
+    sequence: u64,
+    attachment: Rc<Attachment>,
+    context: Rc<Context>,
+    shared: Rc<SharedState>,
+    output: Output,
+    block: TransactionBlock,
+    statements: StatementTable,
+    portals: PortalTable,
+    copy: Option<Box<CopyIn>>,
+    restart_point: Option<RestartPoint>,
+    /// Whether the running statement shares its Query message with others.
+    is_multi_statement: bool,
+    /// The value that the gateway has.
+    has_session_locks: bool,
+}
+
+impl Session {
+    pub fn new(
+        key: SessionKey,
+        attachment: Rc<Attachment>,
+        context: Rc<Context>,
+        shared: Rc<SharedState>,
+    ) -> Self {
+        Self {
+            key,
+            sequence: 0,
+            output: Output::new(Rc::clone(&attachment)),
+            block: TransactionBlock::new(attachment.engine.clone(), Rc::clone(&context)),
+            attachment,
+            context,
+            shared,
+            statements: StatementTable::default(),
+            portals: PortalTable::default(),
+            copy: None,
+            restart_point: None,
+            is_multi_statement: false,
+            has_session_locks: false,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.block.status == Status::Idle
+    }
+
+    /// Returns whether a transaction may hold a snapshot or locks.
+    pub fn has_open_transaction(&self) -> bool {
+        self.block.has_open_transaction()
+    }
+
+    pub fn get_idle_timeout(&self) -> Option<Duration> {
+        let timeout = self.context.settings.borrow().get_values().idle_in_transaction_timeout;
+        timeout.filter(|_| !self.is_idle())
+    }
+
+    /// Runs `job` and sends its replies. The last reply waits at the gate without a coroutine.
+    pub async fn run_job(mut self: Box<Self>, job: Job) -> Box<Self> {
+        let mut session = run_coroutine(move || {
+            if let Err(error) = self.run_request(job)
+                && self.attachment.check_open().is_ok()
+            {
+                self.attachment.terminate(&error);
+            }
+            self
+        })
+        .await;
+        if !session.attachment.is_closed() {
+            // An error means that the attachment has closed, which the gateway learns separately.
+            let _ = session.output.send_reply(true).await;
+        }
+        if session.copy.is_none() {
+            session.attachment.clear_cancellation();
+        }
+        session
+    }
+
+    /// An error ends the session.
+    fn run_request(&mut self, job: Job) -> SqlResult<()> {
+        self.attachment.check_open()?;
+        self.sequence = job.sequence;
+        self.block.is_refused = job.is_refused;
+        self.output.begin_request(
+            job.arrival_round,
+            job.restoration.as_ref().and_then(|restoration| restoration.retry),
+        );
+        if let Some(restoration) = job.restoration {
+            self.restore_state(*restoration, &job.data)?;
+        }
+        loop {
+            let offset = self.output.progress.message_offset as usize;
+            let rest = job.data.get(offset..).unwrap_or_default();
+            let Some(frame) = split_frame(rest)? else { break };
+            let next_offset = (offset + frame.get_encoded_length()) as u32;
+            let is_before_sync = job.data.get(next_offset as usize) == Some(&b'S');
+            self.set_restart_point();
+            match self.handle_frame(frame, MessageSpan { next_offset, is_before_sync }) {
+                Ok(()) => self.output.progress.message_offset = next_offset,
+                Err(error) => self.handle_error(&error, frame.tag, next_offset)?,
+            }
+            self.flush_if_full()?;
+        }
+        self.restart_point = None;
+        self.statements.forget_history();
+        self.block.release_unused_snapshot();
+        self.record_progress();
+        Ok(())
+    }
+
+    fn handle_frame(&mut self, frame: Frame<'_>, span: MessageSpan) -> SqlResult<()> {
+        if self.output.progress.phase == Phase::SkipToSync && frame.tag != b'S' {
+            return Ok(());
+        }
+        let message = FrontendMessage::decode(frame)?;
+        if let Some(copy) = self.copy.take() {
+            return self.handle_copy_message(copy, message, span);
+        }
+        match message {
+            FrontendMessage::Query(text) => self.handle_query(text),
+            FrontendMessage::Parse(parse) => self.handle_parse(parse),
+            FrontendMessage::Bind(bind) => self.handle_bind(bind),
+            FrontendMessage::Describe(target) => self.handle_describe(target),
+            FrontendMessage::Execute { portal, row_limit } => {
+                self.handle_execute(portal, row_limit, span)
+            }
+            FrontendMessage::Close(target) => {
+                self.handle_close(target);
+                Ok(())
+            }
+            FrontendMessage::Sync => self.handle_sync(),
+            // The client may still be sending the data of a COPY that has failed.
+            FrontendMessage::Flush
+            | FrontendMessage::CopyData(_)
+            | FrontendMessage::CopyDone
+            | FrontendMessage::CopyFail(_) => Ok(()),
+        }
+    }
+
+    /// Recovers from an error in the message with `tag`, which ends at `next_offset`.
+    fn handle_error(&mut self, error: &SqlError, tag: u8, next_offset: u32) -> SqlResult<()> {
+        self.attachment.check_open()?;
+        self.copy = None;
+        if error.state != SqlState::SERIALIZATION_FAILURE || !self.restart_transaction() {
+            let phase = self.output.progress.phase;
+            let is_simple = matches!(phase, Phase::Query { .. } | Phase::CopyQuery { .. });
+            self.report_error(error, is_simple || matches!(tag, b'Q' | b'S' | b'F'));
+            self.output.progress.message_offset = next_offset;
+        }
+        Ok(())
+    }
+
+    fn report_error(&mut self, error: &SqlError, is_ready: bool) {
+        self.attachment.clear_cancellation();
+        self.context.write_notices(&mut self.output.buffer);
+        backend::write_error(&mut self.output.buffer, Severity::Error, error);
+        self.fail_transaction();
+        if is_ready {
+            self.write_ready_for_query();
+        } else {
+            self.output.progress.phase = Phase::SkipToSync;
+        }
+    }
+
+    fn write_ready_for_query(&mut self) {
+        self.context.settings.borrow_mut().write_changes(&mut self.output.buffer);
+        backend::write_ready_for_query(&mut self.output.buffer, self.block.get_wire_status());
+        self.output.progress.phase = Phase::Ready;
+        self.block.release_unused_snapshot();
+    }
+
+    /// Brings the pending progress up to date. It must precede anything that may send a reply.
+    fn record_progress(&mut self) {
+        self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
+        let has_locks = self.attachment.engine.has_session_locks();
+        if std::mem::replace(&mut self.has_session_locks, has_locks) != has_locks {
+            self.output.progress.changes.push(StateChange::SessionLocks(has_locks));
+        }
+    }
+
+    /// Sends a partial reply between two statements.
+    fn flush_if_full(&mut self) -> SqlResult<()> {
+        if !self.output.is_full() {
+            return Ok(());
+        }
+        self.record_progress();
+        self.output.flush(false)
+    }
+
+    /// Marks the current position if no transaction has done anything yet.
+    fn set_restart_point(&mut self) {
+        if self.block.is_unused() && self.copy.is_none() && !self.portals.has_bound_portal() {
+            self.record_progress();
+            let is_possible =
+                matches!(self.output.progress.phase, Phase::Ready | Phase::Query { .. });
+            self.restart_point = is_possible.then(|| RestartPoint {
+                output: self.output.create_mark(),
+                statement_version: self.statements.get_version(),
+            });
+        }
+    }
+
+    /// After a conflict, prepares to run the transaction again under the database lock, where it
+    /// cannot conflict. That is possible only if the client has seen nothing of it.
+    fn restart_transaction(&mut self) -> bool {
+        let Some(point) = self.restart_point.take() else { return false };
+        // Session locks and holdable cursors change outside the transaction.
+        let has_lasting_effects = self.has_session_locks
+            || self.attachment.engine.has_session_locks()
+            || self.portals.has_held_cursor();
+        if self.block.is_exclusive || has_lasting_effects || !self.output.roll_back(point.output) {
+            return false;
+        }
+        metrics::counter!("celldb_compute_transaction_restarts_total").increment(1);
+        self.context.discard_notices();
+        self.statements.roll_back(point.statement_version);
+        self.roll_back_transaction();
+        self.block.is_exclusive = true;
+        self.block.restore_state(self.output.progress.transaction, &mut self.output.gate);
+        true
+    }
+
+    /// Adopts the state that an earlier attachment left, including a commit of this very request.
+    fn restore_state(
+        &mut self,
+        Restoration { mut state, retry }: Restoration,
+        request: &[u8],
+    ) -> SqlResult<()> {
+        if let Some(retry) = retry {
+            let reply =
+                receipt::find_missing_reply(&self.attachment, self.key, self.sequence, retry)?;
+            self.output.gate.record_receipt_lookup(self.attachment.database.get_last_lsn());
+            let outcome = if reply.is_some() { "committed" } else { "not_committed" };
+            metrics::counter!("celldb_compute_resolved_requests_total", "outcome" => outcome)
+                .increment(1);
+            if let Some((data, progress)) = reply {
+                state.apply_progress(progress.clone(), request);
+                (self.output.buffer, self.output.progress) = (data, progress);
+            }
+        }
+        self.restore_session_objects(&mut state).map_err(|error| match retry {
+            Some(_) => create_unknown_outcome_error(&format!(
+                "The session cannot continue: {}.",
+                error.message
+            )),
+            None => error,
+        })?;
+        self.block.restore_state(state.transaction, &mut self.output.gate);
+        self.output.progress.phase = state.phase;
+        match state.phase {
+            Phase::CopyExecute => self.report_error(&create_takeover_error(), false),
+            Phase::CopyQuery { has_more_statements: false }
+                if matches!(
+                    state.transaction,
+                    TransactionState::Idle | TransactionState::Begun(_)
+                ) =>
+            {
+                self.write_ready_for_query();
+            }
+            Phase::CopyQuery { .. } => self.report_error(&create_takeover_error(), true),
+            Phase::Ready | Phase::SkipToSync | Phase::Query { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn restore_session_objects(&mut self, state: &mut SessionState) -> SqlResult<()> {
+        if state.has_session_locks {
+            return Err(sql_error!(
+                CONNECTION_FAILURE,
+                "the advisory locks of the session were lost in a takeover"
+            ));
+        }
+        self.context
+            .settings
+            .borrow_mut()
+            .restore_committed(std::mem::take(&mut state.settings))?;
+        self.statements.restore(std::mem::take(&mut state.statements))
+    }
+}
+
+/// Where a message lies in its request.
+#[derive(Clone, Copy)]
+struct MessageSpan {
+    next_offset: u32,
+    is_before_sync: bool,
+}

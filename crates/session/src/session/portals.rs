@@ -1,0 +1,140 @@
+//! Portals and cursors, which share one name space.
+
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlResult, Value, sql_error};
+
+use super::statements::{Command, PreparedStatement};
+use crate::rows::{Columns, Formats};
+use crate::spool::SpoolReader;
+
+const MAX_PORTAL_COUNT: usize = 256;
+
+pub struct Portal {
+    name: Box<str>,
+    id: u64,
+    /// `None` if the statement returns no rows.
+    pub columns: Option<Columns>,
+    pub formats: Formats,
+    pub state: PortalState,
+    lifetime: Lifetime,
+}
+
+pub enum PortalState {
+    /// The statement has not run.
+    Bound { statement: Rc<PreparedStatement>, parameters: Vec<Value> },
+    /// The statement has run. `command` begins its tag, and `rows` have not been fetched.
+    Open { command: &'static str, rows: Option<Box<SpoolReader>> },
+    /// The statement is running, has failed, or returns no rows and has finished.
+    Unusable,
+}
+
+impl Portal {
+    pub fn is_bound_to_query(&self) -> bool {
+        matches!(&self.state, PortalState::Bound { statement, .. } if matches!(statement.command, Command::Data))
+    }
+
+    /// Returns the statement and its parameters if it has not run, and marks it as running.
+    pub fn take_binding(&mut self) -> Option<(Rc<PreparedStatement>, Vec<Value>)> {
+        match std::mem::replace(&mut self.state, PortalState::Unusable) {
+            PortalState::Bound { statement, parameters } => Some((statement, parameters)),
+            state => {
+                self.state = state;
+                None
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifetime {
+    Transaction,
+    /// A cursor `WITH HOLD` whose transaction has not committed yet.
+    Holdable,
+    Held,
+}
+
+#[derive(Default)]
+pub struct PortalTable {
+    portals: Vec<Portal>,
+    last_id: u64,
+}
+
+impl PortalTable {
+    /// Replaces the unnamed portal. Any other `name` must be new.
+    pub fn insert(
+        &mut self,
+        name: &str,
+        columns: Option<Columns>,
+        formats: Formats,
+        state: PortalState,
+        lifetime: Lifetime,
+    ) -> SqlResult<()> {
+        if name.is_empty() {
+            self.remove(name);
+        }
+        self.check_new_name(name)?;
+        self.last_id += 1;
+        self.portals.push(Portal {
+            name: name.into(),
+            id: self.last_id,
+            columns,
+            formats,
+            state,
+            lifetime,
+        });
+        Ok(())
+    }
+
+    pub fn check_new_name(&self, name: &str) -> SqlResult<()> {
+        if self.portals.iter().any(|portal| *portal.name == *name) {
+            return Err(sql_error!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists"));
+        }
+        if self.portals.len() >= MAX_PORTAL_COUNT {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a session can have at most {MAX_PORTAL_COUNT} portals and cursors"
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn find_portal(&mut self, name: &str) -> Option<&mut Portal> {
+        self.portals.iter_mut().find(|portal| *portal.name == *name)
+    }
+
+    /// `kind` is "portal" or "cursor", for the error message.
+    pub fn get_portal(&mut self, kind: &str, name: &str) -> SqlResult<&mut Portal> {
+        self.find_portal(name)
+            .ok_or_else(|| sql_error!(INVALID_CURSOR_NAME, "{kind} \"{name}\" does not exist"))
+    }
+
+    pub fn has_bound_portal(&self) -> bool {
+        self.portals.iter().any(|portal| matches!(portal.state, PortalState::Bound { .. }))
+    }
+
+    pub fn has_held_cursor(&self) -> bool {
+        self.portals.iter().any(|portal| portal.lifetime == Lifetime::Held)
+    }
+
+    pub fn get_last_id(&self) -> u64 {
+        self.last_id
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.portals.retain(|portal| *portal.name != *name);
+    }
+
+    pub fn remove_after(&mut self, last_id: u64) {
+        self.portals.retain(|portal| portal.id <= last_id);
+    }
+
+    pub fn commit(&mut self) {
+        self.portals.retain(|portal| portal.lifetime != Lifetime::Transaction);
+        self.portals.iter_mut().for_each(|portal| portal.lifetime = Lifetime::Held);
+    }
+
+    pub fn roll_back(&mut self) {
+        self.portals.retain(|portal| portal.lifetime == Lifetime::Held);
+    }
+}

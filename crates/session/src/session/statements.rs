@@ -1,0 +1,232 @@
+//! Prepared statements.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use celldb_protocol::session::{SavedStatement, StateChange};
+use celldb_sql::{Plan, is_data_statement};
+use celldb_sql_parser::ast::{SessionStatement, Statement, TransactionStatement};
+use celldb_sql_parser::parse_statements;
+use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
+use rustc_hash::FxHashMap;
+
+/// The limit on a session's named statements, which its gateway holds too.
+const MAX_TABLE_BYTES: usize = 16 << 20;
+/// What a statement costs in addition to its name and text.
+const STATEMENT_OVERHEAD_BYTES: usize = 256;
+
+/// One statement, parsed as far as is necessary to dispatch it.
+pub enum Command {
+    Empty,
+    /// A query, `INSERT`, `UPDATE` or `DELETE`. The plan cache finds it by its text.
+    Data,
+    /// Anything else. It is checked against the catalog only when it runs.
+    Utility(Box<Statement>),
+}
+
+impl Command {
+    /// Parses `text`, which must hold at most one statement.
+    pub fn parse(text: &str) -> SqlResult<Self> {
+        if is_data_statement(text) {
+            return Ok(Self::Data);
+        }
+        let mut statements = parse_statements(text)?;
+        if statements.len() > 1 {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "cannot insert multiple commands into a prepared statement"
+            ));
+        }
+        Ok(statements.pop().map_or(Self::Empty, |parsed| Self::from_statement(parsed.statement)))
+    }
+
+    pub fn from_statement(statement: Statement) -> Self {
+        match statement {
+            Statement::Query(_)
+            | Statement::Insert(_)
+            | Statement::Update(_)
+            | Statement::Delete(_) => Self::Data,
+            statement => Self::Utility(Box::new(statement)),
+        }
+    }
+
+    /// Returns whether the command is allowed in a failed transaction block.
+    pub fn can_end_failure(&self) -> bool {
+        use TransactionStatement::{Commit, Rollback, RollbackTo};
+        match self {
+            Self::Empty => true,
+            Self::Data => false,
+            Self::Utility(statement) => {
+                matches!(
+                    **statement,
+                    Statement::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_))
+                )
+            }
+        }
+    }
+
+    /// Returns the text of the query that takes the parameters. `text` is the command's own text.
+    pub fn find_query_text<'a>(&'a self, text: &'a str) -> Option<&'a str> {
+        match self {
+            Self::Empty => None,
+            Self::Data => Some(text),
+            Self::Utility(statement) => match &**statement {
+                Statement::Session(SessionStatement::Declare { text, .. }) => Some(text),
+                _ => None,
+            },
+        }
+    }
+}
+
+pub struct PreparedStatement {
+    pub text: Box<str>,
+    pub command: Command,
+    pub parameter_types: Vec<Type>,
+    pub description_hash: u64,
+    /// The last plan. It is current while the catalog does not change.
+    pub plan: RefCell<Option<Rc<Plan>>>,
+}
+
+impl PreparedStatement {
+    pub fn list_parameter_oids(&self) -> impl ExactSizeIterator<Item = u32> {
+        self.parameter_types.iter().map(|data_type| data_type.get_oid())
+    }
+
+    /// Returns whether the statement is a query that neither writes nor locks rows.
+    pub fn is_plain_query(&self) -> bool {
+        matches!(self.command, Command::Data)
+            && self.plan.borrow().as_ref().is_some_and(|plan| plan.is_read_only())
+    }
+
+    pub fn save(&self) -> SavedStatement {
+        SavedStatement {
+            text: Bytes::copy_from_slice(self.text.as_bytes()),
+            parameter_oids: self.list_parameter_oids().collect(),
+            description_hash: self.description_hash,
+        }
+    }
+}
+
+/// The OID 0 asks for inference.
+pub fn find_parameter_type(oid: u32) -> SqlResult<Type> {
+    match oid {
+        0 => Ok(Type::Unknown),
+        _ => Type::from_oid(oid)
+            .ok_or_else(|| SqlError::unsupported(format!("the parameter type with OID {oid}"))),
+    }
+}
+
+#[derive(Default)]
+pub struct StatementTable {
+    statements: FxHashMap<Box<str>, Rc<PreparedStatement>>,
+    named_bytes: usize,
+    /// The entries that the current request has replaced, so that a restart can put them back.
+    history: Vec<(Box<str>, Option<Rc<PreparedStatement>>)>,
+}
+
+impl StatementTable {
+    /// Adopts the statements of an earlier attachment. Each is planned when it is first used.
+    pub fn restore(&mut self, statements: BTreeMap<Bytes, SavedStatement>) -> SqlResult<()> {
+        for (name, saved) in statements {
+            let text = decode_utf8(&saved.text)?;
+            let statement = PreparedStatement {
+                text: text.into(),
+                command: Command::parse(text)?,
+                parameter_types: saved
+                    .parameter_oids
+                    .into_iter()
+                    .map(find_parameter_type)
+                    .collect::<SqlResult<_>>()?,
+                description_hash: saved.description_hash,
+                plan: RefCell::default(),
+            };
+            self.replace_entry(decode_utf8(&name)?, Some(Rc::new(statement)));
+        }
+        Ok(())
+    }
+
+    pub fn get_statement(&self, name: &str) -> SqlResult<Rc<PreparedStatement>> {
+        self.statements.get(name).cloned().ok_or_else(|| match name {
+            "" => {
+                sql_error!(INVALID_SQL_STATEMENT_NAME, "unnamed prepared statement does not exist")
+            }
+            _ => sql_error!(
+                INVALID_SQL_STATEMENT_NAME,
+                "prepared statement \"{name}\" does not exist"
+            ),
+        })
+    }
+
+    /// The caller reports the change to the gateway.
+    pub fn insert(&mut self, name: &str, statement: Rc<PreparedStatement>) -> SqlResult<()> {
+        if !name.is_empty() && self.statements.contains_key(name) {
+            return Err(sql_error!(
+                DUPLICATE_PREPARED_STATEMENT,
+                "prepared statement \"{name}\" already exists"
+            ));
+        }
+        if self.named_bytes + get_entry_bytes(name, Some(&statement)) > MAX_TABLE_BYTES {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the prepared statements of the session exceed the limit of {MAX_TABLE_BYTES} bytes"
+            ));
+        }
+        let previous = self.replace_entry(name, Some(statement));
+        self.history.push((name.into(), previous));
+        Ok(())
+    }
+
+    /// Removes the statement if it exists, and adds that to `changes`.
+    pub fn remove(&mut self, name: &str, changes: &mut Vec<StateChange>) {
+        if let Some(previous) = self.replace_entry(name, None) {
+            self.history.push((name.into(), Some(previous)));
+            changes.push(StateChange::Deallocate { name: Bytes::copy_from_slice(name.as_bytes()) });
+        }
+    }
+
+    pub fn remove_all_named(&mut self, changes: &mut Vec<StateChange>) {
+        let removed = self.statements.extract_if(|name, _| !name.is_empty());
+        self.history.extend(removed.map(|(name, statement)| (name, Some(statement))));
+        self.named_bytes = 0;
+        changes.push(StateChange::DeallocateAll);
+    }
+
+    pub fn get_version(&self) -> usize {
+        self.history.len()
+    }
+
+    pub fn roll_back(&mut self, version: usize) {
+        for (name, statement) in self.history.split_off(version).into_iter().rev() {
+            self.replace_entry(&name, statement);
+        }
+    }
+
+    pub fn forget_history(&mut self) {
+        self.history = Vec::new();
+    }
+
+    fn replace_entry(
+        &mut self,
+        name: &str,
+        statement: Option<Rc<PreparedStatement>>,
+    ) -> Option<Rc<PreparedStatement>> {
+        self.named_bytes += get_entry_bytes(name, statement.as_ref());
+        let previous = match statement {
+            Some(statement) => self.statements.insert(name.into(), statement),
+            None => self.statements.remove(name),
+        };
+        self.named_bytes -= get_entry_bytes(name, previous.as_ref());
+        previous
+    }
+}
+
+fn get_entry_bytes(name: &str, statement: Option<&Rc<PreparedStatement>>) -> usize {
+    statement.filter(|_| !name.is_empty()).map_or(0, |statement| {
+        STATEMENT_OVERHEAD_BYTES
+            + name.len()
+            + statement.text.len()
+            + size_of_val(&*statement.parameter_types)
+    })
+}

@@ -1,0 +1,303 @@
+//! The state of a session's transaction block, and its savepoints.
+
+use std::rc::Rc;
+
+use celldb_engine::{Isolation, Transaction, TransactionOptions};
+use celldb_postgres_wire::backend::TransactionStatus;
+use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
+use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
+
+use crate::context::Context;
+use crate::gate::OutputGate;
+use crate::settings::Values;
+
+const MAX_SAVEPOINT_COUNT: usize = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Idle,
+    /// Ends with the current Query message, or at the next Sync.
+    Implicit,
+    Explicit,
+    /// An explicit block after an error.
+    Failed,
+}
+
+struct Savepoint {
+    name: String,
+    engine: celldb_engine::Savepoint,
+    settings: Rc<Values>,
+    modes: TransactionModes,
+    last_portal_id: u64,
+}
+
+pub struct TransactionBlock {
+    pub status: Status,
+    /// The block was open on an earlier attachment, and has been rolled back.
+    is_lost: bool,
+    /// The block has run a statement other than `BEGIN`.
+    has_statements: bool,
+    /// The transaction takes the database lock.
+    pub is_exclusive: bool,
+    /// The current request may not use the database.
+    pub is_refused: bool,
+    /// Also present in an idle session that has read the catalog for a Parse or Describe.
+    transaction: Option<Transaction>,
+    has_snapshot: bool,
+    savepoints: Vec<Savepoint>,
+    engine: celldb_engine::Session,
+    context: Rc<Context>,
+}
+
+impl TransactionBlock {
+    pub fn new(engine: celldb_engine::Session, context: Rc<Context>) -> Self {
+        Self {
+            status: Status::Idle,
+            is_lost: false,
+            has_statements: false,
+            is_exclusive: false,
+            is_refused: false,
+            transaction: None,
+            has_snapshot: false,
+            savepoints: Vec::new(),
+            engine,
+            context,
+        }
+    }
+
+    /// Returns whether there is nothing to lose: no block, or one that has run only `BEGIN`.
+    pub fn is_unused(&self) -> bool {
+        matches!(self.status, Status::Idle | Status::Explicit) && !self.has_statements
+    }
+
+    pub fn has_open_transaction(&self) -> bool {
+        self.has_snapshot
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.transaction.as_ref().is_some_and(Transaction::has_writes)
+    }
+
+    pub fn get_modes(&self) -> TransactionModes {
+        self.context.settings.borrow().get_transaction_modes()
+    }
+
+    pub fn get_wire_status(&self) -> TransactionStatus {
+        match self.status {
+            Status::Idle | Status::Implicit => TransactionStatus::Idle,
+            Status::Explicit => TransactionStatus::InBlock,
+            Status::Failed => TransactionStatus::Failed,
+        }
+    }
+
+    /// Returns what the gateway saves. A portal cannot be restored, so it makes a block used.
+    pub fn get_state(&self, has_bound_portal: bool) -> TransactionState {
+        match self.status {
+            Status::Idle => TransactionState::Idle,
+            Status::Implicit => TransactionState::Implicit,
+            Status::Explicit if self.has_statements || has_bound_portal => {
+                TransactionState::Explicit
+            }
+            Status::Explicit => TransactionState::Begun(self.get_modes()),
+            Status::Failed => TransactionState::Failed,
+        }
+    }
+
+    /// Continues from `state` in an idle session.
+    pub fn restore_state(&mut self, state: TransactionState, gate: &mut OutputGate) {
+        self.status = match state {
+            TransactionState::Idle => return,
+            TransactionState::Begun(modes) => return self.begin_explicit(modes, gate),
+            TransactionState::Implicit => Status::Implicit,
+            TransactionState::Explicit => Status::Explicit,
+            TransactionState::Failed => Status::Failed,
+        };
+        (self.is_lost, self.has_statements) = (true, true);
+    }
+
+    /// Fails unless the block may run a statement other than one that ends it.
+    pub fn check_usable(&self) -> SqlResult<()> {
+        if self.status == Status::Failed {
+            return Err(sql_error!(
+                IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block"
+            ));
+        }
+        self.check_not_lost()
+    }
+
+    pub fn check_not_lost(&self) -> SqlResult<()> {
+        if self.is_lost { Err(create_takeover_error()) } else { Ok(()) }
+    }
+
+    pub fn begin_implicit(&mut self) {
+        if self.status == Status::Idle {
+            self.status = Status::Implicit;
+            let modes = self.get_modes();
+            self.context.settings.borrow_mut().transaction_modes = Some(modes);
+        }
+    }
+
+    /// Begins a block that has no statements yet. This fixes `now()`, but reads nothing.
+    pub fn begin_explicit(&mut self, modes: TransactionModes, gate: &mut OutputGate) {
+        self.status = Status::Explicit;
+        self.context.settings.borrow_mut().transaction_modes = Some(modes);
+        self.take_transaction();
+        self.get_transaction(gate);
+    }
+
+    /// Implements `SET TRANSACTION`, and the modes of a `BEGIN` inside a block.
+    pub fn set_modes(&mut self, modes: TransactionModes) -> SqlResult<()> {
+        let options = self.create_options(modes);
+        match &mut self.transaction {
+            Some(transaction) if self.has_statements || !self.has_snapshot => {
+                transaction.set_options(options)?
+            }
+            _ => drop(self.take_transaction()),
+        }
+        self.context.settings.borrow_mut().transaction_modes = Some(modes);
+        Ok(())
+    }
+
+    pub fn has_statements(&self) -> bool {
+        self.has_statements
+    }
+
+    pub fn record_statement(&mut self) {
+        self.has_statements = true;
+    }
+
+    /// Returns the transaction for reading or writing. This is the only way to the database, so
+    /// the gate learns of every access.
+    pub fn access_database(&mut self, gate: &mut OutputGate) -> SqlResult<&mut Transaction> {
+        self.check_not_lost()?;
+        if self.is_refused {
+            return Err(sql_error!(INSUFFICIENT_RESOURCES, "the compute node is overloaded")
+                .with_hint("Retry the transaction after a delay."));
+        }
+        if self.get_transaction(gate).get_options().isolation == Isolation::ReadCommitted {
+            gate.begin_snapshot();
+        }
+        gate.record_access();
+        self.has_snapshot = true;
+        Ok(self.get_transaction(gate))
+    }
+
+    pub fn get_start_time(&mut self, gate: &mut OutputGate) -> Timestamp {
+        self.get_transaction(gate).get_start_time()
+    }
+
+    /// Drops a transaction that has only read the catalog.
+    pub fn release_unused_snapshot(&mut self) {
+        if self.is_unused() && self.has_snapshot {
+            self.take_transaction();
+        }
+    }
+
+    /// Dropping the result rolls the transaction back.
+    pub fn take_transaction(&mut self) -> Option<Transaction> {
+        self.has_snapshot = false;
+        self.transaction.take()
+    }
+
+    /// Enters the failed state. Without a savepoint, the locks are released at once.
+    pub fn fail(&mut self) {
+        self.status = Status::Failed;
+        self.has_statements = true;
+        if self.savepoints.is_empty() {
+            self.take_transaction();
+        }
+    }
+
+    /// Ends the block, and rolls back its transaction unless that has been taken.
+    pub fn finish(&mut self) {
+        self.take_transaction();
+        self.savepoints = Vec::new();
+        self.status = Status::Idle;
+        (self.is_lost, self.has_statements, self.is_exclusive) = (false, false, false);
+    }
+
+    pub fn create_savepoint(
+        &mut self,
+        name: &str,
+        last_portal_id: u64,
+        gate: &mut OutputGate,
+    ) -> SqlResult<()> {
+        if self.savepoints.len() >= MAX_SAVEPOINT_COUNT {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a transaction can have at most {MAX_SAVEPOINT_COUNT} savepoints"
+            ));
+        }
+        let engine = self.access_database(gate)?.create_savepoint()?;
+        let settings = Rc::clone(self.context.settings.borrow().get_values());
+        let modes = self.get_modes();
+        self.savepoints.push(Savepoint {
+            name: name.to_owned(),
+            engine,
+            settings,
+            modes,
+            last_portal_id,
+        });
+        Ok(())
+    }
+
+    pub fn release_savepoint(&mut self, name: &str, gate: &mut OutputGate) -> SqlResult<()> {
+        let index = self.find_savepoint(name)?;
+        let savepoint = self.savepoints[index].engine;
+        self.savepoints.truncate(index);
+        self.access_database(gate)?.release_savepoint(savepoint)
+    }
+
+    /// Returns the identifier of the last portal that is older than the savepoint.
+    pub fn roll_back_to_savepoint(&mut self, name: &str, gate: &mut OutputGate) -> SqlResult<u64> {
+        self.check_not_lost()?;
+        let index = self.find_savepoint(name)?;
+        self.savepoints.truncate(index + 1);
+        let Savepoint { engine, ref settings, modes, last_portal_id, .. } = self.savepoints[index];
+        let settings = Rc::clone(settings);
+        self.access_database(gate)?.rollback_to_savepoint(engine)?;
+        if modes != self.get_modes() {
+            self.set_modes(modes)?;
+        }
+        self.context.settings.borrow_mut().roll_back_to(settings);
+        self.status = Status::Explicit;
+        Ok(last_portal_id)
+    }
+
+    fn find_savepoint(&self, name: &str) -> SqlResult<usize> {
+        let index = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        index.ok_or_else(|| {
+            sql_error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist")
+        })
+    }
+
+    fn get_transaction(&mut self, gate: &mut OutputGate) -> &mut Transaction {
+        let options = self.create_options(self.get_modes());
+        self.transaction.get_or_insert_with(|| {
+            gate.begin_snapshot();
+            self.engine.begin(options)
+        })
+    }
+
+    fn create_options(&self, modes: TransactionModes) -> TransactionOptions {
+        let isolation = match modes.isolation_level {
+            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
+                Isolation::ReadCommitted
+            }
+            IsolationLevel::RepeatableRead | IsolationLevel::Serializable => {
+                Isolation::Serializable
+            }
+        };
+        TransactionOptions {
+            isolation,
+            is_read_only: modes.is_read_only,
+            is_exclusive: self.is_exclusive,
+        }
+    }
+}
+
+pub fn create_takeover_error() -> SqlError {
+    sql_error!(SERIALIZATION_FAILURE, "the transaction was rolled back by a failover")
+        .with_hint("Roll back and retry the transaction.")
+}

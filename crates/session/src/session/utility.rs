@@ -1,0 +1,384 @@
+//! Statements other than queries and row changes: DDL, settings, `PREPARE` and cursors.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use celldb_engine::SessionContext;
+use celldb_postgres_wire::Format;
+use celldb_protocol::session::StateChange;
+use celldb_sql::{CommandTag, Plan, RowSink, WaitPolicy, compile};
+use celldb_sql_parser::ast::{
+    self, CopyDirection, DiscardTarget, Expr, ExprKind, Lock, LockMode, QualifiedName, QueryBody,
+    SessionStatement, Statement, TypeName,
+};
+use celldb_sql_parser::quote_identifier;
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+
+use super::Session;
+use super::commit::{Completion, merge_modes};
+use super::portals::{Lifetime, PortalState};
+use super::simple::check_no_parameters;
+use super::statements::Command;
+use crate::rows::{Columns, Destination, Formats};
+use crate::settings::{
+    self, format_bool, format_isolation_level, parse_bool, parse_isolation_level,
+};
+
+impl Session {
+    /// `query` is the plan and the parameters of a `DECLARE`.
+    pub(super) fn run_utility(
+        &mut self,
+        statement: &Statement,
+        query: Option<(&Rc<Plan>, &[Value])>,
+        destination: &mut Destination,
+    ) -> SqlResult<Completion> {
+        match statement {
+            Statement::Transaction(statement) => return self.run_transaction_statement(statement),
+            Statement::Session(statement) => {
+                return self.run_session_statement(statement, query, destination);
+            }
+            Statement::Copy(copy) => {
+                return match &copy.direction {
+                    CopyDirection::In { table, columns } => {
+                        self.begin_copy_in(table, columns, &copy.options)
+                    }
+                    CopyDirection::Out(query) => self.run_copy_out(query, &copy.options),
+                };
+            }
+            Statement::Lock(lock) => return self.lock_tables(lock),
+            Statement::SetConstraints { .. } => self.warn_outside_block("SET CONSTRAINTS"),
+            Statement::Definition(definition) => {
+                definition
+                    .get_non_transactional_command()
+                    .map_or(Ok(()), |command| self.forbid_block(command))?;
+            }
+            Statement::Query(_)
+            | Statement::Insert(_)
+            | Statement::Update(_)
+            | Statement::Delete(_) => {}
+        }
+        let plan = self.compile_statement(statement)?;
+        self.run_plan(&plan, &[], destination).map(Completion::Command)
+    }
+
+    pub(super) fn compile_statement(&mut self, statement: &Statement) -> SqlResult<Rc<Plan>> {
+        let plan = compile(statement, &[], &self.get_catalog()?)?;
+        check_no_parameters(&plan)?;
+        Ok(plan)
+    }
+
+    fn run_session_statement(
+        &mut self,
+        statement: &SessionStatement,
+        query: Option<(&Rc<Plan>, &[Value])>,
+        destination: &mut Destination,
+    ) -> SqlResult<Completion> {
+        let command = match statement {
+            SessionStatement::Set { name, values, is_local } => {
+                self.set_setting(name, values, *is_local).map(|()| "SET")?
+            }
+            SessionStatement::SetDefaultModes(modes) => {
+                self.set_default_modes(*modes).map(|()| "SET")?
+            }
+            SessionStatement::Reset(Some(name)) => {
+                self.set_setting(name, &[], false).map(|()| "RESET")?
+            }
+            SessionStatement::Reset(None) => {
+                self.context.settings.borrow_mut().reset_values().map(|()| "RESET")?
+            }
+            SessionStatement::Show(name) => {
+                self.show_settings(name.as_deref(), destination).map(|()| "SHOW")?
+            }
+            SessionStatement::Prepare { name, parameter_types, text, .. } => {
+                self.prepare_named(name, parameter_types, text).map(|()| "PREPARE")?
+            }
+            SessionStatement::Execute { name, arguments } => {
+                let statement = self.get_data_statement(name)?;
+                let parameters =
+                    self.evaluate_arguments(name, arguments, &statement.parameter_types)?;
+                return self.run_prepared(&statement, &parameters, destination);
+            }
+            SessionStatement::Deallocate(Some(name)) => {
+                self.statements.get_statement(name)?;
+                self.statements.remove(name, &mut self.output.progress.changes);
+                "DEALLOCATE"
+            }
+            SessionStatement::Deallocate(None) => {
+                self.statements.remove_all_named(&mut self.output.progress.changes);
+                "DEALLOCATE ALL"
+            }
+            SessionStatement::Discard(target) => self.discard_state(*target)?,
+            SessionStatement::Declare { name, is_binary, is_holdable, .. } => {
+                let query = query.ok_or_else(|| SqlError::internal("DECLARE has no plan"))?;
+                self.declare_cursor(name, *is_binary, *is_holdable, query)
+                    .map(|()| "DECLARE CURSOR")?
+            }
+            SessionStatement::Fetch { name, row_count, is_move } => {
+                return self.fetch_from_cursor(
+                    name,
+                    *row_count,
+                    Some(destination).filter(|_| !is_move),
+                );
+            }
+            SessionStatement::Close(name) => self.close_cursors(name.as_deref())?,
+            SessionStatement::Unlisten => "UNLISTEN",
+        };
+        Ok(Completion::from_command(command))
+    }
+
+    /// Empty `values` reset the setting.
+    fn set_setting(&mut self, name: &str, values: &[String], is_local: bool) -> SqlResult<()> {
+        if is_local {
+            self.warn_outside_block("SET LOCAL");
+        }
+        let value = match (name, values) {
+            (_, []) => None,
+            ("search_path", _) => Some(
+                values.iter().map(|value| quote_identifier(value)).collect::<Vec<_>>().join(", "),
+            ),
+            ("datestyle", _) | (_, [_]) => Some(values.join(", ")),
+            _ => {
+                return Err(sql_error!(
+                    INVALID_PARAMETER_VALUE,
+                    "SET {name} takes only one argument"
+                ));
+            }
+        };
+        let create_error = |value| {
+            sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "invalid value for parameter \"{name}\": \"{value}\""
+            )
+        };
+        let mut modes = self.block.get_modes();
+        match (name, value.as_deref()) {
+            ("transaction_isolation", Some(value)) => {
+                modes.isolation_level =
+                    parse_isolation_level(value).ok_or_else(|| create_error(value))?;
+            }
+            ("transaction_read_only", Some(value)) => {
+                modes.is_read_only = parse_bool(value).ok_or_else(|| create_error(value))?
+            }
+            (_, value) => {
+                return self.context.settings.borrow_mut().set_value(name, value, is_local);
+            }
+        }
+        self.block.set_modes(modes)
+    }
+
+    fn set_default_modes(&mut self, changes: ast::TransactionModes) -> SqlResult<()> {
+        let mut settings = self.context.settings.borrow_mut();
+        let modes = merge_modes(settings.get_values().default_modes, changes);
+        settings.set_value(
+            "default_transaction_isolation",
+            Some(format_isolation_level(modes.isolation_level)),
+            false,
+        )?;
+        settings.set_value(
+            "default_transaction_read_only",
+            Some(&format_bool(modes.is_read_only)),
+            false,
+        )
+    }
+
+    /// Shows the setting `name`, or all settings.
+    fn show_settings(
+        &mut self,
+        name: Option<&str>,
+        destination: &mut Destination,
+    ) -> SqlResult<()> {
+        let rows: Vec<Vec<String>> = match name {
+            Some(name) => vec![vec![
+                self.context
+                    .get_setting(name)
+                    .ok_or_else(|| settings::create_unknown_setting_error(name))?,
+            ]],
+            None => {
+                let values = self.context.settings.borrow().list_values();
+                values
+                    .into_iter()
+                    .map(|(name, value)| vec![name.to_owned(), value, String::new()])
+                    .collect()
+            }
+        };
+        let columns = get_show_columns(name);
+        let mut sink = destination.open_sink(
+            &mut self.output,
+            Some(columns.as_slice()),
+            self.context.get_time_zone(),
+        );
+        rows.into_iter().try_for_each(|row| {
+            sink.write_row(&row.into_iter().map(Value::Text).collect::<Vec<_>>())
+        })
+    }
+
+    fn prepare_named(&mut self, name: &str, type_names: &[TypeName], text: &str) -> SqlResult<()> {
+        let catalog = self.get_catalog()?;
+        let types = type_names
+            .iter()
+            .map(|type_name| Ok(catalog.resolve_type(type_name)?.0))
+            .collect::<SqlResult<_>>()?;
+        let statement =
+            self.prepare_statement(text, Command::Data, types).map_err(|mut error| {
+                // The position counts from the start of `text`, which the client cannot tell.
+                error.position = None;
+                error
+            })?;
+        let change = StateChange::Prepare {
+            name: Bytes::copy_from_slice(name.as_bytes()),
+            statement: statement.save(),
+        };
+        self.statements.insert(name, statement)?;
+        self.output.progress.changes.push(change);
+        Ok(())
+    }
+
+    /// Evaluates the arguments of `EXECUTE name` as one `VALUES` row.
+    fn evaluate_arguments(
+        &mut self,
+        name: &str,
+        arguments: &[Expr],
+        types: &[Type],
+    ) -> SqlResult<Vec<Value>> {
+        if types.is_empty() {
+            return Ok(Vec::new());
+        }
+        if arguments.len() != types.len() {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "wrong number of parameters for prepared statement \"{name}\""
+            )
+            .with_detail(format!(
+                "Expected {} parameters but got {}.",
+                types.len(),
+                arguments.len()
+            )));
+        }
+        let catalog = self.get_catalog()?;
+        let cast_argument = |(argument, &data_type): (&Expr, &Type)| {
+            let element_type = data_type.get_element_type();
+            let base_type = element_type.unwrap_or(data_type);
+            let name = catalog
+                .find_enum(base_type.get_oid())
+                .map_or(base_type.get_name(), |enum_type| &enum_type.name);
+            let type_name = TypeName {
+                name: QualifiedName::new(name),
+                modifiers: Vec::new(),
+                is_array: element_type.is_some(),
+            };
+            let kind = ExprKind::Cast {
+                operand: Box::new(argument.clone()),
+                type_name: Box::new(type_name),
+            };
+            Expr { kind, position: argument.position }
+        };
+        let row = arguments.iter().zip(types).map(cast_argument).collect();
+        let plan = self
+            .compile_statement(&Statement::Query(Box::new(QueryBody::Values(vec![row]).into())))?;
+        let mut rows = Vec::new();
+        self.block.access_database(&mut self.output.gate)?.execute(&plan, &[], &mut rows)?;
+        rows.pop().ok_or_else(|| SqlError::internal("VALUES returned no row"))
+    }
+
+    fn discard_state(&mut self, target: DiscardTarget) -> SqlResult<&'static str> {
+        match target {
+            DiscardTarget::Plans => Ok("DISCARD PLANS"),
+            DiscardTarget::Temporary => Ok("DISCARD TEMP"),
+            DiscardTarget::Sequences => Err(SqlError::unsupported("DISCARD SEQUENCES")),
+            DiscardTarget::All => {
+                self.forbid_block("DISCARD ALL")?;
+                self.close_cursors(None)?;
+                self.context.settings.borrow_mut().reset_values()?;
+                self.statements.remove_all_named(&mut self.output.progress.changes);
+                self.attachment.engine.reset();
+                Ok("DISCARD ALL")
+            }
+        }
+    }
+
+    /// The engine has one lock per database. Every mode that blocks writers takes it.
+    fn lock_tables(&mut self, lock: &Lock) -> SqlResult<Completion> {
+        self.require_block("LOCK TABLE")?;
+        let catalog = self.get_catalog()?;
+        lock.tables.iter().try_for_each(|table| catalog.resolve_relation(table).map(drop))?;
+        if lock.mode >= LockMode::ShareUpdateExclusive {
+            let policy = if lock.is_nowait { WaitPolicy::NoWait } else { WaitPolicy::Wait };
+            self.block.access_database(&mut self.output.gate)?.lock_database(policy)?;
+        }
+        Ok(Completion::from_command("LOCK TABLE"))
+    }
+
+    fn declare_cursor(
+        &mut self,
+        name: &str,
+        is_binary: bool,
+        is_holdable: bool,
+        (plan, parameters): (&Rc<Plan>, &[Value]),
+    ) -> SqlResult<()> {
+        if !is_holdable {
+            self.require_block("DECLARE CURSOR")?;
+        }
+        if plan.writes_rows() {
+            return Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "DECLARE CURSOR must not contain data-modifying statements in WITH"
+            ));
+        }
+        self.portals.check_new_name(name)?;
+        let formats = Formats::All(if is_binary { Format::Binary } else { Format::Text });
+        let mut destination = self.create_spooling_destination(formats.clone(), 0);
+        let CommandTag { command, .. } = self.run_plan(plan, parameters, &mut destination)?;
+        let state = PortalState::Open { command, rows: destination.overflow.finish_spool()? };
+        let lifetime = if is_holdable { Lifetime::Holdable } else { Lifetime::Transaction };
+        self.portals.insert(name, Columns::from_plan(plan), formats, state, lifetime)
+    }
+
+    /// Implements `FETCH`, or `MOVE` if there is no `destination`.
+    fn fetch_from_cursor(
+        &mut self,
+        name: &str,
+        row_limit: Option<u64>,
+        mut destination: Option<&mut Destination>,
+    ) -> SqlResult<Completion> {
+        let portal = self.portals.get_portal("cursor", name)?;
+        let formats = portal.formats.clone();
+        // A portal that a Bind message made is a cursor too.
+        if portal.is_bound_to_query()
+            && let Some((statement, parameters)) = portal.take_binding()
+        {
+            self.start_portal(
+                name,
+                &statement,
+                &parameters,
+                self.create_spooling_destination(formats.clone(), 0),
+            )?;
+        }
+        if let Some(destination) = destination.as_mut().filter(|destination| destination.is_simple)
+        {
+            destination.formats = formats;
+        }
+        let command = if destination.is_some() { "FETCH" } else { "MOVE" };
+        let (_, row_count) = self.fetch_rows(name, row_limit, destination)?;
+        Ok(Completion::Command(CommandTag { command, row_count: Some(row_count) }))
+    }
+
+    /// Closes the cursor `name`, or all cursors.
+    fn close_cursors(&mut self, name: Option<&str>) -> SqlResult<&'static str> {
+        // A restart could not open them again.
+        self.restart_point = None;
+        let Some(name) = name else {
+            self.portals.remove_after(0);
+            return Ok("CLOSE CURSOR ALL");
+        };
+        self.portals.get_portal("cursor", name)?;
+        self.portals.remove(name);
+        Ok("CLOSE CURSOR")
+    }
+}
+
+pub fn get_show_columns(name: Option<&str>) -> Columns {
+    match name {
+        Some(name) => Columns::from_text_names(&[settings::get_display_name(name)]),
+        None => Columns::from_text_names(&["name", "setting", "description"]),
+    }
+}

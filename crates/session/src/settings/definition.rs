@@ -1,0 +1,242 @@
+//! The known settings, and the validation of their values.
+
+use std::time::Duration;
+
+use celldb_protocol::session::IsolationLevel;
+use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
+
+pub struct Definition {
+    /// The spelling that `SHOW` and ParameterStatus use.
+    pub name: &'static str,
+    pub default: &'static str,
+    kind: Kind,
+    /// Whether the client is told of every change.
+    pub is_reported: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    ReadOnly,
+    Text,
+    Bool,
+    /// A duration that defaults to milliseconds.
+    Timeout,
+    Enum(&'static [&'static str]),
+    /// Any other value than these is valid in PostgreSQL, but not implemented.
+    Supported(&'static [&'static str]),
+    /// A boolean or a timeout of which only the default is implemented.
+    Fixed(&'static Kind),
+    ClientEncoding,
+    DateStyle,
+    TimeZone,
+}
+
+const fn define(name: &'static str, default: &'static str, kind: Kind) -> Definition {
+    Definition { name, default, kind, is_reported: false }
+}
+
+const fn define_reported(name: &'static str, default: &'static str, kind: Kind) -> Definition {
+    Definition { name, default, kind, is_reported: true }
+}
+
+const ISOLATION_LEVELS: [(&str, IsolationLevel); 4] = [
+    ("read uncommitted", IsolationLevel::ReadUncommitted),
+    ("read committed", IsolationLevel::ReadCommitted),
+    ("repeatable read", IsolationLevel::RepeatableRead),
+    ("serializable", IsolationLevel::Serializable),
+];
+const ISOLATION_KIND: Kind = Kind::Enum(&[
+    ISOLATION_LEVELS[0].0,
+    ISOLATION_LEVELS[1].0,
+    ISOLATION_LEVELS[2].0,
+    ISOLATION_LEVELS[3].0,
+]);
+const MESSAGE_LEVELS: &[&str] = &[
+    "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
+    "error",
+];
+const SYNCHRONOUS_COMMIT_LEVELS: &[&str] = &["on", "off", "local", "remote_write", "remote_apply"];
+
+pub static DEFINITIONS: &[Definition] = &[
+    define_reported("application_name", "", Kind::Text),
+    define_reported("client_encoding", "UTF8", Kind::ClientEncoding),
+    define_reported("DateStyle", "ISO, MDY", Kind::DateStyle),
+    define_reported("default_transaction_read_only", "off", Kind::Bool),
+    define_reported("in_hot_standby", "off", Kind::ReadOnly),
+    define_reported("integer_datetimes", "on", Kind::ReadOnly),
+    define_reported("IntervalStyle", "postgres", Kind::Supported(&["postgres"])),
+    define_reported("is_superuser", "off", Kind::ReadOnly),
+    define_reported("server_encoding", "UTF8", Kind::ReadOnly),
+    define_reported("server_version", "15.0 (celldb)", Kind::ReadOnly),
+    define_reported("session_authorization", "", Kind::Text),
+    define_reported("standard_conforming_strings", "on", Kind::Fixed(&Kind::Bool)),
+    define_reported("TimeZone", "UTC", Kind::TimeZone),
+    define("client_min_messages", "notice", Kind::Enum(MESSAGE_LEVELS)),
+    define("default_transaction_isolation", "serializable", ISOLATION_KIND),
+    define("idle_in_transaction_session_timeout", "5min", Kind::Timeout),
+    define("lock_timeout", "0", Kind::Timeout),
+    define("search_path", "\"$user\", public", Kind::Text),
+    define("statement_timeout", "0", Kind::Timeout),
+    define("transaction_isolation", "serializable", ISOLATION_KIND),
+    define("transaction_read_only", "off", Kind::Bool),
+    // Only the listed values are implemented.
+    define("array_nulls", "on", Kind::Fixed(&Kind::Bool)),
+    define("bytea_output", "hex", Kind::Supported(&["hex"])),
+    define("default_table_access_method", "heap", Kind::Supported(&["heap"])),
+    define("default_tablespace", "", Kind::Supported(&[""])),
+    define("default_with_oids", "off", Kind::Fixed(&Kind::Bool)),
+    define("extra_float_digits", "1", Kind::Supported(&["1", "2", "3"])),
+    define("idle_session_timeout", "0", Kind::Fixed(&Kind::Timeout)),
+    define("lc_messages", "C", Kind::Supported(&["C"])),
+    define("lc_monetary", "C", Kind::Supported(&["C"])),
+    define("lc_numeric", "C", Kind::Supported(&["C"])),
+    define("lc_time", "C", Kind::Supported(&["C"])),
+    define("role", "none", Kind::Supported(&["none"])),
+    define("session_replication_role", "origin", Kind::Supported(&["origin"])),
+    define("transaction_timeout", "0", Kind::Fixed(&Kind::Timeout)),
+    define("transform_null_equals", "off", Kind::Fixed(&Kind::Bool)),
+    // These change no result, and have no effect.
+    define("check_function_bodies", "on", Kind::Bool),
+    define("deadlock_timeout", "1s", Kind::Timeout),
+    define("default_transaction_deferrable", "off", Kind::Bool),
+    define("enable_bitmapscan", "on", Kind::Bool),
+    define("enable_hashjoin", "on", Kind::Bool),
+    define("enable_indexscan", "on", Kind::Bool),
+    define("enable_mergejoin", "on", Kind::Bool),
+    define("enable_nestloop", "on", Kind::Bool),
+    define("enable_seqscan", "on", Kind::Bool),
+    define("escape_string_warning", "on", Kind::Bool),
+    define("jit", "off", Kind::Bool),
+    define("maintenance_work_mem", "64MB", Kind::Text),
+    define("max_parallel_workers_per_gather", "0", Kind::Text),
+    define(
+        "plan_cache_mode",
+        "auto",
+        Kind::Enum(&["auto", "force_generic_plan", "force_custom_plan"]),
+    ),
+    define("row_security", "on", Kind::Bool),
+    define("synchronous_commit", "on", Kind::Enum(SYNCHRONOUS_COMMIT_LEVELS)),
+    define("transaction_deferrable", "off", Kind::Bool),
+    define("work_mem", "4MB", Kind::Text),
+    define("xmloption", "content", Kind::Enum(&["content", "document"])),
+    // Properties of the server.
+    define("lc_collate", "C", Kind::ReadOnly),
+    define("lc_ctype", "C", Kind::ReadOnly),
+    define("max_identifier_length", "63", Kind::ReadOnly),
+    define("max_index_keys", "32", Kind::ReadOnly),
+    define("max_prepared_transactions", "0", Kind::ReadOnly),
+    define("server_version_num", "150000", Kind::ReadOnly),
+];
+
+pub fn find_definition(name: &str) -> Option<&'static Definition> {
+    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+}
+
+impl Definition {
+    /// Returns `value` in the form that `SHOW` prints.
+    pub fn normalize_value(&self, value: &str) -> SqlResult<String> {
+        self.normalize_as(self.kind, value)
+    }
+
+    fn normalize_as(&self, kind: Kind, value: &str) -> SqlResult<String> {
+        let name = self.name;
+        let create_invalid_error = || {
+            sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "invalid value for parameter \"{name}\": \"{value}\""
+            )
+        };
+        let create_unsupported_error = || SqlError::unsupported(format!("{name} = '{value}'"));
+        let find_choice = |choices: &[&str]| {
+            choices
+                .iter()
+                .find(|choice| choice.eq_ignore_ascii_case(value))
+                .map(|&choice| choice.to_owned())
+        };
+        match kind {
+            Kind::ReadOnly => {
+                Err(sql_error!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{name}\" cannot be changed"))
+            }
+            Kind::Text => Ok(value.to_owned()),
+            Kind::Bool => parse_bool(value).map(format_bool).ok_or_else(create_invalid_error),
+            Kind::Timeout => {
+                parse_timeout(value).map(format_timeout).ok_or_else(create_invalid_error)
+            }
+            Kind::Enum(choices) => find_choice(choices).ok_or_else(create_invalid_error),
+            Kind::Supported(choices) => find_choice(choices).ok_or_else(create_unsupported_error),
+            Kind::Fixed(kind) => {
+                let value = self.normalize_as(*kind, value)?;
+                (value == self.default).then_some(value).ok_or_else(create_unsupported_error)
+            }
+            Kind::ClientEncoding => {
+                let letters = value.chars().filter(char::is_ascii_alphanumeric).collect::<String>();
+                match letters.to_ascii_lowercase().as_str() {
+                    "utf8" | "unicode" => Ok("UTF8".to_owned()),
+                    // As in PostgreSQL, this means no conversion.
+                    "sqlascii" => Ok("SQL_ASCII".to_owned()),
+                    _ => Err(create_unsupported_error()),
+                }
+            }
+            Kind::DateStyle => {
+                let is_default =
+                    |word: &str| matches!(word.trim(), "iso" | "mdy" | "us" | "default");
+                let is_supported = value.to_ascii_lowercase().split(',').all(is_default);
+                is_supported.then(|| self.default.to_owned()).ok_or_else(create_unsupported_error)
+            }
+            Kind::TimeZone => Ok(TimeZone::parse_setting(value)?.get_name().to_owned()),
+        }
+    }
+}
+
+pub fn parse_bool(text: &str) -> Option<bool> {
+    match text.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+pub fn format_bool(value: bool) -> String {
+    if value { "on" } else { "off" }.to_owned()
+}
+
+pub fn parse_isolation_level(text: &str) -> Option<IsolationLevel> {
+    ISOLATION_LEVELS
+        .iter()
+        .find(|(name, _)| name.eq_ignore_ascii_case(text))
+        .map(|&(_, level)| level)
+}
+
+pub fn format_isolation_level(level: IsolationLevel) -> &'static str {
+    ISOLATION_LEVELS[level as usize].0
+}
+
+/// Units and their lengths in milliseconds, longest first.
+const TIME_UNITS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+/// Parses a number with an optional unit, and rounds it to milliseconds.
+pub fn parse_timeout(text: &str) -> Option<Duration> {
+    let text = text.trim();
+    let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+    let factor = match &text[number.len()..] {
+        "" => 1.0,
+        "us" => 0.001,
+        unit => TIME_UNITS.iter().find(|(name, _)| *name == unit)?.1 as f64,
+    };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * factor).round_ties_even();
+    (0.0..=f64::from(i32::MAX))
+        .contains(&milliseconds)
+        .then(|| Duration::from_millis(milliseconds as u64))
+}
+
+fn format_timeout(timeout: Duration) -> String {
+    let milliseconds = timeout.as_millis() as u64;
+    match TIME_UNITS
+        .iter()
+        .find(|(_, length)| milliseconds > 0 && milliseconds.is_multiple_of(*length))
+    {
+        Some((unit, length)) => format!("{}{unit}", milliseconds / length),
+        None => "0".to_owned(),
+    }
+}

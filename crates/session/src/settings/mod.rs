@@ -1,0 +1,254 @@
+//! Run-time settings. Changes are transactional, so each version is an immutable [`Values`].
+
+mod definition;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_postgres_wire::backend::{self, Severity};
+use celldb_protocol::session::{IsolationLevel, TransactionModes};
+use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
+
+use self::definition::{DEFINITIONS, find_definition, parse_timeout};
+pub use self::definition::{
+    format_bool, format_isolation_level, parse_bool, parse_isolation_level,
+};
+
+/// The limit on the names and values that one session sets.
+const MAX_SETTING_BYTES: usize = 1 << 20;
+
+/// Keys are lowercase names, and values are normalized.
+type ValueMap = BTreeMap<String, String>;
+
+/// One version of a session's settings.
+#[derive(Clone)]
+pub struct Values {
+    startup: Rc<ValueMap>,
+    session: ValueMap,
+    /// Set by `SET LOCAL`.
+    local: ValueMap,
+    // The other fields are parsed from the maps.
+    pub time_zone: TimeZone,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
+    pub default_modes: TransactionModes,
+}
+
+pub struct Settings {
+    current: Rc<Values>,
+    committed: Rc<Values>,
+    /// The version that the client was last told of.
+    reported: Option<Rc<Values>>,
+    /// The modes of the open transaction.
+    pub transaction_modes: Option<TransactionModes>,
+}
+
+impl Values {
+    fn new(startup: Rc<ValueMap>, session: ValueMap, local: ValueMap) -> SqlResult<Rc<Self>> {
+        let get_value = |name| find_in_maps([&local, &session, &startup], name).unwrap_or_default();
+        let get_timeout =
+            |name| parse_timeout(get_value(name)).filter(|timeout| !timeout.is_zero());
+        let isolation_level = parse_isolation_level(get_value("default_transaction_isolation"));
+        Ok(Rc::new(Self {
+            time_zone: TimeZone::parse_setting(get_value("timezone"))?,
+            statement_timeout: get_timeout("statement_timeout"),
+            lock_timeout: get_timeout("lock_timeout"),
+            idle_in_transaction_timeout: get_timeout("idle_in_transaction_session_timeout"),
+            default_modes: TransactionModes {
+                isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
+                is_read_only: get_value("default_transaction_read_only") == "on",
+            },
+            startup,
+            session,
+            local,
+        }))
+    }
+
+    fn find_value(&self, name: &str) -> Option<&str> {
+        find_in_maps([&self.local, &self.session, &self.startup], name)
+    }
+}
+
+fn find_in_maps<'a>(maps: [&'a ValueMap; 3], name: &str) -> Option<&'a str> {
+    let value = maps.into_iter().find_map(|map| map.get(name)).map(String::as_str);
+    value.or_else(|| find_definition(name).map(|definition| definition.default))
+}
+
+impl Settings {
+    pub fn new(user: &str, startup_settings: &[(String, String)]) -> SqlResult<Self> {
+        let mut startup = ValueMap::new();
+        // Some drivers forward this parameter of a connection URL to the server.
+        for (name, value) in startup_settings.iter().filter(|(name, _)| name != "connect_timeout") {
+            startup.insert(name.clone(), normalize_value(name, value, user)?);
+        }
+        startup.insert("session_authorization".to_owned(), user.to_owned());
+        let values = Values::new(Rc::new(startup), ValueMap::new(), ValueMap::new())?;
+        Ok(Self {
+            current: Rc::clone(&values),
+            committed: values,
+            reported: None,
+            transaction_modes: None,
+        })
+    }
+
+    /// Adopts the committed `settings` that an earlier owner reported.
+    pub fn restore_committed(&mut self, settings: Vec<(String, String)>) -> SqlResult<()> {
+        if !settings.is_empty() {
+            self.replace_maps(settings.into_iter().collect(), ValueMap::new())?;
+            self.committed = Rc::clone(&self.current);
+        }
+        Ok(())
+    }
+
+    pub fn get_values(&self) -> &Rc<Values> {
+        &self.current
+    }
+
+    pub fn get_transaction_modes(&self) -> TransactionModes {
+        self.transaction_modes.unwrap_or(self.current.default_modes)
+    }
+
+    /// Returns the value of the setting with the lowercase `name`.
+    pub fn find_value(&self, name: &str) -> Option<String> {
+        let modes = self.get_transaction_modes();
+        match name {
+            "transaction_isolation" => {
+                Some(format_isolation_level(modes.isolation_level).to_owned())
+            }
+            "transaction_read_only" => Some(format_bool(modes.is_read_only)),
+            _ => self.current.find_value(name).map(str::to_owned),
+        }
+    }
+
+    /// Returns the name and value of every known setting, ordered by name.
+    pub fn list_values(&self) -> Vec<(&'static str, String)> {
+        let get_value =
+            |name: &str| self.find_value(&name.to_ascii_lowercase()).unwrap_or_default();
+        let mut values: Vec<_> = DEFINITIONS
+            .iter()
+            .map(|definition| (definition.name, get_value(definition.name)))
+            .collect();
+        values.sort_by_key(|(name, _)| name.to_ascii_lowercase());
+        values
+    }
+
+    /// Sets the setting with the lowercase `name`, or resets it if `value` is `None`.
+    pub fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        let Values { startup, session, local, .. } = &*self.current;
+        let reset_value = find_in_maps([startup; 3], name).unwrap_or_default();
+        let user = find_in_maps([startup; 3], "session_authorization").unwrap_or_default();
+        let value = normalize_value(name, value.unwrap_or(reset_value), user)?;
+        let (mut session, mut local) = (session.clone(), local.clone());
+        // As in PostgreSQL, a custom setting exists, with an empty value, once it has been set.
+        if self.current.find_value(name).is_none() {
+            session.insert(name.to_owned(), String::new());
+        }
+        local.remove(name);
+        if is_local { &mut local } else { &mut session }.insert(name.to_owned(), value);
+        let size: usize =
+            session.iter().chain(&local).map(|(name, value)| name.len() + value.len()).sum();
+        if size > MAX_SETTING_BYTES {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "settings exceed the limit of {MAX_SETTING_BYTES} bytes"
+            ));
+        }
+        self.replace_maps(session, local)
+    }
+
+    /// Implements `RESET ALL`.
+    pub fn reset_values(&mut self) -> SqlResult<()> {
+        let Values { startup, session, local, .. } = &*self.current;
+        let custom_names = session.keys().filter(|name| find_in_maps([startup; 3], name).is_none());
+        let reset_session: ValueMap =
+            custom_names.map(|name| (name.clone(), String::new())).collect();
+        if reset_session == *session && local.is_empty() {
+            return Ok(());
+        }
+        self.replace_maps(reset_session, ValueMap::new())
+    }
+
+    /// Returns the settings that a commit would make permanent, if they differ from those now.
+    pub fn find_uncommitted_change(&self) -> Option<Vec<(String, String)>> {
+        let is_changed = !Rc::ptr_eq(&self.current, &self.committed)
+            && self.current.session != self.committed.session;
+        is_changed.then(|| self.current.session.clone().into_iter().collect())
+    }
+
+    pub fn commit(&mut self) {
+        if !self.current.local.is_empty() {
+            let values = Values::new(
+                Rc::clone(&self.current.startup),
+                self.current.session.clone(),
+                ValueMap::new(),
+            );
+            // Every value in the maps has been parsed before, so this cannot fail.
+            self.current = values.unwrap_or_else(|_| Rc::clone(&self.committed));
+        }
+        self.committed = Rc::clone(&self.current);
+        self.transaction_modes = None;
+    }
+
+    pub fn roll_back(&mut self) {
+        self.current = Rc::clone(&self.committed);
+        self.transaction_modes = None;
+    }
+
+    pub fn roll_back_to(&mut self, values: Rc<Values>) {
+        self.current = values;
+    }
+
+    /// Appends a ParameterStatus for each reported setting that has changed since the last call.
+    pub fn write_changes(&mut self, output: &mut Vec<u8>) {
+        if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &self.current)) {
+            return;
+        }
+        let previous = self.reported.replace(Rc::clone(&self.current));
+        for definition in DEFINITIONS.iter().filter(|definition| definition.is_reported) {
+            let name = definition.name.to_ascii_lowercase();
+            let value = self.current.find_value(&name);
+            if previous.as_ref().and_then(|previous| previous.find_value(&name)) != value {
+                backend::write_parameter_status(output, definition.name, value.unwrap_or_default());
+            }
+        }
+    }
+
+    /// Returns whether `client_min_messages` lets a message of `severity` through.
+    pub fn is_reported(&self, severity: Severity) -> bool {
+        let level = self.current.find_value("client_min_messages");
+        !matches!(
+            (severity, level),
+            (Severity::Notice, Some("warning" | "error")) | (Severity::Warning, Some("error"))
+        )
+    }
+
+    fn replace_maps(&mut self, session: ValueMap, local: ValueMap) -> SqlResult<()> {
+        self.current = Values::new(Rc::clone(&self.current.startup), session, local)?;
+        Ok(())
+    }
+}
+
+/// Returns the column name that `SHOW name` uses.
+pub fn get_display_name(name: &str) -> &str {
+    find_definition(name).map_or(name, |definition| definition.name)
+}
+
+pub fn create_unknown_setting_error(name: &str) -> SqlError {
+    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+fn normalize_value(name: &str, value: &str, user: &str) -> SqlResult<String> {
+    match (name, find_definition(name)) {
+        ("transaction_isolation" | "transaction_read_only", _) => {
+            Err(SqlError::unsupported(format!("changing {name} other than with SET")))
+        }
+        ("session_authorization", _) if value != user => {
+            Err(SqlError::unsupported("changing the session user"))
+        }
+        (_, Some(definition)) => definition.normalize_value(value),
+        (_, None) if name.contains('.') => Ok(value.to_owned()),
+        (_, None) => Err(create_unknown_setting_error(name)),
+    }
+}
