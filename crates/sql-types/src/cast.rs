@@ -4,7 +4,7 @@ use crate::context::get_enum;
 use crate::datetime::MICROS_PER_DAY;
 use crate::{
     Category, Context, Interval, Jsonb, Numeric, SqlError, SqlResult, Type, Value, Volatility,
-    float, format_text, integer, parse_text,
+    float, format_text, integer, parse_text, vector,
 };
 
 /// Ordered from the context that allows the fewest casts to the one that allows all.
@@ -52,6 +52,7 @@ fn find_cast_context(source: Type, target: Type) -> Option<CastContext> {
         _ if source == target => Implicit,
         (Unknown, _) => Implicit,
         (Array(from), Array(to)) => return find_cast_context(from.get_type(), to.get_type()),
+        (_, Array(to)) if source.get_vector_element_type() == Some(to.get_type()) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if target.is_object_id() => Implicit,
         (_, Oid) if source.is_object_id() => Implicit,
         (_, Int4 | Int8) if source.is_object_id() => Assignment,
@@ -111,6 +112,10 @@ pub fn cast_value(
             let cast_element =
                 |value| cast_value(value, source.get_type(), target.get_type(), context);
             elements.into_iter().map(cast_element).collect::<SqlResult<_>>().map(Value::Array)
+        }
+        (Value::Text(text), Type::Int2Vector | Type::OidVector, Type::Array(element)) => {
+            let numbers = vector::parse_elements(&text, element.get_type())?;
+            Ok(Value::Array(numbers.into_iter().map(Value::Int).collect()))
         }
         (Value::Text(text), Type::Bpchar, _) if is_string(target) => {
             parse_text(text.trim_end_matches(' '), target, context)

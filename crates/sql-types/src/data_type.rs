@@ -38,6 +38,8 @@ pub enum Type {
     Regtype,
     Regproc,
     Regnamespace,
+    Int2Vector,
+    OidVector,
     /// An untyped literal or an undeclared parameter.
     Unknown,
     Void,
@@ -131,10 +133,12 @@ define_built_in_types! {
     Name 19 1003 "name" "name" 64 String;
     Int8 20 1016 "int8" "bigint" 8 Number;
     Int2 21 1005 "int2" "smallint" 2 Number;
+    Int2Vector 22 0 "int2vector" "int2vector" -1 Array;
     Int4 23 1007 "int4" "integer" 4 Number;
     Regproc 24 1008 "regproc" "regproc" 4 Number;
     Text 25 1009 "text" "text" -1 String;
     Oid 26 1028 "oid" "oid" 4 Number;
+    OidVector 30 0 "oidvector" "oidvector" -1 Array;
     Json 114 199 "json" "json" -1 User;
     Float4 700 1021 "float4" "real" 4 Number;
     Float8 701 1022 "float8" "double precision" 8 Number;
@@ -165,8 +169,8 @@ define_built_in_types! {
 
 /// PostgreSQL's other built-in types, which are refused with 0A000 instead of 42704.
 const UNSUPPORTED_TYPE_NAMES: &str = "aclitem bit box cid cidr circle datemultirange daterange \
-    inet int2vector int4multirange int4range int8multirange int8range jsonpath line lseg macaddr \
-    macaddr8 money nummultirange numrange oidvector path pg_lsn pg_node_tree pg_snapshot point \
+    inet int4multirange int4range int8multirange int8range jsonpath line lseg macaddr \
+    macaddr8 money nummultirange numrange path pg_lsn pg_node_tree pg_snapshot point \
     polygon refcursor regcollation regconfig regdictionary regoper regoperator regprocedure \
     regrole tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector \
     txid_snapshot varbit xid xid8 xml";

@@ -35,6 +35,7 @@ mod text;
 mod typmod;
 mod uuid;
 mod value;
+mod vector;
 
 pub use aggregate::{Accumulator, AccumulatorFactory, SlidingAccumulator};
 pub use cast::{Cast, CastContext, cast_value, find_cast, select_common_type};

@@ -134,7 +134,9 @@ pub fn write_binary(value: &Value, data_type: Type, output: &mut Vec<u8>) -> Sql
         (Value::Float4(float), _) => output.extend(float.to_be_bytes()),
         (Value::Float8(float), _) => output.extend(float.to_be_bytes()),
         (Value::Text(text), Type::Char) => output.push(text.bytes().next().unwrap_or(0)),
-        (Value::Text(text) | Value::Json(text), _) if !data_type.is_object_id() => {
+        (Value::Text(text) | Value::Json(text), _)
+            if !data_type.is_object_id() && data_type.get_vector_element_type().is_none() =>
+        {
             output.extend(text.as_bytes());
         }
         (Value::Bytea(bytes), _) => output.extend(bytes),

@@ -39,6 +39,8 @@ pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> Sq
         Text | Varchar | Bpchar | Unknown | Enum(_) => input.into(),
         Name => input[..input.floor_char_boundary(text::MAX_NAME_BYTES)].into(),
         Char => input[..input.floor_char_boundary(1)].into(),
+        Int2Vector => Value::Text(crate::vector::normalize(input, Int2)?),
+        OidVector => Value::Text(crate::vector::normalize(input, Oid)?),
         Void => "".into(),
         Bytea => Value::Bytea(bytea::parse(input)?),
         Uuid => Value::Uuid(uuid::parse(input)?),

@@ -55,11 +55,11 @@ macro_rules! define_parameters {
 
 define_parameters! {
     Bool: bool = Value::Bool(boolean) => *boolean;
-    Int2 | Int4 | Int8: i64 = Value::Int(integer) => *integer;
+    Int2 | Int4 | Int8 | Oid: i64 = Value::Int(integer) => *integer;
     Numeric: &'a crate::Numeric = Value::Numeric(number) => number;
     Float4: f32 = Value::Float4(float) => *float;
     Float8: f64 = Value::Float8(float) => *float;
-    Text | Bpchar | Name: &'a str = Value::Text(text) => text.as_str();
+    Text | Bpchar | Name | Int2Vector | OidVector: &'a str = Value::Text(text) => text.as_str();
     Bytea: &'a [u8] = Value::Bytea(bytes) => bytes.as_slice();
     Uuid: [u8; 16] = Value::Uuid(bytes) => *bytes;
     Date: crate::Date = Value::Date(date) => *date;

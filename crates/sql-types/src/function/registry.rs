@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::native;
 use crate::{
     Function, Implementation, Type, Volatility, aggregate, array, bytea, datetime, float, integer,
-    json, numeric, text, uuid,
+    json, numeric, text, uuid, vector,
 };
 
 /// Functions of PostgreSQL, one per line, that are missing here entirely or in some overloads.
@@ -53,6 +53,7 @@ static FUNCTIONS: LazyLock<Vec<Function>> = LazyLock::new(|| {
         numeric::register_functions,
         text::register_functions,
         uuid::register_functions,
+        vector::register_functions,
     ] {
         register_functions(&mut registry);
     }
