@@ -83,13 +83,6 @@ impl ObjectKind {
     }
 }
 
-/// An expression with its source text, which is the form that the catalog stores.
-#[derive(Clone, Debug, PartialEq)]
-pub struct SourceExpr {
-    pub expr: Expr,
-    pub text: String,
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub struct CreateTable {
     pub name: QualifiedName,
@@ -119,10 +112,10 @@ pub struct ColumnDefinition {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ColumnDefault {
-    Expression(SourceExpr),
+    Expression(Expr),
     Identity(Identity),
     /// `GENERATED ALWAYS AS (...) STORED`.
-    Generated(SourceExpr),
+    Generated(Expr),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -141,7 +134,7 @@ pub struct ConstraintDefinition {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ConstraintKind {
-    Check(SourceExpr),
+    Check(Expr),
     /// `PRIMARY KEY` or `UNIQUE`.
     Key {
         is_primary: bool,
@@ -178,6 +171,18 @@ pub enum ReferentialAction {
     SetDefault,
 }
 
+impl ReferentialAction {
+    pub fn get_keywords(self) -> &'static str {
+        match self {
+            Self::NoAction => "NO ACTION",
+            Self::Restrict => "RESTRICT",
+            Self::Cascade => "CASCADE",
+            Self::SetNull => "SET NULL",
+            Self::SetDefault => "SET DEFAULT",
+        }
+    }
+}
+
 /// Stored in the catalog, so the order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deferral {
@@ -195,12 +200,12 @@ pub struct CreateIndex {
     pub if_not_exists: bool,
     pub keys: Vec<IndexKeyDefinition>,
     pub included_columns: Vec<String>,
-    pub predicate: Option<SourceExpr>,
+    pub predicate: Option<Expr>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct IndexKeyDefinition {
-    pub value: SourceExpr,
+    pub value: Expr,
     pub operator_class: Option<String>,
     pub is_descending: bool,
     pub is_nulls_first: bool,
@@ -290,7 +295,7 @@ pub enum ColumnChange {
         using: Option<Expr>,
     },
     /// `None` for `DROP DEFAULT`.
-    SetDefault(Option<SourceExpr>),
+    SetDefault(Option<Expr>),
     SetNotNull(bool),
     AddIdentity(Identity),
     SetIdentity {

@@ -8,6 +8,58 @@ pub struct Expr {
     pub position: Position,
 }
 
+impl Expr {
+    /// Returns the direct operands, without subqueries and the clauses of aggregate calls.
+    pub fn get_operands_mut(&mut self) -> Vec<&mut Expr> {
+        use ExprKind::*;
+        match &mut self.kind {
+            Literal(_) | Parameter(_) | Column { .. } | WholeRow(_) | Default => Vec::new(),
+            Exists(_) | Subquery(_) | ArrayQuery(_) | ValueFunction { .. } => Vec::new(),
+            Unary { operand, .. }
+            | Not(operand)
+            | Is { operand, .. }
+            | QuantifiedQuery { left: operand, .. }
+            | Field { operand, .. }
+            | Cast { operand, .. }
+            | Collate(operand) => vec![operand],
+            Binary { left, right, .. }
+            | IsDistinct { left, right, .. }
+            | QuantifiedArray { left, array: right, .. }
+            | Subscript { operand: left, index: right }
+            | NullIf(left, right) => vec![left, right],
+            And(operands) | Or(operands) | Array(operands) | Row(operands) | Coalesce(operands)
+            | Greatest(operands) | Least(operands) => operands.iter_mut().collect(),
+            Between { operand, low, high, .. } => vec![operand, low, high],
+            InList { operand, list, .. } => [&mut **operand].into_iter().chain(list).collect(),
+            Slice { operand, lower, upper } => {
+                [operand].into_iter().chain(lower).chain(upper).map(Box::as_mut).collect()
+            }
+            Case { operand, branches, otherwise } => {
+                let branches = branches.iter_mut().flat_map(|b| [&mut b.condition, &mut b.result]);
+                let operand = operand.as_deref_mut().into_iter();
+                operand.chain(branches).chain(otherwise.as_deref_mut()).collect()
+            }
+            Function(call) => {
+                let named_arguments = call.named_arguments.iter_mut().map(|(_, value)| value);
+                call.arguments.iter_mut().chain(named_arguments).collect()
+            }
+        }
+    }
+
+    /// Calls `visitor` with the expression, and then with its operands recursively.
+    pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Expr)) {
+        visitor(self);
+        self.get_operands_mut().into_iter().for_each(|operand| operand.visit_mut(visitor));
+    }
+}
+
+/// Returns an expression without a source position.
+impl From<ExprKind> for Expr {
+    fn from(kind: ExprKind) -> Self {
+        Self { kind, position: Position::default() }
+    }
+}
+
 /// Special syntax is rewritten to operators and function calls, as PostgreSQL does:
 ///
 /// | Syntax | Tree |

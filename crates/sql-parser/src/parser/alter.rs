@@ -119,9 +119,7 @@ impl Parser<'_> {
             let using = self.parse_clause(&["using"], Self::parse_expression)?;
             Ok(ColumnChange::SetType { type_name, using })
         } else if self.accept_sequence(&["set", "default"]) {
-            Ok(ColumnChange::SetDefault(Some(
-                self.parse_source_expression(Self::parse_expression)?,
-            )))
+            Ok(ColumnChange::SetDefault(Some(self.parse_expression()?)))
         } else if self.accept("add") {
             self.parse_identity().map(ColumnChange::AddIdentity)
         } else if self.accept_sequence(&["drop", "identity"]) {

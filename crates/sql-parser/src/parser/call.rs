@@ -134,16 +134,18 @@ impl<'a> Parser<'a> {
 
     fn parse_substring_arguments(&mut self, position: Position) -> SqlResult<ExprKind> {
         let mut arguments = self.parse_expressions()?;
-        if arguments.len() == 1 {
-            self.refuse(&["similar"], "SUBSTRING with SIMILAR")?;
-            let mut start = self.parse_clause(&["from"], Self::parse_expression)?;
-            let length = self.parse_clause(&["for"], Self::parse_expression)?;
-            if start.is_none() && length.is_some() {
-                let first = Expr { kind: ExprKind::Literal(Literal::Integer(1)), position };
-                start = self.parse_clause(&["from"], Self::parse_expression)?.or(Some(first));
-            }
-            arguments.extend(start.into_iter().chain(length));
+        if arguments.len() > 1 {
+            let name = QualifiedName { position, ..QualifiedName::new("substring") };
+            return Ok(ExprKind::Function(Box::new(FunctionCall::new(name, arguments))));
         }
+        self.refuse(&["similar"], "SUBSTRING with SIMILAR")?;
+        let mut start = self.parse_clause(&["from"], Self::parse_expression)?;
+        let length = self.parse_clause(&["for"], Self::parse_expression)?;
+        if start.is_none() && length.is_some() {
+            let first = Expr { kind: ExprKind::Literal(Literal::Integer(1)), position };
+            start = self.parse_clause(&["from"], Self::parse_expression)?.or(Some(first));
+        }
+        arguments.extend(start.into_iter().chain(length));
         Ok(create_system_call("substring", arguments, position))
     }
 

@@ -4,8 +4,8 @@ use celldb_sql_types::SqlResult;
 
 use super::Parser;
 use crate::ast::{
-    CommentTarget, CreateIndex, CreateView, Definition, DropObjects, Expr, IndexKeyDefinition,
-    ObjectKind, SequenceOption, SourceExpr,
+    CommentTarget, CreateIndex, CreateView, Definition, DropObjects, IndexKeyDefinition,
+    ObjectKind, SequenceOption,
 };
 
 const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
@@ -56,14 +56,6 @@ impl Parser<'_> {
 
     pub(super) fn parse_cascade(&mut self) -> bool {
         !self.accept("restrict") && self.accept("cascade")
-    }
-
-    pub(super) fn parse_source_expression(
-        &mut self,
-        parse: fn(&mut Self) -> SqlResult<Expr>,
-    ) -> SqlResult<SourceExpr> {
-        let (expr, text) = self.parse_with_text(parse)?;
-        Ok(SourceExpr { expr, text: text.to_owned() })
     }
 
     fn parse_create(&mut self) -> SqlResult<Definition> {
@@ -129,9 +121,7 @@ impl Parser<'_> {
         let included_columns = self.parse_included_columns()?;
         self.parse_null_treatment()?;
         self.parse_storage_options()?;
-        let predicate = self.parse_clause(&["where"], |parser| {
-            parser.parse_source_expression(Self::parse_expression)
-        })?;
+        let predicate = self.parse_clause(&["where"], Self::parse_expression)?;
         Ok(CreateIndex {
             name,
             table,
@@ -146,9 +136,9 @@ impl Parser<'_> {
 
     pub(super) fn parse_index_key(&mut self) -> SqlResult<IndexKeyDefinition> {
         let value = match self.is_at("(") {
-            true => self.parse_parenthesized(|p| p.parse_source_expression(Self::parse_expression)),
+            true => self.parse_parenthesized(Self::parse_expression),
             false if self.peek_category(0).is_none() => Err(self.create_syntax_error()),
-            false => self.parse_source_expression(Self::parse_primary),
+            false => self.parse_primary(),
         }?;
         self.parse_clause(&["collate"], Self::parse_collation)?;
         let has_operator_class = self.is_at_identifier() && !self.is_at("nulls");

@@ -54,7 +54,7 @@ impl Parser<'_> {
     fn parse_on_conflict(&mut self) -> SqlResult<OnConflict> {
         let target = if self.is_at("(") {
             let keys = self.parse_parenthesized_list(Self::parse_index_key)?;
-            let keys = keys.into_iter().map(|key| key.value.expr).collect();
+            let keys = keys.into_iter().map(|key| key.value).collect();
             Some(ConflictTarget::Index { keys, predicate: self.parse_where()? })
         } else {
             let name = self.parse_clause(&["on", "constraint"], Self::parse_identifier)?;

@@ -6,7 +6,7 @@ use super::Parser;
 use crate::ast::{
     ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
     CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, QualifiedName,
-    ReferentialAction, SourceExpr,
+    ReferentialAction,
 };
 
 const REFERENTIAL_ACTIONS: &[(&[&str], ReferentialAction)] = &[
@@ -98,12 +98,10 @@ impl Parser<'_> {
 
     fn parse_column_default(&mut self) -> SqlResult<Option<ColumnDefault>> {
         Ok(Some(if self.accept("default") {
-            ColumnDefault::Expression(
-                self.parse_source_expression(Self::parse_restricted_expression)?,
-            )
+            ColumnDefault::Expression(self.parse_restricted_expression()?)
         } else if self.is_at_sequence(&["generated", "always", "as", "("]) {
             self.expect_sequence(&["generated", "always", "as"])?;
-            let expression = self.parse_parenthesized_source()?;
+            let expression = self.parse_parenthesized(Self::parse_expression)?;
             self.refuse(&["virtual"], "a virtual generated column")?;
             self.expect("stored")?;
             ColumnDefault::Generated(expression)
@@ -112,10 +110,6 @@ impl Parser<'_> {
         } else {
             return Ok(None);
         }))
-    }
-
-    fn parse_parenthesized_source(&mut self) -> SqlResult<SourceExpr> {
-        self.parse_parenthesized(|parser| parser.parse_source_expression(Self::parse_expression))
     }
 
     pub(super) fn parse_identity(&mut self) -> SqlResult<Identity> {
@@ -142,7 +136,7 @@ impl Parser<'_> {
         } else if self.is_at("references") {
             self.parse_references(columns)?
         } else if self.accept("check") {
-            ConstraintKind::Check(self.parse_parenthesized_source()?)
+            ConstraintKind::Check(self.parse_parenthesized(Self::parse_expression)?)
         } else {
             return Ok(None);
         }))
@@ -170,7 +164,7 @@ impl Parser<'_> {
         let kind = if let Some(is_primary) = self.parse_key_kind()? {
             self.parse_table_key(is_primary)?
         } else if self.accept("check") {
-            ConstraintKind::Check(self.parse_parenthesized_source()?)
+            ConstraintKind::Check(self.parse_parenthesized(Self::parse_expression)?)
         } else {
             self.expect_sequence(&["foreign", "key"])?;
             let columns = self.parse_parenthesized_list(Self::parse_identifier)?;
