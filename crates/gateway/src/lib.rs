@@ -16,7 +16,6 @@ mod stream;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
@@ -25,8 +24,6 @@ use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, OwnerHeartbeat};
 use celldb_protocol::map::Role;
 use celldb_protocol::session::{HOLD_TIMEOUT, SessionMessage, count_ticks};
 use celldb_transport::{Channel, MapSubscription, Network, Receiver};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
@@ -47,7 +44,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         .client_address
         .as_ref()
         .with_context(|| format!("node {node_name} has no client_address"))?;
-    let listener = TcpListener::from_std(celldb_transport::bind_listener(address)?)?;
+    let listener = celldb_transport::bind_listener(address)?;
     let network = Network::bind(&config, node_name)?;
     let tls_config = celldb_transport::load_client_facing_tls(&config.security, node_name)?;
     let tls_acceptor = tls_config.map(TlsAcceptor::from);
@@ -76,13 +73,20 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let maps = MapSubscription::start(&network)?;
     let socket_limit = cell.settings.max_client_connections as usize + SPARE_SOCKET_COUNT;
     let is_tls_required = config.security.is_client_tls_required();
+    let client_gateway = Rc::clone(&gateway);
+    let permits = Arc::new(Semaphore::new(socket_limit));
+    let clients = celldb_transport::serve_connections(listener, permits, move |socket| {
+        celldb_transport::configure_client_socket(&socket);
+        let stream = ClientStream::new(socket);
+        connection::serve_connection(Rc::clone(&client_gateway), stream, is_tls_required)
+    });
     tracing::info!(%address, "accepting clients");
 
     // Each loop is a task of its own, so that a reply wakes only the loop that handles it.
     tokio::select! {
         result = spawn_local(receive_messages(Rc::clone(&gateway), receiver)) => result?,
-        result = spawn_local(follow_cell(Rc::clone(&gateway), maps, owners)) => result?,
-        result = spawn_local(accept_clients(gateway, listener, socket_limit, is_tls_required)) => result?,
+        result = spawn_local(follow_cell(gateway, maps, owners)) => result?,
+        result = spawn_local(clients) => result?,
     }
     anyhow::bail!("the heartbeat thread of gateway {node_name} stopped")
 }
@@ -114,44 +118,4 @@ async fn follow_cell(
             }
         }
     }
-}
-
-async fn accept_clients(
-    gateway: Rc<Gateway>,
-    listener: TcpListener,
-    socket_limit: usize,
-    is_tls_required: bool,
-) {
-    let permits = Arc::new(Semaphore::new(socket_limit));
-    while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                configure_socket(&socket);
-                let gateway = Rc::clone(&gateway);
-                spawn_local(async move {
-                    connection::serve_connection(
-                        gateway,
-                        ClientStream::new(socket),
-                        is_tls_required,
-                    )
-                    .await;
-                    drop(permit);
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client connection");
-                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-            }
-        }
-    }
-}
-
-/// Keepalive frees the locks of a client whose machine has failed silently. The options fail only
-/// on a socket that is already broken, which the first read reports.
-fn configure_socket(socket: &TcpStream) {
-    let keepalive = TcpKeepalive::new()
-        .with_time(Duration::from_secs(15))
-        .with_interval(Duration::from_secs(2));
-    let _ = socket.set_nodelay(true);
-    let _ = SockRef::from(socket).set_tcp_keepalive(&keepalive);
 }
