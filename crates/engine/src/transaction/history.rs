@@ -120,24 +120,12 @@ impl<'a> HashingSink<'a> {
 
 impl RowSink for HashingSink<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        format!("{row:?}").hash(&mut self.hasher);
+        row.hash(&mut self.hasher);
         self.output.as_mut().map_or(Ok(()), |output| output.write_row(row))
     }
 }
 
 /// Returns the approximate memory of `values` in bytes.
 pub(super) fn estimate_size(values: &[Value]) -> usize {
-    struct ByteCounter(usize);
-    impl Hasher for ByteCounter {
-        fn write(&mut self, bytes: &[u8]) {
-            self.0 += bytes.len();
-        }
-        fn finish(&self) -> u64 {
-            self.0 as u64
-        }
-    }
-
-    let mut counter = ByteCounter(size_of_val(values));
-    format!("{values:?}").hash(&mut counter);
-    counter.0
+    values.iter().map(Value::get_size).sum()
 }
