@@ -1,11 +1,29 @@
 //! The typed SQL compiler.
 //!
 //! [`compile`] binds a parsed statement against a [`Catalog`](catalog::Catalog) and lowers it to
-//! SQLite statements. [`execute`] runs the resulting [`Plan`] on a [`SqlConnection`].
+//! SQLite statements. [`execute()`] runs the resulting [`Plan`] on a [`SqlConnection`].
 
+mod bind;
 pub mod catalog;
+mod ddl;
+mod environment;
+mod execute;
 mod host;
-mod interface;
+mod lower;
+mod normalize;
+mod plan;
+mod plan_cache;
+mod routine;
+mod row_buffer;
+#[allow(dead_code)]
+mod schema_support;
+mod sqlite;
+mod system_catalog;
+mod tree;
 
+pub use execute::execute;
 pub use host::{AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMode, RowId, RowSink, WaitPolicy};
-pub use interface::*;
+pub use normalize::is_data_statement;
+pub use plan::{CommandTag, Plan, ResultColumn, compile, compile_row_insert};
+pub use plan_cache::PlanCache;
+pub use sqlite::SqlConnection;

@@ -1,0 +1,329 @@
+//! Binding of aggregate calls, window function calls and windows.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{self, FrameUnit};
+use celldb_sql_types::{
+    Implementation, Interval, ResolvedCall, SqlError, SqlResult, Type, Value, sql_error,
+};
+
+use super::call::create_internal_call;
+use super::coercion::check_comparable;
+use super::expression::check_no_set_call;
+use super::{Binder, Clause, Locate};
+use crate::routine::{AggregateMode, Callee, Routine, SortDirection, internal};
+use crate::tree::{
+    Aggregate, AggregateFunction, Expr, ExprKind, Frame, FrameBound, SortKey, Window,
+};
+
+/// The aggregates whose last argument is written in `WITHIN GROUP (ORDER BY ...)`.
+const ORDERED_SET_AGGREGATES: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
+
+const MICROS_PER_DAY: i64 = 86_400_000_000;
+
+pub(super) fn create_sort_key(expr: Expr, key: &ast::OrderKey) -> SortKey {
+    SortKey { expr, is_descending: key.is_descending, is_nulls_first: key.is_nulls_first }
+}
+
+impl Binder<'_> {
+    /// Binds `count(*)`.
+    pub(super) fn bind_row_count(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {
+        let window = self.bind_over(call)?;
+        let function = AggregateFunction::Native { name: "count", is_distinct: false };
+        self.finish_aggregate(
+            call,
+            Aggregate { function, arguments: Vec::new(), filter: None, window },
+            Type::Int8,
+        )
+    }
+
+    pub(super) fn bind_aggregate(
+        &mut self,
+        call: &ast::FunctionCall,
+        resolved: ResolvedCall,
+        arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        check_call_clauses(call, &resolved)?;
+        let mut arguments = self.coerce_all(arguments, &resolved.argument_types)?;
+        let sort_keys = match (call.within_group.first(), arguments.last()) {
+            (Some(key), Some(value)) => vec![create_sort_key(value.clone(), key)],
+            _ => self.bind_sort_keys(&call.order_by)?,
+        };
+        if call.is_distinct {
+            check_distinct_arguments(&arguments, &sort_keys)?;
+        }
+        let (window, result_type) = (self.bind_over(call)?, resolved.result_type);
+        let function = match resolved.function.implementation {
+            Implementation::Aggregate(_) => {
+                let mode = select_mode(call.is_distinct, &sort_keys, window.as_ref());
+                let mut callee = Callee::from_resolved(Routine::Function, resolved)
+                    .with_options(mode.to_options());
+                callee.argument_types.extend(sort_keys.iter().map(|key| key.expr.data_type));
+                arguments.extend(sort_keys.into_iter().map(|key| key.expr));
+                AggregateFunction::Custom(Rc::new(callee))
+            }
+            _ => AggregateFunction::Native {
+                name: resolved.function.name,
+                is_distinct: call.is_distinct,
+            },
+        };
+        self.finish_aggregate(
+            call,
+            Aggregate { function, arguments, filter: None, window },
+            result_type,
+        )
+    }
+
+    /// Adds the filter, and checks the position and the operands of the call.
+    fn finish_aggregate(
+        &mut self,
+        call: &ast::FunctionCall,
+        mut aggregate: Aggregate,
+        result_type: Type,
+    ) -> SqlResult<Expr> {
+        aggregate.filter =
+            call.filter.as_ref().map(|filter| self.bind_condition(filter, "FILTER")).transpose()?;
+        let expr = Expr::new(ExprKind::Aggregate(Box::new(aggregate)), result_type);
+        let has_operand = |predicate: fn(&Expr) -> bool| {
+            expr.get_operands().iter().any(|operand| operand.contains(&predicate))
+        };
+        check_no_set_call(expr.get_operands().into_iter(), "an aggregate or window function call")?;
+        let (scope, outer_scopes) = (self.get_scope(), &self.scopes[..self.scopes.len() - 1]);
+        let clause_name = scope.clause.get_name();
+        if expr.is_window_call() {
+            if has_operand(Expr::is_window_call) {
+                return Err(sql_error!(WINDOWING_ERROR, "window function calls cannot be nested"));
+            }
+            if scope.clause != Clause::Projection {
+                return Err(sql_error!(
+                    WINDOWING_ERROR,
+                    "window functions are not allowed in {clause_name}"
+                ));
+            }
+            return Ok(expr);
+        }
+        if has_operand(|operand| matches!(operand.kind, ExprKind::Aggregate(_))) {
+            return Err(sql_error!(GROUPING_ERROR, "aggregate function calls cannot be nested"));
+        }
+        let references = |scope: &super::Scope| {
+            expr.references(|column| scope.source_ids.contains(&column.source))
+        };
+        if !references(scope) && outer_scopes.iter().any(references) {
+            return Err(SqlError::unsupported(
+                "an aggregate over only the columns of an outer query",
+            ));
+        }
+        if !matches!(scope.clause, Clause::Projection | Clause::Having) {
+            return Err(sql_error!(
+                GROUPING_ERROR,
+                "aggregate functions are not allowed in {clause_name}"
+            ));
+        }
+        Ok(expr)
+    }
+
+    /// Binds an expression whose values are sorted or grouped.
+    fn bind_key(&mut self, expr: &ast::Expr) -> SqlResult<Expr> {
+        let key = self.bind_expr(expr)?;
+        check_comparable(key.data_type).locate(expr.position)?;
+        self.resolve_unknown(key)
+    }
+
+    fn bind_sort_keys(&mut self, keys: &[ast::OrderKey]) -> SqlResult<Vec<SortKey>> {
+        keys.iter().map(|key| Ok(create_sort_key(self.bind_key(&key.expr)?, key))).collect()
+    }
+
+    fn bind_over(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Window>> {
+        let definitions = &self.get_scope().windows;
+        let window = match &call.over {
+            None => return Ok(None),
+            Some(ast::Over::Named(name)) => find_window(definitions, name)?.clone(),
+            Some(ast::Over::Window(window)) => inherit_window(definitions, window)?,
+        };
+        let partition_by =
+            window.partition_by.iter().map(|key| self.bind_key(key)).collect::<SqlResult<_>>()?;
+        let mut order_by = self.bind_sort_keys(&window.order_by)?;
+        let frame = window.frame.map(|frame| self.bind_frame(&frame, &mut order_by)).transpose()?;
+        Ok(Some(Window { partition_by, order_by, frame }))
+    }
+
+    /// Makes the definitions of a `WINDOW` clause available to calls.
+    pub(super) fn define_windows(
+        &mut self,
+        definitions: &[(String, ast::Window)],
+    ) -> SqlResult<()> {
+        let windows = &mut self.get_scope_mut().windows;
+        for (name, window) in definitions {
+            if find_window(windows, name).is_ok() {
+                return Err(sql_error!(WINDOWING_ERROR, "window \"{name}\" is already defined"));
+            }
+            windows.push((name.clone(), inherit_window(windows, window)?));
+        }
+        Ok(())
+    }
+
+    fn bind_frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> SqlResult<Frame> {
+        let ast::Frame { unit, start, end, exclusion } = frame;
+        if *unit == FrameUnit::Groups && order_by.is_empty() {
+            return Err(sql_error!(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause"));
+        }
+        let mut bind_bound = |bound: &ast::FrameBound| {
+            let mut bind_offset = |offset| self.bind_frame_offset(offset, *unit, order_by);
+            SqlResult::Ok(match bound {
+                ast::FrameBound::UnboundedPreceding => FrameBound::UnboundedPreceding,
+                ast::FrameBound::Preceding(offset) => FrameBound::Preceding(bind_offset(offset)?),
+                ast::FrameBound::CurrentRow => FrameBound::CurrentRow,
+                ast::FrameBound::Following(offset) => FrameBound::Following(bind_offset(offset)?),
+                ast::FrameBound::UnboundedFollowing => FrameBound::UnboundedFollowing,
+            })
+        };
+        Ok(Frame {
+            unit: *unit,
+            start: bind_bound(start)?,
+            end: bind_bound(end)?,
+            exclusion: *exclusion,
+        })
+    }
+
+    fn bind_frame_offset(
+        &mut self,
+        offset: &ast::Expr,
+        unit: FrameUnit,
+        order_by: &mut [SortKey],
+    ) -> SqlResult<Expr> {
+        let offset = self.bind_expr(offset)?;
+        let offset = match (unit, order_by) {
+            (FrameUnit::Rows | FrameUnit::Groups, _) => {
+                self.coerce_argument(offset, Type::Int8, "ROWS")?
+            }
+            (FrameUnit::Range, [key]) => self.convert_range_offset(offset, &mut key.expr)?,
+            (FrameUnit::Range, _) => {
+                return Err(sql_error!(
+                    WINDOWING_ERROR,
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"
+                ));
+            }
+        };
+        match offset.skip_relabeling().kind {
+            ExprKind::Constant(Value::Null) => {
+                Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "frame offset must not be null"))
+            }
+            ExprKind::Constant(_) | ExprKind::Parameter(_) => Ok(offset),
+            _ => Err(SqlError::unsupported("a frame offset that is not a constant or a parameter")),
+        }
+    }
+
+    /// Expresses a `RANGE` offset in the unit in which SQLite stores `key`.
+    fn convert_range_offset(&mut self, offset: Expr, key: &mut Expr) -> SqlResult<Expr> {
+        let key_type = key.data_type;
+        let create_error =
+            || SqlError::unsupported(format!("this RANGE offset for type {key_type}"));
+        if key_type.is_integer()
+            && (offset.data_type.is_integer() || offset.data_type == Type::Unknown)
+        {
+            return self.coerce(offset, Type::Int8);
+        }
+        let micros_per_unit = match key_type {
+            Type::Date => MICROS_PER_DAY,
+            Type::Timestamp | Type::Timestamptz => 1,
+            _ => return Err(create_error()),
+        };
+        let offset = self.coerce(offset, Type::Interval).map_err(|_| create_error())?;
+        let Some(&Value::Interval(Interval { months: 0, days, micros })) = offset.as_constant()
+        else {
+            return Err(create_error());
+        };
+        let total_micros =
+            i64::from(days).checked_mul(MICROS_PER_DAY).and_then(|total| total.checked_add(micros));
+        let total_micros =
+            total_micros.filter(|total| total % micros_per_unit == 0).ok_or_else(create_error)?;
+        if key_type == Type::Timestamptz && days != 0 {
+            *key = create_internal_call(&internal::REQUIRE_UTC, vec![key.take()], key_type);
+        }
+        Ok(Expr::from_integer(total_micros / micros_per_unit))
+    }
+}
+
+fn check_call_clauses(call: &ast::FunctionCall, resolved: &ResolvedCall) -> SqlResult<()> {
+    let name = resolved.function.name;
+    let is_window_function = matches!(resolved.function.implementation, Implementation::Window);
+    if ORDERED_SET_AGGREGATES.contains(&name) != (call.within_group.len() == 1) {
+        return Err(sql_error!(
+            WRONG_OBJECT_TYPE,
+            "WITHIN GROUP does not match the aggregate {name}"
+        ));
+    }
+    if is_window_function && call.over.is_none() {
+        return Err(sql_error!(
+            WRONG_OBJECT_TYPE,
+            "window function {name} requires an OVER clause"
+        ));
+    }
+    let is_sorted = call.is_distinct || !call.order_by.is_empty() || !call.within_group.is_empty();
+    if call.over.is_some() && is_sorted {
+        return Err(SqlError::unsupported("DISTINCT or ORDER BY in a window function call"));
+    }
+    if is_window_function && call.filter.is_some() {
+        return Err(SqlError::unsupported("FILTER in a non-aggregate window function call"));
+    }
+    Ok(())
+}
+
+fn check_distinct_arguments(arguments: &[Expr], sort_keys: &[SortKey]) -> SqlResult<()> {
+    arguments.iter().try_for_each(|argument| check_comparable(argument.data_type))?;
+    let is_argument = |key: &SortKey| {
+        arguments.iter().any(|argument| argument.skip_relabeling() == key.expr.skip_relabeling())
+    };
+    if !sort_keys.iter().all(is_argument) {
+        return Err(sql_error!(
+            INVALID_COLUMN_REFERENCE,
+            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+        ));
+    }
+    Ok(())
+}
+
+fn select_mode(is_distinct: bool, sort_keys: &[SortKey], window: Option<&Window>) -> AggregateMode {
+    let frame = window.and_then(|window| window.frame.as_ref());
+    if frame.is_some_and(|frame| frame.start != FrameBound::UnboundedPreceding) {
+        return AggregateMode::Sliding;
+    }
+    if !is_distinct && sort_keys.is_empty() {
+        return AggregateMode::Plain;
+    }
+    let get_direction = |key: &SortKey| SortDirection {
+        is_descending: key.is_descending,
+        is_nulls_first: key.is_nulls_first,
+    };
+    AggregateMode::Sorted { is_distinct, directions: sort_keys.iter().map(get_direction).collect() }
+}
+
+fn find_window<'a>(
+    definitions: &'a [(String, ast::Window)],
+    name: &str,
+) -> SqlResult<&'a ast::Window> {
+    let definition = definitions.iter().find(|(candidate, _)| candidate == name);
+    definition
+        .map(|(_, window)| window)
+        .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist"))
+}
+
+/// Returns `window` with the clauses of the window that it extends.
+fn inherit_window(
+    definitions: &[(String, ast::Window)],
+    window: &ast::Window,
+) -> SqlResult<ast::Window> {
+    let Some(name) = &window.base else { return Ok(window.clone()) };
+    let base = find_window(definitions, name)?;
+    let overrides_order = !window.order_by.is_empty() && !base.order_by.is_empty();
+    if !window.partition_by.is_empty() || overrides_order || base.frame.is_some() {
+        return Err(sql_error!(WINDOWING_ERROR, "cannot override a clause of window \"{name}\""));
+    }
+    let order_by = [&base.order_by[..], &window.order_by].concat();
+    Ok(ast::Window {
+        base: None,
+        partition_by: base.partition_by.clone(),
+        order_by,
+        frame: window.frame.clone(),
+    })
+}

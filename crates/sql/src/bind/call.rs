@@ -1,0 +1,197 @@
+//! Resolution of function calls.
+
+use celldb_sql_parser::ast::{self, Literal};
+use celldb_sql_types::{
+    CastContext, Implementation, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type, Value,
+    Volatility, resolve_function, select_overload, sql_error,
+};
+
+use super::{Binder, Clause};
+use crate::catalog::{USER_SCHEMA, check_schema_exists};
+use crate::routine::{Builtin, Callee, Routine, SESSION_FUNCTIONS, internal};
+use crate::system_catalog;
+use crate::tree::Expr;
+
+/// The functions that accept named arguments. An omitted argument is zero.
+const NAMED_PARAMETERS: &[(&str, &[&str])] =
+    &[("make_interval", &["years", "months", "weeks", "days", "hours", "mins", "secs"])];
+
+pub(super) fn get_types(exprs: &[Expr]) -> Vec<Type> {
+    exprs.iter().map(|expr| expr.data_type).collect()
+}
+
+pub(super) fn create_internal_call(
+    builtin: &'static Builtin,
+    arguments: Vec<Expr>,
+    result_type: Type,
+) -> Expr {
+    Expr::from_call(
+        Callee::from_builtin(builtin, get_types(&arguments), vec![result_type]),
+        arguments,
+    )
+}
+
+pub(super) fn create_record<'a>(fields: impl Iterator<Item = (&'a str, Expr)>) -> Expr {
+    let create_name = |name: &str| Expr::from_constant(Value::Text(name.to_owned()), Type::Text);
+    let arguments = fields.flat_map(|(name, value)| [create_name(name), value]).collect();
+    create_internal_call(&internal::RECORD, arguments, Type::Record)
+}
+
+enum Resolution {
+    /// A function of this crate.
+    Local(Callee),
+    Library(ResolvedCall),
+    /// A type name used as a function, as in `date(created_at)`.
+    Cast(Type),
+}
+
+fn resolve(name: &str, types: &[Type]) -> SqlResult<Resolution> {
+    let session_functions =
+        SESSION_FUNCTIONS.iter().filter(|function| function.builtin.name == name);
+    let session_callees = session_functions.flat_map(|function| {
+        function.signatures.iter().map(|signature| {
+            Callee::from_builtin(&function.builtin, signature.to_vec(), vec![function.result_type])
+        })
+    });
+    let catalog_callees = system_catalog::find_functions(name).map(|function| Callee {
+        routine: Routine::Catalog(function),
+        argument_types: function.parameter_types.to_vec(),
+        result_types: vec![function.result_type],
+        options: Vec::new(),
+        volatility: Volatility::Stable,
+    });
+    let mut callees: Vec<_> = session_callees.chain(catalog_callees).collect();
+    if !callees.is_empty() {
+        let signatures: Vec<_> = callees.iter().map(|callee| &callee.argument_types[..]).collect();
+        let index = select_overload(&signatures, types)
+            .ok_or_else(|| create_undefined_error(name, types))?;
+        return Ok(Resolution::Local(callees.swap_remove(index)));
+    }
+    resolve_function(name, types).map(Resolution::Library).or_else(|error| {
+        Type::from_name(name).filter(|_| types.len() == 1).map(Resolution::Cast).ok_or(error)
+    })
+}
+
+fn create_undefined_error(name: &str, types: &[Type]) -> SqlError {
+    let types: Vec<_> = types.iter().map(Type::to_string).collect();
+    sql_error!(UNDEFINED_FUNCTION, "function {name}({}) does not exist", types.join(", "))
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {
+        let mut arguments = self.bind_arguments(call)?;
+        let name = call.name.name.as_str();
+        if call.name.schema.as_deref() == Some(USER_SCHEMA) {
+            return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
+        }
+        check_schema_exists(&call.name)?;
+        if let ("pg_typeof", [argument]) = (name, &arguments[..]) {
+            let oid = argument.data_type.get_oid();
+            return Ok(Expr::from_constant(Value::Int(oid.into()), Type::Regtype));
+        }
+        for key in &call.within_group {
+            arguments.push(self.bind_expr(&key.expr)?);
+        }
+        if (name, call.is_star) == ("count", true) {
+            return self.bind_row_count(call);
+        }
+        match resolve(name, &get_types(&arguments))? {
+            Resolution::Library(resolved)
+                if !matches!(
+                    resolved.function.implementation,
+                    Implementation::Scalar(_) | Implementation::Set { .. }
+                ) =>
+            {
+                self.bind_aggregate(call, resolved, arguments)
+            }
+            resolution => {
+                check_plain_call(call)?;
+                self.apply_resolution(resolution, arguments)
+            }
+        }
+    }
+
+    /// Binds the arguments, and moves the named ones to their positions.
+    pub(super) fn bind_arguments(&mut self, call: &ast::FunctionCall) -> SqlResult<Vec<Expr>> {
+        let mut arguments = self.bind_exprs(&call.arguments)?;
+        if call.named_arguments.is_empty() {
+            return Ok(arguments);
+        }
+        let function_name = &call.name.name;
+        let (_, names) = NAMED_PARAMETERS
+            .iter()
+            .find(|(name, _)| name == function_name)
+            .ok_or_else(|| SqlError::unsupported(format!("a named argument of {function_name}")))?;
+        let zero = ast::Expr {
+            kind: ast::ExprKind::Literal(Literal::Integer(0)),
+            position: call.name.position,
+        };
+        let mut used_count = 0;
+        for parameter_name in names.iter().skip(arguments.len()) {
+            let argument = call.named_arguments.iter().find(|(name, _)| name == parameter_name);
+            used_count += usize::from(argument.is_some());
+            arguments.push(self.bind_expr(argument.map_or(&zero, |(_, value)| value))?);
+        }
+        if used_count != call.named_arguments.len() {
+            return Err(sql_error!(
+                UNDEFINED_FUNCTION,
+                "function {function_name} has no such named parameters"
+            ));
+        }
+        Ok(arguments)
+    }
+
+    /// Calls the scalar or set-returning function `name`.
+    pub(super) fn apply_function(&mut self, name: &str, arguments: Vec<Expr>) -> SqlResult<Expr> {
+        let resolution = resolve(name, &get_types(&arguments))?;
+        self.apply_resolution(resolution, arguments)
+    }
+
+    fn apply_resolution(
+        &mut self,
+        resolution: Resolution,
+        mut arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        let callee = match resolution {
+            Resolution::Local(callee) => callee,
+            Resolution::Library(resolved) => Callee::from_resolved(Routine::Function, resolved),
+            Resolution::Cast(target) => {
+                return self.cast(
+                    arguments.swap_remove(0),
+                    target,
+                    NO_TYPMOD,
+                    CastContext::Explicit,
+                );
+            }
+        };
+        let clause = self.get_scope().clause;
+        if callee.returns_set() && !matches!(clause, Clause::Projection | Clause::FromFunction) {
+            return Err(SqlError::unsupported(format!(
+                "a set-returning function in {}",
+                clause.get_name()
+            )));
+        }
+        let arguments = self.coerce_all(arguments, &callee.argument_types)?;
+        Ok(self.fold(Expr::from_call(callee, arguments)))
+    }
+}
+
+/// Checks that `call` has none of the clauses that only aggregates and window functions take.
+pub(super) fn check_plain_call(call: &ast::FunctionCall) -> SqlResult<()> {
+    let clauses = [
+        ("*", call.is_star),
+        ("DISTINCT", call.is_distinct),
+        ("WITHIN GROUP", !call.within_group.is_empty()),
+        ("ORDER BY", !call.order_by.is_empty()),
+        ("FILTER", call.filter.is_some()),
+        ("OVER", call.over.is_some()),
+    ];
+    match clauses.into_iter().find(|&(_, is_present)| is_present) {
+        Some((clause, _)) => Err(sql_error!(
+            WRONG_OBJECT_TYPE,
+            "{clause} specified, but {} is not an aggregate function",
+            call.name
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,345 @@
+//! Binding of operators, and of the constructs that are defined by comparisons.
+
+use celldb_sql_parser::ast::{self, ExprKind as Syntax, Literal, Quantifier};
+use celldb_sql_types::{
+    Category, Implementation, ResolvedCall, SqlError, SqlResult, Type, Value, resolve_operator,
+    select_common_type, sql_error,
+};
+
+use super::Binder;
+use super::call::create_internal_call;
+use super::expression::get_array_type;
+use crate::routine::{Callee, Routine, internal};
+use crate::tree::{Comparison, Expr, ExprKind, Query};
+
+fn is_native(resolved: &ResolvedCall) -> bool {
+    matches!(resolved.function.implementation, Implementation::Native)
+}
+
+/// Returns the types that two operands must have for SQLite to apply the comparison `symbol`.
+fn resolve_comparison(symbol: &str, left: Type, right: Type) -> SqlResult<[Type; 2]> {
+    let resolved = resolve_operator(symbol, &[left, right])?;
+    match resolved.argument_types[..] {
+        [left, right] if is_native(&resolved) => Ok([left, right]),
+        _ => Err(SqlError::unsupported(format!(
+            "the operator {left} {symbol} {right} in this construct"
+        ))),
+    }
+}
+
+/// Returns the fields of a row constructor, or else `expr` itself.
+fn get_fields(expr: &ast::Expr) -> &[ast::Expr] {
+    if let Syntax::Row(fields) = &expr.kind { fields } else { std::slice::from_ref(expr) }
+}
+
+fn is_row(expr: &ast::Expr) -> bool {
+    matches!(expr.kind, Syntax::Row(_))
+}
+
+/// Returns whether `operator` and `quantifier` mean `IN` (false) or `NOT IN` (true).
+fn find_membership_negation(operator: &str, quantifier: Quantifier) -> Option<bool> {
+    match (operator, quantifier) {
+        ("=", Quantifier::Any) => Some(false),
+        ("<>", Quantifier::All) => Some(true),
+        _ => None,
+    }
+}
+
+fn connect(create_kind: fn(Vec<Expr>) -> ExprKind, mut conditions: Vec<Expr>) -> Expr {
+    match conditions.len() {
+        1 => conditions.swap_remove(0),
+        _ => Expr::from_condition(create_kind(conditions)),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn apply_operator(&mut self, symbol: &str, operands: Vec<Expr>) -> SqlResult<Expr> {
+        let types: Vec<_> = operands.iter().map(|operand| operand.data_type).collect();
+        let resolved = resolve_operator(symbol, &types)?;
+        let mut operands = self.coerce_all(operands, &resolved.argument_types)?;
+        Ok(match (Comparison::from_symbol(symbol), &mut operands[..]) {
+            (Some(comparison), [left, right]) if is_native(&resolved) => {
+                Expr::from_comparison(comparison, left.take(), right.take())
+            }
+            _ => self.fold(Expr::from_call(
+                Callee::from_resolved(Routine::Operator, resolved),
+                operands,
+            )),
+        })
+    }
+
+    pub(super) fn bind_binary(
+        &mut self,
+        symbol: &str,
+        left: &ast::Expr,
+        right: &ast::Expr,
+    ) -> SqlResult<Expr> {
+        if is_row(left) && matches!(right.kind, Syntax::Subquery(_)) {
+            return Err(SqlError::unsupported("comparing a row with a subquery"));
+        }
+        if is_row(left) && is_row(right) {
+            return self.bind_row_comparison(symbol, left, right);
+        }
+        let operands = vec![self.bind_expr(left)?, self.bind_expr(right)?];
+        self.apply_operator(symbol, operands)
+    }
+
+    /// Binds two rows or scalars, and returns their fields in pairs, cast for comparison.
+    fn bind_pairs(
+        &mut self,
+        symbol: &str,
+        left: &ast::Expr,
+        right: &ast::Expr,
+    ) -> SqlResult<Vec<(Expr, Expr)>> {
+        let (left, right) = if is_row(left) && is_row(right) {
+            (self.bind_exprs(get_fields(left))?, self.bind_exprs(get_fields(right))?)
+        } else {
+            (vec![self.bind_expr(left)?], vec![self.bind_expr(right)?])
+        };
+        if left.len() != right.len() {
+            return Err(sql_error!(SYNTAX_ERROR, "unequal number of entries in row expressions"));
+        }
+        if left.is_empty() {
+            return Err(SqlError::unsupported("comparing rows of zero length"));
+        }
+        left.into_iter()
+            .zip(right)
+            .map(|(left, right)| self.coerce_pair(symbol, left, right))
+            .collect()
+    }
+
+    fn coerce_pair(&mut self, symbol: &str, left: Expr, right: Expr) -> SqlResult<(Expr, Expr)> {
+        let [left_type, right_type] = resolve_comparison(symbol, left.data_type, right.data_type)?;
+        Ok((self.coerce(left, left_type)?, self.coerce(right, right_type)?))
+    }
+
+    fn bind_row_comparison(
+        &mut self,
+        symbol: &str,
+        left: &ast::Expr,
+        right: &ast::Expr,
+    ) -> SqlResult<Expr> {
+        let operator = Comparison::from_symbol(symbol)
+            .ok_or_else(|| SqlError::unsupported(format!("the operator {symbol} between rows")))?;
+        let pairs = self.bind_pairs(symbol, left, right)?;
+        if pairs.len() > 1 && !matches!(operator, Comparison::Equal | Comparison::NotEqual) {
+            let (left, right) = pairs.into_iter().unzip();
+            return Ok(Expr::from_condition(ExprKind::CompareRows { operator, left, right }));
+        }
+        let tests =
+            pairs.into_iter().map(|(left, right)| Expr::from_comparison(operator, left, right));
+        let create_kind = if operator == Comparison::Equal { ExprKind::And } else { ExprKind::Or };
+        Ok(connect(create_kind, tests.collect()))
+    }
+
+    pub(super) fn bind_is_distinct(
+        &mut self,
+        left: &ast::Expr,
+        right: &ast::Expr,
+    ) -> SqlResult<Expr> {
+        // A comparison with a null literal needs no equality operator.
+        for (null, operand) in [(left, right), (right, left)] {
+            if null.kind == Syntax::Literal(Literal::Null) {
+                let operand = Box::new(self.bind_expr(operand)?);
+                return Ok(Expr::from_condition(ExprKind::IsNull(operand)).negate_if(true));
+            }
+        }
+        let tests = self.bind_pairs("=", left, right)?.into_iter().map(|(left, right)| {
+            Expr::from_condition(ExprKind::IsDistinct {
+                left: Box::new(left),
+                right: Box::new(right),
+            })
+        });
+        Ok(connect(ExprKind::Or, tests.collect()))
+    }
+
+    pub(super) fn bind_between(
+        &mut self,
+        operand: &ast::Expr,
+        [low, high]: [&ast::Expr; 2],
+        is_negated: bool,
+        is_symmetric: bool,
+    ) -> SqlResult<Expr> {
+        type CreateKind = fn(Vec<Expr>) -> ExprKind;
+        let ([above, below], inner, outer): (_, CreateKind, CreateKind) = match is_negated {
+            false => ([">=", "<="], ExprKind::And, ExprKind::Or),
+            true => (["<", ">"], ExprKind::Or, ExprKind::And),
+        };
+        let mut ranges = Vec::new();
+        for (low, high) in std::iter::once((low, high)).chain(is_symmetric.then_some((high, low))) {
+            let bounds = vec![
+                self.bind_binary(above, operand, low)?,
+                self.bind_binary(below, operand, high)?,
+            ];
+            ranges.push(connect(inner, bounds));
+        }
+        Ok(connect(outer, ranges))
+    }
+
+    /// Casts `operand` and `values` to one type, in which each value can be tested for equality.
+    pub(super) fn unify_for_equality(
+        &mut self,
+        operand: &mut Expr,
+        values: &mut [Expr],
+    ) -> SqlResult<()> {
+        let mut types = vec![operand.data_type];
+        for value in values.iter() {
+            if !types[1..].contains(&value.data_type) {
+                resolve_comparison("=", operand.data_type, value.data_type)?;
+                types.push(value.data_type);
+            }
+        }
+        let value_type = select_common_type(&types, "IN")?;
+        let [left_type, right_type] = resolve_comparison("=", operand.data_type, value_type)?;
+        *operand = self.coerce(operand.take(), left_type)?;
+        for value in values {
+            let typed_value = self.coerce(value.take(), value_type)?;
+            *value = self.coerce(typed_value, right_type)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn bind_in_list(
+        &mut self,
+        operand: &ast::Expr,
+        list: &[ast::Expr],
+    ) -> SqlResult<Expr> {
+        if is_row(operand) || list.len() == 1 {
+            let tests = list.iter().map(|value| self.bind_binary("=", operand, value));
+            return Ok(connect(ExprKind::Or, tests.collect::<SqlResult<_>>()?));
+        }
+        let (mut operand, mut list) = (self.bind_expr(operand)?, self.bind_exprs(list)?);
+        self.unify_for_equality(&mut operand, &mut list)?;
+        Ok(Expr::from_condition(ExprKind::InList { operand: Box::new(operand), list }))
+    }
+
+    pub(super) fn bind_nullif(&mut self, left: &ast::Expr, right: &ast::Expr) -> SqlResult<Expr> {
+        let (left, right) = (self.bind_expr(left)?, self.bind_expr(right)?);
+        let (left_type, left_modifier) = (left.data_type, left.type_modifier);
+        let (left, right) = self.coerce_pair("=", left, right)?;
+        let compared_type = left.data_type;
+        let call = create_internal_call(&internal::NULLIF, vec![left, right], compared_type);
+        // PostgreSQL compares these without a cast, so the result keeps the left operand's type.
+        let is_same_family = (left_type.is_integer() && compared_type.is_integer())
+            || left_type == compared_type
+            || left_type == Type::Float4
+            || left_type.get_category() == Category::DateTime;
+        Ok(if is_same_family {
+            self.coerce(call, left_type)?.with_type_modifier(left_modifier)
+        } else {
+            call
+        })
+    }
+
+    pub(super) fn bind_quantified_array(
+        &mut self,
+        symbol: &str,
+        quantifier: Quantifier,
+        left: &ast::Expr,
+        array: &ast::Expr,
+    ) -> SqlResult<Expr> {
+        let (left, array) = (self.bind_expr(left)?, self.bind_expr(array)?);
+        self.apply_quantifier(symbol, quantifier, left, array)
+    }
+
+    fn apply_quantifier(
+        &mut self,
+        symbol: &str,
+        quantifier: Quantifier,
+        left: Expr,
+        array: Expr,
+    ) -> SqlResult<Expr> {
+        let element_type = match array.data_type {
+            Type::Unknown => Type::Unknown,
+            array_type => array_type.get_element_type().ok_or_else(|| {
+                sql_error!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
+            })?,
+        };
+        let mut resolved = resolve_operator(symbol, &[left.data_type, element_type])?;
+        if resolved.result_type != Type::Bool {
+            return Err(sql_error!(
+                WRONG_OBJECT_TYPE,
+                "op ANY/ALL (array) requires operator to yield boolean"
+            ));
+        }
+        let element_type = resolved.argument_types[1];
+        resolved.argument_types[1] = get_array_type(element_type)?;
+        let mut operands = self.coerce_all(vec![left, array], &resolved.argument_types)?;
+        if let Some(is_negated) = find_membership_negation(symbol, quantifier)
+            && is_native(&resolved)
+            && let [left, array] = &mut operands[..]
+            && let Some(test) = self.create_membership_test(left, array, element_type)?
+        {
+            return Ok(test.negate_if(is_negated));
+        }
+        let create_routine =
+            if quantifier == Quantifier::Any { Routine::Any } else { Routine::All };
+        Ok(Expr::from_call(Callee::from_resolved(create_routine, resolved), operands))
+    }
+
+    /// Rewrites `left = ANY (array)` as `IN`, which can use an index, if `array` is the same for
+    /// every row.
+    fn create_membership_test(
+        &mut self,
+        left: &mut Expr,
+        array: &mut Expr,
+        element_type: Type,
+    ) -> SqlResult<Option<Expr>> {
+        let kind = match &array.kind {
+            ExprKind::Constant(Value::Array(values)) if !values.is_empty() => {
+                let list =
+                    values.iter().cloned().map(|value| Expr::from_constant(value, element_type));
+                ExprKind::InList { operand: Box::new(left.take()), list: list.collect() }
+            }
+            _ if array.is_row_dependent() || self.get_scope().clause.is_in_definition() => {
+                return Ok(None);
+            }
+            _ => {
+                let callee = Callee::from_builtin(
+                    &internal::UNNEST_OPERAND,
+                    vec![array.data_type],
+                    vec![element_type],
+                );
+                let query = Box::new(self.select_from_function(callee, vec![array.take()])?);
+                ExprKind::InQuery { operands: vec![left.take()], query }
+            }
+        };
+        Ok(Some(Expr::from_condition(kind)))
+    }
+
+    pub(super) fn bind_quantified_query(
+        &mut self,
+        symbol: &str,
+        quantifier: Quantifier,
+        left: &ast::Expr,
+        query: &ast::Query,
+    ) -> SqlResult<Expr> {
+        let query = self.bind_subquery(query)?;
+        let mut operands = self.bind_exprs(get_fields(left))?;
+        if operands.len() != query.columns.len() {
+            let amount = if query.columns.len() > operands.len() { "many" } else { "few" };
+            return Err(sql_error!(SYNTAX_ERROR, "subquery has too {amount} columns"));
+        }
+        match find_membership_negation(symbol, quantifier) {
+            Some(is_negated) => Ok(self.create_in_query(operands, query)?.negate_if(is_negated)),
+            None if operands.len() == 1 => {
+                let array = self.collect_array(query, |mut columns| columns.swap_remove(0))?;
+                self.apply_quantifier(symbol, quantifier, operands.swap_remove(0), array)
+            }
+            None => Err(SqlError::unsupported(format!("{symbol} ANY or ALL with a row"))),
+        }
+    }
+
+    fn create_in_query(&mut self, operands: Vec<Expr>, query: Query) -> SqlResult<Expr> {
+        let (mut left_types, mut right_types) = (Vec::new(), Vec::new());
+        for (operand, column) in operands.iter().zip(&query.columns) {
+            let [left_type, right_type] =
+                resolve_comparison("=", operand.data_type, column.data_type)?;
+            left_types.push(left_type);
+            right_types.push(right_type);
+        }
+        let operands = self.coerce_all(operands, &left_types)?;
+        let query = Box::new(self.coerce_columns(query, &right_types)?);
+        Ok(Expr::from_condition(ExprKind::InQuery { operands, query }))
+    }
+}

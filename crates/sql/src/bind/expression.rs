@@ -1,0 +1,444 @@
+//! Binding of scalar expressions, apart from comparisons and function calls.
+
+use celldb_sql_parser::ast::{self, ExprKind as Syntax, IsTest, Literal, ValueFunction};
+use celldb_sql_types::{
+    CastContext, Category, Implementation, NO_TYPMOD, SqlError, SqlResult, Type, Value, sql_error,
+};
+
+use super::call::create_internal_call;
+use super::coercion::check_comparable;
+use super::{Binder, Locate};
+use crate::routine::{Builtin, Callee, Routine, internal};
+use crate::tree::{Expr, ExprKind, Query};
+
+impl Binder<'_> {
+    pub(super) fn bind_expr(&mut self, expr: &ast::Expr) -> SqlResult<Expr> {
+        self.descend(|binder| binder.bind_syntax(&expr.kind)).locate(expr.position)
+    }
+
+    pub(super) fn bind_exprs(&mut self, exprs: &[ast::Expr]) -> SqlResult<Vec<Expr>> {
+        exprs.iter().map(|expr| self.bind_expr(expr)).collect()
+    }
+
+    /// Binds the boolean argument of `construct`.
+    pub(super) fn bind_condition(&mut self, expr: &ast::Expr, construct: &str) -> SqlResult<Expr> {
+        let condition = self.bind_expr(expr)?;
+        self.coerce_argument(condition, Type::Bool, construct).locate(expr.position)
+    }
+
+    /// Every arm is a single call, which keeps the stack frame of this recursion small.
+    fn bind_syntax(&mut self, syntax: &Syntax) -> SqlResult<Expr> {
+        match syntax {
+            Syntax::Literal(literal) => self.bind_literal(literal),
+            Syntax::Parameter(number) => self.parameters.bind_reference(*number),
+            Syntax::Column { table, name } => {
+                self.bind_column(table.as_ref(), name).map(|column| column.expr)
+            }
+            Syntax::WholeRow(name) => self.bind_whole_row(name),
+            Syntax::Default => {
+                Err(sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"))
+            }
+            Syntax::Unary { operator, operand } => self.bind_unary(operator, operand),
+            Syntax::Binary { operator, left, right } => self.bind_binary(operator, left, right),
+            Syntax::And(operands) => self.bind_connective(ExprKind::And, "AND", operands),
+            Syntax::Or(operands) => self.bind_connective(ExprKind::Or, "OR", operands),
+            Syntax::Not(operand) => {
+                self.bind_condition(operand, "NOT").map(|it| it.negate_if(true))
+            }
+            Syntax::Is { operand, test, is_negated } => self.bind_test(operand, *test, *is_negated),
+            Syntax::IsDistinct { left, right, is_negated } => {
+                self.bind_is_distinct(left, right).map(|test| test.negate_if(*is_negated))
+            }
+            Syntax::Between { operand, low, high, is_negated, is_symmetric } => {
+                self.bind_between(operand, [low, high], *is_negated, *is_symmetric)
+            }
+            Syntax::InList { operand, list, is_negated } => {
+                self.bind_in_list(operand, list).map(|test| test.negate_if(*is_negated))
+            }
+            Syntax::QuantifiedArray { operator, quantifier, left, array } => {
+                self.bind_quantified_array(operator, *quantifier, left, array)
+            }
+            Syntax::QuantifiedQuery { operator, quantifier, left, query } => {
+                self.bind_quantified_query(operator, *quantifier, left, query)
+            }
+            Syntax::Exists(query) => self.bind_exists(query),
+            Syntax::Subquery(query) => self.bind_column_query(query).map(create_scalar_subquery),
+            Syntax::ArrayQuery(query) => self.bind_array_query(query),
+            Syntax::Array(elements) => self.bind_array(elements, None),
+            Syntax::Row(fields) => self.bind_row(fields),
+            Syntax::Subscript { operand, index } => self.bind_subscript(operand, index),
+            Syntax::Slice { operand, lower, upper } => {
+                self.bind_slice(operand, lower.as_deref(), upper.as_deref())
+            }
+            Syntax::Field { operand, name } => self.bind_field(operand, name),
+            Syntax::Cast { operand, type_name } => self.bind_cast(operand, type_name),
+            Syntax::Collate(operand) => self.bind_collate(operand),
+            Syntax::Case { operand, branches, otherwise } => self.bind_conditionally(|binder| {
+                binder.bind_case(operand.as_deref(), branches, otherwise.as_deref())
+            }),
+            Syntax::Coalesce(operands) => {
+                self.bind_conditionally(|binder| binder.bind_coalesce(operands))
+            }
+            Syntax::Greatest(operands) => {
+                self.bind_extreme(&internal::GREATEST, "GREATEST", operands)
+            }
+            Syntax::Least(operands) => self.bind_extreme(&internal::LEAST, "LEAST", operands),
+            Syntax::NullIf(left, right) => self.bind_nullif(left, right),
+            Syntax::ValueFunction { function, precision } => {
+                self.bind_value_function(*function, *precision)
+            }
+            Syntax::Function(call) => self.bind_call(call),
+        }
+    }
+
+    /// Runs `bind` for an expression that may leave operands unevaluated.
+    fn bind_conditionally(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> SqlResult<Expr>,
+    ) -> SqlResult<Expr> {
+        self.conditional_depth += 1;
+        let result = bind(self);
+        self.conditional_depth -= 1;
+        result
+    }
+
+    fn bind_literal(&mut self, literal: &Literal) -> SqlResult<Expr> {
+        let create_untyped =
+            |text: &String| Expr::from_constant(Value::Text(text.clone()), Type::Unknown);
+        Ok(match literal {
+            Literal::Null => Expr::from_constant(Value::Null, Type::Unknown),
+            Literal::Boolean(value) => Expr::from_constant(Value::Bool(*value), Type::Bool),
+            Literal::Integer(value) if i32::try_from(*value).is_ok() => {
+                Expr::from_constant(Value::Int(*value), Type::Int4)
+            }
+            Literal::Integer(value) => Expr::from_integer(*value),
+            Literal::Numeric(digits) => self.coerce(create_untyped(digits), Type::Numeric)?,
+            Literal::String(text) => create_untyped(text),
+        })
+    }
+
+    fn bind_unary(&mut self, symbol: &str, operand: &ast::Expr) -> SqlResult<Expr> {
+        let operand = self.bind_expr(operand)?;
+        self.apply_operator(symbol, vec![operand])
+    }
+
+    fn bind_connective(
+        &mut self,
+        create_kind: fn(Vec<Expr>) -> ExprKind,
+        keyword: &str,
+        operands: &[ast::Expr],
+    ) -> SqlResult<Expr> {
+        self.bind_conditionally(|binder| {
+            let operands = operands.iter().map(|operand| binder.bind_condition(operand, keyword));
+            Ok(Expr::from_condition(create_kind(operands.collect::<SqlResult<_>>()?)))
+        })
+    }
+
+    fn bind_test(
+        &mut self,
+        operand: &ast::Expr,
+        test: IsTest,
+        is_negated: bool,
+    ) -> SqlResult<Expr> {
+        let test_null = |operand| {
+            Expr::from_condition(ExprKind::IsNull(Box::new(operand))).negate_if(is_negated)
+        };
+        match (test, &operand.kind) {
+            (IsTest::Null, Syntax::Row(fields)) => {
+                let tests = self.bind_exprs(fields)?.into_iter().map(test_null).collect();
+                Ok(Expr::from_conjuncts(tests)
+                    .unwrap_or(Expr::from_constant(Value::Bool(true), Type::Bool)))
+            }
+            (IsTest::Null, _) => match self.bind_expr(operand)? {
+                Expr { data_type: Type::Record, .. } => {
+                    Err(SqlError::unsupported("IS NULL on a record"))
+                }
+                operand => Ok(test_null(operand)),
+            },
+            (IsTest::Unknown, _) => self.bind_condition(operand, "IS UNKNOWN").map(test_null),
+            (IsTest::True | IsTest::False, _) => {
+                let value = test == IsTest::True;
+                let construct = if value { "IS TRUE" } else { "IS FALSE" };
+                let operand = Box::new(self.bind_condition(operand, construct)?);
+                Ok(Expr::from_condition(ExprKind::IsBoolean { operand, value })
+                    .negate_if(is_negated))
+            }
+        }
+    }
+
+    pub(super) fn bind_subquery(&mut self, query: &ast::Query) -> SqlResult<Query> {
+        let clause = self.get_scope().clause;
+        if clause.is_in_definition() {
+            return Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot use subquery in {}",
+                clause.get_name()
+            ));
+        }
+        self.bind_typed_query(query)
+    }
+
+    fn bind_exists(&mut self, query: &ast::Query) -> SqlResult<Expr> {
+        self.bind_conditionally(|binder| {
+            Ok(Expr::from_condition(ExprKind::Exists(Box::new(binder.bind_subquery(query)?))))
+        })
+    }
+
+    /// Binds a subquery that must have one column.
+    fn bind_column_query(&mut self, query: &ast::Query) -> SqlResult<Query> {
+        let query = self.bind_subquery(query)?;
+        if query.columns.len() != 1 {
+            return Err(sql_error!(SYNTAX_ERROR, "subquery must return only one column"));
+        }
+        Ok(query)
+    }
+
+    fn bind_array_query(&mut self, query: &ast::Query) -> SqlResult<Expr> {
+        let query = self.bind_column_query(query)?;
+        self.collect_array(query, |mut columns| columns.swap_remove(0))
+    }
+
+    /// Binds `ARRAY[...]`. An enclosing cast supplies `element_type`.
+    fn bind_array(
+        &mut self,
+        elements: &[ast::Expr],
+        element_type: Option<Type>,
+    ) -> SqlResult<Expr> {
+        let mut elements = self.bind_exprs(elements)?;
+        if elements.iter().any(|element| element.data_type.get_category() == Category::Array) {
+            return Err(SqlError::unsupported("a multidimensional array"));
+        }
+        let element_type = match element_type {
+            Some(target) => {
+                for element in &mut elements {
+                    *element =
+                        self.cast(element.take(), target, NO_TYPMOD, CastContext::Explicit)?;
+                }
+                target
+            }
+            None if elements.is_empty() => {
+                return Err(sql_error!(
+                    INDETERMINATE_DATATYPE,
+                    "cannot determine type of empty array"
+                ));
+            }
+            None => self.unify(&mut elements.iter_mut().collect::<Vec<_>>(), "ARRAY")?.0,
+        };
+        let array_type = get_array_type(element_type)?;
+        let constants = elements.iter().map(|element| element.as_constant().cloned()).collect();
+        Ok(match constants {
+            Some(values) => Expr::from_constant(Value::Array(values), array_type),
+            None => create_internal_call(&internal::ARRAY, elements, array_type),
+        })
+    }
+
+    fn bind_row(&mut self, fields: &[ast::Expr]) -> SqlResult<Expr> {
+        let mut values = Vec::new();
+        for field in fields {
+            if let Syntax::WholeRow(table) = &field.kind {
+                let columns = self.expand_star(Some(table))?;
+                values.extend(columns.into_iter().map(|column| column.expr));
+            } else {
+                let value = self.bind_expr(field)?;
+                values.push(self.resolve_unknown(value)?);
+            }
+        }
+        Ok(create_internal_call(&internal::ROW, values, Type::Record))
+    }
+
+    /// Binds the operand of a subscript, and returns it with the type of its elements.
+    fn bind_subscripted(&mut self, operand: &ast::Expr) -> SqlResult<(Expr, Type)> {
+        let array = self.bind_expr(operand)?;
+        let data_type = array.data_type;
+        match data_type.get_element_type() {
+            Some(element_type) => Ok((array, element_type)),
+            None if data_type == Type::Jsonb
+                || matches!(operand.kind, Syntax::Subscript { .. }) =>
+            {
+                Err(SqlError::unsupported(format!("this subscript of type {data_type}")))
+            }
+            None => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {data_type} because it does not support subscripting"
+            )),
+        }
+    }
+
+    fn bind_array_index(&mut self, index: &ast::Expr) -> SqlResult<Expr> {
+        let index = self.bind_expr(index)?;
+        self.coerce_argument(index, Type::Int4, "array subscript")
+    }
+
+    fn bind_subscript(&mut self, operand: &ast::Expr, index: &ast::Expr) -> SqlResult<Expr> {
+        let (array, element_type) = self.bind_subscripted(operand)?;
+        let (type_modifier, index) = (array.type_modifier, self.bind_array_index(index)?);
+        let element = create_internal_call(&internal::SUBSCRIPT, vec![array, index], element_type);
+        Ok(element.with_type_modifier(type_modifier))
+    }
+
+    fn bind_slice(
+        &mut self,
+        operand: &ast::Expr,
+        lower: Option<&ast::Expr>,
+        upper: Option<&ast::Expr>,
+    ) -> SqlResult<Expr> {
+        let (array, _) = self.bind_subscripted(operand)?;
+        let array_type = array.data_type;
+        let mut bind_bound = |bound: Option<_>, default: i32| match bound {
+            Some(bound) => self.bind_array_index(bound),
+            None => Ok(Expr::from_constant(Value::Int(default.into()), Type::Int4)),
+        };
+        let arguments = vec![array, bind_bound(lower, 1)?, bind_bound(upper, i32::MAX)?];
+        Ok(create_internal_call(&internal::SLICE, arguments, array_type))
+    }
+
+    fn bind_field(&mut self, operand: &ast::Expr, name: &str) -> SqlResult<Expr> {
+        match &operand.kind {
+            Syntax::WholeRow(table) => return Ok(self.bind_column(Some(table), name)?.expr),
+            Syntax::Column { table: None, name: table }
+                if self.find_visible_column(table)?.is_none() =>
+            {
+                return Ok(self.bind_column(Some(&ast::QualifiedName::new(table)), name)?.expr);
+            }
+            _ => {}
+        }
+        let record = self.bind_expr(operand)?;
+        let columns = record.get_callee().map(get_declared_columns).unwrap_or_default();
+        let index = columns.iter().position(|&(column_name, _)| column_name == name);
+        let index = index.filter(|_| record.data_type == Type::Record);
+        let index =
+            index.ok_or_else(|| SqlError::unsupported("selecting a field of this expression"))?;
+        let callee =
+            Callee::from_builtin(&internal::FIELD, vec![Type::Record], vec![columns[index].1]);
+        Ok(Expr::from_call(callee.with_options(vec![index as i64]), vec![record]))
+    }
+
+    fn bind_cast(&mut self, operand: &ast::Expr, type_name: &ast::TypeName) -> SqlResult<Expr> {
+        let (target, type_modifier) = self.catalog.resolve_type(type_name)?;
+        self.record_type(target);
+        let operand = match (&operand.kind, target.get_element_type()) {
+            (Syntax::Array(elements), element_type @ Some(_)) => {
+                self.bind_array(elements, element_type)?
+            }
+            _ => self.bind_expr(operand)?,
+        };
+        self.cast(operand, target, type_modifier, CastContext::Explicit)
+    }
+
+    /// Every supported collation compares bytes, so only the operand's type is checked.
+    fn bind_collate(&mut self, operand: &ast::Expr) -> SqlResult<Expr> {
+        let operand = self.bind_expr(operand)?;
+        let data_type = operand.data_type;
+        match data_type.get_element_type().unwrap_or(data_type).get_category() {
+            Category::String | Category::Unknown => Ok(operand),
+            _ => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "collations are not supported by type {data_type}"
+            )),
+        }
+    }
+
+    fn bind_case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        branches: &[ast::CaseBranch],
+        otherwise: Option<&ast::Expr>,
+    ) -> SqlResult<Expr> {
+        let operand = operand.map(|operand| self.bind_expr(operand)).transpose()?;
+        let mut operand = operand.map(|operand| self.resolve_unknown(operand)).transpose()?;
+        let (mut tests, mut results) = (Vec::new(), Vec::new());
+        for ast::CaseBranch { condition, result } in branches {
+            tests.push(match operand {
+                Some(_) => self.bind_expr(condition)?,
+                None => self.bind_condition(condition, "CASE/WHEN")?,
+            });
+            results.push(self.bind_expr(result)?);
+        }
+        if let Some(operand) = &mut operand {
+            self.unify_for_equality(operand, &mut tests)?;
+        }
+        let mut otherwise = match otherwise {
+            Some(otherwise) => self.bind_expr(otherwise)?,
+            None => self.bind_literal(&Literal::Null)?,
+        };
+        // PostgreSQL gives the ELSE result the first say in the common type.
+        let mut all_results: Vec<_> = std::iter::once(&mut otherwise).chain(&mut results).collect();
+        let (data_type, type_modifier) = self.unify(&mut all_results, "CASE")?;
+        check_no_set_call(all_results.into_iter().map(|result| &*result).chain(&tests), "CASE")?;
+        let (operand, otherwise) = (operand.map(Box::new), Box::new(otherwise));
+        let kind = ExprKind::Case {
+            operand,
+            branches: tests.into_iter().zip(results).collect(),
+            otherwise,
+        };
+        Ok(Expr { kind, data_type, type_modifier })
+    }
+
+    fn bind_coalesce(&mut self, operands: &[ast::Expr]) -> SqlResult<Expr> {
+        let mut operands = self.bind_exprs(operands)?;
+        let (data_type, type_modifier) =
+            self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), "COALESCE")?;
+        check_no_set_call(operands.iter(), "COALESCE")?;
+        Ok(Expr { kind: ExprKind::Coalesce(operands), data_type, type_modifier })
+    }
+
+    fn bind_extreme(
+        &mut self,
+        builtin: &'static Builtin,
+        keyword: &str,
+        operands: &[ast::Expr],
+    ) -> SqlResult<Expr> {
+        let mut operands = self.bind_exprs(operands)?;
+        let (data_type, type_modifier) =
+            self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
+        check_comparable(data_type)?;
+        Ok(create_internal_call(builtin, operands, data_type).with_type_modifier(type_modifier))
+    }
+
+    fn bind_value_function(
+        &mut self,
+        function: ValueFunction,
+        precision: Option<i32>,
+    ) -> SqlResult<Expr> {
+        use ValueFunction::*;
+        let name = match function {
+            CurrentTime => {
+                return Err(SqlError::unsupported("CURRENT_TIME, whose type is timetz,"));
+            }
+            CurrentTimestamp => "now",
+            CurrentRole | User => "current_user",
+            CurrentCatalog => "current_database",
+            _ => function.get_name(),
+        };
+        let call = self.apply_function(name, Vec::new())?;
+        let Some(precision) = precision else { return Ok(call) };
+        let data_type = call.data_type;
+        self.cast(call, data_type, data_type.encode_typmod(&[precision])?, CastContext::Explicit)
+    }
+}
+
+pub(super) fn create_scalar_subquery(query: Query) -> Expr {
+    let (data_type, type_modifier) = (query.columns[0].data_type, query.columns[0].type_modifier);
+    Expr { kind: ExprKind::Subquery(Box::new(query)), data_type, type_modifier }
+}
+
+pub(super) fn get_array_type(element_type: Type) -> SqlResult<Type> {
+    let array_type = element_type.get_array_type();
+    array_type.ok_or_else(|| SqlError::unsupported(format!("an array of {element_type}")))
+}
+
+/// Returns the named result columns of a set-returning function, which may have none.
+pub(super) fn get_declared_columns(callee: &Callee) -> &'static [(&'static str, Type)] {
+    let Routine::Function(function) = callee.routine else { return &[] };
+    if let Implementation::Set { columns, .. } = function.implementation { columns } else { &[] }
+}
+
+pub(super) fn check_no_set_call<'a>(
+    mut exprs: impl Iterator<Item = &'a Expr>,
+    construct: &str,
+) -> SqlResult<()> {
+    if exprs.any(|expr| expr.contains(&Expr::is_set_call)) {
+        return Err(SqlError::unsupported(format!("a set-returning function in {construct}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,347 @@
+//! Binding of `FROM` items.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{self, Alias, JoinCondition, JoinKind, QualifiedName};
+use celldb_sql_types::{SqlError, SqlResult, Type, Volatility, resolve_function, sql_error};
+
+use super::call::{check_plain_call, create_internal_call, get_types};
+use super::expression::{check_no_set_call, get_declared_columns};
+use super::rewrite::create_function_item;
+use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
+use super::{Binder, Clause, Locate};
+use crate::ResultColumn;
+use crate::catalog::{Relation, Table, View};
+use crate::routine::{Callee, Routine, internal};
+use crate::system_catalog::{self, SystemRelation};
+use crate::tree::{Expr, ExprKind, Field, FromItem, Join, Query, Select, SourceId};
+
+/// Returns a range whose columns are `columns`, in the order of its source's outputs.
+pub(super) fn create_range(
+    name: &str,
+    source: SourceId,
+    kind: RangeKind,
+    columns: &[ResultColumn],
+) -> Range {
+    let columns = columns.iter().enumerate().map(|(index, column)| NamedColumn {
+        name: column.name.clone(),
+        expr: Expr::from_column(source, Field::Output(index), column.data_type, true)
+            .with_type_modifier(column.type_modifier),
+        origin: (column.table_oid != 0).then_some((column.table_oid, column.column_number)),
+    });
+    Range { name: name.to_owned(), source, kind, columns: columns.collect(), is_nullable: false }
+}
+
+/// Replaces the first of `names`, the column names of the table `table_name`, with `aliases`.
+pub(super) fn rename_columns<'a>(
+    names: impl ExactSizeIterator<Item = &'a mut String>,
+    aliases: &[String],
+    table_name: &str,
+) -> SqlResult<()> {
+    let (column_count, alias_count) = (names.len(), aliases.len());
+    if alias_count > column_count {
+        return Err(sql_error!(
+            INVALID_COLUMN_REFERENCE,
+            "table \"{table_name}\" has {column_count} columns available but {alias_count} columns specified"
+        ));
+    }
+    names.zip(aliases).for_each(|(name, alias)| name.clone_from(alias));
+    Ok(())
+}
+
+impl Binder<'_> {
+    /// Binds `items`, and makes their names visible in the current scope.
+    pub(super) fn bind_from(&mut self, items: &[ast::FromItem]) -> SqlResult<Vec<FromItem>> {
+        let bind_item = |item| {
+            let (item, namespace) = self.bind_from_item(item)?;
+            self.add_namespace(namespace)?;
+            Ok(item)
+        };
+        items.iter().map(bind_item).collect()
+    }
+
+    fn bind_from_item(&mut self, item: &ast::FromItem) -> SqlResult<(FromItem, Namespace)> {
+        let ((item, mut range), alias) = match item {
+            ast::FromItem::Join(join) => return self.descend(|binder| binder.bind_join(join)),
+            ast::FromItem::Table { name, alias } => {
+                (self.bind_relation(name).locate(name.position)?, alias)
+            }
+            ast::FromItem::Subquery { query, alias, is_lateral } => {
+                (self.bind_derived_table(query, *is_lateral)?, alias)
+            }
+            ast::FromItem::Function { call, alias, has_ordinality } => {
+                let result = self.bind_from_function(call, alias.as_ref(), *has_ordinality);
+                (result.locate(call.name.position)?, alias)
+            }
+        };
+        if let Some(Alias { name, column_names }) = alias {
+            range.name.clone_from(name);
+            rename_columns(
+                range.columns.iter_mut().map(|column| &mut column.name),
+                column_names,
+                name,
+            )?;
+        }
+        self.count_nodes(range.columns.len())?;
+        Ok((item, range.into()))
+    }
+
+    fn bind_relation(&mut self, name: &QualifiedName) -> SqlResult<(FromItem, Range)> {
+        if let Some(reference) = self.bind_common_table_reference(name)? {
+            return Ok(reference);
+        }
+        if let Some(relation) = system_catalog::find_relation(name)? {
+            return Ok(self.bind_system_relation(relation));
+        }
+        let relation = self.catalog.resolve_relation(name)?;
+        self.findings.usage.object_ids.insert(relation.get_id());
+        match relation {
+            Relation::Table(table) => {
+                let id = self.allocate_source_id();
+                self.record_table_scan(table);
+                let mut range = Range::from_table(table, &table.name, id);
+                if let Some((_, last_id)) =
+                    self.last_column_ids.iter().find(|(id, _)| *id == table.id)
+                {
+                    range
+                        .columns
+                        .truncate(table.columns.partition_point(|column| column.id <= *last_id));
+                }
+                Ok((FromItem::Table { id, table_id: table.id }, range))
+            }
+            Relation::View(view) => self.bind_view(view),
+            Relation::Sequence(_) => Err(SqlError::unsupported("selecting from a sequence")),
+            Relation::Index(..) => Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index")),
+        }
+    }
+
+    pub(super) fn record_table_scan(&mut self, table: &Table) {
+        self.findings.has_literal_sensitive_index |= table
+            .indexes
+            .iter()
+            .any(|index| index.predicate.is_some() || index.get_column_ids().is_none());
+    }
+
+    fn bind_system_relation(&mut self, relation: &'static SystemRelation) -> (FromItem, Range) {
+        let columns: Vec<_> = relation
+            .columns
+            .iter()
+            .map(|&(name, data_type)| ResultColumn::from_type(name, data_type))
+            .collect();
+        let callee = Rc::new(Callee {
+            routine: Routine::SystemRelation(relation),
+            argument_types: Vec::new(),
+            result_types: columns.iter().map(|column| column.data_type).collect(),
+            options: vec![relation.oid.into()],
+            volatility: Volatility::Stable,
+        });
+        let id = self.allocate_source_id();
+        (
+            FromItem::Computed { id, callee },
+            create_range(relation.name, id, RangeKind::Derived, &columns),
+        )
+    }
+
+    fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {
+        let mut query = self.bind_definition(|binder| {
+            // binder.last_column_ids.clone_from(&view.last_column_ids);
+            binder.bind_typed_query(&view.query.query)
+        })?;
+        for (number, (column, view_column)) in
+            (1..).zip(query.columns.iter_mut().zip(&view.columns))
+        {
+            column.name.clone_from(&view_column.name);
+            (column.table_oid, column.column_number) = (view.id, number);
+        }
+        Ok(self.create_subquery_item(&view.name, query))
+    }
+
+    fn create_subquery_item(&mut self, name: &str, query: Query) -> (FromItem, Range) {
+        let id = self.allocate_source_id();
+        let mut range = create_range(name, id, RangeKind::Subquery, &query.columns);
+        for (column, reference) in range.columns.iter_mut().zip(query.get_column_references(id)) {
+            column.expr = reference;
+        }
+        (FromItem::Subquery { id, query: Box::new(query) }, range)
+    }
+
+    fn bind_derived_table(
+        &mut self,
+        query: &ast::Query,
+        is_lateral: bool,
+    ) -> SqlResult<(FromItem, Range)> {
+        if is_lateral {
+            let query = self.bind_typed_query(query)?;
+            return self.create_lateral_item("", query);
+        }
+        let query = self.restrict_scope(Vec::new(), |binder| binder.bind_typed_query(query))?;
+        Ok(self.create_subquery_item("", query))
+    }
+
+    /// In SQLite only the arguments of a function can refer to preceding `FROM` items, so a query
+    /// that does is collected into an array, which a function then expands.
+    fn create_lateral_item(&mut self, name: &str, query: Query) -> SqlResult<(FromItem, Range)> {
+        let is_sibling = |source| self.get_scope().get_ranges().any(|range| range.source == source);
+        if !query
+            .get_expressions()
+            .iter()
+            .any(|expr| expr.references(|column| is_sibling(column.source)))
+        {
+            return Ok(self.create_subquery_item(name, query));
+        }
+        let id = self.allocate_source_id();
+        let (range, column_types) =
+            (create_range(name, id, RangeKind::Subquery, &query.columns), query.get_column_types());
+        let records = self.collect_array(query, |columns| {
+            create_internal_call(&internal::ROW, columns, Type::Record)
+        })?;
+        let callee =
+            Callee::from_builtin(&internal::UNNEST_RECORDS, vec![records.data_type], column_types);
+        Ok((create_function_item(id, callee, vec![records], false)?, range))
+    }
+
+    fn bind_from_function(
+        &mut self,
+        call: &ast::FunctionCall,
+        alias: Option<&Alias>,
+        has_ordinality: bool,
+    ) -> SqlResult<(FromItem, Range)> {
+        self.set_clause(Clause::FromFunction);
+        let function_name = &call.name.name;
+        let expr = if function_name == "unnest" && call.arguments.len() > 1 {
+            self.bind_parallel_unnest(call)?
+        } else {
+            self.bind_call(call)?
+        };
+        check_no_set_call(expr.get_operands().into_iter(), "the arguments of a function in FROM")?;
+        let scalar_name = alias.map_or(function_name, |alias| &alias.name);
+        let (callee, arguments) = match expr.kind {
+            ExprKind::Call { callee, arguments } if callee.returns_set() => {
+                (Rc::unwrap_or_clone(callee), arguments)
+            }
+            _ if has_ordinality => {
+                return Err(SqlError::unsupported("WITH ORDINALITY on a scalar function"));
+            }
+            _ => {
+                let mut query =
+                    Query::from_select(Select { outputs: vec![expr], ..Select::default() });
+                query.columns[0].name.clone_from(scalar_name);
+                let (item, range) = self.create_lateral_item(function_name, query)?;
+                return Ok((item, Range { kind: RangeKind::ScalarFunction, ..range }));
+            }
+        };
+        let mut columns: Vec<_> = match (get_declared_columns(&callee), &callee.result_types[..]) {
+            ([], [data_type]) => vec![ResultColumn::from_type(scalar_name, *data_type)],
+            ([], types) => types
+                .iter()
+                .map(|&data_type| ResultColumn::from_type(function_name, data_type))
+                .collect(),
+            (columns, _) => columns
+                .iter()
+                .map(|&(name, data_type)| ResultColumn::from_type(name, data_type))
+                .collect(),
+        };
+        columns.extend(has_ordinality.then(|| ResultColumn::from_type("ordinality", Type::Int8)));
+        let kind = if columns.len() == 1 { RangeKind::ScalarFunction } else { RangeKind::Derived };
+        let id = self.allocate_source_id();
+        let item = create_function_item(id, callee, arguments, false)?;
+        Ok((item, create_range(function_name, id, kind, &columns)))
+    }
+
+    fn bind_parallel_unnest(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {
+        check_plain_call(call)?;
+        let arrays = self.bind_arguments(call)?;
+        let get_element_type = |array: &Expr| {
+            resolve_function("unnest", &[array.data_type]).map(|resolved| resolved.result_type)
+        };
+        let element_types = arrays.iter().map(get_element_type).collect::<SqlResult<_>>()?;
+        let callee =
+            Callee::from_builtin(&internal::UNNEST_ARRAYS, get_types(&arrays), element_types);
+        Ok(Expr::from_call(callee, arrays))
+    }
+
+    fn bind_join(&mut self, join: &ast::Join) -> SqlResult<(FromItem, Namespace)> {
+        let (left, left_names) = self.bind_from_item(&join.left)?;
+        // A lateral item on the right can see the left.
+        self.get_scope_mut().namespaces.push(left_names);
+        let (right, mut right_names) = self.bind_from_item(&join.right)?;
+        let mut left_names = self.get_scope_mut().namespaces.pop().unwrap_or_default();
+        check_distinct_names(left_names.ranges.iter(), &right_names)?;
+        let merged_names = match &join.condition {
+            JoinCondition::Using(names) => names.clone(),
+            JoinCondition::Natural => {
+                let names = left_names.columns.iter().map(|column| column.name.clone());
+                names
+                    .filter(|name| right_names.columns.iter().any(|column| column.name == *name))
+                    .collect()
+            }
+            JoinCondition::None | JoinCondition::On(_) => Vec::new(),
+        };
+        let mut conditions = Vec::new();
+        if let JoinCondition::On(condition) = &join.condition {
+            self.set_clause(Clause::JoinCondition);
+            let namespaces = vec![left_names.clone(), right_names.clone()];
+            conditions.push(self.restrict_scope(namespaces, |binder| {
+                binder.bind_condition(condition, "JOIN/ON")
+            })?);
+        }
+        if matches!(join.kind, JoinKind::Right | JoinKind::Full) {
+            left_names.mark_nullable();
+        }
+        if matches!(join.kind, JoinKind::Left | JoinKind::Full) {
+            right_names.mark_nullable();
+        }
+        let mut columns = Vec::new();
+        for name in &merged_names {
+            let left = take_join_column(&mut left_names, name, "left")?;
+            let right = take_join_column(&mut right_names, name, "right")?;
+            self.findings.usage.table_columns.extend(left.origin.into_iter().chain(right.origin));
+            columns.push(self.merge_columns(join.kind, left.clone(), right.clone())?);
+            conditions.push(self.apply_operator("=", vec![left.expr, right.expr])?);
+        }
+        columns.extend(left_names.columns.into_iter().chain(right_names.columns));
+        left_names.ranges.extend(right_names.ranges);
+        let join =
+            Join { kind: join.kind, left, right, condition: Expr::from_conjuncts(conditions) };
+        Ok((FromItem::Join(Box::new(join)), Namespace { ranges: left_names.ranges, columns }))
+    }
+
+    /// Returns the column that replaces a pair of columns in `USING`.
+    fn merge_columns(
+        &mut self,
+        kind: JoinKind,
+        mut left: NamedColumn,
+        mut right: NamedColumn,
+    ) -> SqlResult<NamedColumn> {
+        let (data_type, type_modifier) =
+            self.unify(&mut [&mut left.expr, &mut right.expr], "JOIN/USING")?;
+        Ok(match kind {
+            JoinKind::Inner
+                if left.expr.as_column().is_none() && right.expr.as_column().is_some() =>
+            {
+                right
+            }
+            JoinKind::Inner | JoinKind::Left => left,
+            JoinKind::Right => right,
+            JoinKind::Full => {
+                let kind = ExprKind::Coalesce(vec![left.expr, right.expr]);
+                NamedColumn {
+                    name: left.name,
+                    expr: Expr { kind, data_type, type_modifier },
+                    origin: None,
+                }
+            }
+        })
+    }
+}
+
+fn take_join_column(namespace: &mut Namespace, name: &str, side: &str) -> SqlResult<NamedColumn> {
+    let column = find_column(namespace.columns.iter(), name)?.cloned().ok_or_else(|| {
+        sql_error!(
+            UNDEFINED_COLUMN,
+            "column \"{name}\" specified in USING clause does not exist in {side} table"
+        )
+    })?;
+    namespace.columns.retain(|candidate| candidate.name != name);
+    Ok(column)
+}

@@ -1,0 +1,278 @@
+//! Binding of `INSERT`.
+
+use celldb_sql_parser::ast::{self, ConflictAction, ConflictTarget, Overriding};
+use celldb_sql_types::{SqlResult, Type, sql_error};
+
+use super::modification::{is_generated_always, resolve_target_column};
+use super::query::check_row_lengths;
+use super::scope::Range;
+use super::{Binder, Clause, Locate};
+use crate::catalog::{ColumnDefault, Oid, Table};
+use crate::tree::{
+    Action, ConflictUpdate, Expr, InsertSource, Modification, OnConflict, SourceId, UniqueKey,
+};
+
+/// Builds full rows from the values that a statement lists.
+struct RowBuilder<'a> {
+    table: &'a Table,
+    /// The index of the column that each listed value goes to.
+    column_indexes: Vec<usize>,
+    overriding: Option<Overriding>,
+    /// The default of each column, once a row has needed it.
+    defaults: Vec<Option<Expr>>,
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_insert(&mut self, insert: &ast::Insert) -> SqlResult<Modification> {
+        let table = self.resolve_target(&insert.table)?;
+        let source = self.bind_insert_source(table, insert)?;
+        self.add_target(table, insert.alias.as_deref())?;
+        let conflict_target = insert.on_conflict.as_ref().map(|clause| clause.target.as_ref());
+        let inference =
+            conflict_target.map(|target| self.bind_conflict_target(table, target)).transpose()?;
+        let update = match insert.on_conflict.as_ref().map(|clause| &clause.action) {
+            Some(ConflictAction::Update { assignments, filter }) => {
+                Some(self.bind_conflict_update(table, assignments, filter.as_ref())?)
+            }
+            _ => None,
+        };
+        let returning = self.bind_returning(&insert.returning)?;
+        let mut modification = self.finish_modification(
+            table,
+            Action::Insert { source, on_conflict: None },
+            returning,
+        )?;
+        if let (Some(inference), Action::Insert { on_conflict, .. }) =
+            (inference, &mut modification.action)
+        {
+            *on_conflict = Some(OnConflict {
+                arbiter_ids: inference.find_arbiters(&modification.rules.unique_keys)?,
+                update,
+            });
+        }
+        Ok(modification)
+    }
+
+    fn bind_insert_source(
+        &mut self,
+        table: &Table,
+        insert: &ast::Insert,
+    ) -> SqlResult<InsertSource> {
+        let mut builder = RowBuilder::new(table, insert)?;
+        let Some(source) = &insert.source else {
+            return Ok(InsertSource::Values(vec![builder.build_row(self, Vec::new())?]));
+        };
+        if let ast::Query {
+            with: None,
+            body: ast::QueryBody::Values(rows),
+            limit: None,
+            offset: None,
+            order_by,
+            locking,
+        } = source
+            && order_by.is_empty()
+            && locking.is_empty()
+        {
+            check_row_lengths(rows)?;
+            let bind_row = |row: &Vec<ast::Expr>| {
+                let values = row
+                    .iter()
+                    .map(|value| self.bind_value_or_default(value))
+                    .collect::<SqlResult<Vec<_>>>()?;
+                builder.check_value_count(values.len(), insert)?;
+                builder
+                    .build_row(self, values)
+                    .locate(row.first().map(|value| value.position).unwrap_or_default())
+            };
+            return rows.iter().map(bind_row).collect::<SqlResult<_>>().map(InsertSource::Values);
+        }
+        let query = self.bind_query(source, None)?;
+        builder.check_value_count(query.columns.len(), insert)?;
+        let select_type = |(data_type, &index): (Type, &usize)| match data_type {
+            Type::Unknown => table.columns[index].data_type,
+            _ => data_type,
+        };
+        let types: Vec<_> = query
+            .get_column_types()
+            .into_iter()
+            .zip(&builder.column_indexes)
+            .map(select_type)
+            .collect();
+        let (query, id) = (self.coerce_columns(query, &types)?, self.allocate_source_id());
+        let row = builder
+            .build_row(self, query.get_column_references(id).into_iter().map(Some).collect())?;
+        Ok(InsertSource::Query { id, query, row })
+    }
+
+    fn bind_conflict_target(
+        &mut self,
+        table: &Table,
+        target: Option<&ConflictTarget>,
+    ) -> SqlResult<Inference> {
+        match target {
+            None => Ok(Inference::Any),
+            Some(ConflictTarget::Index { keys, predicate }) => {
+                self.set_clause(Clause::IndexExpression);
+                let keys = self.bind_exprs(keys)?;
+                Ok(Inference::Keys {
+                    keys,
+                    predicate: self.bind_filter(predicate.as_ref(), Clause::Check)?,
+                })
+            }
+            Some(ConflictTarget::Constraint(name)) => {
+                let index = table
+                    .indexes
+                    .iter()
+                    .find(|index| index.constraint.is_some() && index.name == *name);
+                let mut other_names = table
+                    .checks
+                    .iter()
+                    .map(|check| &check.name)
+                    .chain(table.foreign_keys.iter().map(|key| &key.name));
+                match index {
+                    Some(index) => Ok(Inference::Index(index.id)),
+                    None if other_names.any(|other| other == name) => Err(sql_error!(
+                        WRONG_OBJECT_TYPE,
+                        "constraint in ON CONFLICT clause has no associated index"
+                    )),
+                    None => Err(sql_error!(
+                        UNDEFINED_OBJECT,
+                        "constraint \"{name}\" for table \"{}\" does not exist",
+                        table.name
+                    )),
+                }
+            }
+        }
+    }
+
+    fn bind_conflict_update(
+        &mut self,
+        table: &Table,
+        assignments: &[ast::Assignment],
+        filter: Option<&ast::Expr>,
+    ) -> SqlResult<ConflictUpdate> {
+        self.add_namespace(Range::from_table(table, "excluded", SourceId::EXCLUDED).into())?;
+        let assignments = self.bind_assignments(table, assignments)?;
+        let filter = self.bind_filter(filter, Clause::Where)?;
+        self.get_scope_mut().namespaces.pop();
+        Ok(ConflictUpdate { assignments, filter })
+    }
+}
+
+impl<'a> RowBuilder<'a> {
+    fn new(table: &'a Table, insert: &ast::Insert) -> SqlResult<Self> {
+        let mut column_indexes = Vec::new();
+        for column in &insert.columns {
+            let index = resolve_target_column(table, column)?;
+            if column_indexes.contains(&index) {
+                let error = sql_error!(
+                    DUPLICATE_COLUMN,
+                    "column \"{}\" specified more than once",
+                    column.name
+                );
+                return Err(error).locate(column.position);
+            }
+            column_indexes.push(index);
+        }
+        if insert.columns.is_empty() {
+            column_indexes.extend(0..table.columns.len());
+        }
+        Ok(Self {
+            table,
+            column_indexes,
+            overriding: insert.overriding,
+            defaults: vec![None; table.columns.len()],
+        })
+    }
+
+    fn check_value_count(&self, value_count: usize, insert: &ast::Insert) -> SqlResult<()> {
+        if value_count > self.column_indexes.len() {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "INSERT has more expressions than target columns"
+            ));
+        }
+        if value_count < insert.columns.len() {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "INSERT has more target columns than expressions"
+            ));
+        }
+        Ok(())
+    }
+
+    /// In `values`, `None` is `DEFAULT`.
+    fn build_row(
+        &mut self,
+        binder: &mut Binder,
+        values: Vec<Option<Expr>>,
+    ) -> SqlResult<Vec<Expr>> {
+        binder.count_nodes(self.table.columns.len())?;
+        let mut row = vec![None; self.table.columns.len()];
+        for (value, &index) in values.into_iter().zip(&self.column_indexes) {
+            let Some(value) = value else { continue };
+            let column = &self.table.columns[index];
+            let value = binder.coerce_to_column(value, column)?;
+            let is_identity = matches!(column.default, Some(ColumnDefault::Identity { .. }));
+            match self.overriding.filter(|_| is_identity) {
+                Some(Overriding::UserValue) => {}
+                None if is_generated_always(column) => {
+                    return Err(sql_error!(
+                        GENERATED_ALWAYS,
+                        "cannot insert a non-DEFAULT value into column \"{}\"",
+                        column.name
+                    ));
+                }
+                _ => row[index] = Some(value),
+            }
+        }
+        let fill = |((value, default), column): ((Option<Expr>, &mut Option<Expr>), _)| match (
+            value, &default,
+        ) {
+            (Some(value), _) => Ok(value),
+            (None, Some(default)) => Ok(default.clone()),
+            (None, None) => Ok(default.insert(binder.bind_default(column)?).clone()),
+        };
+        row.into_iter().zip(&mut self.defaults).zip(&self.table.columns).map(fill).collect()
+    }
+}
+
+/// What an `ON CONFLICT` clause says about the unique indexes that it applies to.
+enum Inference {
+    Any,
+    Index(Oid),
+    Keys { keys: Vec<Expr>, predicate: Option<Expr> },
+}
+
+impl Inference {
+    fn find_arbiters(&self, unique_keys: &[UniqueKey]) -> SqlResult<Vec<Oid>> {
+        let arbiter_ids: Vec<_> =
+            unique_keys.iter().filter(|key| self.matches(key)).map(|key| key.index_id).collect();
+        if arbiter_ids.is_empty() && !matches!(self, Self::Any) {
+            return Err(sql_error!(
+                INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+            ));
+        }
+        Ok(arbiter_ids)
+    }
+
+    fn matches(&self, index: &UniqueKey) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Index(id) => index.index_id == *id,
+            Self::Keys { keys, predicate } => {
+                let is_subset =
+                    |left: &[Expr], right: &[Expr]| left.iter().all(|key| right.contains(key));
+                let conjuncts: Vec<_> = predicate.iter().flat_map(Expr::get_conjuncts).collect();
+                is_subset(keys, &index.keys)
+                    && is_subset(&index.keys, keys)
+                    && index
+                        .predicate
+                        .iter()
+                        .flat_map(Expr::get_conjuncts)
+                        .all(|required| conjuncts.contains(&required))
+            }
+        }
+    }
+}

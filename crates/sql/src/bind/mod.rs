@@ -1,0 +1,213 @@
+//! The binder, which turns a syntax tree into a typed tree by PostgreSQL's rules.
+
+mod aggregate;
+mod call;
+mod coercion;
+mod common_table;
+mod comparison;
+mod expression;
+mod from;
+mod grouping;
+mod insert;
+mod modification;
+mod naming;
+mod parameters;
+mod query;
+mod rewrite;
+mod scope;
+mod select;
+mod table;
+
+use std::collections::BTreeSet;
+
+use celldb_sql_parser::ast::{self, Position};
+use celldb_sql_types::{SqlResult, Type, sql_error};
+
+use common_table::VisibleTable;
+pub(crate) use parameters::Parameters;
+pub(crate) use scope::Clause;
+use scope::Scope;
+
+use crate::catalog::{Catalog, ColumnId, Oid};
+use crate::tree::{Expr, SourceId, Statement, Step, StoredTable};
+
+/// Bounds the stack of every pass over the tree, SQLite's included. It exceeds the parser's limit
+/// because views add to the depth.
+const MAX_DEPTH: usize = 500;
+/// Bounds time and memory when views or `BETWEEN` repeat subtrees exponentially often.
+const MAX_NODE_COUNT: usize = 2_000_000;
+
+pub(crate) struct Binder<'a> {
+    catalog: &'a Catalog,
+    pub parameters: Parameters,
+    /// One for each enclosing query, innermost last.
+    scopes: Vec<Scope>,
+    /// The common tables that a name can refer to, innermost last.
+    visible_tables: Vec<VisibleTable>,
+    stored_tables: Vec<StoredTable>,
+    next_source_id: SourceId,
+    depth: usize,
+    node_count: usize,
+    /// The last column of each table that the view being bound can see.
+    last_column_ids: Vec<(Oid, ColumnId)>,
+    /// The number of enclosing expressions that may leave an operand unevaluated.
+    conditional_depth: usize,
+    pub findings: Findings,
+}
+
+/// What a statement turned out to use and do.
+#[derive(Debug, Default)]
+pub(crate) struct Findings {
+    pub usage: Usage,
+    pub locks_rows: bool,
+    /// A table has a partial or an expression index, whose use depends on the literals.
+    pub has_literal_sensitive_index: bool,
+    /// Calls on constants and parameters that may fail. PostgreSQL computes them while planning,
+    /// so it raises their errors even if no row needs their values.
+    pub eager_calls: Vec<Expr>,
+}
+
+/// The catalog objects that a statement names itself, without those behind views and defaults.
+#[derive(Debug, Default)]
+pub(crate) struct Usage {
+    /// Relations and enums.
+    pub object_ids: BTreeSet<Oid>,
+    pub table_columns: BTreeSet<(Oid, ColumnId)>,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(catalog: &'a Catalog, parameters: Parameters) -> Self {
+        Self {
+            catalog,
+            parameters,
+            scopes: Vec::new(),
+            visible_tables: Vec::new(),
+            stored_tables: Vec::new(),
+            next_source_id: SourceId::FIRST_ALLOCATED,
+            depth: 0,
+            node_count: 0,
+            last_column_ids: Vec::new(),
+            conditional_depth: 0,
+            findings: Findings::default(),
+        }
+    }
+
+    /// Binds a query, `INSERT`, `UPDATE` or `DELETE`.
+    pub fn bind_statement(&mut self, statement: &ast::Statement) -> SqlResult<Statement> {
+        let is_query = |statement: &ast::Statement| matches!(statement, ast::Statement::Query(_));
+        let common_tables = match get_with_clause(statement) {
+            Some(with) => {
+                let statements = with.tables.iter().map(|table| &table.statement);
+                let has_several_steps = !statements.chain([statement]).all(is_query);
+                self.bind_top_level_with(with, has_several_steps)?
+            }
+            None => Vec::new(),
+        };
+        let main = match statement {
+            ast::Statement::Query(query) => {
+                let query = self.bind_query_body(query, None)?;
+                Step::Query(self.resolve_unknown_columns(query)?)
+            }
+            _ => Step::Modification(Box::new(self.bind_modification(statement)?)),
+        };
+        let stored_tables = std::mem::take(&mut self.stored_tables);
+        Ok(Statement { common_tables, stored_tables, main })
+    }
+
+    fn allocate_source_id(&mut self) -> SourceId {
+        let id = self.next_source_id;
+        self.next_source_id = SourceId(id.0 + 1);
+        id
+    }
+
+    /// Runs `bind` one level deeper in the tree.
+    fn descend<T>(&mut self, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(sql_error!(
+                STATEMENT_TOO_COMPLEX,
+                "the statement and its views are nested more than {MAX_DEPTH} levels deep"
+            ));
+        }
+        self.count_nodes(1)?;
+        self.depth += 1;
+        let result = bind(self);
+        self.depth -= 1;
+        result
+    }
+
+    fn count_nodes(&mut self, node_count: usize) -> SqlResult<()> {
+        self.node_count += node_count;
+        if self.node_count > MAX_NODE_COUNT {
+            return Err(sql_error!(
+                STATEMENT_TOO_COMPLEX,
+                "the statement and its views have more than {MAX_NODE_COUNT} elements"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Runs `bind` on a definition from the catalog, which sees no name of the statement. The
+    /// positions in its errors would refer to another text, so they are removed.
+    fn bind_definition<T>(&mut self, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        use std::mem::take;
+        let outer = (
+            take(&mut self.scopes),
+            take(&mut self.visible_tables),
+            take(&mut self.findings.usage),
+            take(&mut self.last_column_ids),
+            self.conditional_depth,
+        );
+        self.conditional_depth += 1;
+        let result = bind(self);
+        (
+            self.scopes,
+            self.visible_tables,
+            self.findings.usage,
+            self.last_column_ids,
+            self.conditional_depth,
+        ) = outer;
+        result.map_err(|mut error| {
+            error.position = None;
+            error
+        })
+    }
+
+    fn record_type(&mut self, data_type: Type) {
+        if let Type::Enum(id) = data_type.get_element_type().unwrap_or(data_type) {
+            self.findings.usage.object_ids.insert(id);
+        }
+    }
+
+    /// Returns the name of `data_type` for an error message.
+    fn format_type(&self, data_type: Type) -> String {
+        match data_type {
+            Type::Enum(id) => self.catalog.find_enum(id).map(|user_enum| user_enum.name.clone()),
+            _ => None,
+        }
+        .unwrap_or_else(|| data_type.to_string())
+    }
+}
+
+fn get_with_clause(statement: &ast::Statement) -> Option<&ast::With> {
+    match statement {
+        ast::Statement::Query(query) => query.with.as_ref(),
+        ast::Statement::Insert(insert) => insert.with.as_ref(),
+        ast::Statement::Update(update) => update.with.as_ref(),
+        ast::Statement::Delete(delete) => delete.with.as_ref(),
+        _ => None,
+    }
+}
+
+trait Locate {
+    /// Gives an error `position`, unless it has a more precise one.
+    fn locate(self, position: Position) -> Self;
+}
+
+impl<T> Locate for SqlResult<T> {
+    fn locate(self, position: Position) -> Self {
+        self.map_err(|mut error| {
+            error.position = error.position.or(Some(position.0)).filter(|&index| index != 0);
+            error
+        })
+    }
+}

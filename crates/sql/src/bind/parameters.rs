@@ -1,0 +1,79 @@
+//! Inference of the types of `$n` parameters.
+//!
+//! As in PostgreSQL, an undeclared parameter takes the type that it is first cast to, and every
+//! later reference has that type from the start.
+
+use celldb_sql_types::{SqlResult, Type, sql_error};
+
+use crate::tree::{Expr, ExprKind};
+
+/// The default value rejects every parameter.
+#[derive(Debug, Default)]
+pub(crate) struct Parameters {
+    is_allowed: bool,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    data_type: Type,
+    /// The references that were bound before the type was known, and have not been cast.
+    untyped_count: usize,
+}
+
+impl Entry {
+    fn new(data_type: Type) -> Self {
+        Self { data_type, untyped_count: 0 }
+    }
+}
+
+impl Parameters {
+    /// `declared_types` may be too short, and [`Type::Unknown`] declares nothing.
+    pub fn new(declared_types: &[Type]) -> Self {
+        Self { is_allowed: true, entries: declared_types.iter().copied().map(Entry::new).collect() }
+    }
+
+    pub(super) fn bind_reference(&mut self, number: u16) -> SqlResult<Expr> {
+        let index = usize::from(number).checked_sub(1).filter(|_| self.is_allowed);
+        let index = index
+            .ok_or_else(|| sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${number}"))?;
+        if index >= self.entries.len() {
+            self.entries.resize(index + 1, Entry::new(Type::Unknown));
+        }
+        let entry = &mut self.entries[index];
+        entry.untyped_count += usize::from(entry.data_type == Type::Unknown);
+        Ok(Expr::new(ExprKind::Parameter(index), entry.data_type))
+    }
+
+    /// Casts an untyped reference to `data_type`.
+    pub(super) fn infer_type(&mut self, index: usize, data_type: Type) -> SqlResult<Expr> {
+        let entry = &mut self.entries[index];
+        if entry.data_type != Type::Unknown && entry.data_type != data_type {
+            let number = index + 1;
+            return Err(sql_error!(
+                AMBIGUOUS_PARAMETER,
+                "inconsistent types deduced for parameter ${number}"
+            )
+            .with_detail(format!("{} versus {data_type}", entry.data_type)));
+        }
+        *entry = Entry { data_type, untyped_count: entry.untyped_count.saturating_sub(1) };
+        Ok(Expr::new(ExprKind::Parameter(index), data_type))
+    }
+
+    /// Returns the types of all parameters, once the whole statement is bound.
+    pub fn get_types(&self) -> SqlResult<Vec<Type>> {
+        let get_type = |(number, entry): (usize, &Entry)| {
+            let message = || format!("could not determine data type of parameter ${number}");
+            match entry {
+                Entry { data_type: Type::Unknown, .. } => {
+                    Err(sql_error!(INDETERMINATE_DATATYPE, "{}", message()))
+                }
+                Entry { untyped_count: 1.., .. } => {
+                    Err(sql_error!(AMBIGUOUS_PARAMETER, "{}", message()))
+                }
+                Entry { data_type, .. } => Ok(*data_type),
+            }
+        };
+        (1..).zip(&self.entries).map(get_type).collect()
+    }
+}

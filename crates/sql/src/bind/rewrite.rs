@@ -1,0 +1,305 @@
+//! Rewrites of what SQLite lacks into nested queries that it can run.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::SetOperator;
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_function};
+
+use super::Binder;
+use super::call::{create_internal_call, create_record, get_types};
+use super::expression::{
+    check_no_set_call, create_scalar_subquery, get_array_type, get_declared_columns,
+};
+use crate::routine::{Callee, Routine, internal};
+use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
+use crate::tree::{
+    Aggregate, AggregateFunction, Comparison, Expr, ExprKind, Field, FromItem, Grouping, Query,
+    QueryBody, Select, SortKey, SourceId, TableCall, Window,
+};
+
+pub(super) fn check_function_width(callee: &Callee) -> SqlResult<()> {
+    if callee.result_types.len() > MAX_FUNCTION_COLUMN_COUNT {
+        return Err(SqlError::unsupported(format!(
+            "a function, lateral subquery or data-modifying WITH statement with more than \
+             {MAX_FUNCTION_COLUMN_COUNT} columns"
+        )));
+    }
+    Ok(())
+}
+
+pub(super) fn create_function_item(
+    id: SourceId,
+    callee: Callee,
+    arguments: Vec<Expr>,
+    is_inner_loop: bool,
+) -> SqlResult<FromItem> {
+    check_function_width(&callee)?;
+    let arguments = create_internal_call(&internal::ROW, arguments, Type::Record);
+    Ok(FromItem::Function {
+        id,
+        call: TableCall { callee: Rc::new(callee), arguments, is_inner_loop },
+    })
+}
+
+fn get_function_columns(id: SourceId, callee: &Callee) -> Vec<Expr> {
+    let types = callee.result_types.iter().enumerate();
+    types
+        .map(|(index, &data_type)| Expr::from_column(id, Field::Output(index), data_type, true))
+        .collect()
+}
+
+fn create_row_number(partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Expr {
+    let function = AggregateFunction::Native { name: "row_number", is_distinct: false };
+    let window = Some(Window { partition_by, order_by, frame: None });
+    let call = Aggregate { function, arguments: Vec::new(), filter: None, window };
+    Expr::new(ExprKind::Aggregate(Box::new(call)), Type::Int8)
+}
+
+fn is_volatile_call(expr: &Expr) -> bool {
+    expr.get_callee().is_some_and(|callee| callee.volatility == Volatility::Volatile)
+}
+
+/// A query that is being divided in two. `outer` reads the outputs of `inner`.
+struct Split {
+    id: SourceId,
+    inner: Select,
+    outer: Select,
+}
+
+impl Split {
+    /// Replaces the largest parts of `expr` that contain no node for which `stays_outside` holds
+    /// with outputs of the inner query.
+    fn move_inside(
+        id: SourceId,
+        inner_outputs: &mut Vec<Expr>,
+        expr: &mut Expr,
+        stays_outside: fn(&Expr) -> bool,
+    ) {
+        if !matches!(expr.kind, ExprKind::Aggregate(_)) && expr.contains(&stays_outside) {
+            for operand in expr.get_operands_mut() {
+                Self::move_inside(id, inner_outputs, operand, stays_outside);
+            }
+        } else if expr.is_row_dependent() {
+            let (data_type, type_modifier, is_nullable) =
+                (expr.data_type, expr.type_modifier, expr.is_nullable());
+            let index =
+                inner_outputs.iter().position(|output| output == expr).unwrap_or_else(|| {
+                    inner_outputs.push(expr.take());
+                    inner_outputs.len() - 1
+                });
+            *expr = Expr::from_column(id, Field::Output(index), data_type, is_nullable)
+                .with_type_modifier(type_modifier);
+        }
+    }
+
+    fn join(self) -> Select {
+        let query = Box::new(Query::from_select(self.inner));
+        Select { from: vec![FromItem::Subquery { id: self.id, query }], ..self.outer }
+    }
+}
+
+impl Binder<'_> {
+    /// Applies `DISTINCT ON (distinct_keys)` and row `locks` to `select`, and moves the calls whose
+    /// time of evaluation matters.
+    pub(super) fn rewrite_select(
+        &mut self,
+        select: Select,
+        distinct_keys: Vec<Expr>,
+        locks: Vec<Expr>,
+    ) -> SqlResult<Select> {
+        let has_call = |is_call: fn(&Expr) -> bool| {
+            select.get_projection().any(|expr| expr.contains(&is_call))
+        };
+        let is_sorted_before_evaluation = !select.order_by.is_empty()
+            && !select.is_distinct
+            && !select.order_by.iter().any(|key| key.expr.is_volatile());
+        if !distinct_keys.is_empty() {
+            check_no_set_call(
+                select.get_projection().chain(&distinct_keys),
+                "a query with DISTINCT ON",
+            )?;
+            Ok(self.rewrite_distinct_on(select, distinct_keys))
+        } else if has_call(Expr::is_set_call) {
+            self.rewrite_set_calls(select)
+        } else if !locks.is_empty() || (is_sorted_before_evaluation && has_call(is_volatile_call)) {
+            Ok(self.evaluate_after_sort(select, locks))
+        } else {
+            Ok(select)
+        }
+    }
+
+    /// Moves `FROM`, `WHERE`, grouping and as much as possible of the projection to an inner query.
+    fn split(&mut self, mut outer: Select, stays_outside: fn(&Expr) -> bool) -> Split {
+        let (id, from) = (self.allocate_source_id(), std::mem::take(&mut outer.from));
+        let mut inner = Select {
+            from,
+            filter: outer.filter.take(),
+            grouping: outer.grouping.take(),
+            ..Select::default()
+        };
+        for expr in outer.get_projection_mut() {
+            Split::move_inside(id, &mut inner.outputs, expr, stays_outside);
+        }
+        Split { id, inner, outer }
+    }
+
+    /// Takes `locks` and calls volatile functions in sorted order, and only until the limit.
+    fn evaluate_after_sort(&mut self, mut select: Select, locks: Vec<Expr>) -> Select {
+        let (order_by, output_count) = (std::mem::take(&mut select.order_by), select.outputs.len());
+        select.outputs.extend(locks);
+        let mut split = self.split(select, is_volatile_call);
+        split.outer.filter = Expr::from_conjuncts(split.outer.outputs.split_off(output_count));
+        (split.inner.order_by, split.inner.is_barrier) = (order_by, true);
+        split.join()
+    }
+
+    /// Numbers the rows that have equal `keys` in sorted order, and keeps the first of each.
+    fn rewrite_distinct_on(&mut self, mut select: Select, keys: Vec<Expr>) -> Select {
+        let output_count = select.outputs.len();
+        select.outputs.extend(keys);
+        let mut numbered = self.split(select, |_| false).join();
+        let keys = numbered.outputs.split_off(output_count);
+        let order_by =
+            numbered.order_by.iter().filter(|key| !keys.contains(&key.expr)).cloned().collect();
+        numbered.outputs.push(create_row_number(keys, order_by));
+        let mut first_rows = self.split(numbered, |_| false).join();
+        let row_number = first_rows.outputs.pop();
+        first_rows.filter = row_number
+            .map(|number| Expr::from_comparison(Comparison::Equal, number, Expr::from_integer(1)));
+        first_rows
+    }
+
+    /// Joins the rows of the set-returning calls in the projection to the query.
+    fn rewrite_set_calls(&mut self, mut select: Select) -> SqlResult<Select> {
+        let is_sorted_first = !select.is_distinct
+            && !select.order_by.iter().any(|key| key.expr.contains(&Expr::is_set_call));
+        let order_by =
+            if is_sorted_first { std::mem::take(&mut select.order_by) } else { Vec::new() };
+        let mut split = self.split(select, |node| node.is_set_call() || is_volatile_call(node));
+        (split.inner.is_barrier, split.inner.order_by) = (!order_by.is_empty(), order_by);
+        let mut select = split.join();
+        // Each round expands the calls whose arguments contain no further call.
+        loop {
+            let mut calls = Vec::new();
+            select.get_projection().for_each(|expr| find_innermost_set_calls(expr, &mut calls));
+            if calls.is_empty() {
+                return Ok(select);
+            }
+            let (item, results) = self.create_lockstep_item(&calls)?;
+            select.from.push(item);
+            select.get_projection_mut().for_each(|expr| replace_calls(expr, &calls, &results));
+        }
+    }
+
+    /// Returns a `FROM` item that runs `calls` side by side, and the expression for each result.
+    fn create_lockstep_item(&mut self, calls: &[Expr]) -> SqlResult<(FromItem, Vec<Expr>)> {
+        let id = self.allocate_source_id();
+        let mut invocations: Vec<_> = calls
+            .iter()
+            .filter_map(|call| {
+                Some((
+                    call.get_callee()?.clone(),
+                    call.get_operands().into_iter().cloned().collect(),
+                ))
+            })
+            .collect();
+        if calls.len() == 1
+            && let Some((callee, arguments)) = invocations.pop()
+        {
+            let result = create_set_result(&callee, get_function_columns(id, &callee));
+            return Ok((create_function_item(id, callee, arguments, true)?, vec![result]));
+        }
+        let mut arrays = Vec::new();
+        for (callee, arguments) in invocations {
+            let query = self.select_from_function(callee.clone(), arguments)?;
+            arrays.push(self.collect_array(query, |columns| create_set_result(&callee, columns))?);
+        }
+        let callee =
+            Callee::from_builtin(&internal::UNNEST_ARRAYS, get_types(&arrays), get_types(calls));
+        let results = get_function_columns(id, &callee);
+        Ok((create_function_item(id, callee, arrays, true)?, results))
+    }
+
+    /// Returns `SELECT * FROM callee(arguments)`.
+    pub(super) fn select_from_function(
+        &mut self,
+        callee: Callee,
+        arguments: Vec<Expr>,
+    ) -> SqlResult<Query> {
+        let id = self.allocate_source_id();
+        let outputs = get_function_columns(id, &callee);
+        let from = vec![create_function_item(id, callee, arguments, false)?];
+        Ok(Query::from_select(Select { outputs, from, ..Select::default() }))
+    }
+
+    /// Returns an array with one element for each row of `query`, in the order of the rows.
+    pub(super) fn collect_array(
+        &mut self,
+        query: Query,
+        create_element: impl FnOnce(Vec<Expr>) -> Expr,
+    ) -> SqlResult<Expr> {
+        let mut select = Select::from_subquery(self.allocate_source_id(), query);
+        let element = create_element(select.outputs);
+        let array_type = get_array_type(element.data_type)?;
+        let callee = Callee::from_resolved(
+            Routine::Function,
+            resolve_function("array_agg", &[element.data_type])?,
+        );
+        let function = AggregateFunction::Custom(Rc::new(callee));
+        let call = Aggregate { function, arguments: vec![element], filter: None, window: None };
+        select.outputs = vec![Expr::new(ExprKind::Aggregate(Box::new(call)), array_type)];
+        select.grouping = Some(Grouping::default());
+        let empty_array = Expr::from_constant(Value::Array(Vec::new()), array_type);
+        let operands = vec![create_scalar_subquery(Query::from_select(select)), empty_array];
+        Ok(Expr::new(ExprKind::Coalesce(operands), array_type))
+    }
+
+    /// Implements `INTERSECT ALL` and `EXCEPT ALL`: numbering equal rows makes them distinct.
+    pub(super) fn combine_multisets(
+        &mut self,
+        operator: SetOperator,
+        left: Query,
+        right: Query,
+    ) -> Query {
+        let operands = [left, right].map(|operand| {
+            let mut select = Select::from_subquery(self.allocate_source_id(), operand);
+            select.outputs.push(create_row_number(select.outputs.clone(), Vec::new()));
+            Query::from_select(select)
+        });
+        let columns = operands[0].columns.clone();
+        let body = QueryBody::SetOperation { operator, is_all: false, operands: operands.into() };
+        let mut select = Select::from_subquery(
+            self.allocate_source_id(),
+            Query { common_tables: Vec::new(), body, columns },
+        );
+        select.outputs.pop();
+        Query::from_select(select)
+    }
+}
+
+/// Returns the value that a set-returning call has in a select list.
+fn create_set_result(callee: &Callee, mut columns: Vec<Expr>) -> Expr {
+    if columns.len() == 1 {
+        return columns.swap_remove(0);
+    }
+    create_record(get_declared_columns(callee).iter().map(|&(name, _)| name).zip(columns))
+}
+
+fn find_innermost_set_calls(expr: &Expr, calls: &mut Vec<Expr>) {
+    let operands = expr.get_operands();
+    if !expr.is_set_call() || operands.iter().any(|operand| operand.contains(&Expr::is_set_call)) {
+        operands.into_iter().for_each(|operand| find_innermost_set_calls(operand, calls));
+    } else if !calls.contains(expr) {
+        calls.push(expr.clone());
+    }
+}
+
+fn replace_calls(expr: &mut Expr, calls: &[Expr], results: &[Expr]) {
+    match calls.iter().position(|call| call == expr) {
+        Some(index) => *expr = results[index].clone(),
+        None => expr
+            .get_operands_mut()
+            .into_iter()
+            .for_each(|operand| replace_calls(operand, calls, results)),
+    }
+}

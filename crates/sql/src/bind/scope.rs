@@ -1,0 +1,320 @@
+//! The names that an expression can see, and their resolution.
+
+use celldb_sql_parser::ast::{self, QualifiedName};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+
+use super::Binder;
+use super::call::create_record;
+use crate::catalog::{ColumnId, Oid, Table, USER_SCHEMA};
+use crate::tree::{Expr, ExprKind, Field, SourceId};
+
+/// The part of a statement that an expression is in, which decides what it may contain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Clause {
+    /// The select list, `ORDER BY` and `DISTINCT ON`.
+    Projection,
+    Where,
+    JoinCondition,
+    FromFunction,
+    GroupBy,
+    Having,
+    Limit,
+    Offset,
+    Values,
+    Update,
+    Returning,
+    /// A check constraint or an index predicate.
+    Check,
+    IndexExpression,
+    /// Any other expression in the definition of a table.
+    Definition,
+}
+
+impl Clause {
+    pub(super) fn get_name(self) -> &'static str {
+        match self {
+            Self::Projection => "SELECT",
+            Self::Where => "WHERE",
+            Self::JoinCondition => "JOIN conditions",
+            Self::FromFunction => "functions in FROM",
+            Self::GroupBy => "GROUP BY",
+            Self::Having => "HAVING",
+            Self::Limit => "LIMIT",
+            Self::Offset => "OFFSET",
+            Self::Values => "VALUES",
+            Self::Update => "UPDATE",
+            Self::Returning => "RETURNING",
+            Self::Check => "check constraints or index predicates",
+            Self::IndexExpression => "index expressions",
+            Self::Definition => "the definition of a table",
+        }
+    }
+
+    pub(super) fn is_in_definition(self) -> bool {
+        matches!(self, Self::Check | Self::IndexExpression | Self::Definition)
+    }
+}
+
+/// The state of one query level.
+pub(super) struct Scope {
+    /// One for each `FROM` item that is visible.
+    pub namespaces: Vec<Namespace>,
+    /// All sources of this level, visible or not.
+    pub source_ids: Vec<SourceId>,
+    pub clause: Clause,
+    pub windows: Vec<(String, ast::Window)>,
+}
+
+/// The names that one `FROM` item, which may be a join, provides.
+#[derive(Clone, Default)]
+pub(super) struct Namespace {
+    pub ranges: Vec<Range>,
+    /// What an unqualified name or `*` can refer to.
+    pub columns: Vec<NamedColumn>,
+}
+
+/// A table, subquery or function in `FROM`.
+#[derive(Clone)]
+pub(super) struct Range {
+    pub name: String,
+    pub source: SourceId,
+    pub kind: RangeKind,
+    pub columns: Vec<NamedColumn>,
+    /// The range is on the nullable side of an outer join.
+    pub is_nullable: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RangeKind {
+    Table(Oid),
+    /// A subquery or a view.
+    Subquery,
+    /// A function with one column, for which the name of the range also stands.
+    ScalarFunction,
+    /// A common table, a system relation or a function with several columns.
+    Derived,
+}
+
+#[derive(Clone)]
+pub(super) struct NamedColumn {
+    pub name: String,
+    pub expr: Expr,
+    /// The table column whose values these are.
+    pub origin: Option<(Oid, ColumnId)>,
+}
+
+impl Range {
+    pub fn from_table(table: &Table, name: &str, source: SourceId) -> Self {
+        let columns = table.columns.iter().enumerate().map(|(index, column)| NamedColumn {
+            name: column.name.clone(),
+            expr: Expr::from_table_column(source, table, index),
+            origin: Some((table.id, column.id)),
+        });
+        let (name, kind) = (name.to_owned(), RangeKind::Table(table.id));
+        Self { name, source, kind, columns: columns.collect(), is_nullable: false }
+    }
+
+    pub fn get_rowid(&self) -> Expr {
+        Expr::from_column(self.source, Field::Rowid, Type::Int8, self.is_nullable)
+    }
+}
+
+impl From<Range> for Namespace {
+    fn from(range: Range) -> Self {
+        Self { columns: range.columns.clone(), ranges: vec![range] }
+    }
+}
+
+impl Namespace {
+    pub fn mark_nullable(&mut self) {
+        fn mark_columns(expr: &mut Expr) {
+            if let ExprKind::Column(column) = &mut expr.kind {
+                column.is_nullable = true;
+            }
+            expr.get_operands_mut().into_iter().for_each(mark_columns);
+        }
+        self.ranges.iter_mut().for_each(|range| range.is_nullable = true);
+        let range_columns = self.ranges.iter_mut().flat_map(|range| &mut range.columns);
+        range_columns.chain(&mut self.columns).for_each(|column| mark_columns(&mut column.expr));
+    }
+}
+
+impl Scope {
+    pub fn get_ranges(&self) -> impl Iterator<Item = &Range> {
+        self.namespaces.iter().flat_map(|namespace| &namespace.ranges)
+    }
+
+    pub fn get_columns(&self) -> impl Iterator<Item = &NamedColumn> {
+        self.namespaces.iter().flat_map(|namespace| &namespace.columns)
+    }
+}
+
+/// Returns the only column called `name`.
+pub(super) fn find_column<'a>(
+    columns: impl Iterator<Item = &'a NamedColumn>,
+    name: &str,
+) -> SqlResult<Option<&'a NamedColumn>> {
+    let mut matches = columns.filter(|column| column.name == name);
+    match (matches.next(), matches.next()) {
+        (column, None) => Ok(column),
+        _ => Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")),
+    }
+}
+
+impl Binder<'_> {
+    /// Runs `bind` in a new query level.
+    pub(super) fn enter_scope<T>(
+        &mut self,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let (namespaces, source_ids, windows) = Default::default();
+        self.scopes.push(Scope { namespaces, source_ids, clause, windows });
+        let result = bind(self);
+        self.scopes.pop();
+        result
+    }
+
+    pub(super) fn get_scope(&self) -> &Scope {
+        self.scopes.last().expect("expressions are bound inside a scope")
+    }
+
+    pub(super) fn get_scope_mut(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("expressions are bound inside a scope")
+    }
+
+    pub(super) fn set_clause(&mut self, clause: Clause) {
+        self.get_scope_mut().clause = clause;
+    }
+
+    /// Runs `bind` while the current level provides only `namespaces`.
+    pub(super) fn restrict_scope<T>(
+        &mut self,
+        namespaces: Vec<Namespace>,
+        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let hidden = std::mem::replace(&mut self.get_scope_mut().namespaces, namespaces);
+        let result = bind(self);
+        self.get_scope_mut().namespaces = hidden;
+        result
+    }
+
+    pub(super) fn add_namespace(&mut self, namespace: Namespace) -> SqlResult<()> {
+        let scope = self.get_scope_mut();
+        check_distinct_names(scope.get_ranges(), &namespace)?;
+        scope.source_ids.extend(namespace.ranges.iter().map(|range| range.source));
+        scope.namespaces.push(namespace);
+        Ok(())
+    }
+
+    pub(super) fn find_range(&self, name: &QualifiedName) -> Option<&Range> {
+        let is_known_schema =
+            |schema| [USER_SCHEMA, "pg_catalog", "information_schema"].contains(&schema);
+        let mut ranges = self.scopes.iter().rev().flat_map(Scope::get_ranges);
+        let range = ranges.find(|range| range.name == name.name);
+        range.filter(|_| name.schema.as_deref().is_none_or(is_known_schema))
+    }
+
+    fn resolve_range(&self, name: &QualifiedName) -> SqlResult<&Range> {
+        self.find_range(name).ok_or_else(|| {
+            if self.get_scope().clause == Clause::Returning && ["old", "new"].contains(&&*name.name)
+            {
+                return SqlError::unsupported("OLD or NEW in RETURNING");
+            }
+            sql_error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{}\"", name.name)
+        })
+    }
+
+    /// Returns the column that an unqualified name refers to, in the innermost level that has one.
+    pub(super) fn find_visible_column(&self, name: &str) -> SqlResult<Option<&NamedColumn>> {
+        let find_in_scope = |scope| find_column(Scope::get_columns(scope), name).transpose();
+        self.scopes.iter().rev().find_map(find_in_scope).transpose()
+    }
+
+    pub(super) fn bind_column(
+        &mut self,
+        table: Option<&QualifiedName>,
+        name: &str,
+    ) -> SqlResult<NamedColumn> {
+        let column = match table {
+            Some(table) => find_column(self.resolve_range(table)?.columns.iter(), name)?,
+            None => self.find_visible_column(name)?,
+        };
+        if let Some(column) = column.cloned() {
+            self.findings.usage.table_columns.extend(column.origin);
+            return Ok(column);
+        }
+        let range_name = QualifiedName::new(name);
+        match table {
+            None if self.find_range(&range_name).is_some() => {
+                let expr = self.bind_whole_row(&range_name)?;
+                Ok(NamedColumn { name: range_name.name, expr, origin: None })
+            }
+            _ if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(&name) => {
+                Err(SqlError::unsupported(format!("the system column {name}")))
+            }
+            None => Err(sql_error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")),
+            Some(table) => {
+                Err(sql_error!(UNDEFINED_COLUMN, "column {}.{name} does not exist", table.name))
+            }
+        }
+    }
+
+    pub(super) fn bind_whole_row(&mut self, name: &QualifiedName) -> SqlResult<Expr> {
+        let range = self.resolve_range(name)?.clone();
+        self.count_nodes(range.columns.len())?;
+        self.findings
+            .usage
+            .table_columns
+            .extend(range.columns.iter().filter_map(|column| column.origin));
+        let fields = range.columns.iter().map(|column| (column.name.as_str(), column.expr.clone()));
+        match range.kind {
+            RangeKind::ScalarFunction => Ok(range.columns[0].expr.clone()),
+            _ if !range.is_nullable => Ok(create_record(fields)),
+            RangeKind::Table(_) => {
+                let is_missing =
+                    Expr::from_condition(ExprKind::IsNull(Box::new(range.get_rowid())));
+                let branches = vec![(is_missing, Expr::from_constant(Value::Null, Type::Record))];
+                let otherwise = Box::new(create_record(fields));
+                Ok(Expr::new(ExprKind::Case { operand: None, branches, otherwise }, Type::Record))
+            }
+            _ => Err(SqlError::unsupported("a whole-row reference to an outer-joined subquery")),
+        }
+    }
+
+    pub(super) fn expand_star(
+        &mut self,
+        table: Option<&QualifiedName>,
+    ) -> SqlResult<Vec<NamedColumn>> {
+        let scope = self.get_scope();
+        let columns: Vec<_> = match table {
+            Some(table) => self.resolve_range(table)?.columns.clone(),
+            None if scope.namespaces.is_empty() => {
+                return Err(sql_error!(
+                    SYNTAX_ERROR,
+                    "SELECT * with no tables specified is not valid"
+                ));
+            }
+            None => scope.get_columns().cloned().collect(),
+        };
+        self.findings.usage.table_columns.extend(columns.iter().filter_map(|column| column.origin));
+        self.count_nodes(columns.len())?;
+        Ok(columns)
+    }
+}
+
+/// Checks that no range of `namespace` has the name of one of `ranges`.
+pub(super) fn check_distinct_names<'a>(
+    mut ranges: impl Iterator<Item = &'a Range>,
+    namespace: &Namespace,
+) -> SqlResult<()> {
+    let is_duplicate = |range: &&Range| {
+        !range.name.is_empty() && namespace.ranges.iter().any(|other| other.name == range.name)
+    };
+    match ranges.find(is_duplicate) {
+        Some(Range { name, .. }) => {
+            Err(sql_error!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once"))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,308 @@
+//! Binding of `SELECT`. Clauses are bound in PostgreSQL's order, which decides the types of
+//! parameters and which error is reported.
+
+use celldb_sql_parser::ast::{
+    self, Distinct, ExprKind as Syntax, Literal, LockStrength, SelectItem,
+};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+
+use super::aggregate::create_sort_key;
+use super::coercion::check_comparable;
+use super::naming::get_column_name;
+use super::scope::{NamedColumn, Range, RangeKind, find_column};
+use super::{Binder, Clause, Locate};
+use crate::routine::{Callee, internal};
+use crate::tree::{Expr, ExprKind, Grouping, Query, Select, SortKey};
+use crate::{LockMode, ResultColumn};
+
+/// PostgreSQL's limit, which is below SQLite's.
+const MAX_OUTPUT_COUNT: usize = 1664;
+
+impl Binder<'_> {
+    /// Binds `syntax` with the trailing clauses of `query`, in a scope that the caller has entered.
+    pub(super) fn bind_select(
+        &mut self,
+        syntax: &ast::Select,
+        query: &ast::Query,
+    ) -> SqlResult<Query> {
+        let mut select = Select { from: self.bind_from(&syntax.from)?, ..Select::default() };
+        self.define_windows(&syntax.windows)?;
+        let mut columns;
+        (select.outputs, columns) = self.bind_outputs(&syntax.items, Clause::Projection)?;
+        select.filter = self.bind_filter(syntax.filter.as_ref(), Clause::Where)?;
+        let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
+        select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
+        let keys =
+            self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
+        let distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
+        self.bind_limits(&mut select, query)?;
+        let has_aggregate = select
+            .get_projection()
+            .chain(&distinct_keys)
+            .any(|expr| expr.contains(&Expr::is_aggregate));
+        if has_aggregate || !keys.is_empty() || having.is_some() {
+            let grouping = Grouping { keys, having };
+            self.check_grouping(&grouping, select.get_projection().chain(&distinct_keys))?;
+            select.grouping = Some(grouping);
+        }
+        let locks = self.bind_locking(&query.locking, &select, &syntax.distinct)?;
+        for (column, output) in columns.iter_mut().zip(&select.outputs) {
+            column.data_type = output.data_type;
+        }
+        Ok(Query {
+            columns,
+            ..Query::from_select(self.rewrite_select(select, distinct_keys, locks)?)
+        })
+    }
+
+    pub(super) fn bind_filter(
+        &mut self,
+        filter: Option<&ast::Expr>,
+        clause: Clause,
+    ) -> SqlResult<Option<Expr>> {
+        self.set_clause(clause);
+        filter.map(|filter| self.bind_condition(filter, clause.get_name())).transpose()
+    }
+
+    /// Binds a select list or `RETURNING`.
+    pub(super) fn bind_outputs(
+        &mut self,
+        items: &[SelectItem],
+        clause: Clause,
+    ) -> SqlResult<(Vec<Expr>, Vec<ResultColumn>)> {
+        self.set_clause(clause);
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                SelectItem::Star { table, position } => {
+                    outputs.extend(self.expand_star(table.as_ref()).locate(*position)?);
+                }
+                SelectItem::Expr { expr, alias } => {
+                    outputs.push(self.bind_output(expr, alias.as_deref())?)
+                }
+            }
+        }
+        if outputs.len() > MAX_OUTPUT_COUNT {
+            return Err(sql_error!(
+                TOO_MANY_COLUMNS,
+                "target lists can have at most {MAX_OUTPUT_COUNT} entries"
+            ));
+        }
+        let describe = |NamedColumn { name, expr, origin }| {
+            let (table_oid, column_number) = origin.unwrap_or_default();
+            let column =
+                ResultColumn { table_oid, column_number, ..ResultColumn::new(&name, &expr) };
+            (expr, column)
+        };
+        Ok(outputs.into_iter().map(describe).unzip())
+    }
+
+    fn bind_output(&mut self, syntax: &ast::Expr, alias: Option<&str>) -> SqlResult<NamedColumn> {
+        let (expr, origin) = match &syntax.kind {
+            Syntax::Column { table, name } => {
+                let column = self.bind_column(table.as_ref(), name).locate(syntax.position)?;
+                (column.expr, column.origin)
+            }
+            _ => (self.bind_expr(syntax)?, None),
+        };
+        let name = match (alias, &expr.kind) {
+            (Some(alias), _) => alias,
+            (None, ExprKind::Subquery(query)) if matches!(syntax.kind, Syntax::Subquery(_)) => {
+                &query.columns[0].name
+            }
+            _ => get_column_name(syntax),
+        };
+        Ok(NamedColumn { name: name.to_owned(), expr, origin })
+    }
+
+    pub(super) fn bind_order_by(
+        &mut self,
+        keys: &[ast::OrderKey],
+        outputs: &mut [Expr],
+        columns: &[ResultColumn],
+    ) -> SqlResult<Vec<SortKey>> {
+        let bind_key = |key: &ast::OrderKey| {
+            Ok(create_sort_key(
+                self.bind_output_key(&key.expr, Clause::Projection, outputs, columns)?,
+                key,
+            ))
+        };
+        keys.iter().map(bind_key).collect()
+    }
+
+    fn bind_keys(
+        &mut self,
+        keys: &[ast::Expr],
+        clause: Clause,
+        outputs: &mut [Expr],
+        columns: &[ResultColumn],
+    ) -> SqlResult<Vec<Expr>> {
+        keys.iter().map(|key| self.bind_output_key(key, clause, outputs, columns)).collect()
+    }
+
+    /// Binds a sort or group key, which may be the name or the number of an output.
+    fn bind_output_key(
+        &mut self,
+        syntax: &ast::Expr,
+        clause: Clause,
+        outputs: &mut [Expr],
+        columns: &[ResultColumn],
+    ) -> SqlResult<Expr> {
+        self.set_clause(clause);
+        let key = match self.find_output(syntax, outputs, columns).locate(syntax.position)? {
+            Some(index) => {
+                outputs[index] = self.resolve_unknown(outputs[index].take())?;
+                outputs[index].clone()
+            }
+            None => {
+                let key = self.bind_expr(syntax)?;
+                self.resolve_unknown(key)?
+            }
+        };
+        check_comparable(key.data_type).locate(syntax.position)?;
+        Ok(key)
+    }
+
+    fn find_output(
+        &self,
+        key: &ast::Expr,
+        outputs: &[Expr],
+        columns: &[ResultColumn],
+    ) -> SqlResult<Option<usize>> {
+        let scope = self.get_scope();
+        let is_group_key = scope.clause == Clause::GroupBy;
+        let keyword = if is_group_key { "GROUP BY" } else { "ORDER BY" };
+        match &key.kind {
+            Syntax::Column { table: None, name } => {
+                if is_group_key && find_column(scope.get_columns(), name)?.is_some() {
+                    return Ok(None);
+                }
+                let mut indexes = (0..columns.len()).filter(|&index| columns[index].name == *name);
+                let first = indexes.next();
+                if first.is_some_and(|first| indexes.any(|index| outputs[index] != outputs[first]))
+                {
+                    return Err(sql_error!(AMBIGUOUS_COLUMN, "{keyword} \"{name}\" is ambiguous"));
+                }
+                Ok(first)
+            }
+            Syntax::Literal(Literal::Integer(number)) => match usize::try_from(*number) {
+                Ok(number) if (1..=outputs.len()).contains(&number) => Ok(Some(number - 1)),
+                _ => Err(sql_error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "{keyword} position {number} is not in select list"
+                )),
+            },
+            Syntax::Literal(_) => {
+                Err(sql_error!(SYNTAX_ERROR, "non-integer constant in {keyword}"))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Applies `DISTINCT` to `select`, or returns the keys of `DISTINCT ON`.
+    fn bind_distinct(
+        &mut self,
+        distinct: &Distinct,
+        select: &mut Select,
+        columns: &[ResultColumn],
+    ) -> SqlResult<Vec<Expr>> {
+        match distinct {
+            Distinct::All => Ok(Vec::new()),
+            Distinct::Rows => {
+                for output in &mut select.outputs {
+                    check_comparable(output.data_type)?;
+                    *output = self.resolve_unknown(output.take())?;
+                }
+                if select.order_by.iter().any(|key| !select.outputs.contains(&key.expr)) {
+                    return Err(sql_error!(
+                        INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+                    ));
+                }
+                select.is_distinct = true;
+                Ok(Vec::new())
+            }
+            Distinct::On(keys) => {
+                let keys =
+                    self.bind_keys(keys, Clause::Projection, &mut select.outputs, columns)?;
+                let prefix_length =
+                    select.order_by.iter().take_while(|key| keys.contains(&key.expr)).count();
+                let (prefix, rest) = select.order_by.split_at(prefix_length);
+                if !rest.is_empty()
+                    && !keys.iter().all(|key| prefix.iter().any(|sort_key| sort_key.expr == *key))
+                {
+                    return Err(sql_error!(
+                        INVALID_COLUMN_REFERENCE,
+                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+                    ));
+                }
+                Ok(keys)
+            }
+        }
+    }
+
+    /// Returns one call for each table whose rows are locked. It is false for a row to skip.
+    fn bind_locking(
+        &mut self,
+        clauses: &[ast::Locking],
+        select: &Select,
+        distinct: &Distinct,
+    ) -> SqlResult<Vec<Expr>> {
+        if clauses.is_empty() {
+            return Ok(Vec::new());
+        }
+        let combines_rows =
+            |expr: &Expr| expr.contains(&|node| node.is_window_call() || node.is_set_call());
+        if *distinct != Distinct::All
+            || select.grouping.is_some()
+            || select.get_projection().any(combines_rows)
+        {
+            return Err(SqlError::unsupported(
+                "FOR UPDATE with DISTINCT, aggregates, window functions or set-returning functions",
+            ));
+        }
+        let scope = self.get_scope();
+        for name in clauses.iter().flat_map(|clause| &clause.tables) {
+            if !scope.get_ranges().any(|range| range.name == name.name) {
+                let error = sql_error!(
+                    UNDEFINED_TABLE,
+                    "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
+                );
+                return Err(error).locate(name.position);
+            }
+        }
+        let locks = scope.get_ranges().filter_map(|range| create_lock(range, clauses).transpose());
+        let locks = locks.collect::<SqlResult<Vec<_>>>()?;
+        self.findings.locks_rows |= !locks.is_empty();
+        Ok(locks)
+    }
+}
+
+fn create_lock(range: &Range, clauses: &[ast::Locking]) -> SqlResult<Option<Expr>> {
+    let is_named =
+        |clause: &ast::Locking| clause.tables.iter().any(|table| table.name == range.name);
+    let applicable = clauses.iter().filter(|clause| clause.tables.is_empty() || is_named(clause));
+    let strongest = applicable
+        .map(|clause| (clause.strength, clause.wait_policy))
+        .reduce(|left, right| (left.0.max(right.0), left.1.max(right.1)));
+    let Some((strength, policy)) = strongest else { return Ok(None) };
+    let table_id = match range.kind {
+        RangeKind::Table(_) if range.is_nullable => {
+            return Err(SqlError::unsupported("FOR UPDATE on the nullable side of an outer join"));
+        }
+        RangeKind::Table(table_id) => table_id,
+        RangeKind::ScalarFunction | RangeKind::Derived if !clauses.iter().any(is_named) => {
+            return Ok(None);
+        }
+        _ => return Err(SqlError::unsupported("FOR UPDATE on a subquery, a view or a function")),
+    };
+    let mode = match strength {
+        LockStrength::KeyShare => LockMode::KeyShare,
+        LockStrength::Share => LockMode::Share,
+        LockStrength::NoKeyUpdate => LockMode::NoKeyUpdate,
+        LockStrength::Update => LockMode::Update,
+    };
+    let callee = Callee::from_builtin(&internal::LOCK_ROW, vec![Type::Int8], vec![Type::Bool]);
+    let callee = callee.with_options(internal::get_lock_options(table_id, mode, policy));
+    Ok(Some(Expr::from_call(callee, vec![range.get_rowid()])))
+}

@@ -1,0 +1,102 @@
+//! Binding of the expressions in a table's definition.
+
+use celldb_sql_parser::ast;
+use celldb_sql_types::{SqlResult, Type, Value};
+
+use super::scope::Range;
+use super::{Binder, Clause};
+use crate::catalog::{Column, ColumnDefault, Index, IndexKey, IndexKeyValue, StoredExpr, Table};
+use crate::tree::{Assignment, Expr, SourceId, TableRules, UniqueKey};
+
+impl Binder<'_> {
+    /// Binds an expression that sees only the columns of `table`, as [`SourceId::TARGET`]. A check
+    /// or an index predicate is cast to `boolean`; any other result may be untyped.
+    pub fn bind_table_expression(
+        &mut self,
+        expr: &ast::Expr,
+        table: Option<&Table>,
+        clause: Clause,
+    ) -> SqlResult<Expr> {
+        self.enter_scope(clause, |binder| {
+            if let Some(table) = table {
+                binder.add_namespace(
+                    Range::from_table(table, &table.name, SourceId::TARGET).into(),
+                )?;
+            }
+            match clause {
+                Clause::Check => binder.bind_condition(expr, "CHECK"),
+                Clause::IndexExpression => {
+                    let key = binder.bind_expr(expr)?;
+                    binder.resolve_unknown(key)
+                }
+                _ => binder.bind_expr(expr),
+            }
+        })
+    }
+
+    fn bind_stored(
+        &mut self,
+        stored: &StoredExpr,
+        table: Option<&Table>,
+        clause: Clause,
+    ) -> SqlResult<Expr> {
+        self.bind_definition(|binder| binder.bind_table_expression(&stored.expr, table, clause))
+    }
+
+    /// Returns the value of `column` in a row that does not set it. That of a generated column is
+    /// a placeholder.
+    pub(super) fn bind_default(&mut self, column: &Column) -> SqlResult<Expr> {
+        let value = match &column.default {
+            None | Some(ColumnDefault::Generated(_)) => {
+                return Ok(Expr::from_constant(Value::Null, column.data_type));
+            }
+            Some(ColumnDefault::Expression(default)) => {
+                self.bind_stored(default, None, Clause::Definition)?
+            }
+            Some(ColumnDefault::Identity { sequence_id, .. }) => {
+                let sequence =
+                    Expr::from_constant(Value::Int((*sequence_id).into()), Type::Regclass);
+                self.apply_function("nextval", vec![sequence])?
+            }
+        };
+        self.coerce_to_column(value, column)
+    }
+
+    pub(super) fn bind_table_rules(&mut self, table: &Table) -> SqlResult<TableRules> {
+        let mut rules = TableRules::default();
+        for (column_index, column) in table.columns.iter().enumerate() {
+            if let Some(ColumnDefault::Generated(value)) = &column.default {
+                let value = self.bind_stored(value, Some(table), Clause::Definition)?;
+                rules.generated_columns.push(Assignment {
+                    column_index,
+                    value: self.coerce_to_column(value, column)?,
+                });
+            }
+        }
+        for check in &table.checks {
+            rules.checks.push(self.bind_stored(&check.condition, Some(table), Clause::Check)?);
+        }
+        for index in table.indexes.iter().filter(|index| index.is_unique) {
+            rules.unique_keys.push(self.bind_unique_key(table, index)?);
+        }
+        Ok(rules)
+    }
+
+    fn bind_unique_key(&mut self, table: &Table, index: &Index) -> SqlResult<UniqueKey> {
+        let bind_key = |key: &IndexKey| match &key.value {
+            IndexKeyValue::Column(id) => {
+                Ok(Expr::from_table_column(SourceId::TARGET, table, table.get_column_index(*id)?))
+            }
+            IndexKeyValue::Expression(key) => {
+                self.bind_stored(key, Some(table), Clause::IndexExpression)
+            }
+        };
+        let keys = index.keys.iter().map(bind_key).collect::<SqlResult<_>>()?;
+        let bind_predicate = |predicate| self.bind_stored(predicate, Some(table), Clause::Check);
+        Ok(UniqueKey {
+            index_id: index.id,
+            keys,
+            predicate: index.predicate.as_ref().map(bind_predicate).transpose()?,
+        })
+    }
+}

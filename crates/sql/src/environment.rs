@@ -1,0 +1,101 @@
+//! What functions can read besides their arguments, at run time and at compile time.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use celldb_sql_types::{Context, EnumType, TimeContext, TimeZone, Timestamp, Value};
+
+use crate::Host;
+use crate::catalog::Catalog;
+
+pub(crate) type StoredRows = Rc<Vec<Vec<Value>>>;
+
+/// The surroundings of one running statement.
+pub(crate) struct Environment<'a> {
+    pub catalog: &'a Catalog,
+    pub host: &'a dyn Host,
+    /// The rows of each [`StoredTable`](crate::tree::StoredTable) that has run, by its index.
+    pub stored_rows: RefCell<Vec<StoredRows>>,
+}
+
+impl<'a> Environment<'a> {
+    pub fn new(catalog: &'a Catalog, host: &'a dyn Host) -> Self {
+        Self { catalog, host, stored_rows: RefCell::default() }
+    }
+}
+
+impl TimeContext for Environment<'_> {
+    fn get_time_zone(&self) -> TimeZone {
+        self.host.get_time_zone()
+    }
+
+    fn get_transaction_time(&self) -> Timestamp {
+        self.host.get_transaction_time()
+    }
+}
+
+impl Context for Environment<'_> {
+    fn get_statement_time(&self) -> Timestamp {
+        self.host.get_statement_time()
+    }
+
+    fn get_clock_time(&self) -> Timestamp {
+        self.host.get_clock_time()
+    }
+
+    fn fill_random_bytes(&self, bytes: &mut [u8]) {
+        self.host.fill_random(bytes);
+    }
+
+    fn find_enum(&self, oid: u32) -> Option<&EnumType> {
+        self.catalog.find_enum(oid)
+    }
+}
+
+/// The context for values that are computed while compiling. Sessions share plans, so it has no
+/// session: it answers with placeholders, and records that the result must be discarded.
+pub(crate) struct CompileContext<'a> {
+    catalog: &'a Catalog,
+    is_session_dependent: Cell<bool>,
+}
+
+impl<'a> CompileContext<'a> {
+    pub fn new(catalog: &'a Catalog) -> Self {
+        Self { catalog, is_session_dependent: Cell::new(false) }
+    }
+
+    /// Returns whether a computation has read the time, the time zone or random bytes.
+    pub fn is_session_dependent(&self) -> bool {
+        self.is_session_dependent.get()
+    }
+}
+
+impl TimeContext for CompileContext<'_> {
+    fn get_time_zone(&self) -> TimeZone {
+        self.is_session_dependent.set(true);
+        TimeZone::default()
+    }
+
+    fn get_transaction_time(&self) -> Timestamp {
+        self.is_session_dependent.set(true);
+        Timestamp(0)
+    }
+}
+
+impl Context for CompileContext<'_> {
+    fn get_statement_time(&self) -> Timestamp {
+        self.get_transaction_time()
+    }
+
+    fn get_clock_time(&self) -> Timestamp {
+        self.get_transaction_time()
+    }
+
+    fn fill_random_bytes(&self, _bytes: &mut [u8]) {
+        self.is_session_dependent.set(true);
+    }
+
+    fn find_enum(&self, oid: u32) -> Option<&EnumType> {
+        self.catalog.find_enum(oid)
+    }
+}

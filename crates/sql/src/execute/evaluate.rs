@@ -1,0 +1,266 @@
+//! Evaluation of expressions over rows that are in memory, such as defaults, checks and
+//! `RETURNING`, and the running of SQLite queries whose parameters come from those rows.
+
+use std::borrow::Cow;
+
+use celldb_sql_types::{SqlError, SqlResult, Value};
+
+use super::Executor;
+use crate::lower::{Lowering, SqliteQuery};
+use crate::routine::{Callee, compare, is_distinct, is_null};
+use crate::sqlite::Cursor;
+use crate::tree::{ColumnRef, Comparison, Expr, ExprKind, Field, Query, Select, SourceId};
+
+/// The values that an expression can refer to.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Inputs<'a> {
+    pub parameters: &'a [Value],
+    pub target: &'a [Value],
+    pub excluded: &'a [Value],
+    /// The values of `joined_columns`, which belong to the statement's other sources.
+    pub joined: &'a [Value],
+    pub joined_columns: &'a [ColumnRef],
+}
+
+impl<'a> Inputs<'a> {
+    fn find_column(&self, column: ColumnRef) -> Option<&'a Value> {
+        match (column.source, column.field) {
+            (SourceId::TARGET, Field::Table { index, .. }) => self.target.get(index),
+            (SourceId::EXCLUDED, Field::Table { index, .. }) => self.excluded.get(index),
+            _ => self
+                .joined
+                .get(self.joined_columns.iter().position(|candidate| *candidate == column)?),
+        }
+    }
+}
+
+/// An expression that is computed for each row of a modification.
+#[derive(Debug)]
+pub(super) enum RowExpr {
+    Direct(Expr),
+    /// An expression with a subquery, which SQLite computes.
+    Query(SqliteQuery),
+}
+
+impl RowExpr {
+    /// `joined_columns` must include every column of another source that `expr` refers to.
+    pub fn new(expr: Expr, joined_columns: &[ColumnRef], lowering: Lowering) -> SqlResult<Self> {
+        if !expr.has_subquery() {
+            return Ok(Self::Direct(expr));
+        }
+        let is_input = |column: ColumnRef| {
+            column.source < SourceId::FIRST_ALLOCATED || joined_columns.contains(&column)
+        };
+        let query = Query::from_select(Select { outputs: vec![expr], ..Select::default() });
+        lowering.lower_with_inputs(&query, &is_input).map(Self::Query)
+    }
+
+    pub fn reads_tables(&self) -> bool {
+        matches!(self, Self::Query(_))
+    }
+}
+
+impl<'a> Executor<'a> {
+    pub fn open_query(self, query: &SqliteQuery, inputs: &Inputs) -> SqlResult<Cursor<'a>> {
+        let mut cursor = Cursor::open(&query.text, self.connection, self.environment)?;
+        for binding in &query.bindings {
+            cursor.bind(&*self.evaluate(binding, inputs)?, binding.data_type)?;
+        }
+        Ok(cursor)
+    }
+
+    pub fn compute(self, expr: &RowExpr, inputs: &Inputs) -> SqlResult<Value> {
+        match expr {
+            RowExpr::Direct(expr) => self.evaluate(expr, inputs).map(Cow::into_owned),
+            RowExpr::Query(query) => {
+                let mut cursor = self.open_query(query, inputs)?;
+                cursor.advance()?;
+                cursor.read(0, query.column_types[0])
+            }
+        }
+    }
+
+    /// Evaluates an expression that has no subquery and no aggregate.
+    pub fn evaluate<'v>(self, expr: &'v Expr, inputs: &Inputs<'v>) -> SqlResult<Cow<'v, Value>> {
+        let borrow =
+            |value: Option<&'v Value>| value.map(Cow::Borrowed).ok_or_else(create_misuse_error);
+        match &expr.kind {
+            ExprKind::Constant(value) => Ok(Cow::Borrowed(value)),
+            ExprKind::Parameter(index) => borrow(inputs.parameters.get(*index)),
+            ExprKind::Column(column) => borrow(inputs.find_column(*column)),
+            ExprKind::Cast { operand, callee: None } => {
+                self.evaluate_relabeling(operand, expr, inputs)
+            }
+            ExprKind::Cast { operand, callee: Some(callee) } => {
+                self.call(callee, std::slice::from_ref(operand), inputs).map(Cow::Owned)
+            }
+            ExprKind::Call { callee, arguments } => {
+                self.call(callee, arguments, inputs).map(Cow::Owned)
+            }
+            ExprKind::Case { operand, branches, otherwise } => self.evaluate(
+                self.select_branch(operand.as_deref(), branches, inputs)?.unwrap_or(otherwise),
+                inputs,
+            ),
+            ExprKind::Coalesce(operands) => {
+                let mut values = operands.iter().map(|operand| self.evaluate(operand, inputs));
+                values
+                    .find(|value| !value.as_deref().is_ok_and(is_null))
+                    .unwrap_or(Ok(Cow::Owned(Value::Null)))
+            }
+            _ => Ok(Cow::Owned(self.test(expr, inputs)?.map_or(Value::Null, Value::Bool))),
+        }
+    }
+
+    /// A cast that keeps the stored form may still change the variant of the value.
+    fn evaluate_relabeling<'v>(
+        self,
+        operand: &'v Expr,
+        cast: &Expr,
+        inputs: &Inputs<'v>,
+    ) -> SqlResult<Cow<'v, Value>> {
+        let value = self.evaluate(operand, inputs)?;
+        if operand.data_type == cast.data_type
+            || matches!(*value, Value::Null | Value::Int(_) | Value::Text(_))
+        {
+            return Ok(value);
+        }
+        celldb_sql_types::cast_value(
+            value.into_owned(),
+            operand.data_type,
+            cast.data_type,
+            self.environment,
+        )
+        .map(Cow::Owned)
+    }
+
+    fn call(self, callee: &Callee, arguments: &[Expr], inputs: &Inputs) -> SqlResult<Value> {
+        let compute = |argument| self.evaluate(argument, inputs).map(Cow::into_owned);
+        match arguments {
+            [only] => {
+                callee.call(std::slice::from_ref(&*self.evaluate(only, inputs)?), self.environment)
+            }
+            [left, right] => callee.call(&[compute(left)?, compute(right)?], self.environment),
+            _ => callee.call(
+                &arguments.iter().map(compute).collect::<SqlResult<Vec<_>>>()?,
+                self.environment,
+            ),
+        }
+    }
+
+    /// Evaluates a boolean expression. `None` is null.
+    pub fn test(self, expr: &Expr, inputs: &Inputs) -> SqlResult<Option<bool>> {
+        let evaluate = |operand| self.evaluate(operand, inputs);
+        let test = |operand| self.test(operand, inputs);
+        match &expr.kind {
+            ExprKind::Compare { operator, left, right } => {
+                self.compare(*operator, &*evaluate(left)?, right, inputs)
+            }
+            ExprKind::CompareRows { operator, left, right } => {
+                self.compare_rows(*operator, left, right, inputs)
+            }
+            ExprKind::IsDistinct { left, right } => {
+                is_distinct(&*evaluate(left)?, &*evaluate(right)?, left.data_type, self.environment)
+                    .map(Some)
+            }
+            ExprKind::And(operands) => find_decisive(false, operands.iter().map(test)),
+            ExprKind::Or(operands) => find_decisive(true, operands.iter().map(test)),
+            ExprKind::Not(operand) => Ok(test(operand)?.map(|value| !value)),
+            ExprKind::IsNull(operand) => Ok(Some(is_null(&*evaluate(operand)?))),
+            ExprKind::IsBoolean { operand, value } => Ok(Some(test(operand)? == Some(*value))),
+            ExprKind::InList { operand, list } => {
+                let operand = evaluate(operand)?;
+                find_decisive(
+                    true,
+                    list.iter()
+                        .map(|value| self.compare(Comparison::Equal, &operand, value, inputs)),
+                )
+            }
+            ExprKind::InQuery { .. }
+            | ExprKind::Exists(_)
+            | ExprKind::Subquery(_)
+            | ExprKind::Aggregate(_) => Err(create_misuse_error()),
+            _ => Ok(to_boolean(&*evaluate(expr)?)),
+        }
+    }
+
+    fn compare(
+        self,
+        operator: Comparison,
+        left: &Value,
+        right: &Expr,
+        inputs: &Inputs,
+    ) -> SqlResult<Option<bool>> {
+        let result = compare(
+            operator,
+            left,
+            &*self.evaluate(right, inputs)?,
+            right.data_type,
+            self.environment,
+        )?;
+        Ok(to_boolean(&result))
+    }
+
+    /// The first pair that is not equal decides.
+    fn compare_rows(
+        self,
+        operator: Comparison,
+        left: &[Expr],
+        right: &[Expr],
+        inputs: &Inputs,
+    ) -> SqlResult<Option<bool>> {
+        for (left, right) in left.iter().zip(right) {
+            let (left_value, right_value) =
+                (self.evaluate(left, inputs)?, self.evaluate(right, inputs)?);
+            let apply = |operator| {
+                compare(operator, &left_value, &right_value, left.data_type, self.environment)
+            };
+            if apply(Comparison::Equal)? != Value::Bool(true) {
+                return Ok(to_boolean(&apply(operator)?));
+            }
+        }
+        Ok(Some(operator.is_satisfied_by(std::cmp::Ordering::Equal)))
+    }
+
+    fn select_branch<'v>(
+        self,
+        operand: Option<&Expr>,
+        branches: &'v [(Expr, Expr)],
+        inputs: &Inputs,
+    ) -> SqlResult<Option<&'v Expr>> {
+        let operand = operand.map(|operand| self.evaluate(operand, inputs)).transpose()?;
+        for (test, result) in branches {
+            let is_selected = match &operand {
+                Some(operand) => self.compare(Comparison::Equal, operand, test, inputs)?,
+                None => self.test(test, inputs)?,
+            };
+            if is_selected == Some(true) {
+                return Ok(Some(result));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn to_boolean(value: &Value) -> Option<bool> {
+    if let Value::Bool(value) = *value { Some(value) } else { None }
+}
+
+/// Computes `OR` if `decisive_value` is true and `AND` otherwise, in three-valued logic.
+fn find_decisive(
+    decisive_value: bool,
+    values: impl Iterator<Item = SqlResult<Option<bool>>>,
+) -> SqlResult<Option<bool>> {
+    let mut result = Some(!decisive_value);
+    for value in values {
+        match value? {
+            Some(value) if value == decisive_value => return Ok(Some(value)),
+            Some(_) => {}
+            None => result = None,
+        }
+    }
+    Ok(result)
+}
+
+fn create_misuse_error() -> SqlError {
+    SqlError::internal("an expression cannot be evaluated outside SQLite")
+}

@@ -1,0 +1,144 @@
+//! The SQL statements that check a foreign key and carry out its actions.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use celldb_sql_parser::{parse_statements, quote_identifier};
+use celldb_sql_types::{SqlError, SqlResult, Value};
+use rustc_hash::FxHashMap;
+
+use super::{KeyEvent, KeyEvents, Side};
+use crate::bind::{Binder, Parameters};
+use crate::catalog::{ColumnId, ForeignKey, Oid, Table, USER_SCHEMA};
+use crate::execute::{Executor, Program};
+
+/// What a statement does. Its parameters are a key, in the column types of one side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Purpose {
+    LockReferenced(Side),
+    FindReferencing(Side),
+    Delete,
+    /// The new key follows the old one in the parameters.
+    Replace,
+    SetNull,
+    SetDefault,
+}
+
+type Programs = FxHashMap<(Oid, Purpose), Rc<Program>>;
+
+/// The statements compiled so far for one catalog, with its hash. Each constraint has at most six.
+#[derive(Default)]
+pub(super) struct HelperCache(RefCell<(u128, Programs)>);
+
+/// A foreign key with its two tables.
+#[derive(Clone, Copy)]
+pub(super) struct Reference<'a> {
+    pub executor: Executor<'a>,
+    pub table: &'a Table,
+    pub referenced_table: &'a Table,
+    pub constraint: &'a ForeignKey,
+}
+
+impl<'a> Reference<'a> {
+    pub fn find(executor: Executor<'a>, event: &KeyEvent) -> Option<Self> {
+        let catalog = executor.environment.catalog;
+        let table = catalog.get_object(event.table_id)?.as_table()?;
+        let constraint = table.foreign_keys.iter().find(|key| key.id == event.constraint_id)?;
+        let referenced_table = catalog.get_object(constraint.referenced_table_id)?.as_table()?;
+        Some(Self { executor, table, referenced_table, constraint })
+    }
+
+    /// Returns whether the query for `purpose` finds a row.
+    pub fn exists(self, purpose: Purpose, key: &[Value]) -> SqlResult<bool> {
+        Ok(self.get_program(purpose)?.run(self.executor, key, &mut Vec::new())? > 0)
+    }
+
+    pub fn modify(
+        self,
+        purpose: Purpose,
+        parameters: &[Value],
+        events: &mut KeyEvents,
+    ) -> SqlResult<()> {
+        self.get_program(purpose)?
+            .run_steps(self.executor, parameters, &mut Vec::new(), events)
+            .map(drop)
+    }
+
+    fn get_program(self, purpose: Purpose) -> SqlResult<Rc<Program>> {
+        let (cached_hash, programs) =
+            &mut *self.executor.connection.foreign_keys.helpers.0.borrow_mut();
+        let catalog_hash = self.executor.environment.catalog.get_hash();
+        if std::mem::replace(cached_hash, catalog_hash) != catalog_hash {
+            programs.clear();
+        }
+        let cache_key = (self.constraint.id, purpose);
+        if let Some(program) = programs.get(&cache_key) {
+            return Ok(Rc::clone(program));
+        }
+        let program = Rc::new(self.compile(purpose)?);
+        programs.insert(cache_key, Rc::clone(&program));
+        Ok(program)
+    }
+
+    fn get_side(self, side: Side) -> (&'a Table, &'a [ColumnId]) {
+        match side {
+            Side::Referencing => (self.table, &self.constraint.column_ids),
+            Side::Referenced => (self.referenced_table, &self.constraint.referenced_column_ids),
+        }
+    }
+
+    fn compile(self, purpose: Purpose) -> SqlResult<Program> {
+        let (key_table, column_ids) = self.get_side(match purpose {
+            Purpose::LockReferenced(side) | Purpose::FindReferencing(side) => side,
+            _ => Side::Referenced,
+        });
+        let key_types = column_ids.iter().map(|&id| Ok(key_table.get_column(id)?.data_type));
+        let types = key_types.collect::<SqlResult<Vec<_>>>()?.repeat(2);
+        let text = self.format_statement(purpose)?;
+        let parsed =
+            parse_statements(&text)?.pop().ok_or_else(|| SqlError::internal("empty statement"))?;
+        let catalog = self.executor.environment.catalog;
+        let statement =
+            Binder::new(catalog, Parameters::new(&types)).bind_statement(&parsed.statement)?;
+        Program::new(statement, Vec::new(), catalog)
+    }
+
+    fn format_statement(self, purpose: Purpose) -> SqlResult<String> {
+        let is_referenced = matches!(purpose, Purpose::LockReferenced(_));
+        let (table, column_ids) =
+            self.get_side(if is_referenced { Side::Referenced } else { Side::Referencing });
+        let format_pairs = |separator, format_value: &dyn Fn(usize) -> String| {
+            let format_pair = |(number, &id)| {
+                Ok(format!(
+                    "{} = {}",
+                    quote_identifier(&table.get_column(id)?.name),
+                    format_value(number)
+                ))
+            };
+            SqlResult::Ok(
+                (1..)
+                    .zip(column_ids)
+                    .map(format_pair)
+                    .collect::<SqlResult<Vec<_>>>()?
+                    .join(separator),
+            )
+        };
+        let name = format!("{USER_SCHEMA}.{}", quote_identifier(&table.name));
+        let filter = format_pairs(" AND ", &|number| format!("${number}"))?;
+        let assignments = match purpose {
+            Purpose::LockReferenced(_) => {
+                return Ok(format!("SELECT FROM {name} WHERE {filter} FOR KEY SHARE"));
+            }
+            Purpose::FindReferencing(_) => {
+                return Ok(format!("SELECT FROM {name} WHERE {filter} LIMIT 1 FOR KEY SHARE"));
+            }
+            Purpose::Delete => return Ok(format!("DELETE FROM {name} WHERE {filter}")),
+            Purpose::Replace => {
+                format_pairs(", ", &|number| format!("${}", column_ids.len() + number))?
+            }
+            Purpose::SetNull => format_pairs(", ", &|_| "NULL".to_owned())?,
+            Purpose::SetDefault => format_pairs(", ", &|_| "DEFAULT".to_owned())?,
+        };
+        Ok(format!("UPDATE {name} SET {assignments} WHERE {filter}"))
+    }
+}

@@ -1,0 +1,223 @@
+//! Enforcement of foreign keys.
+//!
+//! As in PostgreSQL, writes queue events, and the queue is processed at the end of the statement
+//! by running SQL statements on the two tables. A cascade appends to the same queue, so a chain of
+//! any length needs no recursion.
+
+mod helper;
+mod watcher;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{Deferral, ReferentialAction};
+use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
+
+use self::helper::{HelperCache, Purpose, Reference};
+pub(super) use self::watcher::KeyWatcher;
+use super::Executor;
+use super::table_writer::format_values;
+use super::write::check_interrupt;
+use crate::catalog::{Catalog, ColumnId, ForeignKey, Oid, Table};
+use crate::environment::Environment;
+use crate::row_buffer::MemoryBudget;
+use crate::{Host, SqlConnection};
+
+/// The table of a foreign key on which a key value was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Side {
+    Referencing,
+    Referenced,
+}
+
+/// A key value that a referencing row has gained, or that a referenced row has lost.
+struct KeyEvent {
+    /// The referencing table.
+    table_id: Oid,
+    constraint_id: Oid,
+    side: Side,
+    key: Vec<Value>,
+    /// The key that an updated referenced row has instead.
+    replacement: Option<Vec<Value>>,
+}
+
+#[derive(Default)]
+pub(super) struct KeyEvents {
+    queue: VecDeque<KeyEvent>,
+    budget: MemoryBudget,
+}
+
+impl KeyEvents {
+    fn push(&mut self, event: KeyEvent) -> SqlResult<()> {
+        self.budget.charge(&event.key)?;
+        self.queue.push_back(event);
+        Ok(())
+    }
+}
+
+/// The state of foreign keys on one connection.
+#[derive(Default)]
+pub(crate) struct ForeignKeyState {
+    /// The transaction's deferred checks. Each holds only a key value and is true of a consistent
+    /// database, so it stays valid through rollbacks to savepoints.
+    deferred_events: RefCell<KeyEvents>,
+    /// The transaction's `SET CONSTRAINTS` statements, oldest first. `None` is `ALL`.
+    deferral_overrides: RefCell<Vec<(Option<Oid>, bool)>>,
+    helpers: HelperCache,
+}
+
+impl ForeignKeyState {
+    fn is_deferred(&self, constraint: &ForeignKey) -> bool {
+        let overrides = self.deferral_overrides.borrow();
+        let latest = overrides.iter().rfind(|(id, _)| id.is_none_or(|id| id == constraint.id));
+        match constraint.deferral {
+            Deferral::NotDeferrable => false,
+            initial => latest
+                .map_or(initial == Deferral::InitiallyDeferred, |&(_, is_deferred)| is_deferred),
+        }
+    }
+}
+
+impl SqlConnection {
+    /// Checks the deferred foreign keys, as a transaction must before it commits. The checks stay
+    /// pending until [`SqlConnection::reset_transaction_state`].
+    pub fn check_deferred_constraints(
+        &self,
+        catalog: &Rc<Catalog>,
+        host: &dyn Host,
+    ) -> SqlResult<()> {
+        check_deferred(
+            Executor { connection: self, environment: &Environment::new(catalog, host) },
+            |_| true,
+        )
+    }
+
+    /// Forgets the deferred checks and the `SET CONSTRAINTS` statements of a finished transaction.
+    pub fn reset_transaction_state(&self) {
+        self.foreign_keys.deferred_events.take();
+        self.foreign_keys.deferral_overrides.take();
+    }
+}
+
+/// Runs `SET CONSTRAINTS`. `constraint_ids` is `None` for `ALL`.
+pub(super) fn set_constraints(
+    executor: Executor,
+    constraint_ids: Option<&[Oid]>,
+    is_deferred: bool,
+) -> SqlResult<()> {
+    let state = &executor.connection.foreign_keys;
+    state.deferral_overrides.replace_with(|overrides| match constraint_ids {
+        None => vec![(None, is_deferred)],
+        Some(ids) => {
+            let retained =
+                overrides.drain(..).filter(|(id, _)| id.is_none_or(|id| !ids.contains(&id)));
+            retained.chain(ids.iter().map(|&id| (Some(id), is_deferred))).collect()
+        }
+    });
+    check_deferred(executor, |constraint| !state.is_deferred(constraint))
+}
+
+fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> SqlResult<()> {
+    let events = executor.connection.foreign_keys.deferred_events.borrow();
+    for (count, event) in (1..).zip(&events.queue) {
+        check_interrupt(executor, count)?;
+        // The transaction may have dropped the constraint since.
+        if let Some(reference) =
+            Reference::find(executor, event).filter(|reference| is_due(reference.constraint))
+        {
+            check_key(reference, event)?;
+        }
+    }
+    Ok(())
+}
+
+/// Runs the checks and the referential actions of a statement.
+pub(super) fn process_events(executor: Executor, mut events: KeyEvents) -> SqlResult<()> {
+    let state = &executor.connection.foreign_keys;
+    let mut event_count = 0;
+    while let Some(event) = events.queue.pop_front() {
+        event_count += 1;
+        check_interrupt(executor, event_count)?;
+        let reference = Reference::find(executor, &event)
+            .ok_or_else(|| SqlError::internal("a foreign key is missing"))?;
+        let action = match (event.side, &event.replacement) {
+            (Side::Referencing, _) => ReferentialAction::NoAction,
+            (Side::Referenced, None) => reference.constraint.on_delete,
+            (Side::Referenced, Some(_)) => reference.constraint.on_update,
+        };
+        match action {
+            ReferentialAction::NoAction if state.is_deferred(reference.constraint) => {
+                state.deferred_events.borrow_mut().push(event)?;
+            }
+            ReferentialAction::NoAction => check_key(reference, &event)?,
+            ReferentialAction::Restrict => check_unreferenced(reference, &event)?,
+            ReferentialAction::Cascade => match &event.replacement {
+                None => reference.modify(Purpose::Delete, &event.key, &mut events)?,
+                Some(replacement) => reference.modify(
+                    Purpose::Replace,
+                    &[&event.key[..], replacement].concat(),
+                    &mut events,
+                )?,
+            },
+            ReferentialAction::SetNull => {
+                reference.modify(Purpose::SetNull, &event.key, &mut events)?
+            }
+            ReferentialAction::SetDefault => {
+                reference.modify(Purpose::SetDefault, &event.key, &mut events)?;
+                // The default may be the very key that was removed.
+                check_key(reference, &event)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the key of `event` exists in the referenced table, or that no row refers to it.
+fn check_key(reference: Reference, event: &KeyEvent) -> SqlResult<()> {
+    if reference.exists(Purpose::LockReferenced(event.side), &event.key)? {
+        return Ok(());
+    }
+    check_unreferenced(reference, event)
+}
+
+fn check_unreferenced(reference: Reference, event: &KeyEvent) -> SqlResult<()> {
+    if !reference.exists(Purpose::FindReferencing(event.side), &event.key)? {
+        return Ok(());
+    }
+    let Reference { executor, table, referenced_table, constraint } = reference;
+    let values = format_values(executor, &event.key);
+    let (name, table_name, referenced_name) =
+        (&constraint.name, &table.name, &referenced_table.name);
+    Err(match event.side {
+        Side::Referencing => create_missing_key_error(table, constraint).with_detail(format!(
+            "Key ({})=({values}) is not present in table \"{referenced_name}\".",
+            format_column_names(table, &constraint.column_ids)?
+        )),
+        Side::Referenced => sql_error!(
+            FOREIGN_KEY_VIOLATION,
+            "update or delete on table \"{referenced_name}\" violates foreign key constraint \"{name}\" on table \"{table_name}\""
+        )
+        .with_detail(format!(
+            "Key ({})=({values}) is still referenced from table \"{table_name}\".",
+            format_column_names(referenced_table, &constraint.referenced_column_ids)?
+        ))
+        .with_constraint(name)
+        .with_table(table_name),
+    })
+}
+
+fn create_missing_key_error(table: &Table, constraint: &ForeignKey) -> SqlError {
+    let (name, table_name) = (&constraint.name, &table.name);
+    sql_error!(
+        FOREIGN_KEY_VIOLATION,
+        "insert or update on table \"{table_name}\" violates foreign key constraint \"{name}\""
+    )
+    .with_constraint(name)
+    .with_table(table_name)
+}
+
+fn format_column_names(table: &Table, column_ids: &[ColumnId]) -> SqlResult<String> {
+    let names = column_ids.iter().map(|&id| Ok(table.get_column(id)?.name.as_str()));
+    Ok(names.collect::<SqlResult<Vec<_>>>()?.join(", "))
+}

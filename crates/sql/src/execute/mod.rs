@@ -1,0 +1,121 @@
+//! Execution of plans.
+//!
+//! A query is one SQLite statement. A modification reads its source rows with a query, computes
+//! and checks each new row in Rust, and writes it with a statement that addresses one rowid.
+
+mod evaluate;
+mod foreign_key;
+mod program;
+mod search;
+mod table_writer;
+mod write;
+
+use std::borrow::Cow;
+
+use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
+
+pub(crate) use foreign_key::ForeignKeyState;
+pub(crate) use program::Program;
+
+use crate::environment::Environment;
+use crate::plan::{Plan, PlanKind};
+use crate::routine::internal::{convert_value, is_object_name};
+use crate::{CommandTag, Host, ResultColumn, RowSink, SqlConnection, ddl};
+
+/// What every part of a running statement needs.
+#[derive(Clone, Copy)]
+struct Executor<'a> {
+    connection: &'a SqlConnection,
+    environment: &'a Environment<'a>,
+}
+
+/// Runs `plan`, whose catalog must be the one in the snapshot of `connection`, and passes its rows
+/// to `sink` as they are produced.
+///
+/// It opens no transaction or savepoint. After an error, the caller must roll back what the
+/// statement has written, and discard its rows.
+pub fn execute(
+    plan: &Plan,
+    connection: &SqlConnection,
+    parameters: &[Value],
+    host: &dyn Host,
+    sink: &mut dyn RowSink,
+) -> SqlResult<CommandTag> {
+    let catalog = plan.get_catalog();
+    let environment = &Environment::new(catalog, host);
+    let executor = Executor { connection, environment };
+    let row_count = match plan.get_kind() {
+        PlanKind::Program(program) => {
+            let parameters = check_parameters(parameters, plan.get_parameter_types(), environment)?;
+            let row_count = if plan
+                .get_columns()
+                .iter()
+                .any(|column| is_object_name(column.data_type))
+            {
+                program.run(executor, &parameters, &mut NamingSink { plan, environment, sink })?
+            } else {
+                program.run(executor, &parameters, sink)?
+            };
+            Some(row_count)
+        }
+        PlanKind::Definition(definition) => {
+            return connection.with_context(catalog, host, || {
+                ddl::execute(definition, connection, catalog, host)
+            });
+        }
+        PlanKind::SetConstraints { constraint_ids, is_deferred } => {
+            foreign_key::set_constraints(executor, constraint_ids.as_deref(), *is_deferred)?;
+            None
+        }
+        PlanKind::LockTables => None,
+    };
+    Ok(CommandTag { command: plan.get_command(), row_count })
+}
+
+/// Completes the input of the parameter types that the wire codecs cannot read without a catalog.
+fn check_parameters<'a>(
+    values: &'a [Value],
+    types: &[Type],
+    environment: &Environment,
+) -> SqlResult<Cow<'a, [Value]>> {
+    if values.len() != types.len() {
+        let (actual, expected) = (values.len(), types.len());
+        return Err(sql_error!(
+            PROTOCOL_VIOLATION,
+            "{actual} parameters supplied, but the statement requires {expected}"
+        ));
+    }
+    let mut checked_values = Cow::Borrowed(values);
+    for (index, (value, &data_type)) in values.iter().zip(types).enumerate() {
+        if matches!(data_type.get_element_type().unwrap_or(data_type), Type::Enum(_)) {
+            encode_storage(value, data_type, environment)?;
+        } else if is_object_name(data_type) && matches!(value, Value::Text(_)) {
+            checked_values.to_mut()[index] =
+                convert_value(value.clone(), Type::Text, data_type, environment)?;
+        }
+    }
+    Ok(checked_values)
+}
+
+/// Replaces the OIDs in `regclass` and similar result columns with names.
+struct NamingSink<'a> {
+    plan: &'a Plan,
+    environment: &'a Environment<'a>,
+    sink: &'a mut dyn RowSink,
+}
+
+impl RowSink for NamingSink<'_> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        let convert = |(value, column): (&Value, &ResultColumn)| {
+            let target = match column.data_type {
+                data_type if !is_object_name(data_type) => data_type,
+                Type::Array(_) => Type::TEXT_ARRAY,
+                _ => Type::Text,
+            };
+            convert_value(value.clone(), column.data_type, target, self.environment)
+        };
+        let row =
+            row.iter().zip(self.plan.get_columns()).map(convert).collect::<SqlResult<Vec<_>>>()?;
+        self.sink.write_row(&row)
+    }
+}

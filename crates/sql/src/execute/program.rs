@@ -1,0 +1,181 @@
+//! The executable form of a statement: its steps, and the order in which they run.
+
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlResult, Value};
+
+use super::Executor;
+use super::evaluate::Inputs;
+use super::foreign_key::{KeyEvents, process_events};
+use super::write::{WritePlan, WriteState};
+use crate::RowSink;
+use crate::catalog::Catalog;
+use crate::lower::{Lowering, SqliteQuery};
+use crate::row_buffer::RowBuffer;
+use crate::tree::{self, Expr};
+
+#[derive(Debug)]
+pub(crate) struct Program {
+    /// See [`Findings::eager_calls`](crate::bind::Findings::eager_calls).
+    eager_calls: Vec<Expr>,
+    /// In order of execution.
+    steps: Vec<(Step, Destination)>,
+    stored_table_count: usize,
+    /// All steps read the state before the statement, so no write may precede the last read.
+    defers_writes: bool,
+}
+
+#[derive(Debug)]
+enum Step {
+    Query(SqliteQuery),
+    Write(Box<WritePlan>),
+}
+
+/// Where the rows of a step go.
+#[derive(Clone, Copy, Debug)]
+enum Destination {
+    Client,
+    StoredTable(usize),
+}
+
+impl Program {
+    pub fn new(
+        statement: tree::Statement,
+        eager_calls: Vec<Expr>,
+        catalog: &Catalog,
+    ) -> SqlResult<Self> {
+        let tree::Statement { common_tables, stored_tables, main } = statement;
+        let lowering = Lowering { catalog, common_tables: &common_tables };
+        let stored_table_count = stored_tables.len();
+        // PostgreSQL runs the modifications that nothing reads last, in reverse order.
+        let (mut steps, mut final_steps) = (Vec::new(), Vec::new());
+        for (index, tree::StoredTable { step, is_referenced }) in
+            stored_tables.into_iter().enumerate()
+        {
+            match (is_referenced, Step::new(step, lowering)?) {
+                (true, step) => steps.push((step, Destination::StoredTable(index))),
+                (false, Step::Query(_)) => {}
+                (false, step) => final_steps.push((step, Destination::StoredTable(index))),
+            }
+        }
+        steps.push((Step::new(main, lowering)?, Destination::Client));
+        steps.extend(final_steps.into_iter().rev());
+        let defers_writes = match &steps[..] {
+            [.., (Step::Write(write), _)]
+                if steps.iter().filter(|(step, _)| step.is_write()).count() == 1 =>
+            {
+                write.reads_tables_for_each_row()
+            }
+            _ => true,
+        };
+        Ok(Self { eager_calls, steps, stored_table_count, defers_writes })
+    }
+
+    pub fn writes_rows(&self) -> bool {
+        self.steps.iter().any(|(step, _)| step.is_write())
+    }
+
+    /// Returns the SQLite query with which each step finds its rows.
+    pub fn get_queries(&self) -> impl Iterator<Item = &SqliteQuery> {
+        self.steps.iter().filter_map(|(step, _)| match step {
+            Step::Query(query) => Some(query),
+            Step::Write(write) => write.get_source_query(),
+        })
+    }
+
+    /// Runs the statement with its referential actions, and returns the main step's row count.
+    pub(super) fn run(
+        &self,
+        executor: Executor,
+        parameters: &[Value],
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        let mut events = KeyEvents::default();
+        let row_count = self.run_steps(executor, parameters, sink, &mut events)?;
+        process_events(executor, events)?;
+        Ok(row_count)
+    }
+
+    /// Runs the statement, and leaves the work that its foreign keys cause in `events`.
+    pub(super) fn run_steps(
+        &self,
+        executor: Executor,
+        parameters: &[Value],
+        sink: &mut dyn RowSink,
+        events: &mut KeyEvents,
+    ) -> SqlResult<u64> {
+        let inputs = &Inputs { parameters, ..Inputs::default() };
+        for call in &self.eager_calls {
+            executor.evaluate(call, inputs)?;
+        }
+        let stored_rows = &executor.environment.stored_rows;
+        if self.stored_table_count > 0 {
+            stored_rows.borrow_mut().resize_with(self.stored_table_count, Rc::default);
+        }
+        let mut state = WriteState::new(self.defers_writes, events);
+        let mut row_count = 0;
+        for (step, destination) in &self.steps {
+            match *destination {
+                Destination::Client => row_count = step.run(executor, inputs, &mut state, sink)?,
+                Destination::StoredTable(index) => {
+                    let mut buffer = RowBuffer::default();
+                    step.run(executor, inputs, &mut state, &mut buffer)?;
+                    stored_rows.borrow_mut()[index] = Rc::new(buffer.into_rows());
+                }
+            }
+        }
+        state.apply_deferred_changes(executor)?;
+        Ok(row_count)
+    }
+}
+
+impl Step {
+    fn new(step: tree::Step, lowering: Lowering) -> SqlResult<Self> {
+        match step {
+            tree::Step::Query(query) => lowering.lower_query(&query).map(Self::Query),
+            tree::Step::Modification(modification) => {
+                Ok(Self::Write(Box::new(WritePlan::new(*modification, lowering)?)))
+            }
+        }
+    }
+
+    fn is_write(&self) -> bool {
+        matches!(self, Self::Write(_))
+    }
+
+    fn run<'p>(
+        &'p self,
+        executor: Executor,
+        inputs: &Inputs,
+        state: &mut WriteState<'p, '_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        match self {
+            Self::Query(query) => executor.stream_query(query, inputs, sink),
+            Self::Write(write) => write.run(executor, inputs, state, sink),
+        }
+    }
+}
+
+impl Executor<'_> {
+    /// Passes the rows of `query` to `sink`, and returns their number.
+    pub fn stream_query(
+        self,
+        query: &SqliteQuery,
+        inputs: &Inputs,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        let mut cursor = self.open_query(query, inputs)?;
+        let (mut row, mut row_count) = (Vec::new(), 0);
+        while cursor.advance()? {
+            row.clear();
+            row.reserve(query.column_types.len());
+            for (index, &data_type) in query.column_types.iter().enumerate() {
+                row.push(cursor.read(index, data_type)?);
+            }
+            sink.write_row(&row)?;
+            row_count += 1;
+        }
+        Ok(row_count)
+    }
+}

@@ -1,0 +1,231 @@
+//! `INSERT` and its `ON CONFLICT` clause.
+
+use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::WriteRun;
+use super::update::RowUpdate;
+use crate::catalog::{Oid, Table};
+use crate::execute::evaluate::{Inputs, RowExpr};
+use crate::execute::foreign_key::KeyWatcher;
+use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
+use crate::execute::table_writer::{Change, TableWriter};
+use crate::lower::{Lowering, SqliteQuery};
+use crate::row_buffer::RowBuffer;
+use crate::tree::{self, ColumnRef, Expr, InsertSource, TableRules};
+use crate::{KeyId, LockMode};
+
+#[derive(Debug)]
+pub(super) struct InsertPlan {
+    /// Without a query, each of `rows` is inserted once. With one, there is one row, which is
+    /// inserted for each row of the query.
+    query: Option<SqliteQuery>,
+    rows: Vec<Vec<RowExpr>>,
+    writer: TableWriter,
+    keys: KeyWatcher,
+    /// Empty without `ON CONFLICT`.
+    arbiter_ids: Vec<Oid>,
+    conflict_update: Option<Box<ConflictUpdate>>,
+}
+
+#[derive(Debug)]
+struct ConflictUpdate {
+    update: RowUpdate,
+    filter: Option<RowExpr>,
+}
+
+/// The rows that one `ON CONFLICT` statement has inserted or updated so far.
+#[derive(Default)]
+struct OwnRows {
+    rowids: FxHashSet<i64>,
+    /// The keys of inserts that are deferred, and therefore in no index yet.
+    deferred_keys: FxHashMap<KeyId, Vec<Vec<Value>>>,
+}
+
+enum Conflict {
+    Existing(FoundRow),
+    Own,
+}
+
+impl InsertPlan {
+    /// Also returns the columns of the source query.
+    pub fn new(
+        table: &Table,
+        rules: &TableRules,
+        source: InsertSource,
+        on_conflict: Option<tree::OnConflict>,
+        returning: &[Expr],
+        lowering: Lowering,
+    ) -> SqlResult<(Self, Vec<ColumnRef>)> {
+        let (query, source_columns, rows) = match source {
+            InsertSource::Values(rows) => (None, Vec::new(), rows),
+            InsertSource::Query { id, query, row } => {
+                let columns =
+                    query.get_column_references(id).iter().filter_map(Expr::as_column).collect();
+                (Some(lowering.lower_query(&query)?), columns, vec![row])
+            }
+        };
+        let create_expr = |expr| RowExpr::new(expr, &source_columns, lowering);
+        let rows = rows
+            .into_iter()
+            .map(|row| row.into_iter().map(create_expr).collect())
+            .collect::<SqlResult<_>>()?;
+        let tree::OnConflict { arbiter_ids, update } = on_conflict.unwrap_or_default();
+        let mut conflict_columns = ColumnSet::new();
+        let plan_update = |tree::ConflictUpdate { assignments, filter }| {
+            let update = RowUpdate::new(table, rules, assignments, None, &[], lowering)?;
+            conflict_columns =
+                &find_target_columns(filter.iter().chain(returning)) | &update.required_columns;
+            SqlResult::Ok(Box::new(ConflictUpdate {
+                update,
+                filter: filter.map(create_expr).transpose()?,
+            }))
+        };
+        let conflict_update = update.map(plan_update).transpose()?;
+        let writer = TableWriter::new(
+            table,
+            rules,
+            (0..table.columns.len()).collect(),
+            &conflict_columns,
+            lowering,
+        )?;
+        let keys = KeyWatcher::for_insert(table)?;
+        Ok((Self { query, rows, writer, keys, arbiter_ids, conflict_update }, source_columns))
+    }
+
+    pub fn reads_tables_for_each_row(&self) -> bool {
+        let reads_tables = |conflict: &ConflictUpdate| {
+            conflict.update.reads_tables() || conflict.filter.iter().any(RowExpr::reads_tables)
+        };
+        self.rows.iter().skip(1).flatten().any(RowExpr::reads_tables)
+            || self.conflict_update.as_deref().is_some_and(reads_tables)
+    }
+
+    pub fn get_source_query(&self) -> Option<&SqliteQuery> {
+        self.query.as_ref()
+    }
+}
+
+impl<'p> WriteRun<'_, 'p, '_> {
+    pub(super) fn insert_rows(&mut self, insert: &'p InsertPlan, inputs: &Inputs) -> SqlResult<()> {
+        let own_rows = &mut OwnRows::default();
+        let Some(query) = &insert.query else {
+            return insert
+                .rows
+                .iter()
+                .try_for_each(|row| self.insert_row(insert, row, inputs, own_rows));
+        };
+        let mut source_rows = RowBuffer::default();
+        self.executor.stream_query(query, inputs, &mut source_rows)?;
+        for joined in source_rows.into_rows() {
+            self.insert_row(
+                insert,
+                &insert.rows[0],
+                &Inputs { joined: &joined, ..*inputs },
+                own_rows,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn insert_row(
+        &mut self,
+        insert: &'p InsertPlan,
+        values: &[RowExpr],
+        inputs: &Inputs,
+        own_rows: &mut OwnRows,
+    ) -> SqlResult<()> {
+        self.visit_row()?;
+        let (executor, writer) = (self.executor, &insert.writer);
+        let mut row = Vec::with_capacity(values.len());
+        for value in values {
+            row.push(executor.compute(value, inputs)?);
+        }
+        writer.compute_generated_columns(executor, &mut row)?;
+        writer.check_row(executor, self.table, &row)?;
+        writer.lock_new_keys(executor, &row, None)?;
+        let rowid = match (self.find_conflict(insert, &row, own_rows)?, &insert.conflict_update) {
+            (None, _) => {
+                insert.keys.record(executor, None, Some(&row), self.state.events)?;
+                self.finish_row(writer, Change::Insert { row }, inputs)?
+            }
+            (Some(_), None) => None,
+            (Some(Conflict::Existing(existing)), Some(conflict_update)) => {
+                let inputs = &Inputs { target: &existing.values, excluded: &row, ..*inputs };
+                self.update_conflicting_row(conflict_update, existing.rowid, inputs)?
+            }
+            (Some(Conflict::Own), Some(_)) => {
+                return Err(sql_error!(
+                    CARDINALITY_VIOLATION,
+                    "ON CONFLICT DO UPDATE command cannot affect row a second time"
+                ));
+            }
+        };
+        if insert.conflict_update.is_some() {
+            own_rows.rowids.extend(rowid);
+        }
+        Ok(())
+    }
+
+    /// Looks for a row that has a key of `row` in an arbiter. If there is none and writes are
+    /// deferred, the keys are noted in `own_rows`.
+    fn find_conflict(
+        &self,
+        insert: &InsertPlan,
+        row: &[Value],
+        own_rows: &mut OwnRows,
+    ) -> SqlResult<Option<Conflict>> {
+        let (executor, mut new_keys) = (self.executor, Vec::new());
+        for index in insert
+            .writer
+            .unique_indexes
+            .iter()
+            .filter(|index| insert.arbiter_ids.contains(&index.definition.index_id))
+        {
+            let Some(key) = index.compute_key(executor, row)? else { continue };
+            if let Some(existing) = index.find_conflict(executor, row)? {
+                if own_rows.rowids.contains(&existing.rowid) {
+                    return Ok(Some(Conflict::Own));
+                }
+                if self.state.changed_rows.contains(&self.get_row_id(existing.rowid)) {
+                    return Err(SqlError::unsupported(
+                        "ON CONFLICT with a row that another part of the statement changes",
+                    ));
+                }
+                return Ok(Some(Conflict::Existing(existing)));
+            }
+            if self.state.defers_writes {
+                let key_id = index.get_key_id(&key);
+                for own_key in own_rows.deferred_keys.get(&key_id).into_iter().flatten() {
+                    if index.is_same_key(executor, own_key, &key)? {
+                        return Ok(Some(Conflict::Own));
+                    }
+                }
+                new_keys.push((key_id, key));
+            }
+        }
+        for (key_id, key) in new_keys {
+            own_rows.deferred_keys.entry(key_id).or_default().push(key);
+        }
+        Ok(None)
+    }
+
+    /// Returns the rowid of the row afterwards, if the filter accepts it.
+    fn update_conflicting_row(
+        &mut self,
+        conflict: &'p ConflictUpdate,
+        rowid: i64,
+        inputs: &Inputs,
+    ) -> SqlResult<Option<i64>> {
+        self.lock_row(rowid, LockMode::NoKeyUpdate)?;
+        if let Some(filter) = &conflict.filter
+            && self.executor.compute(filter, inputs)? != Value::Bool(true)
+        {
+            return Ok(None);
+        }
+        if self.state.defers_writes {
+            self.state.changed_rows.insert(self.get_row_id(rowid));
+        }
+        Ok(self.update_row(&conflict.update, rowid, inputs)?.or(Some(rowid)))
+    }
+}

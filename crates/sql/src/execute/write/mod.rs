@@ -1,0 +1,327 @@
+//! Execution of `INSERT`, `UPDATE` and `DELETE`.
+
+mod insert;
+mod update;
+
+use celldb_sql_types::{SqlResult, Value};
+use rustc_hash::FxHashSet;
+
+use self::insert::InsertPlan;
+use self::update::RowUpdate;
+use super::Executor;
+use super::evaluate::{Inputs, RowExpr};
+use super::foreign_key::{KeyEvents, KeyWatcher};
+use super::search::{ColumnSet, FoundRow, RowSearch, find_target_columns};
+use super::table_writer::{Change, TableWriter};
+use crate::catalog::{Oid, Table};
+use crate::lower::{Lowering, SqliteQuery};
+use crate::row_buffer::MemoryBudget;
+use crate::tree::{
+    Action, Assignment, ColumnRef, Expr, Field, FromItem, Modification, Search, Select, SourceId,
+    TableRules,
+};
+use crate::{LockMode, RowId, RowSink, WaitPolicy};
+
+/// Rows between calls of [`Host::check_interrupt`](crate::Host::check_interrupt).
+const INTERRUPT_INTERVAL: u64 = 64;
+
+#[derive(Debug)]
+pub(super) struct WritePlan {
+    table_id: Oid,
+    action: WriteAction,
+    /// The columns of other sources that row expressions refer to.
+    joined_columns: Vec<ColumnRef>,
+    returning: Vec<RowExpr>,
+}
+
+#[derive(Debug)]
+enum WriteAction {
+    Insert(InsertPlan),
+    Modify {
+        search: RowSearch,
+        /// A join can find a row more than once, and only the first time counts.
+        has_join: bool,
+        operation: RowOperation,
+    },
+}
+
+#[derive(Debug)]
+enum RowOperation {
+    Update(RowUpdate),
+    Delete { writer: TableWriter, keys: KeyWatcher },
+}
+
+/// What the modifications of one statement share.
+pub(super) struct WriteState<'p, 'e> {
+    defers_writes: bool,
+    deferred_changes: Vec<(Oid, &'p TableWriter, Change)>,
+    budget: MemoryBudget,
+    /// The existing rows that the statement has changed, if it could reach one again.
+    changed_rows: FxHashSet<RowId>,
+    events: &'e mut KeyEvents,
+}
+
+/// One execution of a [`WritePlan`].
+struct WriteRun<'r, 'p, 'e> {
+    plan: &'p WritePlan,
+    table: &'r Table,
+    executor: Executor<'r>,
+    state: &'r mut WriteState<'p, 'e>,
+    sink: &'r mut dyn RowSink,
+    visited_count: u64,
+    changed_count: u64,
+}
+
+impl WritePlan {
+    pub fn new(modification: Modification, lowering: Lowering) -> SqlResult<Self> {
+        let Modification { table_id, action, rules, returning, .. } = modification;
+        let table = lowering.catalog.get_table(table_id)?;
+        let (action, joined_columns) = match action {
+            Action::Insert { source, on_conflict } => {
+                let (plan, source_columns) =
+                    InsertPlan::new(table, &rules, source, on_conflict, &returning, lowering)?;
+                (WriteAction::Insert(plan), source_columns)
+            }
+            Action::Update { search, assignments } => {
+                plan_search(table, &rules, search, Some(assignments), &returning, lowering)?
+            }
+            Action::Delete { search } => {
+                plan_search(table, &rules, search, None, &returning, lowering)?
+            }
+        };
+        let returning =
+            returning.into_iter().map(|expr| RowExpr::new(expr, &joined_columns, lowering));
+        Ok(Self {
+            table_id,
+            action,
+            returning: returning.collect::<SqlResult<_>>()?,
+            joined_columns,
+        })
+    }
+
+    /// Returns whether a subquery runs between the writes of two rows.
+    pub fn reads_tables_for_each_row(&self) -> bool {
+        self.returning.iter().any(RowExpr::reads_tables)
+            || matches!(&self.action, WriteAction::Insert(insert) if insert.reads_tables_for_each_row())
+    }
+
+    pub fn get_source_query(&self) -> Option<&SqliteQuery> {
+        match &self.action {
+            WriteAction::Insert(insert) => insert.get_source_query(),
+            WriteAction::Modify { search, .. } => Some(&search.query),
+        }
+    }
+
+    /// Returns the number of rows changed.
+    pub fn run<'p>(
+        &'p self,
+        executor: Executor,
+        inputs: &Inputs,
+        state: &mut WriteState<'p, '_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        let table = executor.environment.catalog.get_table(self.table_id)?;
+        let inputs = &Inputs { joined_columns: &self.joined_columns, ..*inputs };
+        let mut run = WriteRun {
+            plan: self,
+            table,
+            executor,
+            state,
+            sink,
+            visited_count: 0,
+            changed_count: 0,
+        };
+        match &self.action {
+            WriteAction::Insert(insert) => run.insert_rows(insert, inputs)?,
+            WriteAction::Modify { search, has_join, operation } => {
+                for row in search.find_rows(executor, inputs)? {
+                    run.modify_row(operation, *has_join, &row, inputs)?;
+                }
+            }
+        }
+        Ok(run.changed_count)
+    }
+}
+
+/// Plans an `UPDATE`, or a `DELETE` if `assignments` is `None`. Also returns the joined columns.
+fn plan_search(
+    table: &Table,
+    rules: &TableRules,
+    search: Search,
+    mut assignments: Option<Vec<Assignment>>,
+    returning: &[Expr],
+    lowering: Lowering,
+) -> SqlResult<(WriteAction, Vec<ColumnRef>)> {
+    let has_join = !search.joined.is_empty();
+    let is_simple = !has_join && !search.filter.iter().chain(returning).any(Expr::has_subquery);
+    let observed_columns =
+        is_simple.then(|| find_target_columns(search.filter.iter().chain(returning)));
+    let (outputs, joined_columns) = select_joined_values(
+        &search.joined,
+        assignments.as_deref_mut().unwrap_or_default(),
+        returning,
+    );
+    let mut columns = find_target_columns(returning);
+    let operation = match assignments {
+        Some(assignments) => {
+            let update = RowUpdate::new(
+                table,
+                rules,
+                assignments,
+                observed_columns.as_ref(),
+                &joined_columns,
+                lowering,
+            )?;
+            columns.extend(&update.required_columns);
+            RowOperation::Update(update)
+        }
+        None => {
+            let keys = KeyWatcher::for_delete(table, lowering.catalog)?;
+            columns.extend(keys.get_columns());
+            RowOperation::Delete {
+                writer: TableWriter::new(
+                    table,
+                    rules,
+                    ColumnSet::new(),
+                    &ColumnSet::new(),
+                    lowering,
+                )?,
+                keys,
+            }
+        }
+    };
+    let select =
+        Select { outputs, from: search.joined, filter: search.filter, ..Select::default() };
+    let search = RowSearch::new(table, SourceId::TARGET, &columns, select, lowering)?;
+    Ok((WriteAction::Modify { search, has_join, operation }, joined_columns))
+}
+
+/// Returns the values that the search must compute besides the target's columns, and the
+/// references by which row expressions find them. The new values that have subqueries are among
+/// them, so that all subqueries run before the first write.
+fn select_joined_values(
+    joined: &[FromItem],
+    assignments: &mut [Assignment],
+    returning: &[Expr],
+) -> (Vec<Expr>, Vec<ColumnRef>) {
+    let (mut outputs, mut columns) = (Vec::new(), Vec::new());
+    for Assignment { value, .. } in
+        assignments.iter_mut().filter(|assignment| assignment.value.has_subquery())
+    {
+        let reference = Expr::from_column(
+            SourceId::TARGET,
+            Field::Output(outputs.len()),
+            value.data_type,
+            true,
+        );
+        columns.extend(reference.as_column());
+        outputs.push(std::mem::replace(value, reference));
+    }
+    let source_ids: Vec<_> = joined.iter().flat_map(FromItem::get_source_ids).collect();
+    for expr in assignments.iter().map(|assignment| &assignment.value).chain(returning) {
+        expr.visit(&mut |node| {
+            if let Some(column) = node
+                .as_column()
+                .filter(|column| source_ids.contains(&column.source) && !columns.contains(column))
+            {
+                columns.push(column);
+                outputs.push(node.clone());
+            }
+        });
+    }
+    (outputs, columns)
+}
+
+impl<'e> WriteState<'_, 'e> {
+    pub fn new(defers_writes: bool, events: &'e mut KeyEvents) -> Self {
+        let (deferred_changes, budget, changed_rows) = Default::default();
+        Self { defers_writes, deferred_changes, budget, changed_rows, events }
+    }
+
+    pub fn apply_deferred_changes(self, executor: Executor) -> SqlResult<()> {
+        for (count, (table_id, writer, change)) in (1..).zip(&self.deferred_changes) {
+            check_interrupt(executor, count)?;
+            writer.apply(executor, executor.environment.catalog.get_table(*table_id)?, change)?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn check_interrupt(executor: Executor, row_count: u64) -> SqlResult<()> {
+    if row_count.is_multiple_of(INTERRUPT_INTERVAL) {
+        executor.environment.host.check_interrupt()
+    } else {
+        Ok(())
+    }
+}
+
+impl<'p> WriteRun<'_, 'p, '_> {
+    fn visit_row(&mut self) -> SqlResult<()> {
+        self.visited_count += 1;
+        check_interrupt(self.executor, self.visited_count)
+    }
+
+    fn get_row_id(&self, rowid: i64) -> RowId {
+        RowId { table_id: self.table.id, rowid }
+    }
+
+    fn lock_row(&self, rowid: i64, mode: LockMode) -> SqlResult<()> {
+        let host = self.executor.environment.host;
+        if host.needs_locks() {
+            host.lock_row(self.get_row_id(rowid), mode, WaitPolicy::Wait)?;
+        }
+        Ok(())
+    }
+
+    fn modify_row(
+        &mut self,
+        operation: &'p RowOperation,
+        has_join: bool,
+        row: &FoundRow,
+        inputs: &Inputs,
+    ) -> SqlResult<()> {
+        self.visit_row()?;
+        let row_id = self.get_row_id(row.rowid);
+        if (has_join || self.state.defers_writes) && !self.state.changed_rows.insert(row_id) {
+            return Ok(());
+        }
+        let (target, joined) = row.values.split_at(self.table.columns.len());
+        let inputs = &Inputs { target, joined, ..*inputs };
+        match operation {
+            RowOperation::Update(update) => self.update_row(update, row.rowid, inputs).map(drop),
+            RowOperation::Delete { writer, keys } => {
+                self.lock_row(row.rowid, LockMode::Update)?;
+                keys.record(self.executor, Some(target), None, self.state.events)?;
+                self.finish_row(writer, Change::Delete { rowid: row.rowid }, inputs).map(drop)
+            }
+        }
+    }
+
+    /// Writes or defers `change`, and returns the row to the client. Returns the row's new rowid
+    /// if it is written.
+    fn finish_row(
+        &mut self,
+        writer: &'p TableWriter,
+        change: Change,
+        inputs: &Inputs,
+    ) -> SqlResult<Option<i64>> {
+        let rowid = (!self.state.defers_writes)
+            .then(|| writer.apply(self.executor, self.table, &change))
+            .transpose()?;
+        let row = match &change {
+            Change::Insert { row } | Change::Update { row, .. } => row,
+            Change::Delete { .. } => inputs.target,
+        };
+        if !self.plan.returning.is_empty() {
+            let inputs = &Inputs { target: row, ..*inputs };
+            let values = self.plan.returning.iter().map(|expr| self.executor.compute(expr, inputs));
+            self.sink.write_row(&values.collect::<SqlResult<Vec<Value>>>()?)?;
+        }
+        if self.state.defers_writes {
+            self.state.budget.charge(row)?;
+            self.state.deferred_changes.push((self.table.id, writer, change));
+        }
+        self.changed_count += 1;
+        Ok(rowid)
+    }
+}

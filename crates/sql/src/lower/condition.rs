@@ -1,0 +1,91 @@
+//! Lowering of conditions. Only their truth matters, which allows forms that use indexes.
+
+use celldb_sql_types::{SqlResult, Type};
+
+use super::Writer;
+use crate::routine::{Callee, Routine, internal};
+use crate::tree::{Expr, ExprKind, Field};
+
+impl Writer<'_> {
+    pub(super) fn write_condition(&mut self, condition: &Expr) -> SqlResult<()> {
+        match &condition.kind {
+            ExprKind::And(operands) => self.write_connective(" AND ", operands),
+            ExprKind::Or(operands) => self.write_connective(" OR ", operands),
+            ExprKind::Column(_) => self.write_wrapped("(", condition, " = 1)"),
+            ExprKind::Not(operand) if operand.as_column().is_some() => {
+                self.write_wrapped("(", operand, " = 0)")
+            }
+            ExprKind::Call { callee, arguments } if has_indexable_prefix(callee, arguments) => {
+                self.write_like(condition, &arguments[0], &arguments[1])
+            }
+            _ => self.write_expr(condition),
+        }
+    }
+
+    /// Writes a balanced tree, because SQLite limits the depth of expressions.
+    fn write_connective(&mut self, keyword: &str, operands: &[Expr]) -> SqlResult<()> {
+        if let [operand] = operands {
+            return self.write_condition(operand);
+        }
+        let (left, right) = operands.split_at(operands.len() / 2);
+        self.write_between("(", |writer| writer.write_connective(keyword, left), keyword)?;
+        self.write_between("", |writer| writer.write_connective(keyword, right), ")")
+    }
+
+    /// Writes `AND` or `OR` as a value. SQLite would then evaluate every operand, so that
+    /// `x = 0 OR 1 / x > 0` would fail; a `CASE` stops at the first `decisive_value`.
+    pub(super) fn write_connective_value(
+        &mut self,
+        connective: &Expr,
+        operands: &[Expr],
+        decisive_value: bool,
+    ) -> SqlResult<()> {
+        let may_fail = operands[1..]
+            .iter()
+            .any(|operand| operand.contains(&|node| node.get_callee().is_some()));
+        if !may_fail || self.is_repeating || connective.has_subquery() || connective.is_volatile() {
+            return self.write_condition(connective);
+        }
+        self.is_repeating = true;
+        let decisive_value = u8::from(decisive_value);
+        write!(self, "(CASE {decisive_value}")?;
+        for operand in operands {
+            self.write_wrapped(" WHEN ", operand, "")?;
+            write!(self, " THEN {decisive_value}")?;
+        }
+        self.write_between(" ELSE ", |writer| writer.write_condition(connective), " END)")?;
+        self.is_repeating = false;
+        Ok(())
+    }
+
+    /// Adds the range of strings that start with the pattern's literal prefix. The range is implied
+    /// by the match, so the value of the condition does not change.
+    fn write_like(&mut self, like: &Expr, column: &Expr, pattern: &Expr) -> SqlResult<()> {
+        let write_bound = |writer: &mut Self, builtin| {
+            let callee = Callee::from_builtin(builtin, vec![Type::Text], vec![Type::Text]);
+            writer.write_call(&callee, std::slice::from_ref(pattern))
+        };
+        self.write_between("(", |writer| writer.write_key(column), " >= ")?;
+        write_bound(self, &internal::LIKE_START)?;
+        self.write_between(" AND ", |writer| writer.write_key(column), " < coalesce(")?;
+        write_bound(self, &internal::LIKE_END)?;
+        // Every blob sorts after every string.
+        self.write_wrapped(", x'') AND ", like, ")")
+    }
+}
+
+fn has_indexable_prefix(callee: &Callee, arguments: &[Expr]) -> bool {
+    let (Routine::Operator(operator), [operand, pattern]) = (callee.routine, arguments) else {
+        return false;
+    };
+    operator.name == "~~"
+        && operand.data_type == Type::Text
+        && operand
+            .skip_relabeling()
+            .as_column()
+            .is_some_and(|column| matches!(column.field, Field::Table { .. }))
+        && !pattern.is_row_dependent()
+        && pattern
+            .as_constant()
+            .is_none_or(|pattern| !internal::get_like_prefix(pattern).is_empty())
+}

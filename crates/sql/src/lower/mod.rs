@@ -1,0 +1,145 @@
+//! Lowering of typed trees to SQLite text.
+//!
+//! The text holds only generated names (`t12`, `c3`, `s4`, `column1`), so no identifier of the
+//! client reaches SQLite. Every operator is parenthesized, every comparison of text names its
+//! collation, and everything whose semantics differ in SQLite is a call of a [`Callee`].
+//!
+//! [`Callee`]: crate::routine::Callee
+
+mod condition;
+mod expression;
+mod query;
+mod window;
+
+use std::fmt::{self, Write};
+
+use celldb_sql_types::{SqlResult, Type, sql_error};
+use rustc_hash::FxHashMap;
+
+use crate::catalog::Catalog;
+use crate::sqlite::StatementText;
+use crate::tree::{ColumnRef, CommonTable, Expr, Query};
+
+const MAX_TEXT_BYTES: usize = 128 << 20;
+
+/// A SQLite statement that returns rows.
+#[derive(Debug)]
+pub(crate) struct SqliteQuery {
+    pub text: StatementText,
+    /// The parameter or input column that each SQLite parameter stands for.
+    pub bindings: Vec<Expr>,
+    pub column_types: Vec<Type>,
+}
+
+/// What the SQLite statements of one plan have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct Lowering<'a> {
+    pub catalog: &'a Catalog,
+    pub common_tables: &'a [CommonTable],
+}
+
+impl Lowering<'_> {
+    pub fn lower_query(self, query: &Query) -> SqlResult<SqliteQuery> {
+        self.lower_with_inputs(query, &|_| false)
+    }
+
+    /// Lowers `query`, in which the columns that satisfy `is_input` become parameters.
+    pub fn lower_with_inputs(
+        self,
+        query: &Query,
+        is_input: &dyn Fn(ColumnRef) -> bool,
+    ) -> SqlResult<SqliteQuery> {
+        let mut writer = Writer::new(self.catalog, is_input);
+        writer.write_common_tables(self.common_tables.iter().chain(&query.common_tables))?;
+        writer.write_body(query, false)?;
+        let Writer { text, bindings, .. } = writer;
+        Ok(SqliteQuery {
+            text: StatementText::new(text),
+            bindings,
+            column_types: query.get_column_types(),
+        })
+    }
+}
+
+/// Lowers an expression over the columns of one table, which it writes without a qualifier. As a
+/// `condition` it gets the form that it has in `WHERE`, so that SQLite matches a partial index.
+pub(crate) fn lower_table_expression(
+    expr: &Expr,
+    is_condition: bool,
+    catalog: &Catalog,
+) -> SqlResult<String> {
+    let mut writer = Writer { qualifies_columns: false, ..Writer::new(catalog, &|_| false) };
+    if is_condition {
+        writer.write_condition(expr)?
+    } else {
+        writer.write_expr(expr)?
+    }
+    Ok(writer.text)
+}
+
+struct Writer<'a> {
+    catalog: &'a Catalog,
+    is_input: &'a dyn Fn(ColumnRef) -> bool,
+    qualifies_columns: bool,
+    /// The operands being written already appear twice, so they must not double again.
+    is_repeating: bool,
+    text: String,
+    bindings: Vec<Expr>,
+    /// The index in `bindings` of each statement parameter that is in use.
+    parameter_bindings: FxHashMap<usize, usize>,
+}
+
+impl<'a> Writer<'a> {
+    fn new(catalog: &'a Catalog, is_input: &'a dyn Fn(ColumnRef) -> bool) -> Self {
+        let (text, bindings, parameter_bindings) = Default::default();
+        Self {
+            catalog,
+            is_input,
+            qualifies_columns: true,
+            is_repeating: false,
+            text,
+            bindings,
+            parameter_bindings,
+        }
+    }
+
+    fn push(&mut self, text: &str) -> SqlResult<()> {
+        self.write_fmt(format_args!("{text}"))
+    }
+
+    /// The target of `write!`.
+    fn write_fmt(&mut self, arguments: fmt::Arguments) -> SqlResult<()> {
+        if self.text.write_fmt(arguments).is_err() || self.text.len() > MAX_TEXT_BYTES {
+            return Err(sql_error!(
+                STATEMENT_TOO_COMPLEX,
+                "the compiled statement exceeds {MAX_TEXT_BYTES} bytes"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Writes `items` with commas between them, and `prefix` before the first.
+    fn write_list<T>(
+        &mut self,
+        prefix: &str,
+        items: impl IntoIterator<Item = T>,
+        mut write_item: impl FnMut(&mut Self, T) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        for (index, item) in items.into_iter().enumerate() {
+            self.push(if index == 0 { prefix } else { ", " })?;
+            write_item(self, item)?;
+        }
+        Ok(())
+    }
+
+    fn write_between(
+        &mut self,
+        prefix: &str,
+        write: impl FnOnce(&mut Self) -> SqlResult<()>,
+        suffix: &str,
+    ) -> SqlResult<()> {
+        self.push(prefix)?;
+        write(self)?;
+        self.push(suffix)
+    }
+}

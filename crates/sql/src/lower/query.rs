@@ -1,0 +1,237 @@
+//! Lowering of queries.
+
+use celldb_sql_parser::ast::{JoinKind, SetOperator};
+use celldb_sql_types::SqlResult;
+
+use super::Writer;
+use crate::tree::{
+    CommonTable, Expr, ExprKind, FromItem, Grouping, Join, Query, QueryBody, Select, SortKey,
+    SourceId,
+};
+
+impl Writer<'_> {
+    pub(super) fn write_query(&mut self, query: &Query) -> SqlResult<()> {
+        self.write_common_tables(&query.common_tables)?;
+        self.write_body(query, false)
+    }
+
+    /// SQLite recognizes recursion without the keyword.
+    pub(super) fn write_common_tables<'a>(
+        &mut self,
+        tables: impl IntoIterator<Item = &'a CommonTable>,
+    ) -> SqlResult<()> {
+        self.write_list("WITH ", tables, |writer, CommonTable { id, query, is_materialized }| {
+            let hint = match is_materialized {
+                Some(true) => "MATERIALIZED ",
+                Some(false) => "NOT MATERIALIZED ",
+                None => "",
+            };
+            write!(writer, "w{} AS {hint}", id.0)?;
+            writer.write_between("(", |writer| writer.write_query(query), ") ")
+        })
+    }
+
+    /// With `is_compared`, a set operation compares the rows, so the outputs need collations.
+    pub(super) fn write_body(&mut self, query: &Query, is_compared: bool) -> SqlResult<()> {
+        match &query.body {
+            QueryBody::Select(select) => self.write_select(select, is_compared),
+            QueryBody::Values(rows) => self.write_list("VALUES ", rows, |writer, row| {
+                writer.write_list("(", row, Self::write_expr)?;
+                writer.push(")")
+            }),
+            QueryBody::SetOperation { operator, is_all, operands } => {
+                let keyword = match operator {
+                    SetOperator::Union if *is_all => " UNION ALL ",
+                    SetOperator::Union => " UNION ",
+                    SetOperator::Intersect => " INTERSECT ",
+                    SetOperator::Except => " EXCEPT ",
+                };
+                for (index, operand) in operands.iter().enumerate() {
+                    self.push(if index == 0 { "" } else { keyword })?;
+                    self.write_set_operand(operand, !is_all)?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// SQLite has no parentheses around operands, so all but a plain `SELECT` become subqueries.
+    fn write_set_operand(&mut self, operand: &Query, is_compared: bool) -> SqlResult<()> {
+        let is_plain =
+            matches!(&operand.body, QueryBody::Select(select) if !select.has_trailing_clause());
+        if is_plain && operand.common_tables.is_empty() {
+            return self.write_body(operand, is_compared);
+        }
+        self.write_list("SELECT ", (1..).zip(&operand.columns), |writer, (number, column)| {
+            write!(writer, "column{number}")?;
+            writer.write_collation(column.data_type)?;
+            write!(writer, " AS column{number}")
+        })?;
+        self.push(if operand.columns.is_empty() { "SELECT NULL" } else { "" })?;
+        self.write_between(" FROM (", |writer| writer.write_query(operand), ")")
+    }
+
+    fn write_select(&mut self, select: &Select, is_compared: bool) -> SqlResult<()> {
+        self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
+        self.write_outputs(select, is_compared || select.is_distinct)?;
+        for (index, item) in select.from.iter().enumerate() {
+            self.push(match item {
+                _ if index == 0 => " FROM ",
+                FromItem::Function { call, .. } if call.is_inner_loop => " CROSS JOIN ",
+                _ => " JOIN ",
+            })?;
+            // In SQLite a comma binds as tightly as a join, which matters only to these kinds.
+            self.write_from_item(item, index > 0 && has_right_join(item))?;
+        }
+        self.write_list(" WHERE ", &select.filter, Self::write_condition)?;
+        if let Some(Grouping { keys, having }) = &select.grouping {
+            // SQLite would take an integer constant as the number of an output.
+            self.write_list(" GROUP BY ", keys, |writer, key| {
+                if key.is_row_dependent() { writer.write_key(key) } else { writer.push("NULL") }
+            })?;
+            self.write_list(" HAVING ", having, Self::write_condition)?;
+        }
+        self.write_order_by(select)?;
+        self.write_limits(select)
+    }
+
+    fn write_outputs(&mut self, select: &Select, needs_collations: bool) -> SqlResult<()> {
+        // Without GROUP BY, SQLite aggregates only if an output has an aggregate.
+        let lacks_aggregate =
+            select.grouping.as_ref().is_some_and(|grouping| grouping.keys.is_empty())
+                && !select.outputs.iter().any(|output| output.contains(&Expr::is_aggregate));
+        if select.outputs.is_empty() {
+            return self.push(if lacks_aggregate { "count(*)" } else { "NULL" });
+        }
+        self.write_list("", (1..).zip(&select.outputs), |writer, (number, output)| {
+            if number == 1 && lacks_aggregate {
+                writer.write_wrapped("(CASE WHEN count(*) >= 0 THEN ", output, " END)")?;
+            } else {
+                writer.write_expr(output)?;
+            }
+            if needs_collations {
+                writer.write_collation(output.data_type)?;
+            }
+            write!(writer, " AS column{number}")
+        })
+    }
+
+    fn write_order_by(&mut self, select: &Select) -> SqlResult<()> {
+        let keys = select.order_by.iter().filter(|key| key.expr.is_row_dependent());
+        self.write_list(" ORDER BY ", keys, |writer, key| {
+            // The number of an output makes SQLite compute the value once.
+            match select.outputs.iter().position(|output| *output == key.expr) {
+                Some(index) => write!(writer, "{}", index + 1)?,
+                None => writer.write_expr(&key.expr)?,
+            }
+            writer.write_collation(key.expr.data_type)?;
+            let mut conjuncts = select.filter.iter().flat_map(Expr::get_conjuncts);
+            let is_nullable = key.expr.is_nullable()
+                && !conjuncts.any(|conjunct| rejects_null(conjunct, &key.expr));
+            writer.write_direction(key, is_nullable)
+        })
+    }
+
+    /// A `NULLS` clause that is not SQLite's default can prevent the use of an index, so it is
+    /// written only if the key `is_nullable`.
+    pub(super) fn write_direction(&mut self, key: &SortKey, is_nullable: bool) -> SqlResult<()> {
+        self.push(
+            match (key.is_descending, is_nullable && key.is_nulls_first == key.is_descending) {
+                (false, false) => "",
+                (false, true) => " NULLS LAST",
+                (true, false) => " DESC",
+                (true, true) => " DESC NULLS FIRST",
+            },
+        )
+    }
+
+    /// SQLite never flattens a subquery that has an `OFFSET`.
+    fn write_limits(&mut self, select: &Select) -> SqlResult<()> {
+        match &select.limit {
+            Some(limit) => self.write_wrapped(" LIMIT ", limit, "")?,
+            None if select.offset.is_some() || select.is_barrier => self.push(" LIMIT -1")?,
+            None => {}
+        }
+        match &select.offset {
+            Some(offset) => self.write_wrapped(" OFFSET ", offset, ""),
+            None => self.push(if select.is_barrier { " OFFSET 0" } else { "" }),
+        }
+    }
+
+    fn write_from_item(&mut self, item: &FromItem, encloses_join: bool) -> SqlResult<()> {
+        match item {
+            FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
+            FromItem::CommonTable { id, common_table_id } => {
+                write!(self, "w{} AS s{}", common_table_id.0, id.0)
+            }
+            FromItem::Subquery { id, query } => {
+                let is_barrier =
+                    matches!(&query.body, QueryBody::Select(select) if select.is_barrier);
+                // Flattening would evaluate a volatile output once for each reference to it.
+                if !is_barrier && query.is_volatile() {
+                    return self.write_materialized(*id, |writer| writer.write_query(query));
+                }
+                self.write_between("(", |writer| writer.write_query(query), ")")?;
+                write!(self, " AS s{}", id.0)
+            }
+            FromItem::Function { id, call } => {
+                write!(self, "call_rows('{}'", call.callee)?;
+                self.write_wrapped(", ", &call.arguments, ")")?;
+                write!(self, " AS s{}", id.0)
+            }
+            FromItem::Computed { id, callee } => self.write_materialized(*id, |writer| {
+                let numbers = 1..=callee.result_types.len();
+                writer.write_list("SELECT ", numbers, |writer, number| {
+                    write!(writer, "column{number}")
+                })?;
+                write!(writer, " FROM call_rows('{callee}', '')")
+            }),
+            FromItem::Join(join) if encloses_join => {
+                self.write_between("(", |writer| writer.write_join(join), ")")
+            }
+            FromItem::Join(join) => self.write_join(join),
+        }
+    }
+
+    fn write_materialized(
+        &mut self,
+        id: SourceId,
+        write_query: impl FnOnce(&mut Self) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        write!(self, "(WITH w{} AS MATERIALIZED (", id.0)?;
+        write_query(self)?;
+        write!(self, ") SELECT * FROM w{0}) AS s{0}", id.0)
+    }
+
+    fn write_join(&mut self, join: &Join) -> SqlResult<()> {
+        self.write_from_item(&join.left, false)?;
+        self.push(match join.kind {
+            JoinKind::Inner => " JOIN ",
+            JoinKind::Left => " LEFT JOIN ",
+            JoinKind::Right => " RIGHT JOIN ",
+            JoinKind::Full => " FULL JOIN ",
+        })?;
+        self.write_from_item(&join.right, true)?;
+        self.write_list(" ON ", &join.condition, Self::write_condition)
+    }
+}
+
+fn has_right_join(item: &FromItem) -> bool {
+    let FromItem::Join(join) = item else { return false };
+    matches!(join.kind, JoinKind::Right | JoinKind::Full) || has_right_join(&join.left)
+}
+
+/// Returns whether `condition` is not true when `expr` is null.
+fn rejects_null(condition: &Expr, expr: &Expr) -> bool {
+    let is_expr = |operand: &Expr| operand.skip_relabeling() == expr.skip_relabeling();
+    match &condition.kind {
+        ExprKind::Compare { left, right, .. } => is_expr(left) || is_expr(right),
+        ExprKind::CompareRows { left, .. } => is_expr(&left[0]),
+        ExprKind::InList { operand, .. } => is_expr(operand),
+        ExprKind::InQuery { operands, .. } => operands.iter().any(is_expr),
+        ExprKind::Not(negated) => {
+            matches!(&negated.kind, ExprKind::IsNull(operand) if is_expr(operand))
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,308 @@
+//! Compiled statements.
+
+use std::fmt;
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{self, ColumnName, Deferral, Definition, QualifiedName, Statement};
+use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+
+use crate::bind::{Binder, Parameters};
+use crate::catalog::{Catalog, ColumnDefault, Oid};
+use crate::ddl;
+use crate::execute::Program;
+use crate::tree::Expr;
+
+/// One column of a statement's result, as a `RowDescription` message reports it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultColumn {
+    pub name: String,
+    pub data_type: Type,
+    pub type_modifier: i32,
+    /// The table or view that the column comes from, or 0.
+    pub table_oid: u32,
+    pub column_number: i16,
+}
+
+impl ResultColumn {
+    pub(crate) fn new(name: &str, expr: &Expr) -> Self {
+        Self { type_modifier: expr.type_modifier, ..Self::from_type(name, expr.data_type) }
+    }
+
+    pub(crate) fn from_type(name: &str, data_type: Type) -> Self {
+        Self {
+            name: name.to_owned(),
+            data_type,
+            type_modifier: NO_TYPMOD,
+            table_oid: 0,
+            column_number: 0,
+        }
+    }
+}
+
+/// The outcome of a statement. Its text is that of a `CommandComplete` message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommandTag {
+    pub command: &'static str,
+    pub row_count: Option<u64>,
+}
+
+impl fmt::Display for CommandTag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.command, self.row_count) {
+            ("INSERT", Some(row_count)) => write!(formatter, "INSERT 0 {row_count}"),
+            (command, Some(row_count)) => write!(formatter, "{command} {row_count}"),
+            (command, None) => formatter.write_str(command),
+        }
+    }
+}
+
+/// A statement compiled against one catalog. It is immutable and holds nothing of a session or a
+/// database, so every database with an equal catalog can share it.
+#[derive(Debug)]
+pub struct Plan {
+    statement: Rc<Statement>,
+    catalog: Rc<Catalog>,
+    kind: PlanKind,
+    command: &'static str,
+    parameter_types: Vec<Type>,
+    columns: Vec<ResultColumn>,
+    returns_rows: bool,
+    writes_rows: bool,
+    locks_rows: bool,
+    has_literal_sensitive_index: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum PlanKind {
+    Program(Program),
+    Definition(Box<Definition>),
+    /// `constraint_ids` is `None` for `ALL`.
+    SetConstraints {
+        constraint_ids: Option<Vec<Oid>>,
+        is_deferred: bool,
+    },
+    /// Does nothing itself. In a mode that conflicts with writes it counts as DDL, for which the
+    /// engine takes the database lock.
+    LockTables,
+}
+
+/// Compiles `statement`. The type of a parameter is inferred if it is beyond the end of
+/// `declared_types`, or declared as [`Type::Unknown`].
+pub fn compile(
+    statement: &Statement,
+    declared_types: &[Type],
+    catalog: &Rc<Catalog>,
+) -> SqlResult<Rc<Plan>> {
+    Plan::new(Rc::new(statement.clone()), declared_types, catalog).map(Rc::new)
+}
+
+/// Compiles the insert of one row for `COPY FROM`, with a parameter for each of `columns`, or for
+/// every column that is not generated if there are none. [`Plan::get_columns`] lists them.
+pub fn compile_row_insert(
+    table: &QualifiedName,
+    columns: &[ColumnName],
+    catalog: &Rc<Catalog>,
+) -> SqlResult<Rc<Plan>> {
+    let mut columns = columns.to_vec();
+    if columns.is_empty() {
+        let target = Binder::new(catalog, Parameters::default()).resolve_target(table)?;
+        let names = target
+            .columns
+            .iter()
+            .filter(|column| !matches!(column.default, Some(ColumnDefault::Generated(_))));
+        columns.extend(
+            names.map(|column| ColumnName { name: column.name.clone(), position: table.position }),
+        );
+    }
+    let parameters = (1..=u16::MAX).zip(&columns).map(|(number, column)| ast::Expr {
+        kind: ast::ExprKind::Parameter(number),
+        position: column.position,
+    });
+    let insert = ast::Insert {
+        with: None,
+        table: table.clone(),
+        alias: None,
+        overriding: Some(ast::Overriding::SystemValue),
+        source: Some(ast::QueryBody::Values(vec![parameters.collect()]).into()),
+        columns: columns.clone(),
+        on_conflict: None,
+        returning: Vec::new(),
+    };
+    let mut plan = Plan::new(Rc::new(Statement::Insert(Box::new(insert))), &[], catalog)?;
+    let describe = |(column, &data_type): (ColumnName, &Type)| {
+        ResultColumn::from_type(&column.name, data_type)
+    };
+    plan.columns = columns.into_iter().zip(&plan.parameter_types).map(describe).collect();
+    Ok(Rc::new(plan))
+}
+
+impl Plan {
+    pub(crate) fn new(
+        statement: Rc<Statement>,
+        declared_types: &[Type],
+        catalog: &Rc<Catalog>,
+    ) -> SqlResult<Self> {
+        let create = |kind, command, writes_rows| Self {
+            statement: Rc::clone(&statement),
+            catalog: Rc::clone(catalog),
+            kind,
+            command,
+            parameter_types: declared_types.to_vec(),
+            columns: Vec::new(),
+            returns_rows: false,
+            writes_rows,
+            locks_rows: false,
+            has_literal_sensitive_index: false,
+        };
+        let command = match &*statement {
+            Statement::Query(_) => "SELECT",
+            Statement::Insert(_) => "INSERT",
+            Statement::Update(_) => "UPDATE",
+            Statement::Delete(_) => "DELETE",
+            Statement::Definition(definition) => {
+                let writes_rows = !matches!(**definition, Definition::Maintain { .. });
+                return Ok(create(
+                    PlanKind::Definition(definition.clone()),
+                    ddl::get_command(definition),
+                    writes_rows,
+                ));
+            }
+            Statement::SetConstraints { names, is_deferred } => {
+                let constraint_ids = (!names.is_empty())
+                    .then(|| resolve_constraints(names, *is_deferred, catalog))
+                    .transpose()?;
+                return Ok(create(
+                    PlanKind::SetConstraints { constraint_ids, is_deferred: *is_deferred },
+                    "SET CONSTRAINTS",
+                    false,
+                ));
+            }
+            Statement::Lock(lock) => {
+                let blocks_writes = check_table_lock(lock, catalog)?;
+                return Ok(create(PlanKind::LockTables, "LOCK TABLE", blocks_writes));
+            }
+            Statement::Copy(_) | Statement::Transaction(_) | Statement::Session(_) => {
+                return Err(SqlError::internal("the session must execute this statement itself"));
+            }
+        };
+        let mut binder = Binder::new(catalog, Parameters::new(declared_types));
+        let bound = binder.bind_statement(&statement)?;
+        let Binder { parameters, findings, .. } = binder;
+        let (parameter_types, columns) =
+            (parameters.get_types()?, bound.main.get_columns().to_vec());
+        let program = Program::new(bound, findings.eager_calls, catalog)?;
+        let writes_rows = program.writes_rows();
+        Ok(Self {
+            parameter_types,
+            returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
+            columns,
+            locks_rows: findings.locks_rows,
+            has_literal_sensitive_index: findings.has_literal_sensitive_index,
+            ..create(PlanKind::Program(program), command, writes_rows)
+        })
+    }
+
+    /// Compiles the statement again for a newer `catalog`, with the same parameter types.
+    pub fn recompile(&self, catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
+        Self::new(Rc::clone(&self.statement), &self.parameter_types, catalog).map(Rc::new)
+    }
+
+    pub fn get_catalog(&self) -> &Rc<Catalog> {
+        &self.catalog
+    }
+
+    /// Returns the first words of the command tag.
+    pub fn get_command(&self) -> &'static str {
+        self.command
+    }
+
+    pub fn get_parameter_types(&self) -> &[Type] {
+        &self.parameter_types
+    }
+
+    pub fn get_columns(&self) -> &[ResultColumn] {
+        &self.columns
+    }
+
+    /// Returns whether the statement has a result set, which may have no columns.
+    pub fn returns_rows(&self) -> bool {
+        self.returns_rows
+    }
+
+    /// Returns whether the statement may write a table or the catalog.
+    pub fn writes_rows(&self) -> bool {
+        self.writes_rows
+    }
+
+    /// Returns whether the statement has `FOR UPDATE` or one of its weaker forms.
+    pub fn locks_rows(&self) -> bool {
+        self.locks_rows
+    }
+
+    /// Returns whether the statement neither writes nor locks rows. It may advance sequences.
+    pub fn is_read_only(&self) -> bool {
+        !self.writes_rows && !self.locks_rows
+    }
+
+    /// Returns whether the statement must exclude all other writers, and may change the catalog.
+    pub fn is_ddl(&self) -> bool {
+        self.writes_rows && !matches!(self.kind, PlanKind::Program(_))
+    }
+
+    /// Returns the SQLite queries that find the statement's rows, for inspection of their plans.
+    pub fn get_sqlite_queries(&self) -> Vec<&str> {
+        let PlanKind::Program(program) = &self.kind else { return Vec::new() };
+        program.get_queries().map(|query| query.text.as_str()).collect()
+    }
+
+    pub(crate) fn get_kind(&self) -> &PlanKind {
+        &self.kind
+    }
+
+    pub(crate) fn has_literal_sensitive_index(&self) -> bool {
+        self.has_literal_sensitive_index
+    }
+}
+
+/// Returns the deferrable constraints that `names` refer to.
+fn resolve_constraints(
+    names: &[QualifiedName],
+    is_deferred: bool,
+    catalog: &Catalog,
+) -> SqlResult<Vec<Oid>> {
+    let mut ids = Vec::new();
+    for QualifiedName { name, .. } in names {
+        let foreign_keys: Vec<_> = catalog
+            .get_tables()
+            .flat_map(|table| &table.foreign_keys)
+            .filter(|key| key.name == *name)
+            .collect();
+        let names_other_constraint = catalog.get_tables().any(|table| {
+            table.checks.iter().any(|check| check.name == *name)
+                || table
+                    .indexes
+                    .iter()
+                    .any(|index| index.constraint.is_some() && index.name == *name)
+        });
+        if foreign_keys.is_empty() && !names_other_constraint {
+            return Err(sql_error!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist"));
+        }
+        if is_deferred
+            && (names_other_constraint
+                || foreign_keys.iter().any(|key| key.deferral == Deferral::NotDeferrable))
+        {
+            return Err(sql_error!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable"));
+        }
+        ids.extend(foreign_keys.iter().map(|key| key.id));
+    }
+    Ok(ids)
+}
+
+/// Checks `lock`, and returns whether its mode conflicts with writes.
+fn check_table_lock(lock: &ast::Lock, catalog: &Catalog) -> SqlResult<bool> {
+    lock.tables.iter().try_for_each(|name| catalog.resolve_relation(name).map(drop))?;
+    if lock.is_nowait {
+        return Err(SqlError::unsupported("LOCK TABLE with NOWAIT"));
+    }
+    Ok(lock.mode >= ast::LockMode::Share)
+}

@@ -1,0 +1,131 @@
+//! The plans of one node, shared by all sessions and by all databases with equal catalogs.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use celldb_sql_parser::parse_statements;
+use celldb_sql_types::{SqlResult, TimeContext, Type, Value, parse_text, sql_error};
+
+use crate::Plan;
+use crate::catalog::Catalog;
+use crate::normalize::normalize_literals;
+use crate::routine::internal::is_object_name;
+
+/// A plan's size is estimated from its text: syntax tree, typed tree and SQLite text.
+const BYTES_PER_PLAN: usize = 2048;
+const BYTES_PER_TEXT_BYTE: usize = 64;
+
+/// A bounded cache of plans.
+///
+/// It has two generations. New and reused entries go to the young one; when that holds half of the
+/// capacity, it replaces the old one.
+pub struct PlanCache {
+    generation_capacity_bytes: usize,
+    generations: RefCell<Generations>,
+}
+
+#[derive(Default)]
+struct Generations {
+    young: Entries,
+    young_bytes: usize,
+    old: Entries,
+}
+
+/// The key is a hash of the entry's fields, so that a look-up allocates nothing.
+type Entries = HashMap<u64, Entry>;
+
+struct Entry {
+    catalog_hash: u128,
+    text: Box<str>,
+    declared_types: Box<[Type]>,
+    /// Errors are cached too, so that a text that cannot be normalized is not compiled twice.
+    result: SqlResult<Rc<Plan>>,
+}
+
+impl PlanCache {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { generation_capacity_bytes: capacity_bytes / 2, generations: RefCell::default() }
+    }
+
+    /// Returns the plan of `text`, which must be one statement. See [`compile`](crate::compile).
+    pub fn prepare(
+        &self,
+        text: &str,
+        declared_types: &[Type],
+        catalog: &Rc<Catalog>,
+    ) -> SqlResult<Rc<Plan>> {
+        let catalog_hash = catalog.get_hash();
+        let seed = declared_types.iter().fold(catalog_hash as u64, |seed, data_type| {
+            seed.wrapping_mul(31).wrapping_add(data_type.get_oid().into())
+        });
+        let key = xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed);
+        let is_match = |entry: &Entry| {
+            entry.catalog_hash == catalog_hash
+                && *entry.text == *text
+                && *entry.declared_types == *declared_types
+        };
+        let generations = &mut *self.generations.borrow_mut();
+        if let Some(entry) = generations.young.get(&key).filter(|entry| is_match(entry)) {
+            return entry.result.clone();
+        }
+        let entry = generations.old.remove(&key).filter(is_match).unwrap_or_else(|| Entry {
+            catalog_hash,
+            text: text.into(),
+            declared_types: declared_types.into(),
+            result: compile_text(text, declared_types, catalog),
+        });
+        let result = entry.result.clone();
+        generations.insert(key, entry, self.generation_capacity_bytes);
+        result
+    }
+
+    /// Returns a plan in which the literals of `text` are parameters, and their values, so that
+    /// statements that differ only in literals are compiled once.
+    ///
+    /// Returns `None` if the caller must use [`PlanCache::prepare`] instead: for anything but one
+    /// data statement without parameters, for every error, and if the literals affect the plan.
+    pub fn prepare_with_literals(
+        &self,
+        text: &str,
+        catalog: &Rc<Catalog>,
+        context: &dyn TimeContext,
+    ) -> Option<(Rc<Plan>, Vec<Value>)> {
+        let normalized = normalize_literals(text)?;
+        let plan = self.prepare(&normalized.text, &normalized.types, catalog).ok()?;
+        let types = plan.get_parameter_types();
+        if plan.has_literal_sensitive_index() || types.iter().copied().any(is_object_name) {
+            return None;
+        }
+        let parse =
+            |(literal, &data_type): (&Cow<str>, _)| parse_text(literal, data_type, context).ok();
+        let values = normalized.literals.iter().zip(types).map(parse).collect::<Option<_>>()?;
+        Some((plan, values))
+    }
+}
+
+impl Generations {
+    fn insert(&mut self, key: u64, entry: Entry, capacity_bytes: usize) {
+        let entry_bytes = BYTES_PER_PLAN + BYTES_PER_TEXT_BYTE * entry.text.len();
+        // One bulk statement must not evict the plans of every tenant.
+        if entry_bytes > capacity_bytes / 8 {
+            return;
+        }
+        if self.young_bytes + entry_bytes > capacity_bytes {
+            (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
+        }
+        self.young_bytes += entry_bytes;
+        self.young.insert(key, entry);
+    }
+}
+
+fn compile_text(text: &str, declared_types: &[Type], catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
+    let Ok([parsed]) = <[_; 1]>::try_from(parse_statements(text)?) else {
+        return Err(sql_error!(
+            SYNTAX_ERROR,
+            "cannot insert multiple commands into a prepared statement"
+        ));
+    };
+    Plan::new(Rc::new(parsed.statement), declared_types, catalog).map(Rc::new)
+}

@@ -1,0 +1,180 @@
+//! The state of a call of an aggregate that SQLite does not have.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use celldb_sql_types::{
+    Accumulator, AccumulatorFactory, Function, Implementation, SlidingAccumulator, SqlResult, Type,
+    Value, compare_values,
+};
+
+use super::{Callee, Routine, is_null};
+use crate::environment::Environment;
+use crate::row_buffer::RowBuffer;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SortDirection {
+    pub is_descending: bool,
+    pub is_nulls_first: bool,
+}
+
+/// How an aggregate receives its rows. It is encoded in [`Callee::options`].
+#[derive(Debug)]
+pub(crate) enum AggregateMode {
+    Plain,
+    /// Over a window frame from which rows are also removed.
+    Sliding,
+    /// With `DISTINCT` or `ORDER BY`. The sort keys follow the arguments of the call.
+    Sorted {
+        is_distinct: bool,
+        directions: Vec<SortDirection>,
+    },
+}
+
+impl AggregateMode {
+    const SLIDING: i64 = 0;
+    const SORTED: i64 = 1;
+    const DISTINCT: i64 = 2;
+
+    pub fn to_options(&self) -> Vec<i64> {
+        match self {
+            Self::Plain => Vec::new(),
+            Self::Sliding => vec![Self::SLIDING],
+            Self::Sorted { is_distinct, directions } => {
+                let tag = if *is_distinct { Self::DISTINCT } else { Self::SORTED };
+                let flags =
+                    directions.iter().flat_map(|key| [key.is_descending, key.is_nulls_first]);
+                std::iter::once(tag).chain(flags.map(i64::from)).collect()
+            }
+        }
+    }
+
+    pub fn from_options(options: &[i64]) -> Self {
+        match options {
+            [] => Self::Plain,
+            [Self::SLIDING] => Self::Sliding,
+            [tag, flags @ ..] => {
+                let decode = |&[is_descending, is_nulls_first]: &[i64; 2]| SortDirection {
+                    is_descending: is_descending != 0,
+                    is_nulls_first: is_nulls_first != 0,
+                };
+                let directions = flags.as_chunks().0.iter().map(decode).collect();
+                Self::Sorted { is_distinct: *tag == Self::DISTINCT, directions }
+            }
+        }
+    }
+
+    pub fn get_sort_key_count(&self) -> usize {
+        if let Self::Sorted { directions, .. } = self { directions.len() } else { 0 }
+    }
+}
+
+pub(crate) struct AggregateState {
+    pub callee: Rc<Callee>,
+    rows: RowState,
+}
+
+enum RowState {
+    Plain(Box<dyn Accumulator>),
+    Sliding(SlidingAccumulator),
+    Sorted(SortedRows),
+}
+
+struct SortedRows {
+    create_accumulator: AccumulatorFactory,
+    is_distinct: bool,
+    directions: Vec<SortDirection>,
+    buffer: RowBuffer,
+}
+
+impl AggregateState {
+    pub fn new(callee: Rc<Callee>) -> SqlResult<Self> {
+        let Routine::Function(&Function {
+            implementation: Implementation::Aggregate(create_accumulator),
+            ..
+        }) = callee.routine
+        else {
+            return Err(callee.create_misuse_error());
+        };
+        let rows = match AggregateMode::from_options(&callee.options) {
+            AggregateMode::Plain => RowState::Plain(create_accumulator()),
+            AggregateMode::Sliding => {
+                RowState::Sliding(SlidingAccumulator::new(create_accumulator))
+            }
+            AggregateMode::Sorted { is_distinct, directions } => {
+                let buffer = RowBuffer::default();
+                RowState::Sorted(SortedRows { create_accumulator, is_distinct, directions, buffer })
+            }
+        };
+        Ok(Self { callee, rows })
+    }
+
+    pub fn add_row(&mut self, arguments: &[Value], environment: &Environment) -> SqlResult<()> {
+        match &mut self.rows {
+            RowState::Plain(accumulator) => accumulator.add_row(arguments, environment),
+            RowState::Sliding(accumulator) => accumulator.add_row(arguments.to_vec(), environment),
+            RowState::Sorted(rows) => rows.buffer.push(arguments.to_vec()),
+        }
+    }
+
+    pub fn remove_oldest_row(&mut self) -> SqlResult<()> {
+        let RowState::Sliding(accumulator) = &mut self.rows else {
+            return Err(self.callee.create_misuse_error());
+        };
+        accumulator.remove_oldest_row();
+        Ok(())
+    }
+
+    pub fn get_result(&mut self, environment: &Environment) -> SqlResult<Value> {
+        match &mut self.rows {
+            RowState::Plain(accumulator) => accumulator.get_result(environment),
+            RowState::Sliding(accumulator) => accumulator.get_result(environment),
+            RowState::Sorted(rows) => rows.get_result(&self.callee.argument_types, environment),
+        }
+    }
+}
+
+impl SortedRows {
+    fn get_result(&self, types: &[Type], environment: &Environment) -> SqlResult<Value> {
+        let argument_count = types.len() - self.directions.len();
+        let mut keys: Vec<_> = (argument_count..).zip(self.directions.iter().copied()).collect();
+        if self.is_distinct {
+            keys.extend((0..argument_count).map(|index| (index, SortDirection::default())));
+        }
+        let compare_rows = |left: &[Value], right: &[Value]| {
+            let compare_key = |&(index, direction): &(usize, SortDirection)| {
+                compare_keys(&left[index], &right[index], types[index], direction, environment)
+            };
+            keys.iter()
+                .map(compare_key)
+                .find(|ordering| ordering.is_ne())
+                .unwrap_or(Ordering::Equal)
+        };
+        let mut rows: Vec<_> = self.buffer.get_rows().iter().collect();
+        rows.sort_by(|left, right| compare_rows(left, right));
+        if self.is_distinct {
+            rows.dedup_by(|left, right| compare_rows(left, right).is_eq());
+        }
+        let mut accumulator = (self.create_accumulator)();
+        for row in rows {
+            accumulator.add_row(&row[..argument_count], environment)?;
+        }
+        accumulator.get_result(environment)
+    }
+}
+
+fn compare_keys(
+    left: &Value,
+    right: &Value,
+    data_type: Type,
+    direction: SortDirection,
+    environment: &Environment,
+) -> Ordering {
+    if is_null(left) || is_null(right) {
+        let nulls_last = is_null(left).cmp(&is_null(right));
+        return if direction.is_nulls_first { nulls_last.reverse() } else { nulls_last };
+    }
+    // The binder has checked that the type is comparable, and the values came from storage.
+    let ordering = compare_values(left, right, data_type, environment).unwrap_or(Ordering::Equal);
+    if direction.is_descending { ordering.reverse() } else { ordering }
+}

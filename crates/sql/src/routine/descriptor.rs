@@ -1,0 +1,135 @@
+//! The text that names a [`Callee`] in a SQLite statement.
+//!
+//! A descriptor has five fields, separated by spaces: the kind of routine, its name, the OIDs of
+//! the argument types, the OIDs of the result types, and the options. `int8 + int8` is
+//! `operator + 20,20 20 `. Expression indexes store descriptors, so they are a disk format.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::fmt;
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
+use celldb_sql_types::{resolve_function, resolve_operator};
+
+use super::{AggregateMode, Callee, Routine, SESSION_FUNCTIONS, internal};
+use crate::system_catalog;
+
+/// Statements use a few hundred distinct descriptors, but type modifiers make them unbounded.
+const MAX_CACHED_CALLEES: usize = 4096;
+
+type CalleeCache = HashMap<Box<[u8]>, Rc<Callee>, rustc_hash::FxBuildHasher>;
+
+thread_local! {
+    static CALLEES: RefCell<CalleeCache> = RefCell::default();
+}
+
+impl Routine {
+    /// Returns the kind and the name.
+    pub(super) fn get_identity(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Function(function) => ("function", function.name),
+            Self::Operator(function) => ("operator", function.name),
+            Self::Any(function) => ("any", function.name),
+            Self::All(function) => ("all", function.name),
+            Self::Builtin(builtin) => ("builtin", builtin.name),
+            Self::Catalog(function) => ("catalog", function.name),
+            Self::SystemRelation(relation) => ("relation", relation.name),
+        }
+    }
+}
+
+/// Writes the descriptor.
+impl fmt::Display for Callee {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (kind, name) = self.routine.get_identity();
+        write!(formatter, "{kind} {name}")?;
+        let get_oid = |data_type: &Type| i64::from(data_type.get_oid());
+        write_numbers(formatter, self.argument_types.iter().map(get_oid))?;
+        write_numbers(formatter, self.result_types.iter().map(get_oid))?;
+        write_numbers(formatter, self.options.iter().copied())
+    }
+}
+
+fn write_numbers(
+    formatter: &mut fmt::Formatter<'_>,
+    numbers: impl Iterator<Item = i64>,
+) -> fmt::Result {
+    formatter.write_str(" ")?;
+    for (index, number) in numbers.enumerate() {
+        write!(formatter, "{}{number}", if index == 0 { "" } else { "," })?;
+    }
+    Ok(())
+}
+
+/// Returns the callee that `descriptor` names.
+pub(crate) fn find_callee(descriptor: &[u8]) -> SqlResult<Rc<Callee>> {
+    CALLEES.with_borrow_mut(|callees| {
+        if let Some(callee) = callees.get(descriptor) {
+            return Ok(Rc::clone(callee));
+        }
+        let text = String::from_utf8_lossy(descriptor);
+        let callee = parse_descriptor(&text).map(Rc::new);
+        let callee =
+            callee.ok_or_else(|| SqlError::internal(format!("unknown routine \"{text}\"")))?;
+        if callees.len() >= MAX_CACHED_CALLEES {
+            callees.clear();
+        }
+        callees.insert(descriptor.into(), Rc::clone(&callee));
+        Ok(callee)
+    })
+}
+
+fn parse_descriptor(descriptor: &str) -> Option<Callee> {
+    let fields: Vec<_> = descriptor.split(' ').collect();
+    let [kind, name, argument_types, result_types, options] = fields[..] else { return None };
+    let (argument_types, result_types) = (parse_types(argument_types)?, parse_types(result_types)?);
+    let options = parse_numbers(options)?;
+    let routine = find_routine(kind, name, &argument_types, &options)?;
+    // Only the compiler reads the volatility.
+    Some(Callee {
+        routine,
+        argument_types,
+        result_types,
+        options,
+        volatility: Volatility::Volatile,
+    })
+}
+
+fn find_routine(kind: &str, name: &str, types: &[Type], options: &[i64]) -> Option<Routine> {
+    let find_element_operator = || {
+        let [left_type, array_type] = *types else { return None };
+        Some(resolve_operator(name, &[left_type, array_type.get_element_type()?]).ok()?.function)
+    };
+    match kind {
+        "function" => {
+            let sort_key_count = AggregateMode::from_options(options).get_sort_key_count();
+            let types = types.get(..types.len().checked_sub(sort_key_count)?)?;
+            Some(Routine::Function(resolve_function(name, types).ok()?.function))
+        }
+        "operator" => Some(Routine::Operator(resolve_operator(name, types).ok()?.function)),
+        "any" => find_element_operator().map(Routine::Any),
+        "all" => find_element_operator().map(Routine::All),
+        "builtin" => {
+            let session_builtins = SESSION_FUNCTIONS.iter().map(|function| &function.builtin);
+            let mut builtins = internal::ALL.iter().copied().chain(session_builtins);
+            builtins.find(|builtin| builtin.name == name).map(Routine::Builtin)
+        }
+        "catalog" => system_catalog::find_functions(name)
+            .find(|function| function.parameter_types == types)
+            .map(Routine::Catalog),
+        "relation" => {
+            let oid = u32::try_from(*options.first()?).ok()?;
+            system_catalog::find_relation_by_oid(oid).map(Routine::SystemRelation)
+        }
+        _ => None,
+    }
+}
+
+fn parse_numbers<T: std::str::FromStr>(field: &str) -> Option<Vec<T>> {
+    field.split_terminator(',').map(|number| number.parse().ok()).collect()
+}
+
+fn parse_types(field: &str) -> Option<Vec<Type>> {
+    parse_numbers(field)?.into_iter().map(Type::from_oid).collect()
+}

@@ -1,0 +1,332 @@
+//! Routines that stand for syntax. No statement can call them by name.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
+use celldb_sql_types::{
+    Category, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod, cast_value,
+    compare_values, sql_error,
+};
+
+use super::{Body, Builtin, Callee, ScalarBody, is_distinct, is_null};
+use crate::environment::Environment;
+use crate::{LockMode, RowId, WaitPolicy, system_catalog};
+
+type SetBody = fn(&Callee, Vec<Value>, &Environment) -> SqlResult<RowIterator>;
+
+const fn define_scalar(name: &'static str, volatility: Volatility, body: ScalarBody) -> Builtin {
+    Builtin { name, volatility, is_strict: false, body: Body::Scalar(body) }
+}
+
+const fn define_strict(name: &'static str, volatility: Volatility, body: ScalarBody) -> Builtin {
+    Builtin { is_strict: true, ..define_scalar(name, volatility, body) }
+}
+
+const fn define_set(name: &'static str, body: SetBody) -> Builtin {
+    Builtin { name, volatility: Immutable, is_strict: false, body: Body::Set(body) }
+}
+
+/// Options: the type modifier, and whether the cast is explicit.
+pub static CAST: Builtin = define_strict("cast", Immutable, cast);
+pub static NULLIF: Builtin = define_scalar("nullif", Immutable, nullif);
+pub static GREATEST: Builtin =
+    define_scalar("greatest", Immutable, |callee, values, environment| {
+        find_extreme(Ordering::Greater, callee, values, environment)
+    });
+pub static LEAST: Builtin = define_scalar("least", Immutable, |callee, values, environment| {
+    find_extreme(Ordering::Less, callee, values, environment)
+});
+pub static ARRAY: Builtin =
+    define_scalar("array", Immutable, |_, elements, _| Ok(Value::Array(elements.to_vec())));
+pub static SUBSCRIPT: Builtin = define_strict("subscript", Immutable, get_element);
+pub static SLICE: Builtin = define_strict("slice", Immutable, get_slice);
+/// Arguments: the values of the fields, which are called `f1`, `f2` and so on.
+pub static ROW: Builtin = define_scalar("row", Immutable, create_row);
+/// Arguments: the name and the value of each field.
+pub static RECORD: Builtin = define_scalar("record", Immutable, create_record);
+/// Argument: the bits of a `float8`.
+pub static FLOAT_FROM_BITS: Builtin =
+    define_strict("float_from_bits", Immutable, |callee, arguments, _| {
+        let [Value::Int(bits)] = *arguments else { return Err(callee.create_misuse_error()) };
+        Ok(Value::Float8(f64::from_bits(bits.cast_unsigned())))
+    });
+/// Options: the index of the field.
+pub static FIELD: Builtin = define_strict("field", Immutable, |callee, arguments, _| {
+    Ok(into_field_values(arguments[0].clone()).swap_remove(callee.options[0] as usize))
+});
+/// Checks the value of `LIMIT`, and converts it to SQLite's.
+pub static LIMIT: Builtin = define_scalar("limit", Immutable, check_limit);
+pub static OFFSET: Builtin = define_scalar("offset", Immutable, check_offset);
+/// Raises the error for a scalar subquery with several rows.
+pub static TOO_MANY_ROWS: Builtin = define_scalar("too_many_rows", Volatile, |_, _, _| {
+    Err(sql_error!(
+        CARDINALITY_VIOLATION,
+        "more than one row returned by a subquery used as an expression"
+    ))
+});
+/// The lowest string that a `LIKE` pattern can match.
+pub static LIKE_START: Builtin = define_strict("like_start", Immutable, get_like_start);
+/// A string above all that a `LIKE` pattern can match, or null if there is none.
+pub static LIKE_END: Builtin = define_strict("like_end", Immutable, get_like_end);
+/// Argument: a rowid. Options: see [`get_lock_options`]. Returns false for a row to skip.
+pub static LOCK_ROW: Builtin = define_strict("lock_row", Volatile, lock_row);
+/// Returns its argument if the session's days all have 24 hours.
+pub static REQUIRE_UTC: Builtin = define_scalar("require_utc", Stable, require_utc);
+
+/// `unnest` of several arrays side by side.
+pub static UNNEST_ARRAYS: Builtin = define_set("unnest_arrays", unnest_arrays);
+/// `unnest` for the right side of `IN`: a null array gives one null instead of no rows.
+pub static UNNEST_OPERAND: Builtin = define_set("unnest_operand", unnest_operand);
+/// Returns a row for each record of an array.
+pub static UNNEST_RECORDS: Builtin = define_set("unnest_records", unnest_records);
+/// Options: an index into [`Environment::stored_rows`].
+pub static STORED_ROWS: Builtin = define_set("stored_rows", read_stored_rows);
+
+pub(super) static ALL: &[&Builtin] = &[
+    &CAST,
+    &NULLIF,
+    &GREATEST,
+    &LEAST,
+    &ARRAY,
+    &SUBSCRIPT,
+    &SLICE,
+    &ROW,
+    &RECORD,
+    &FIELD,
+    &FLOAT_FROM_BITS,
+    &LIMIT,
+    &OFFSET,
+    &TOO_MANY_ROWS,
+    &LIKE_START,
+    &LIKE_END,
+    &LOCK_ROW,
+    &REQUIRE_UTC,
+    &UNNEST_ARRAYS,
+    &UNNEST_OPERAND,
+    &UNNEST_RECORDS,
+    &STORED_ROWS,
+];
+
+fn cast(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+    let (source, target) = (callee.argument_types[0], callee.get_result_type());
+    apply_cast_modifier(callee, convert_value(arguments[0].clone(), source, target, environment)?)
+}
+
+/// Applies the type modifier of a call of [`CAST`] to `value`, which has the target type.
+pub fn apply_cast_modifier(callee: &Callee, value: Value) -> SqlResult<Value> {
+    match callee.options[..] {
+        [type_modifier, is_explicit] if type_modifier != NO_TYPMOD.into() => {
+            apply_typmod(value, callee.get_result_type(), type_modifier as i32, is_explicit != 0)
+        }
+        _ => Ok(value),
+    }
+}
+
+/// Returns whether values of `data_type` are OIDs that are read and written as names.
+pub fn is_object_name(data_type: Type) -> bool {
+    let element_type = data_type.get_element_type().unwrap_or(data_type);
+    element_type.is_object_id() && element_type != Type::Oid
+}
+
+/// Casts `value`, also between strings and the types that name catalog objects.
+pub fn convert_value(
+    value: Value,
+    source: Type,
+    target: Type,
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let is_string = |data_type: Type| data_type.get_category() == Category::String;
+    match (value, source.get_element_type(), target.get_element_type()) {
+        (value, ..) if source == target || is_null(&value) => Ok(value),
+        (Value::Array(elements), Some(source), Some(target)) => {
+            let convert = |element| convert_value(element, source, target, environment);
+            elements.into_iter().map(convert).collect::<SqlResult<_>>().map(Value::Array)
+        }
+        (Value::Text(name), _, None) if is_object_name(target) => {
+            let oid = system_catalog::parse_object_name(&name, target, environment.catalog)?;
+            Ok(Value::Int(oid.into()))
+        }
+        (Value::Int(oid), ..) if is_object_name(source) && is_string(target) => {
+            let name = system_catalog::format_object_name(oid as u32, source, environment.catalog);
+            Ok(Value::Text(name))
+        }
+        (value, ..) => cast_value(value, source, target, environment),
+    }
+}
+
+fn nullif(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+    let [left, right] = arguments else { return Err(callee.create_misuse_error()) };
+    let is_different = is_distinct(left, right, callee.argument_types[1], environment)?;
+    Ok(if is_different { left.clone() } else { Value::Null })
+}
+
+fn find_extreme(
+    direction: Ordering,
+    callee: &Callee,
+    values: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let mut extreme = &Value::Null;
+    for value in values.iter().filter(|value| !is_null(value)) {
+        if is_null(extreme)
+            || compare_values(value, extreme, callee.get_result_type(), environment)? == direction
+        {
+            extreme = value;
+        }
+    }
+    Ok(extreme.clone())
+}
+
+fn get_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    let [Value::Array(elements), Value::Int(subscript)] = arguments else {
+        return Err(callee.create_misuse_error());
+    };
+    let element = usize::try_from(subscript - 1).ok().and_then(|index| elements.get(index));
+    Ok(element.cloned().unwrap_or(Value::Null))
+}
+
+fn get_slice(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    let [Value::Array(elements), Value::Int(lower), Value::Int(upper)] = arguments else {
+        return Err(callee.create_misuse_error());
+    };
+    let clamp = |index: i64| index.clamp(0, elements.len() as i64) as usize;
+    Ok(Value::Array(elements.get(clamp(lower - 1)..clamp(*upper)).unwrap_or_default().to_vec()))
+}
+
+fn create_row(_: &Callee, values: &[Value], _: &Environment) -> SqlResult<Value> {
+    let fields = (1..).zip(values).map(|(number, value)| (format!("f{number}"), value.clone()));
+    Ok(Value::Record(fields.collect()))
+}
+
+fn create_record(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    let create_field = |field: &[Value]| match field {
+        [Value::Text(name), value] => Ok((name.clone(), value.clone())),
+        _ => Err(callee.create_misuse_error()),
+    };
+    arguments.chunks(2).map(create_field).collect::<SqlResult<_>>().map(Value::Record)
+}
+
+fn check_limit(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    match *arguments {
+        [Value::Int(..0)] => {
+            Err(sql_error!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative"))
+        }
+        [Value::Int(row_count)] => Ok(Value::Int(row_count)),
+        _ => Ok(Value::Int(-1)),
+    }
+}
+
+fn check_offset(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    match *arguments {
+        [Value::Int(..0)] => Err(sql_error!(
+            INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+            "OFFSET must not be negative"
+        )),
+        [Value::Int(row_count)] => Ok(Value::Int(row_count)),
+        _ => Ok(Value::Int(0)),
+    }
+}
+
+/// Returns the literal text before the first wildcard of a `LIKE` pattern.
+pub fn get_like_prefix(pattern: &Value) -> String {
+    let Value::Text(pattern) = pattern else { return String::new() };
+    let mut characters = pattern.chars();
+    let get_next_literal = || match characters.next()? {
+        '%' | '_' => None,
+        '\\' => characters.next(),
+        character => Some(character),
+    };
+    std::iter::from_fn(get_next_literal).collect()
+}
+
+fn get_like_start(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    Ok(Value::Text(get_like_prefix(&arguments[0])))
+}
+
+fn get_like_end(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    let mut prefix = get_like_prefix(&arguments[0]);
+    while let Some(last) = prefix.pop() {
+        if let Some(successor) = (last..=char::MAX).nth(1) {
+            prefix.push(successor);
+            return Ok(Value::Text(prefix));
+        }
+    }
+    Ok(Value::Null)
+}
+
+const LOCK_MODES: [LockMode; 4] =
+    [LockMode::KeyShare, LockMode::Share, LockMode::NoKeyUpdate, LockMode::Update];
+const WAIT_POLICIES: [WaitPolicy; 3] =
+    [WaitPolicy::Wait, WaitPolicy::SkipLocked, WaitPolicy::NoWait];
+
+/// Returns the options of a call of [`LOCK_ROW`].
+pub fn get_lock_options(table_id: u32, mode: LockMode, policy: WaitPolicy) -> Vec<i64> {
+    let mode_index = LOCK_MODES.iter().take_while(|candidate| **candidate != mode).count();
+    let policy_index = WAIT_POLICIES.iter().take_while(|candidate| **candidate != policy).count();
+    vec![table_id.into(), mode_index as i64, policy_index as i64]
+}
+
+fn lock_row(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+    let (&[Value::Int(rowid)], &[table_id, mode_index, policy_index]) =
+        (arguments, &callee.options[..])
+    else {
+        return Err(callee.create_misuse_error());
+    };
+    let (row, host) = (RowId { table_id: table_id as u32, rowid }, environment.host);
+    let (mode, policy) = (LOCK_MODES[mode_index as usize], WAIT_POLICIES[policy_index as usize]);
+    Ok(Value::Bool(!host.needs_locks() || host.lock_row(row, mode, policy)?))
+}
+
+fn require_utc(_: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+    match environment.host.get_time_zone().get_name() {
+        "UTC" | "Etc/UTC" | "GMT" => Ok(arguments[0].clone()),
+        name => Err(SqlError::unsupported(format!("a RANGE offset of days in time zone {name}"))),
+    }
+}
+
+fn into_elements(array: Value) -> Vec<Value> {
+    if let Value::Array(elements) = array { elements } else { Vec::new() }
+}
+
+fn unnest_arrays(_: &Callee, arrays: Vec<Value>, _: &Environment) -> SqlResult<RowIterator> {
+    let mut columns: Vec<_> =
+        arrays.into_iter().map(|array| into_elements(array).into_iter()).collect();
+    let row_count = columns.iter().map(ExactSizeIterator::len).max().unwrap_or(0);
+    Ok(Box::new((0..row_count).map(move |_| {
+        Ok(columns.iter_mut().map(|column| column.next().unwrap_or(Value::Null)).collect())
+    })))
+}
+
+fn unnest_operand(
+    _: &Callee,
+    mut arguments: Vec<Value>,
+    _: &Environment,
+) -> SqlResult<RowIterator> {
+    let elements = match arguments.pop() {
+        Some(Value::Array(elements)) => elements,
+        _ => vec![Value::Null],
+    };
+    Ok(Box::new(elements.into_iter().map(|element| Ok(vec![element]))))
+}
+
+/// Returns the values of the fields of `record`.
+pub fn into_field_values(record: Value) -> Vec<Value> {
+    let Value::Record(fields) = record else { return Vec::new() };
+    fields.into_iter().map(|(_, value)| value).collect()
+}
+
+fn unnest_records(_: &Callee, arguments: Vec<Value>, _: &Environment) -> SqlResult<RowIterator> {
+    Ok(Box::new(arguments.into_iter().flat_map(into_elements).map(into_field_values).map(Ok)))
+}
+
+fn read_stored_rows(
+    callee: &Callee,
+    _: Vec<Value>,
+    environment: &Environment,
+) -> SqlResult<RowIterator> {
+    let stored_rows = environment.stored_rows.borrow();
+    let rows = callee.options.first().and_then(|&index| stored_rows.get(index as usize));
+    let rows = Rc::clone(rows.ok_or_else(|| callee.create_misuse_error())?);
+    Ok(Box::new((0..rows.len()).map(move |index| Ok(rows[index].clone()))))
+}

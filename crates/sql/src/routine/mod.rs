@@ -1,0 +1,244 @@
+//! Everything that a statement can call, behind one type: [`Callee`].
+//!
+//! A connection registers a few dispatching functions with SQLite instead of one per overload.
+//! Their first argument is a callee's descriptor (see [`descriptor`]).
+
+mod aggregate;
+mod descriptor;
+pub(crate) mod internal;
+mod session;
+
+use celldb_sql_types::{
+    Function, Implementation, ResolvedCall, RowIterator, SqlError, SqlResult, Type, Value,
+    Volatility, compare_values,
+};
+
+pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
+pub(crate) use descriptor::find_callee;
+pub(crate) use session::SESSION_FUNCTIONS;
+
+use crate::environment::Environment;
+use crate::system_catalog::{CatalogFunction, SystemRelation};
+use crate::tree::Comparison;
+
+/// A routine together with the concrete types of one call.
+#[derive(Clone, Debug)]
+pub(crate) struct Callee {
+    pub routine: Routine,
+    pub argument_types: Vec<Type>,
+    /// One type, or one for each column of a set-returning routine.
+    pub result_types: Vec<Type>,
+    /// Compile-time arguments, whose meaning the routine defines.
+    pub options: Vec<i64>,
+    pub volatility: Volatility,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Routine {
+    Function(&'static Function),
+    Operator(&'static Function),
+    /// `value operator ANY (array)`.
+    Any(&'static Function),
+    /// `value operator ALL (array)`.
+    All(&'static Function),
+    Builtin(&'static Builtin),
+    Catalog(&'static CatalogFunction),
+    SystemRelation(&'static SystemRelation),
+}
+
+/// A routine that this crate implements, because it needs the host or stands for syntax.
+#[derive(Debug)]
+pub(crate) struct Builtin {
+    pub name: &'static str,
+    pub volatility: Volatility,
+    /// A null argument gives null without a call.
+    pub is_strict: bool,
+    pub body: Body,
+}
+
+pub(crate) type ScalarBody = fn(&Callee, &[Value], &Environment) -> SqlResult<Value>;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Body {
+    Scalar(ScalarBody),
+    Set(fn(&Callee, Vec<Value>, &Environment) -> SqlResult<RowIterator>),
+}
+
+impl PartialEq for Callee {
+    fn eq(&self, other: &Self) -> bool {
+        self.routine.get_identity() == other.routine.get_identity()
+            && self.argument_types == other.argument_types
+            && self.result_types == other.result_types
+            && self.options == other.options
+    }
+}
+
+impl Callee {
+    /// Returns a call of `resolved` in the role that `create_routine` gives it.
+    pub fn from_resolved(
+        create_routine: fn(&'static Function) -> Routine,
+        resolved: ResolvedCall,
+    ) -> Self {
+        let ResolvedCall { function, argument_types, result_type } = resolved;
+        let result_types = match function.implementation {
+            Implementation::Set { columns, .. } if !columns.is_empty() => {
+                columns.iter().map(|&(_, column_type)| column_type).collect()
+            }
+            _ => vec![result_type],
+        };
+        let (routine, volatility) = (create_routine(function), function.volatility);
+        Self { routine, argument_types, result_types, options: Vec::new(), volatility }
+    }
+
+    pub fn from_builtin(
+        builtin: &'static Builtin,
+        argument_types: Vec<Type>,
+        result_types: Vec<Type>,
+    ) -> Self {
+        let (routine, volatility) = (Routine::Builtin(builtin), builtin.volatility);
+        Self { routine, argument_types, result_types, options: Vec::new(), volatility }
+    }
+
+    pub fn with_options(self, options: Vec<i64>) -> Self {
+        Self { options, ..self }
+    }
+
+    /// Returns the name of the function, or the symbol of the operator.
+    pub fn get_name(&self) -> &'static str {
+        self.routine.get_identity().1
+    }
+
+    pub fn get_result_type(&self) -> Type {
+        match self.result_types[..] {
+            [result_type] => result_type,
+            _ => Type::Record,
+        }
+    }
+
+    pub fn returns_set(&self) -> bool {
+        match self.routine {
+            Routine::Function(function) => {
+                matches!(function.implementation, Implementation::Set { .. })
+            }
+            Routine::Builtin(builtin) => matches!(builtin.body, Body::Set(_)),
+            Routine::SystemRelation(_) => true,
+            _ => false,
+        }
+    }
+
+    pub fn call(&self, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+        match self.routine {
+            Routine::Function(function) | Routine::Operator(function) => {
+                function.call(arguments, environment)
+            }
+            Routine::Any(operator) => self.quantify(operator, true, arguments, environment),
+            Routine::All(operator) => self.quantify(operator, false, arguments, environment),
+            Routine::Builtin(Builtin { is_strict: true, .. })
+            | Routine::Catalog(CatalogFunction { is_strict: true, .. })
+                if has_null(arguments) =>
+            {
+                Ok(Value::Null)
+            }
+            Routine::Builtin(Builtin { body: Body::Scalar(body), .. }) => {
+                body(self, arguments, environment)
+            }
+            Routine::Catalog(function) => {
+                (function.implementation)(environment.catalog, environment.host, arguments)
+            }
+            _ => Err(self.create_misuse_error()),
+        }
+    }
+
+    /// Calls a set-returning routine.
+    pub fn open_rows(
+        &self,
+        arguments: Vec<Value>,
+        environment: &Environment,
+    ) -> SqlResult<RowIterator> {
+        match self.routine {
+            Routine::Function(Function { is_strict: true, .. }) if has_null(&arguments) => {
+                Ok(Box::new(std::iter::empty()))
+            }
+            Routine::Function(Function {
+                implementation: Implementation::Set { function, .. },
+                ..
+            }) => function(&arguments, environment),
+            Routine::Builtin(Builtin { body: Body::Set(body), .. }) => {
+                body(self, arguments, environment)
+            }
+            Routine::SystemRelation(relation) => {
+                let rows = (relation.get_rows)(environment.catalog, environment.host)?;
+                Ok(Box::new(rows.into_iter().map(Ok)))
+            }
+            _ => Err(self.create_misuse_error()),
+        }
+    }
+
+    /// Applies `operator` to each element until it returns `decisive_result`.
+    fn quantify(
+        &self,
+        operator: &Function,
+        decisive_result: bool,
+        arguments: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<Value> {
+        let [left, Value::Array(elements)] = arguments else { return Ok(Value::Null) };
+        let comparison = Comparison::from_symbol(operator.name)
+            .filter(|_| matches!(operator.implementation, Implementation::Native));
+        let mut result = Value::Bool(!decisive_result);
+        for element in elements {
+            let element_result = match comparison {
+                Some(comparison) => {
+                    compare(comparison, left, element, self.argument_types[0], environment)?
+                }
+                None => operator.call(&[left.clone(), element.clone()], environment)?,
+            };
+            match element_result {
+                Value::Bool(value) if value == decisive_result => return Ok(element_result),
+                Value::Null => result = Value::Null,
+                _ => {}
+            }
+        }
+        Ok(result)
+    }
+
+    fn create_misuse_error(&self) -> SqlError {
+        SqlError::internal(format!("invalid call of the routine \"{self}\""))
+    }
+}
+
+pub(crate) fn is_null(value: &Value) -> bool {
+    matches!(value, Value::Null)
+}
+
+pub(crate) fn has_null(values: &[Value]) -> bool {
+    values.iter().any(is_null)
+}
+
+/// Applies a comparison operator to two values of `data_type`, either of which may be null.
+pub(crate) fn compare(
+    comparison: Comparison,
+    left: &Value,
+    right: &Value,
+    data_type: Type,
+    environment: &Environment,
+) -> SqlResult<Value> {
+    if is_null(left) || is_null(right) {
+        return Ok(Value::Null);
+    }
+    let ordering = compare_values(left, right, data_type, environment)?;
+    Ok(Value::Bool(comparison.is_satisfied_by(ordering)))
+}
+
+/// Returns whether two values of `data_type` differ, where null equals null.
+pub(crate) fn is_distinct(
+    left: &Value,
+    right: &Value,
+    data_type: Type,
+    environment: &Environment,
+) -> SqlResult<bool> {
+    if is_null(left) || is_null(right) {
+        return Ok(is_null(left) != is_null(right));
+    }
+    Ok(compare_values(left, right, data_type, environment)?.is_ne())
+}

@@ -1,0 +1,225 @@
+//! Functions that read or change the session through the [`Host`](crate::Host).
+
+use std::time::Duration;
+
+use celldb_sql_types::Type::{Bool, Float8, Int4, Int8, Name, Regclass, Text, Void};
+use celldb_sql_types::Volatility::{self, Stable, Volatile};
+use celldb_sql_types::{SqlResult, Type, Value, sql_error};
+
+use super::{Body, Builtin, Callee, ScalarBody};
+use crate::catalog::{Sequence, USER_SCHEMA};
+use crate::environment::Environment;
+use crate::{AdvisoryKey, AdvisoryRequest};
+
+/// A [`Builtin`] that statements call by name.
+pub(crate) struct SessionFunction {
+    pub builtin: Builtin,
+    pub signatures: &'static [&'static [Type]],
+    pub result_type: Type,
+}
+
+const fn define(
+    name: &'static str,
+    signatures: &'static [&'static [Type]],
+    result_type: Type,
+    volatility: Volatility,
+    body: ScalarBody,
+) -> SessionFunction {
+    let builtin = Builtin { name, volatility, is_strict: true, body: Body::Scalar(body) };
+    SessionFunction { builtin, signatures, result_type }
+}
+
+const fn accept_nulls(mut function: SessionFunction) -> SessionFunction {
+    function.builtin.is_strict = false;
+    function
+}
+
+/// The name of an advisory lock function says what it does.
+const fn define_advisory(name: &'static str, result_type: Type) -> SessionFunction {
+    define(name, &[&[Int8], &[Int4, Int4]], result_type, Volatile, handle_advisory_call)
+}
+
+const NO_ARGUMENTS: &[&[Type]] = &[&[]];
+
+pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
+    define("nextval", &[&[Regclass]], Int8, Volatile, advance_sequence),
+    define("currval", &[&[Regclass]], Int8, Volatile, get_current_value),
+    define("lastval", NO_ARGUMENTS, Int8, Volatile, get_last_value),
+    define("setval", &[&[Regclass, Int8], &[Regclass, Int8, Bool]], Int8, Volatile, set_sequence),
+    define("current_setting", &[&[Text], &[Text, Bool]], Text, Stable, get_setting),
+    accept_nulls(define("set_config", &[&[Text, Text, Bool]], Text, Volatile, set_setting)),
+    define("current_database", NO_ARGUMENTS, Name, Stable, |_, _, environment| {
+        Ok(Value::Text(environment.host.get_database_name()))
+    }),
+    define("current_user", NO_ARGUMENTS, Name, Stable, get_user_name),
+    define("session_user", NO_ARGUMENTS, Name, Stable, get_user_name),
+    define("current_schema", NO_ARGUMENTS, Name, Stable, |_, _, _| {
+        Ok(Value::Text(USER_SCHEMA.to_owned()))
+    }),
+    define("current_schemas", &[&[Bool]], Name.get_array_type().unwrap(), Stable, get_schemas),
+    define("version", NO_ARGUMENTS, Text, Stable, get_version),
+    define("pg_backend_pid", NO_ARGUMENTS, Int4, Stable, |_, _, environment| {
+        Ok(Value::Int(environment.host.get_backend_pid().into()))
+    }),
+    define("pg_is_in_recovery", NO_ARGUMENTS, Bool, Stable, |_, _, _| Ok(Value::Bool(false))),
+    define("pg_sleep", &[&[Float8]], Void, Volatile, sleep),
+    define_advisory("pg_advisory_lock", Void),
+    define_advisory("pg_advisory_lock_shared", Void),
+    define_advisory("pg_advisory_xact_lock", Void),
+    define_advisory("pg_advisory_xact_lock_shared", Void),
+    define_advisory("pg_try_advisory_lock", Bool),
+    define_advisory("pg_try_advisory_lock_shared", Bool),
+    define_advisory("pg_try_advisory_xact_lock", Bool),
+    define_advisory("pg_try_advisory_xact_lock_shared", Bool),
+    define_advisory("pg_advisory_unlock", Bool),
+    define_advisory("pg_advisory_unlock_shared", Bool),
+    define("pg_advisory_unlock_all", NO_ARGUMENTS, Void, Volatile, |_, _, environment| {
+        environment.host.handle_advisory_request(AdvisoryRequest::UnlockAll)?;
+        Ok(VOID)
+    }),
+];
+
+const VOID: Value = Value::Text(String::new());
+
+fn find_sequence<'a>(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment<'a>,
+) -> SqlResult<&'a Sequence> {
+    let &[Value::Int(oid), ..] = arguments else { return Err(callee.create_misuse_error()) };
+    let catalog = environment.catalog;
+    catalog.find_sequence(oid as u32).ok_or_else(|| match catalog.find_relation_by_id(oid as u32) {
+        Some(relation) => {
+            sql_error!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", relation.get_name())
+        }
+        None => sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist"),
+    })
+}
+
+fn advance_sequence(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let sequence = find_sequence(callee, arguments, environment)?;
+    environment.host.advance_sequence(sequence).map(Value::Int)
+}
+
+fn get_current_value(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let sequence = find_sequence(callee, arguments, environment)?;
+    environment.host.get_session_sequence_value(Some(sequence)).map(Value::Int).ok_or_else(|| {
+        sql_error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "currval of sequence \"{}\" is not yet defined in this session",
+            sequence.name
+        )
+    })
+}
+
+fn get_last_value(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
+    environment.host.get_session_sequence_value(None).map(Value::Int).ok_or_else(|| {
+        sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session")
+    })
+}
+
+fn set_sequence(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let sequence @ Sequence { name, minimum, maximum, .. } =
+        find_sequence(callee, arguments, environment)?;
+    let (value, is_called) = match *arguments {
+        [_, Value::Int(value)] => (value, true),
+        [_, Value::Int(value), Value::Bool(is_called)] => (value, is_called),
+        _ => return Err(callee.create_misuse_error()),
+    };
+    if !(*minimum..=*maximum).contains(&value) {
+        return Err(sql_error!(
+            NUMERIC_VALUE_OUT_OF_RANGE,
+            "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
+        ));
+    }
+    environment.host.set_sequence(sequence, value, is_called)?;
+    Ok(Value::Int(value))
+}
+
+fn get_setting(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let [Value::Text(name), is_optional @ ..] = arguments else {
+        return Err(callee.create_misuse_error());
+    };
+    match environment.host.get_setting(name) {
+        Some(value) => Ok(Value::Text(value)),
+        None if is_optional == [Value::Bool(true)] => Ok(Value::Null),
+        None => {
+            Err(sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""))
+        }
+    }
+}
+
+fn set_setting(_: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+    let [Value::Text(name), value, is_local] = arguments else {
+        return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
+    };
+    let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
+    environment.host.set_setting(name, value, *is_local == Value::Bool(true)).map(Value::Text)
+}
+
+fn get_user_name(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
+    Ok(Value::Text(environment.host.get_user_name()))
+}
+
+fn get_schemas(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    let implicit_schema = (arguments == [Value::Bool(true)]).then_some("pg_catalog");
+    let schemas = implicit_schema.into_iter().chain([USER_SCHEMA]);
+    Ok(Value::Array(schemas.map(|name| Value::Text(name.to_owned())).collect()))
+}
+
+fn get_version(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
+    let server_version = environment.host.get_setting("server_version").unwrap_or_default();
+    let own_version = env!("CARGO_PKG_VERSION");
+    Ok(Value::Text(format!("PostgreSQL {server_version}, celldb {own_version}")))
+}
+
+fn sleep(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+    const MAX_SECONDS: f64 = u32::MAX as f64;
+    let [Value::Float8(seconds)] = *arguments else { return Err(callee.create_misuse_error()) };
+    if seconds > 0.0 {
+        environment.host.sleep(Duration::from_secs_f64(seconds.min(MAX_SECONDS)))?;
+    }
+    Ok(VOID)
+}
+
+fn handle_advisory_call(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let key = match *arguments {
+        [Value::Int(key)] => AdvisoryKey::Single(key),
+        [Value::Int(first), Value::Int(second)] => AdvisoryKey::Pair(first as i32, second as i32),
+        _ => return Err(callee.create_misuse_error()),
+    };
+    let has_word = |word| callee.get_name().split('_').any(|candidate| candidate == word);
+    let (is_shared, is_transaction_scoped) = (has_word("shared"), has_word("xact"));
+    let request = if has_word("unlock") {
+        AdvisoryRequest::Unlock { key, is_shared }
+    } else {
+        AdvisoryRequest::Lock {
+            key,
+            is_shared,
+            is_transaction_scoped,
+            should_wait: !has_word("try"),
+        }
+    };
+    let is_successful = environment.host.handle_advisory_request(request)?;
+    Ok(if callee.get_result_type() == Void { VOID } else { Value::Bool(is_successful) })
+}

@@ -1,0 +1,57 @@
+//! Rows that a statement holds in memory.
+
+use celldb_sql_types::{SqlResult, Value, sql_error};
+
+use crate::RowSink;
+
+/// About five million rows of a typical table.
+const MAX_BUFFERED_BYTES: usize = 1 << 30;
+
+/// A list of rows whose size is bounded.
+#[derive(Default)]
+pub(crate) struct RowBuffer {
+    rows: Vec<Vec<Value>>,
+    budget: MemoryBudget,
+}
+
+impl RowBuffer {
+    pub fn push(&mut self, row: Vec<Value>) -> SqlResult<()> {
+        self.budget.charge(&row)?;
+        self.rows.push(row);
+        Ok(())
+    }
+
+    pub fn get_rows(&self) -> &[Vec<Value>] {
+        &self.rows
+    }
+
+    pub fn into_rows(self) -> Vec<Vec<Value>> {
+        self.rows
+    }
+}
+
+impl RowSink for RowBuffer {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.push(row.to_vec())
+    }
+}
+
+/// Counts the bytes of the rows in one collection.
+#[derive(Default)]
+pub(crate) struct MemoryBudget {
+    used_bytes: usize,
+}
+
+impl MemoryBudget {
+    pub fn charge(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.used_bytes += size_of::<Vec<Value>>() + row.iter().map(Value::get_size).sum::<usize>();
+        if self.used_bytes > MAX_BUFFERED_BYTES {
+            let error = sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the statement needs more than {MAX_BUFFERED_BYTES} bytes for intermediate rows"
+            );
+            return Err(error.with_hint("Process the rows in several statements."));
+        }
+        Ok(())
+    }
+}

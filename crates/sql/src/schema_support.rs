@@ -1,0 +1,71 @@
+//! What data definition statements need from the binder.
+
+use celldb_sql_parser::ast;
+use celldb_sql_types::SqlResult;
+
+use crate::ResultColumn;
+use crate::bind::{Binder, Clause, Parameters};
+use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
+use crate::lower;
+use crate::tree::Expr;
+
+/// What a view's query returns and uses.
+pub(crate) struct QueryDescription {
+    pub columns: Vec<ResultColumn>,
+    /// The relations and enums that the query names itself.
+    pub object_ids: Vec<Oid>,
+    pub table_columns: Vec<(Oid, ColumnId)>,
+}
+
+fn create_binder(catalog: &Catalog) -> Binder<'_> {
+    Binder::new(catalog, Parameters::default())
+}
+
+/// Binds an expression over the columns of `table`. A bare literal stays untyped.
+pub(crate) fn bind_table_expression(
+    expr: &ast::Expr,
+    table: &Table,
+    catalog: &Catalog,
+) -> SqlResult<Expr> {
+    create_binder(catalog).bind_table_expression(expr, Some(table), Clause::Definition)
+}
+
+/// Binds a check or an index predicate.
+pub(crate) fn bind_table_condition(
+    expr: &ast::Expr,
+    table: &Table,
+    catalog: &Catalog,
+) -> SqlResult<Expr> {
+    create_binder(catalog).bind_table_expression(expr, Some(table), Clause::Check)
+}
+
+/// Binds an expression over the columns of `table`, and casts it for storage in `column`.
+pub(crate) fn bind_column_value(
+    expr: &ast::Expr,
+    table: &Table,
+    column: &Column,
+    catalog: &Catalog,
+) -> SqlResult<Expr> {
+    create_binder(catalog).coerce_to_column(bind_table_expression(expr, table, catalog)?, column)
+}
+
+/// Returns the SQLite text of an expression from this module, with unqualified column names.
+pub(crate) fn lower_table_expression(expr: &Expr, catalog: &Catalog) -> SqlResult<String> {
+    lower::lower_table_expression(expr, false, catalog)
+}
+
+/// Returns the SQLite text of an index predicate, in the form that it has in a query's `WHERE`.
+pub(crate) fn lower_table_condition(expr: &Expr, catalog: &Catalog) -> SqlResult<String> {
+    lower::lower_table_expression(expr, true, catalog)
+}
+
+pub(crate) fn describe_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<QueryDescription> {
+    let mut binder = create_binder(catalog);
+    let columns = binder.bind_typed_query(query)?.columns;
+    let usage = binder.findings.usage;
+    Ok(QueryDescription {
+        columns,
+        object_ids: Vec::from_iter(usage.object_ids),
+        table_columns: Vec::from_iter(usage.table_columns),
+    })
+}

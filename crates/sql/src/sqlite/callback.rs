@@ -1,0 +1,144 @@
+//! What all callbacks from SQLite share: the running statement's environment, its first error,
+//! and the conversion of values.
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{ptr, slice};
+
+use celldb_sql_types::{
+    SqlError, SqlResult, StoredValue, Type, Value, decode_storage, encode_storage, sql_error,
+};
+use rusqlite::ffi;
+
+use crate::environment::Environment;
+
+#[derive(Default)]
+pub(super) struct CallbackState {
+    /// Non-null only during [`CallbackState::with_environment`].
+    environment: Cell<*const ()>,
+    /// SQLite carries only a message, so the typed error waits here.
+    error: Cell<Option<SqlError>>,
+}
+
+impl CallbackState {
+    pub fn with_environment<T>(
+        &self,
+        environment: &Environment,
+        operation: impl FnOnce() -> T,
+    ) -> T {
+        struct Restore<'a>(&'a Cell<*const ()>, *const ());
+        impl Drop for Restore<'_> {
+            fn drop(&mut self) {
+                self.0.set(self.1);
+            }
+        }
+        let previous = self.environment.replace(ptr::from_ref(environment).cast());
+        let _restore = Restore(&self.environment, previous);
+        operation()
+    }
+
+    fn get_environment(&self) -> Option<&Environment<'_>> {
+        // SAFETY: The pointer is null or borrowed by a `with_environment` call further up the
+        // stack, and no caller keeps the reference after its callback returns.
+        unsafe { self.environment.get().cast::<Environment>().as_ref() }
+    }
+
+    /// Runs the body of a callback, and returns whether it succeeded. A panic must not unwind
+    /// into SQLite, so it becomes an error of the statement.
+    pub fn run(&self, body: impl FnOnce(&Environment) -> SqlResult<()>) -> bool {
+        // SQLite finalizes aggregates when a statement is reset early. Their results are unused.
+        let Some(environment) = self.get_environment() else { return false };
+        let result = catch_unwind(AssertUnwindSafe(|| body(environment)))
+            .unwrap_or_else(|_| Err(SqlError::internal("a function panicked")));
+        let Err(error) = result else { return true };
+        self.error.set(self.error.take().or(Some(error)));
+        false
+    }
+
+    pub fn take_error(&self) -> Option<SqlError> {
+        self.error.take()
+    }
+
+    /// Returns the host's reason for interrupting the statement.
+    pub fn get_interrupt_error(&self) -> SqlError {
+        let error = self.get_environment().and_then(|active| active.host.check_interrupt().err());
+        error.unwrap_or_else(|| {
+            sql_error!(QUERY_CANCELED, "canceling statement due to user request")
+        })
+    }
+}
+
+/// Returns the bytes of a text or blob value.
+///
+/// # Safety
+/// `value` must be valid and unchanged for `'a`.
+pub(super) unsafe fn read_bytes<'a>(value: *mut ffi::sqlite3_value) -> &'a [u8] {
+    // SAFETY: SQLite returns a buffer of the reported length, or null if it is empty.
+    unsafe {
+        let data = ffi::sqlite3_value_blob(value).cast::<u8>();
+        let length = ffi::sqlite3_value_bytes(value) as usize;
+        if data.is_null() { &[] } else { slice::from_raw_parts(data, length) }
+    }
+}
+
+/// Decodes a SQLite value of `data_type`.
+///
+/// # Safety
+/// `value` must be valid.
+pub(super) unsafe fn read_value(
+    value: *mut ffi::sqlite3_value,
+    data_type: Type,
+    environment: &Environment,
+) -> SqlResult<Value> {
+    // SAFETY: The caller guarantees `value`, and `stored` does not outlive this call.
+    let stored = unsafe {
+        match ffi::sqlite3_value_type(value) {
+            ffi::SQLITE_INTEGER => StoredValue::Integer(ffi::sqlite3_value_int64(value)),
+            ffi::SQLITE_FLOAT => StoredValue::Real(ffi::sqlite3_value_double(value)),
+            ffi::SQLITE_BLOB => StoredValue::Blob(Cow::Borrowed(read_bytes(value))),
+            ffi::SQLITE_TEXT => {
+                let text = std::str::from_utf8(read_bytes(value))
+                    .map_err(|error| sql_error!(DATA_CORRUPTED, "stored text has an {error}"))?;
+                StoredValue::Text(Cow::Borrowed(text))
+            }
+            _ => return Ok(Value::Null),
+        }
+    };
+    decode_storage(stored, data_type, environment)
+}
+
+/// Encodes `value` as the result of a callback.
+///
+/// # Safety
+/// `context` must be the context of the running callback.
+pub(super) unsafe fn set_result(
+    context: *mut ffi::sqlite3_context,
+    value: &Value,
+    data_type: Type,
+    environment: &Environment,
+) -> SqlResult<()> {
+    let stored = encode_storage(value, data_type, environment)?;
+    // SAFETY: The caller guarantees `context`, and SQLite copies a transient buffer.
+    unsafe {
+        match stored {
+            StoredValue::Null => ffi::sqlite3_result_null(context),
+            StoredValue::Integer(integer) => ffi::sqlite3_result_int64(context, integer),
+            StoredValue::Real(real) => ffi::sqlite3_result_double(context, real),
+            StoredValue::Text(text) => ffi::sqlite3_result_text64(
+                context,
+                text.as_ptr().cast(),
+                text.len() as u64,
+                ffi::SQLITE_TRANSIENT(),
+                ffi::SQLITE_UTF8 as u8,
+            ),
+            StoredValue::Blob(blob) => ffi::sqlite3_result_blob64(
+                context,
+                blob.as_ptr().cast(),
+                blob.len() as u64,
+                ffi::SQLITE_TRANSIENT(),
+            ),
+        }
+    }
+    Ok(())
+}

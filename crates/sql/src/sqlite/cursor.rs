@@ -1,0 +1,186 @@
+//! Running SQLite statements, and the cache of prepared ones.
+
+use std::ffi::c_int;
+use std::ptr::{self, NonNull};
+
+use celldb_sql_types::{SqlError, SqlResult, StoredValue, Type, Value, encode_storage, sql_error};
+use rusqlite::ffi;
+use rustc_hash::FxHashMap;
+
+use super::SqlConnection;
+use super::callback::read_value;
+use crate::environment::Environment;
+
+const MAX_CACHED_STATEMENTS: usize = 128;
+/// Longer statements are bulk statements that seldom repeat, and their programs are large.
+const MAX_CACHED_TEXT_BYTES: usize = 16 << 10;
+
+/// The text of a SQLite statement, with its key in the statement cache.
+#[derive(Debug)]
+pub(crate) struct StatementText {
+    text: String,
+    hash: u128,
+}
+
+impl StatementText {
+    pub fn new(text: String) -> Self {
+        Self { hash: xxhash_rust::xxh3::xxh3_128(text.as_bytes()), text }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.text
+    }
+}
+
+struct PreparedStatement(NonNull<ffi::sqlite3_stmt>);
+
+impl Drop for PreparedStatement {
+    fn drop(&mut self) {
+        // SAFETY: `self` owns the statement, and `SqlConnection` drops it before the connection.
+        unsafe { ffi::sqlite3_finalize(self.0.as_ptr()) };
+    }
+}
+
+/// Idle prepared statements. A running statement is not in the cache, so that the same text can
+/// run twice at a time.
+#[derive(Default)]
+pub(super) struct StatementCache {
+    entries: FxHashMap<u128, CacheEntry>,
+    use_count: u64,
+}
+
+struct CacheEntry {
+    statement: PreparedStatement,
+    /// Compared on every hit, because a connection may serve several tenants and the hash is not
+    /// cryptographic.
+    text: Box<str>,
+    last_use: u64,
+}
+
+impl StatementCache {
+    fn take(&mut self, text: &StatementText) -> Option<CacheEntry> {
+        self.entries.remove(&text.hash).filter(|entry| *entry.text == text.text)
+    }
+
+    fn put(&mut self, hash: u128, mut entry: CacheEntry) {
+        if self.entries.len() >= MAX_CACHED_STATEMENTS {
+            let oldest_use = self.entries.values().map(|entry| entry.last_use).min();
+            self.entries.retain(|_, entry| Some(entry.last_use) != oldest_use);
+        }
+        self.use_count += 1;
+        entry.last_use = self.use_count;
+        self.entries.insert(hash, entry);
+    }
+}
+
+/// One execution of a SQLite statement.
+pub(crate) struct Cursor<'a> {
+    connection: &'a SqlConnection,
+    environment: &'a Environment<'a>,
+    hash: u128,
+    handle: *mut ffi::sqlite3_stmt,
+    /// Owns `handle`. It is `None` only during `drop`.
+    entry: Option<CacheEntry>,
+    bound_count: c_int,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn open(
+        text: &StatementText,
+        connection: &'a SqlConnection,
+        environment: &'a Environment<'a>,
+    ) -> SqlResult<Self> {
+        let cached_entry = connection.statements.borrow_mut().take(text);
+        let entry = match cached_entry {
+            Some(entry) => entry,
+            None => {
+                let prepare = || prepare_statement(&text.text, connection);
+                let statement = connection.callback_state.with_environment(environment, prepare)?;
+                CacheEntry { statement, text: text.text.as_str().into(), last_use: 0 }
+            }
+        };
+        let (hash, handle) = (text.hash, entry.statement.0.as_ptr());
+        Ok(Self { connection, environment, hash, handle, entry: Some(entry), bound_count: 0 })
+    }
+
+    /// Sets the next parameter.
+    pub fn bind(&mut self, value: &Value, data_type: Type) -> SqlResult<()> {
+        self.bound_count += 1;
+        let (handle, number) = (self.handle, self.bound_count);
+        let stored = encode_storage(value, data_type, self.environment)?;
+        // SAFETY: `handle` is valid, and SQLite copies a transient buffer.
+        self.connection.check_result(unsafe {
+            match stored {
+                StoredValue::Null => ffi::sqlite3_bind_null(handle, number),
+                StoredValue::Integer(integer) => ffi::sqlite3_bind_int64(handle, number, integer),
+                StoredValue::Real(real) => ffi::sqlite3_bind_double(handle, number, real),
+                StoredValue::Text(text) => ffi::sqlite3_bind_text64(
+                    handle,
+                    number,
+                    text.as_ptr().cast(),
+                    text.len() as u64,
+                    ffi::SQLITE_TRANSIENT(),
+                    ffi::SQLITE_UTF8 as u8,
+                ),
+                StoredValue::Blob(blob) => ffi::sqlite3_bind_blob64(
+                    handle,
+                    number,
+                    blob.as_ptr().cast(),
+                    blob.len() as u64,
+                    ffi::SQLITE_TRANSIENT(),
+                ),
+            }
+        })
+    }
+
+    /// Moves to the next row, and returns whether there is one.
+    pub fn advance(&mut self) -> SqlResult<bool> {
+        self.connection.callback_state.with_environment(self.environment, || {
+            // SAFETY: `handle` is valid.
+            match unsafe { ffi::sqlite3_step(self.handle) } {
+                ffi::SQLITE_ROW => Ok(true),
+                ffi::SQLITE_DONE => Ok(false),
+                code => Err(self.connection.get_last_error(code)),
+            }
+        })
+    }
+
+    /// Returns the column `index` of the current row.
+    pub fn read(&self, index: usize, data_type: Type) -> SqlResult<Value> {
+        // SAFETY: `handle` is valid, and only this thread uses the connection, so the unprotected
+        // value can be read. An `index` out of range gives a null value.
+        unsafe {
+            let value = ffi::sqlite3_column_value(self.handle, index as c_int);
+            read_value(value, data_type, self.environment)
+        }
+    }
+}
+
+impl Drop for Cursor<'_> {
+    fn drop(&mut self) {
+        // SAFETY: `handle` is valid.
+        unsafe {
+            ffi::sqlite3_reset(self.handle);
+            ffi::sqlite3_clear_bindings(self.handle);
+        }
+        self.connection.callback_state.take_error();
+        if let Some(entry) =
+            self.entry.take().filter(|entry| entry.text.len() <= MAX_CACHED_TEXT_BYTES)
+        {
+            self.connection.statements.borrow_mut().put(self.hash, entry);
+        }
+    }
+}
+
+fn prepare_statement(text: &str, connection: &SqlConnection) -> SqlResult<PreparedStatement> {
+    let length = c_int::try_from(text.len())
+        .map_err(|_| sql_error!(PROGRAM_LIMIT_EXCEEDED, "the statement is too long"))?;
+    let mut handle = ptr::null_mut();
+    // SAFETY: `text` has `length` bytes, and `handle` is a valid output pointer.
+    connection.check_result(unsafe {
+        let (database, flags) = (connection.get_handle(), ffi::SQLITE_PREPARE_PERSISTENT);
+        let text = text.as_ptr().cast();
+        ffi::sqlite3_prepare_v3(database, text, length, flags, &raw mut handle, ptr::null_mut())
+    })?;
+    NonNull::new(handle).map(PreparedStatement).ok_or_else(|| SqlError::internal("empty statement"))
+}

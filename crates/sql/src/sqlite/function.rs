@@ -1,0 +1,230 @@
+//! The dispatching functions and the collations.
+//!
+//! `call`, `call_volatile` and `aggregate` each take a descriptor and then the callee's arguments.
+
+use std::ffi::{c_int, c_void};
+use std::rc::Rc;
+use std::{ptr, slice};
+
+use celldb_sql_types::{Collation, SqlError, SqlResult, Value};
+use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
+
+use super::SqlConnection;
+use super::callback::{CallbackState, read_bytes, read_value, set_result};
+use crate::environment::Environment;
+use crate::routine::{AggregateState, Callee, find_callee};
+
+const ANY_ARGUMENT_COUNT: c_int = -1;
+
+static COLLATIONS: &[Collation] = &Collation::CUSTOM;
+
+pub(super) fn register(connection: &SqlConnection) -> SqlResult<()> {
+    let handle = connection.get_handle();
+    let state = Rc::as_ptr(&connection.callback_state).cast_mut().cast();
+    let volatile = ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
+    for (name, flags) in
+        [(c"call", volatile | ffi::SQLITE_DETERMINISTIC), (c"call_volatile", volatile)]
+    {
+        // SAFETY: `state` outlives the SQLite connection.
+        connection.check_result(unsafe {
+            let (name, count) = (name.as_ptr(), ANY_ARGUMENT_COUNT);
+            ffi::sqlite3_create_function_v2(
+                handle,
+                name,
+                count,
+                flags,
+                state,
+                Some(call_scalar),
+                None,
+                None,
+                None,
+            )
+        })?;
+    }
+    // SAFETY: `state` outlives the SQLite connection.
+    connection.check_result(unsafe {
+        ffi::sqlite3_create_window_function(
+            handle,
+            c"aggregate".as_ptr(),
+            ANY_ARGUMENT_COUNT,
+            volatile,
+            state,
+            Some(add_row),
+            Some(finalize_aggregate),
+            Some(get_aggregate_result),
+            Some(remove_row),
+            None,
+        )
+    })?;
+    for collation in COLLATIONS {
+        let name = format!("{}\0", collation.get_name());
+        let collation = ptr::from_ref(collation).cast_mut().cast();
+        // SAFETY: `name` is a C string that SQLite copies, and `collation` is static.
+        connection.check_result(unsafe {
+            let name = name.as_ptr().cast();
+            ffi::sqlite3_create_collation_v2(
+                handle,
+                name,
+                ffi::SQLITE_UTF8,
+                collation,
+                Some(compare),
+                None,
+            )
+        })?;
+    }
+    Ok(())
+}
+
+/// The arguments of a dispatching function.
+struct Arguments<'a>(&'a [*mut sqlite3_value]);
+
+impl Arguments<'_> {
+    /// # Safety
+    /// `count` and `values` must be those of the running callback.
+    unsafe fn new(count: c_int, values: *mut *mut sqlite3_value) -> Self {
+        // SAFETY: SQLite passes `count` values.
+        Self(if count > 0 { unsafe { slice::from_raw_parts(values, count as usize) } } else { &[] })
+    }
+
+    fn find_callee(&self) -> SqlResult<Rc<Callee>> {
+        let descriptor = self.0.first().ok_or_else(|| SqlError::internal("missing descriptor"))?;
+        // SAFETY: The value is valid during the callback.
+        find_callee(unsafe { read_bytes(*descriptor) })
+    }
+
+    /// Calls `consume` with the decoded arguments. The common counts need no allocation.
+    fn decode<T>(
+        &self,
+        callee: &Callee,
+        environment: &Environment,
+        consume: impl FnOnce(&[Value]) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let types = &callee.argument_types;
+        // SAFETY: The value is valid during the callback.
+        let read =
+            |index: usize| unsafe { read_value(self.0[index + 1], types[index], environment) };
+        match types.len() {
+            1 => consume(&[read(0)?]),
+            2 => consume(&[read(0)?, read(1)?]),
+            count => consume(&(0..count).map(read).collect::<SqlResult<Vec<_>>>()?),
+        }
+    }
+}
+
+/// Runs the body of a function callback, and reports its failure to SQLite.
+///
+/// # Safety
+/// `context` must be the context of the running callback.
+unsafe fn run_callback(
+    context: *mut sqlite3_context,
+    body: impl FnOnce(&Environment) -> SqlResult<()>,
+) {
+    // SAFETY: `register` made the connection's `CallbackState` the user data.
+    unsafe {
+        if !(*ffi::sqlite3_user_data(context).cast::<CallbackState>()).run(body) {
+            ffi::sqlite3_result_error(context, c"function failed".as_ptr(), -1);
+        }
+    }
+}
+
+unsafe extern "C" fn call_scalar(
+    context: *mut sqlite3_context,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context and arguments.
+    unsafe {
+        let arguments = Arguments::new(count, values);
+        run_callback(context, |environment| {
+            let callee = arguments.find_callee()?;
+            let call = |values: &[Value]| callee.call(values, environment);
+            let result = arguments.decode(&callee, environment, call)?;
+            set_result(context, &result, callee.get_result_type(), environment)
+        });
+    }
+}
+
+/// SQLite zeroes the memory of an aggregate, and zero is `None`.
+type AggregateSlot = Option<Box<AggregateState>>;
+
+/// # Safety
+/// `context` must be the context of the running aggregate callback.
+unsafe fn get_slot<'a>(context: *mut sqlite3_context) -> Option<&'a mut AggregateSlot> {
+    let size = size_of::<AggregateSlot>() as c_int;
+    // SAFETY: SQLite returns null, or the same aligned memory of `size` bytes for every callback.
+    unsafe { ffi::sqlite3_aggregate_context(context, size).cast::<AggregateSlot>().as_mut() }
+}
+
+unsafe extern "C" fn add_row(
+    context: *mut sqlite3_context,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context and arguments.
+    unsafe {
+        let arguments = Arguments::new(count, values);
+        let Some(slot) = get_slot(context) else { return ffi::sqlite3_result_error_nomem(context) };
+        run_callback(context, |environment| {
+            let state = match slot {
+                Some(state) => state,
+                None => slot.insert(Box::new(AggregateState::new(arguments.find_callee()?)?)),
+            };
+            let callee = Rc::clone(&state.callee);
+            arguments.decode(&callee, environment, |values| state.add_row(values, environment))
+        });
+    }
+}
+
+unsafe extern "C" fn remove_row(
+    context: *mut sqlite3_context,
+    _: c_int,
+    _: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context.
+    unsafe {
+        if let Some(Some(state)) = get_slot(context) {
+            run_callback(context, |_| state.remove_oldest_row());
+        }
+    }
+}
+
+/// Without any row the result is null, as it is for every aggregate but `count`.
+unsafe extern "C" fn get_aggregate_result(context: *mut sqlite3_context) {
+    // SAFETY: SQLite passes a valid context.
+    unsafe {
+        if let Some(Some(state)) = get_slot(context) {
+            run_callback(context, |environment| {
+                let result = state.get_result(environment)?;
+                set_result(context, &result, state.callee.get_result_type(), environment)
+            });
+        }
+    }
+}
+
+unsafe extern "C" fn finalize_aggregate(context: *mut sqlite3_context) {
+    // SAFETY: SQLite passes a valid context.
+    unsafe {
+        get_aggregate_result(context);
+        if let Some(slot) = get_slot(context) {
+            *slot = None;
+        }
+    }
+}
+
+unsafe extern "C" fn compare(
+    collation: *mut c_void,
+    left_length: c_int,
+    left: *const c_void,
+    right_length: c_int,
+    right: *const c_void,
+) -> c_int {
+    // SAFETY: `register` passed a static `Collation`, and SQLite passes two valid buffers.
+    unsafe {
+        let get_bytes = |data: *const c_void, length: c_int| match length {
+            ..=0 => &[],
+            _ => slice::from_raw_parts(data.cast::<u8>(), length as usize),
+        };
+        let collation = *collation.cast::<Collation>();
+        collation.compare(get_bytes(left, left_length), get_bytes(right, right_length)) as c_int
+    }
+}

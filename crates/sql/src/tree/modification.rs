@@ -1,0 +1,109 @@
+//! Typed `INSERT`, `UPDATE` and `DELETE` statements.
+//!
+//! Expressions refer to the modified row as [`SourceId::TARGET`](super::SourceId::TARGET), and
+//! columns are identified by their index in the table.
+
+use super::{CommonTable, Expr, FromItem, Query, SourceId};
+use crate::ResultColumn;
+use crate::catalog::Oid;
+
+#[derive(Debug)]
+pub(crate) struct Modification {
+    pub table_id: Oid,
+    pub action: Action,
+    pub rules: TableRules,
+    pub returning: Vec<Expr>,
+    pub returning_columns: Vec<ResultColumn>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    Insert { source: InsertSource, on_conflict: Option<OnConflict> },
+    Update { search: Search, assignments: Vec<Assignment> },
+    Delete { search: Search },
+}
+
+#[derive(Debug)]
+pub(crate) enum InsertSource {
+    /// Each row has an expression for every column of the table.
+    Values(Vec<Vec<Expr>>),
+    /// `row` has an expression for every column of the table, over the columns of `query`.
+    Query { id: SourceId, query: Query, row: Vec<Expr> },
+}
+
+/// Finds the rows to update or delete.
+#[derive(Debug)]
+pub(crate) struct Search {
+    /// The items of `FROM` or `USING`.
+    pub joined: Vec<FromItem>,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Assignment {
+    pub column_index: usize,
+    pub value: Expr,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct OnConflict {
+    /// The unique indexes on which a duplicate key is a conflict instead of an error.
+    pub arbiter_ids: Vec<Oid>,
+    /// `None` for `DO NOTHING`.
+    pub update: Option<ConflictUpdate>,
+}
+
+#[derive(Debug)]
+pub(crate) struct ConflictUpdate {
+    pub assignments: Vec<Assignment>,
+    pub filter: Option<Expr>,
+}
+
+/// The expressions of a table's definition that apply to every row written.
+#[derive(Debug, Default)]
+pub(crate) struct TableRules {
+    pub generated_columns: Vec<Assignment>,
+    /// Parallel to [`Table::checks`](crate::catalog::Table::checks).
+    pub checks: Vec<Expr>,
+    pub unique_keys: Vec<UniqueKey>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct UniqueKey {
+    pub index_id: Oid,
+    pub keys: Vec<Expr>,
+    pub predicate: Option<Expr>,
+}
+
+/// A whole statement.
+#[derive(Debug)]
+pub(crate) struct Statement {
+    /// The top-level `WITH` queries that are not in `stored_tables`. Every step may read them.
+    pub common_tables: Vec<CommonTable>,
+    /// In order of appearance.
+    pub stored_tables: Vec<StoredTable>,
+    pub main: Step,
+}
+
+/// A top-level `WITH` statement that must run exactly once although several steps may read its
+/// rows, because it modifies data or is volatile.
+#[derive(Debug)]
+pub(crate) struct StoredTable {
+    pub step: Step,
+    pub is_referenced: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum Step {
+    Query(Query),
+    Modification(Box<Modification>),
+}
+
+impl Step {
+    pub fn get_columns(&self) -> &[ResultColumn] {
+        match self {
+            Self::Query(query) => &query.columns,
+            Self::Modification(modification) => &modification.returning_columns,
+        }
+    }
+}
