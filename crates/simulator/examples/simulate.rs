@@ -1,0 +1,59 @@
+//! Runs the simulator on a range of seeds. `RUST_LOG=info` shows what happens in a run.
+
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use celldb_simulator::{Statistics, run_seed};
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+#[derive(Parser)]
+struct Arguments {
+    first_seed: u64,
+    #[arg(default_value_t = 1)]
+    seed_count: u64,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+}
+
+fn main() -> ExitCode {
+    let Arguments { first_seed, seed_count, threads } = Arguments::parse();
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).init();
+    }
+    let start_time = Instant::now();
+    let next_index = AtomicU64::new(0);
+    let totals = Mutex::new(Statistics::new());
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                let indexes = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
+                for index in indexes.take_while(|index| *index < seed_count) {
+                    let statistics = run_and_report(first_seed + index);
+                    let mut totals = totals.lock().expect("no thread panics with the lock");
+                    statistics
+                        .into_iter()
+                        .for_each(|(name, count)| *totals.entry(name).or_default() += count);
+                }
+            });
+        }
+    });
+    let totals = totals.into_inner().expect("no thread panics with the lock");
+    totals.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+    let failure_count = totals.get(FAILURES).copied().unwrap_or(0);
+    println!("{failure_count} of {seed_count} seeds failed in {:.0?}", start_time.elapsed());
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+const FAILURES: &str = "failures";
+
+fn run_and_report(seed: u64) -> Statistics {
+    match std::panic::catch_unwind(|| run_seed(seed)) {
+        Ok(Ok(statistics)) => return statistics,
+        Ok(Err(violation)) => println!("seed {seed}: {violation}"),
+        Err(_) => println!("seed {seed}: panicked"),
+    }
+    Statistics::from([(FAILURES, 1)])
+}

@@ -1,0 +1,320 @@
+//! A simulated cell: its nodes, and the loop that advances them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
+use celldb_protocol::map_service::{LogNodeStatus, MapChange};
+use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
+use celldb_replication::{LogServerError, Message, Tick};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::checker::Checker;
+use crate::compute_node::{ComputeProcess, Request};
+use crate::database::{DatabaseHistory, list_databases};
+use crate::log_node::{LogProcess, Machine};
+use crate::map_client::MapClient;
+use crate::network::Network;
+use crate::time::{STEPS_PER_TICK, Step};
+use crate::{Access, Envelope, NetworkConditions, Outcome, Statistics, Ticket, Violation};
+
+const ZONE_COUNT: u32 = 3;
+/// The socket buffers of a paused node. Further messages are lost.
+const MAX_INBOX_LENGTH: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct CellOptions {
+    pub log_nodes_per_zone: u32,
+    pub group_count: u16,
+    pub failure_timeout_ticks: Tick,
+    pub replace_delay_ticks: Tick,
+    pub checkpoint_interval_ticks: Tick,
+    pub log_limit_bytes: u64,
+    /// The probability that a disk job or the page thread makes progress in a step.
+    pub job_probability: f64,
+}
+
+impl Default for CellOptions {
+    fn default() -> CellOptions {
+        CellOptions {
+            log_nodes_per_zone: 3,
+            group_count: 1,
+            failure_timeout_ticks: 60,
+            replace_delay_ticks: 60_000,
+            checkpoint_interval_ticks: 50,
+            log_limit_bytes: 1 << 30,
+            job_probability: 1.0,
+        }
+    }
+}
+
+/// What all nodes share.
+pub(crate) struct Environment {
+    pub options: CellOptions,
+    pub initial_map: Arc<CellMap>,
+    pub network: Network,
+    pub checker: Checker,
+    pub random: SmallRng,
+    pub now: Step,
+}
+
+impl Environment {
+    pub fn send_messages(
+        &mut self,
+        sender: NodeId,
+        messages: &mut Vec<(NodeId, Message)>,
+    ) -> Result<(), Violation> {
+        for (recipient, message) in messages.drain(..) {
+            tracing::trace!(%recipient, ?message);
+            self.checker.observe_message(sender, &message)?;
+            self.network.send(Envelope { sender, recipient, message }, &mut self.random);
+        }
+        Ok(())
+    }
+
+    pub fn choose_log_node(&mut self) -> NodeId {
+        NodeId(self.random.random_range(0..ZONE_COUNT * self.options.log_nodes_per_zone))
+    }
+
+    pub fn complete_job(&mut self) -> bool {
+        self.random.random_bool(self.options.job_probability)
+    }
+}
+
+pub(crate) enum Process {
+    Stopped,
+    Log(Box<LogProcess>),
+    Compute(Box<ComputeProcess>),
+}
+
+pub(crate) struct Node {
+    pub process: Process,
+    pub machine: Machine,
+    pub inbox: Vec<(NodeId, Message)>,
+    /// The number of active faults that keep the node paused, and stopped.
+    pub pause_count: i32,
+    pub stop_count: i32,
+    /// Ticks that a clock jump adds to the next step.
+    pub extra_tick_count: Tick,
+}
+
+/// Log nodes come first, zone by zone, then one compute node per zone, then the map client.
+pub struct Cell {
+    pub(crate) environment: Environment,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) map_client: MapClient,
+    map_client_inbox: Vec<(NodeId, Message)>,
+}
+
+impl Cell {
+    /// Creates a cell with empty disks. Its nodes start in the first step.
+    pub fn new(seed: u64, options: CellOptions) -> Cell {
+        let log_zones = (0..ZONE_COUNT * options.log_nodes_per_zone)
+            .map(|index| (Role::Log, index / options.log_nodes_per_zone));
+        let roles = log_zones.chain((0..ZONE_COUNT).map(|zone| (Role::Compute, zone)));
+        let entries: BTreeMap<_, _> = (roles.zip(0..))
+            .map(|((role, zone), index)| {
+                let (name, zone) = (format!("{role}{index}"), ZoneId(zone as u8));
+                (NodeId(index), NodeEntry { name, role, zone, is_drained: false })
+            })
+            .collect();
+        let create_node = |_| Node {
+            process: Process::Stopped,
+            machine: Machine::default(),
+            inbox: Vec::new(),
+            pause_count: 0,
+            stop_count: 0,
+            extra_tick_count: 0,
+        };
+        let nodes: Vec<_> = entries.keys().map(create_node).collect();
+        let mut checker = Checker::default();
+        let databases = (1..=options.group_count).map(GroupId).flat_map(list_databases);
+        checker.databases = databases.map(|id| (id, DatabaseHistory::new(id))).collect();
+        let environment = Environment {
+            initial_map: Arc::new(celldb_placement::create_map(entries, options.group_count)),
+            network: Network::new(nodes.len() + 1),
+            checker,
+            random: SmallRng::seed_from_u64(seed),
+            now: 0,
+            options,
+        };
+        Cell { environment, nodes, map_client: MapClient::default(), map_client_inbox: Vec::new() }
+    }
+
+    pub fn get_time(&self) -> Step {
+        self.environment.now
+    }
+
+    pub fn get_statistics(&self) -> &Statistics {
+        &self.environment.checker.statistics
+    }
+
+    /// Returns the newest map that any log node has had.
+    pub fn get_map(&self) -> &CellMap {
+        self.environment.checker.get_newest_map().unwrap_or(&self.environment.initial_map)
+    }
+
+    pub fn get_placement(&self, group: GroupId) -> &GroupPlacement {
+        &self.get_map().groups[&group]
+    }
+
+    /// Returns the highest epoch in which `group` has sent records.
+    pub fn get_epoch(&self, group: GroupId) -> Epoch {
+        self.environment.checker.epochs.get(&group).copied().unwrap_or_default()
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.get_map().nodes.keys().copied().collect()
+    }
+
+    pub fn list_zone(&self, zone: ZoneId) -> Vec<NodeId> {
+        let nodes = self.get_map().nodes.iter();
+        nodes.filter(|(_, entry)| entry.zone == zone).map(|(node, _)| *node).collect()
+    }
+
+    pub fn list_databases(&self) -> Vec<DatabaseId> {
+        self.environment.checker.databases.keys().copied().collect()
+    }
+
+    /// Returns the nodes that believe that they serve `group`, from the oldest epoch to the newest.
+    pub fn list_owners(&self, group: GroupId) -> Vec<NodeId> {
+        let mut epochs = Vec::new();
+        for node in &self.nodes {
+            if let Process::Compute(process) = &node.process {
+                let writers = process.owner.list_writers().filter(|writer| writer.0 == group);
+                epochs.extend(writers.map(|(_, writer)| writer.get_epoch()));
+            }
+        }
+        epochs.sort();
+        epochs.into_iter().map(|epoch| epoch.node).collect()
+    }
+
+    /// Returns the status of a log node that is running.
+    pub fn get_status(&self, node: NodeId) -> Option<LogNodeStatus> {
+        match &self.nodes[node.0 as usize].process {
+            Process::Log(process) => Some(process.server.build_status()),
+            _ => None,
+        }
+    }
+
+    pub fn submit_request(&mut self, node: NodeId, database: DatabaseId, access: Access) -> Ticket {
+        let checker = &mut self.environment.checker;
+        let ticket = Ticket(checker.outcomes.len());
+        checker.outcomes.push(None);
+        let min_state = checker.databases[&database].visible_state;
+        if let Process::Compute(process) = &mut self.nodes[node.0 as usize].process {
+            process.new_requests.push(Request { ticket, database, access, min_state });
+        }
+        ticket
+    }
+
+    pub fn get_outcome(&self, ticket: Ticket) -> Option<Outcome> {
+        self.environment.checker.outcomes[ticket.0]
+    }
+
+    /// Sends `change` until the owner of the map has answered it.
+    pub fn submit_map_change(&mut self, change: MapChange) {
+        self.map_client.submit_change(change, &mut self.environment);
+    }
+
+    pub fn set_network_conditions(&mut self, conditions: NetworkConditions) {
+        self.environment.network.conditions = conditions;
+    }
+
+    /// Holds back the messages for which `is_held` is true, from now until `take_held_messages`.
+    pub fn hold_messages(&mut self, is_held: impl Fn(&Envelope) -> bool + 'static) {
+        self.environment.network.hold_messages(Box::new(is_held));
+    }
+
+    pub fn take_held_messages(&mut self) -> Vec<Envelope> {
+        self.environment.network.take_held_messages()
+    }
+
+    /// Delivers `messages` in the next step, whatever the faults.
+    pub fn deliver_messages(&mut self, messages: impl IntoIterator<Item = Envelope>) {
+        messages.into_iter().for_each(|envelope| self.environment.network.enqueue(envelope, 0));
+    }
+
+    pub fn run_for(&mut self, duration: Step) -> Result<(), Violation> {
+        (0..duration).try_for_each(|_| self.run_step())
+    }
+
+    /// Delivers the messages that are due, and lets every running node handle its inputs.
+    pub fn run_step(&mut self) -> Result<(), Violation> {
+        self.environment.now += 1;
+        for Envelope { sender, recipient, message } in self.environment.network.take_arrivals() {
+            let node = self.nodes.get_mut(recipient.0 as usize);
+            let inbox = node.map_or(&mut self.map_client_inbox, |node| &mut node.inbox);
+            if inbox.len() < MAX_INBOX_LENGTH {
+                inbox.push((sender, message));
+            }
+        }
+        for (node, id) in self.nodes.iter_mut().zip((0..).map(NodeId)) {
+            let _span =
+                tracing::info_span!("step", now = self.environment.now, node = %id).entered();
+            if node.stop_count > 0 {
+                node.inbox.clear();
+            } else if node.pause_count == 0 {
+                node.run_step(id, &mut self.environment)?;
+            }
+        }
+        let client_node = NodeId(self.nodes.len() as u32);
+        self.map_client.run_step(client_node, &mut self.map_client_inbox, &mut self.environment)
+    }
+}
+
+impl Node {
+    fn run_step(&mut self, id: NodeId, environment: &mut Environment) -> Result<(), Violation> {
+        let is_tick = (environment.now + Step::from(id.0)).is_multiple_of(STEPS_PER_TICK);
+        let tick_count = Tick::from(is_tick) + std::mem::take(&mut self.extra_tick_count);
+        match &mut self.process {
+            Process::Stopped if environment.initial_map.nodes[&id].role == Role::Compute => {
+                self.process = Process::Compute(Box::new(ComputeProcess::start(id, environment)));
+            }
+            Process::Stopped => match LogProcess::start(id, &self.machine, environment) {
+                Ok(process) => self.process = Process::Log(Box::new(process)),
+                Err(error) => self.handle_error(id, &error, environment)?,
+            },
+            Process::Compute(process) => {
+                process.run_step(&mut self.inbox, tick_count, environment)?
+            }
+            Process::Log(process) => {
+                let is_stalled = self.machine.stall_count > 0;
+                let result = process.run_step(&mut self.inbox, tick_count, is_stalled, environment);
+                environment.send_messages(id, &mut process.output.messages)?;
+                if let Some(map) =
+                    process.server.get_map().filter(|it| it.version != process.map_version)
+                {
+                    environment.checker.observe_map(map)?;
+                    process.map_version = map.version;
+                }
+                result.or_else(|error| self.handle_error(id, &error, environment))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The process exits and is started again, in half of the cases after a power loss.
+    fn handle_error(
+        &mut self,
+        id: NodeId,
+        error: &LogServerError,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
+        if !std::mem::take(&mut self.machine.has_injected_error) {
+            return Err(Violation::UnexpectedStop { node: id, reason: error.to_string() });
+        }
+        tracing::info!(%error, "stopped");
+        environment.checker.count_event("stops after a disk error");
+        self.process = Process::Stopped;
+        let has_lost_power = environment.random.random_bool(0.5);
+        for disk in &self.machine.disks {
+            disk.clear_failure();
+            if has_lost_power {
+                disk.lose_power(&mut environment.random);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,296 @@
+//! A compute node: the real [`Owner`], under a minimal engine with a page cache and an output gate.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use celldb_protocol::heartbeat::Heartbeat;
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::MapMessage;
+use celldb_protocol::page::{FetchedPages, get_page_lsn};
+use celldb_protocol::transfer::FetchId;
+use celldb_protocol::{BootId, DatabaseId, GroupId, Lsn, NodeId, PageNumber, Round};
+use celldb_replication::{Capacity, Message, Outbox, Owner, OwnerEvent, Tick};
+use rand::Rng;
+
+use crate::cell::Environment;
+use crate::database::{Access, DatabaseHistory, Outcome, StateId, get_group};
+use crate::{Ticket, Violation};
+
+const HEARTBEAT_TICKS: Tick = 10;
+const HANDOFF_TICKS: Tick = 25;
+const MAX_QUEUED_REQUEST_COUNT: usize = 8;
+
+pub(crate) struct Request {
+    pub ticket: Ticket,
+    pub database: DatabaseId,
+    pub access: Access,
+    /// The state that was visible when the client sent the request.
+    pub min_state: StateId,
+}
+
+/// A result at the output gate.
+struct Response {
+    request: Request,
+    state: StateId,
+    lsn: Lsn,
+    round: Round,
+}
+
+/// Requests run one at a time, so no page changes while it is being fetched.
+#[derive(Default)]
+struct OpenDatabase {
+    /// `None` until page 0 has been fetched.
+    state: Option<StateId>,
+    /// The last LSN that this epoch has appended for the database.
+    last_lsn: Lsn,
+    cached_pages: BTreeSet<PageNumber>,
+    fetch: Option<(FetchId, Vec<PageNumber>)>,
+    /// With the first round that was unsent when each arrived.
+    requests: VecDeque<(Request, Round)>,
+    responses: Vec<Response>,
+}
+
+pub(crate) struct ComputeProcess {
+    node: NodeId,
+    pub owner: Owner,
+    databases: BTreeMap<DatabaseId, OpenDatabase>,
+    pub new_requests: Vec<Request>,
+    outbox: Outbox,
+    now: Tick,
+}
+
+impl ComputeProcess {
+    pub fn start(node: NodeId, environment: &mut Environment) -> ComputeProcess {
+        let boot = BootId(environment.random.random());
+        let failure_timeout = environment.options.failure_timeout_ticks;
+        ComputeProcess {
+            node,
+            owner: Owner::new(node, boot, failure_timeout, Arc::default()),
+            databases: BTreeMap::new(),
+            new_requests: Vec::new(),
+            outbox: Outbox::default(),
+            now: 0,
+        }
+    }
+
+    /// Accepts new requests before it reads old replies, as a node that was paused may.
+    pub fn run_step(
+        &mut self,
+        inbox: &mut Vec<(NodeId, Message)>,
+        tick_count: Tick,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
+        for request in std::mem::take(&mut self.new_requests) {
+            self.accept_request(request, environment);
+        }
+        for (sender, message) in inbox.drain(..) {
+            match message {
+                Message::Map(MapMessage::Map(map)) => self.owner.update_map(map),
+                message => self.owner.handle_message(sender, message, &mut self.outbox),
+            }
+            self.handle_events(environment)?;
+            self.release_responses(environment)?;
+        }
+        for _ in 0..tick_count {
+            self.tick(environment);
+            self.handle_events(environment)?;
+        }
+        for (database, open_database) in &mut self.databases {
+            while open_database.execute_request(
+                *database,
+                &mut self.owner,
+                &mut self.outbox,
+                environment,
+            ) {}
+        }
+        self.release_responses(environment)?;
+        self.owner.flush(&mut self.outbox);
+        environment.send_messages(self.node, &mut self.outbox.messages)
+    }
+
+    fn tick(&mut self, environment: &mut Environment) {
+        self.now += 1;
+        self.owner.tick(&mut self.outbox);
+        if self.now.is_multiple_of(HEARTBEAT_TICKS) {
+            let heartbeat = Message::Heartbeat(Heartbeat::Owner(self.owner.build_heartbeat()));
+            let log_nodes = environment.initial_map.list_nodes(Role::Log);
+            self.outbox.messages.extend(log_nodes.map(|node| (node, heartbeat.clone())));
+            let request = MapMessage::GetMap { known_version: self.owner.get_map().version };
+            self.outbox.messages.push((environment.choose_log_node(), Message::Map(request)));
+        }
+        if self.now.is_multiple_of(HANDOFF_TICKS)
+            && let Some(group) = { self.owner.list_due_handoffs().next() }
+        {
+            self.owner.hand_off(group, &mut self.outbox);
+            environment.checker.count_event("handoffs");
+        }
+    }
+
+    fn accept_request(&mut self, request: Request, environment: &mut Environment) {
+        if let Some(writer) = self.owner.get_writer(get_group(request.database))
+            && let database = self.databases.entry(request.database).or_default()
+            && database.requests.len() + database.responses.len() < MAX_QUEUED_REQUEST_COUNT
+        {
+            if request.access == Access::Scan {
+                let history = &environment.checker.databases[&request.database];
+                database.evict_pages(history, writer.get_commit_lsn());
+            }
+            database.requests.push_back((request, writer.get_next_round()));
+        } else {
+            environment.checker.outcomes[request.ticket.0] = Some(Outcome::Fenced);
+        }
+    }
+
+    fn handle_events(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        for event in self.owner.take_events() {
+            match event {
+                OwnerEvent::Acquired(..) => environment.checker.count_event("takeovers"),
+                OwnerEvent::Lost(group) => self.close_databases(group, environment),
+                OwnerEvent::Fetched(id, pages) => self.finish_fetch(id, &pages, environment)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn close_databases(&mut self, group: GroupId, environment: &mut Environment) {
+        for (_, database) in self.databases.extract_if(.., |id, _| get_group(*id) == group) {
+            let requests = database.requests.into_iter().map(|(request, _)| request);
+            for request in requests.chain(database.responses.into_iter().map(|it| it.request)) {
+                environment.checker.outcomes[request.ticket.0] = Some(Outcome::Fenced);
+            }
+        }
+    }
+
+    /// Compares the fetched pages with those of the database's state, byte for byte.
+    fn finish_fetch(
+        &mut self,
+        id: FetchId,
+        fetched: &FetchedPages,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
+        for (&database, open_database) in &mut self.databases {
+            let Some((_, page_numbers)) = open_database.fetch.take_if(|fetch| fetch.0 == id) else {
+                continue;
+            };
+            environment.checker.count_event("fetches");
+            let history = &environment.checker.databases[&database];
+            open_database.state =
+                open_database.state.or_else(|| history.find_state(fetched.pages[0].as_ref()));
+            let expected_pages = open_database.state.map(|state| history.get_pages(state));
+            for (page_number, page) in page_numbers.into_iter().zip(&fetched.pages) {
+                if expected_pages
+                    .is_none_or(|pages| pages.get(page_number as usize) != page.as_ref())
+                {
+                    return Err(Violation::WrongPage { node: self.node, database, page_number });
+                }
+                open_database.cached_pages.insert(page_number);
+            }
+        }
+        Ok(())
+    }
+
+    fn release_responses(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        let checker = &mut environment.checker;
+        for (&database, open_database) in &mut self.databases {
+            if open_database.responses.is_empty() {
+                continue;
+            }
+            let group = get_group(database);
+            let writer = self.owner.get_writer(group).expect("an open database has a writer");
+            let is_confirmed = |it: &mut Response| writer.has_confirmed(it.lsn, it.round);
+            for Response { request, state, .. } in
+                open_database.responses.extract_if(.., is_confirmed)
+            {
+                checker.observe_commit(group, writer.get_epoch(), writer.get_commit_lsn())?;
+                let history = checker.databases.get_mut(&database).expect("the database exists");
+                checker.outcomes[request.ticket.0] =
+                    Some(history.observe_result(request.min_state, state)?);
+                checker.count_event("completed requests");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl OpenDatabase {
+    /// Executes the first request, or starts the fetch that it needs. Returns whether it executed.
+    fn execute_request(
+        &mut self,
+        database: DatabaseId,
+        owner: &mut Owner,
+        outbox: &mut Outbox,
+        environment: &mut Environment,
+    ) -> bool {
+        let Some(access) = self.requests.front().map(|(request, _)| request.access) else {
+            return false;
+        };
+        if self.fetch.is_some() {
+            return false;
+        }
+        let group = get_group(database);
+        let history =
+            environment.checker.databases.get_mut(&database).expect("the database exists");
+        let page_count = self.state.map(|state| history.get_pages(state).len() as u32);
+        let page_numbers = list_accessed_pages(access, page_count);
+        let is_missing = |number: &PageNumber| {
+            page_count.is_none_or(|count| *number < count) && !self.cached_pages.contains(number)
+        };
+        let missing_pages: Vec<_> = page_numbers.iter().copied().filter(is_missing).collect();
+        let Some(mut state) = self.state.filter(|_| missing_pages.is_empty()) else {
+            let min_lsn = missing_pages.iter().map(|it| self.get_page_lsn(history, *it)).max();
+            let id = owner.fetch_pages(
+                group,
+                database,
+                missing_pages.clone(),
+                min_lsn.unwrap_or_default(),
+                outbox,
+            );
+            self.fetch = id.map(|id| (id, missing_pages));
+            return false;
+        };
+
+        let writer = owner.get_writer(group).expect("an open database has a writer");
+        if let Access::Write(_) | Access::LargeWrite(_) = access {
+            if writer.get_capacity() != Capacity::Available {
+                return false;
+            }
+            let is_large = matches!(access, Access::LargeWrite(_));
+            let (lsn, random) = (writer.get_next_lsn(), &mut environment.random);
+            let payload;
+            (state, payload) = history.add_write(state, &page_numbers, lsn, is_large, random);
+            (self.state, self.last_lsn) = (Some(state), writer.append(payload));
+            self.cached_pages.extend(page_numbers);
+        }
+        let Some((request, round)) = self.requests.pop_front() else { return false };
+        writer.request_round(round);
+        self.responses.push(Response { request, state, lsn: self.last_lsn, round });
+        if environment.random.random_bool(0.3) {
+            self.evict_pages(history, writer.get_commit_lsn());
+        }
+        true
+    }
+
+    /// A page stays pinned until its last change is committed.
+    fn evict_pages(&mut self, history: &DatabaseHistory, commit_lsn: Lsn) {
+        let mut cached_pages = std::mem::take(&mut self.cached_pages);
+        cached_pages.retain(|number| self.get_page_lsn(history, *number) > commit_lsn);
+        self.cached_pages = cached_pages;
+    }
+
+    fn get_page_lsn(&self, history: &DatabaseHistory, page_number: PageNumber) -> Lsn {
+        let page = self.state.and_then(|state| history.get_pages(state).get(page_number as usize));
+        page.and_then(|page| page.as_array()).map_or(Lsn::ZERO, get_page_lsn)
+    }
+}
+
+fn list_accessed_pages(access: Access, page_count: Option<u32>) -> Vec<PageNumber> {
+    match (access, page_count) {
+        (_, None) => vec![0],
+        (Access::Scan, Some(count)) => (0..count).collect(),
+        (Access::Read(page) | Access::Write(page) | Access::LargeWrite(page), Some(count)) => {
+            let mut page_numbers = vec![0, page.min(count)];
+            page_numbers.dedup();
+            page_numbers
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! A log node: the real [`LogServer`] and [`PageService`], with their threads' work interleaved at random.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::transfer::FetchId;
+use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
+use celldb_replication::{
+    LogServer, LogServerError, LogServerOptions, LogServerOutput, Message, Tick,
+};
+use celldb_storage::{
+    CheckpointJob, DiskSnapshot, FlushJob, FlushResult, LogOptions, LogStore, MaintenanceJob,
+    PageCommand, PageEvent, PageOptions, PageService, SimulatedDisk,
+};
+use rand::Rng;
+
+use crate::cell::Environment;
+use crate::database::get_group;
+
+/// The sender of the fetches with which the simulator inspects a replica.
+const INSPECTOR: NodeId = NodeId(u32::MAX);
+
+/// What outlives a log node's process.
+#[derive(Default)]
+pub(crate) struct Machine {
+    /// The log's directory, then the pages' directory.
+    pub disks: [SimulatedDisk; 2],
+    pub backup: [DiskSnapshot; 2],
+    /// The number of active faults under which no job completes.
+    pub stall_count: i32,
+    pub has_injected_error: bool,
+}
+
+pub(crate) struct LogProcess {
+    pub server: LogServer,
+    pub output: LogServerOutput,
+    pub map_version: u64,
+    pages: PageService,
+    page_events: Vec<PageEvent>,
+    flush_job: Option<FlushJob>,
+    flush_result: Option<FlushResult>,
+    maintenance_job: Option<MaintenanceJob>,
+    checkpoint_job: Option<CheckpointJob>,
+}
+
+impl LogProcess {
+    /// The limits are small enough for a few seconds of load to use every storage mechanism.
+    pub fn start(
+        node: NodeId,
+        machine: &Machine,
+        environment: &mut Environment,
+    ) -> Result<LogProcess, LogServerError> {
+        let log_options = LogOptions {
+            salt: environment.random.random(),
+            min_segment_bytes: 64 << 10,
+            max_segment_bytes: 64 << 10,
+            max_recent_bytes: 16 << 10,
+            max_chunk_bytes: 4 << 10,
+            max_small_chunk_count: 100,
+            copy_forward_delay: Duration::from_secs(1),
+            scrub_interval: Duration::from_millis(500),
+        };
+        let page_options = PageOptions {
+            cache_page_count: 6,
+            checkpoint_interval_ticks: environment.options.checkpoint_interval_ticks,
+            checkpoint_pages_per_tick: 2,
+            copy_pages_per_tick: 2,
+            scrub_pages_per_tick: 4,
+            scrub_pause_ticks: 100,
+            ..PageOptions::default()
+        };
+        let options = LogServerOptions {
+            node,
+            boot: BootId(environment.random.random()),
+            failure_timeout: environment.options.failure_timeout_ticks,
+            replace_delay: environment.options.replace_delay_ticks,
+            log_limit_bytes: environment.options.log_limit_bytes,
+        };
+        let [log_disk, page_disk] = machine.disks.clone().map(Arc::new);
+        let (store, report) = LogStore::open(log_disk, log_options)?;
+        if report.is_damaged {
+            environment.checker.count_event("damaged logs");
+        }
+        Ok(LogProcess {
+            server: LogServer::open(options, store, &report, environment.initial_map.clone())?,
+            output: LogServerOutput::default(),
+            map_version: 0,
+            pages: PageService::open(page_disk, page_options)?,
+            page_events: Vec::new(),
+            flush_job: None,
+            flush_result: None,
+            maintenance_job: None,
+            checkpoint_job: None,
+        })
+    }
+
+    pub fn run_step(
+        &mut self,
+        inbox: &mut Vec<(NodeId, Message)>,
+        tick_count: Tick,
+        is_disk_stalled: bool,
+        environment: &mut Environment,
+    ) -> Result<(), LogServerError> {
+        for (sender, message) in inbox.drain(..) {
+            self.server.handle_message(sender, message);
+        }
+        for event in self.page_events.drain(..) {
+            self.server.handle_page_event(event)?;
+        }
+        if !is_disk_stalled {
+            self.run_jobs(environment)?;
+        }
+        self.server.set_page_backlog(is_disk_stalled);
+        for _ in 0..tick_count {
+            self.server.tick();
+            self.maintenance_job =
+                self.maintenance_job.take().or_else(|| self.server.start_maintenance());
+            self.output.page_commands.extend((!is_disk_stalled).then_some(PageCommand::Tick));
+        }
+        self.server.poll(&mut self.output);
+        self.flush_job = self.flush_job.take().or_else(|| self.server.start_flush());
+        if !is_disk_stalled && environment.complete_job() {
+            self.run_page_commands(environment)?;
+        }
+        Ok(())
+    }
+
+    /// Reads pages past the protocol. It starts the repair of damaged ones, like any fetch.
+    pub fn inspect_pages(&mut self, database: DatabaseId, page_count: u32) -> Option<FetchedPages> {
+        let command = PageCommand::Fetch {
+            token: (INSPECTOR, FetchId { boot: BootId(0), sequence: 0 }),
+            group: get_group(database),
+            database,
+            pages: (0..page_count).collect(),
+            min_lsn: Lsn::ZERO,
+        };
+        let mut events = Vec::new();
+        self.pages.handle(command, &mut events).ok()?;
+        let Some(PageEvent::Fetched { pages, .. }) = events.pop() else { return None };
+        pages
+    }
+
+    /// A flush reaches the disk before the server learns of it, so a crash can fall in between.
+    fn run_jobs(&mut self, environment: &mut Environment) -> Result<(), LogServerError> {
+        if let Some(job) = self.flush_job.take_if(|_| environment.complete_job()) {
+            self.flush_result = Some(job.run());
+        }
+        if let Some(result) = self.flush_result.take_if(|_| environment.complete_job()) {
+            self.server.finish_flush(result)?;
+        }
+        if let Some(job) = self.maintenance_job.take_if(|_| environment.complete_job()) {
+            self.server.finish_maintenance(job.run())?;
+        }
+        if let Some(job) = self.checkpoint_job.take_if(|_| environment.complete_job()) {
+            self.output.page_commands.push(PageCommand::CheckpointDone(job.run()));
+        }
+        Ok(())
+    }
+
+    fn run_page_commands(&mut self, environment: &mut Environment) -> Result<(), LogServerError> {
+        for command in self.output.page_commands.drain(..) {
+            match command {
+                PageCommand::StartCopy { .. } => environment.checker.count_event("page copies"),
+                PageCommand::RemoveGroup { .. } => environment.checker.count_event("page removals"),
+                _ => {}
+            }
+            self.pages.handle(command, &mut self.page_events)?;
+        }
+        let is_job = |event: &mut PageEvent| matches!(event, PageEvent::RunCheckpoint(_));
+        if let Some(PageEvent::RunCheckpoint(job)) = self.page_events.extract_if(.., is_job).next()
+        {
+            self.checkpoint_job = Some(job);
+        }
+        Ok(())
+    }
+}

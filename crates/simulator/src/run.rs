@@ -1,0 +1,77 @@
+//! One simulation, derived entirely from a seed.
+
+use celldb_protocol::NodeId;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::schedule::{FaultBudget, FaultSchedule};
+use crate::time::SECOND;
+use crate::{Cell, CellOptions, Crash, Fault, NetworkConditions, Statistics, Violation};
+
+/// Runs a cell under random faults and load. Then ends the faults, except that a zone, or a zone
+/// and one more log node, may be lost for good, and checks that the cell becomes whole again.
+pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let options = choose_options(&mut random);
+    let mut cell = Cell::new(random.random(), options.clone());
+    let budget = FaultBudget::choose(&cell, &mut random);
+    let conditions = choose_conditions(&mut random);
+    tracing::info!(?options, ?budget, ?conditions);
+
+    // A new cell needs all of its log nodes once, to learn that their disks are rightly empty.
+    cell.wait_for_recovery(&cell.list_nodes())?;
+    cell.set_network_conditions(conditions);
+    let mut schedule = FaultSchedule::new(&cell, &budget, SmallRng::from_rng(&mut random));
+    let duration = [2, 3, 3, 4, 6, 12][random.random_range(0..6)] * SECOND;
+    schedule.run(&mut cell, duration)?;
+    cell.set_network_conditions(NetworkConditions::default());
+
+    let lost_nodes = match random.random_range(0..4) {
+        0 => budget.zone_nodes,
+        1 => lose_zone_and_node(&mut cell, &budget)?,
+        _ => Vec::new(),
+    };
+    cell.start_fault(&Fault::Stop { nodes: lost_nodes, crash: Crash::PowerLoss });
+    cell.verify_databases()?;
+    cell.verify_map()?;
+    cell.verify_replicas()?;
+
+    let mut statistics = cell.get_statistics().clone();
+    let generations = cell.get_map().groups.values().map(|placement| placement.generation);
+    statistics.insert("generations", generations.sum::<u32>().into());
+    statistics.insert("simulated seconds", cell.get_time() / SECOND);
+    Ok(statistics)
+}
+
+/// A restarted log node needs five other replicas of the map, so the survivors recover first.
+fn lose_zone_and_node(cell: &mut Cell, budget: &FaultBudget) -> Result<Vec<NodeId>, Violation> {
+    let lost_nodes = budget.list_nodes();
+    let mut survivors = cell.list_nodes();
+    survivors.retain(|node| !lost_nodes.contains(node));
+    cell.run_step()?;
+    cell.wait_for_recovery(&survivors)?;
+    Ok(lost_nodes)
+}
+
+fn choose_options(random: &mut SmallRng) -> CellOptions {
+    let defaults = CellOptions::default();
+    CellOptions {
+        log_nodes_per_zone: if random.random_bool(0.1) { 4 } else { 3 },
+        group_count: if random.random_bool(0.25) { 2 } else { 1 },
+        failure_timeout_ticks: random.random_range(25..=60),
+        replace_delay_ticks: if random.random() { 100 } else { defaults.replace_delay_ticks },
+        checkpoint_interval_ticks: [10, 30, 100][random.random_range(0..3)],
+        log_limit_bytes: if random.random_bool(0.2) { 2 << 20 } else { defaults.log_limit_bytes },
+        job_probability: [1.0, 0.8, 0.5][random.random_range(0..3)],
+    }
+}
+
+fn choose_conditions(random: &mut SmallRng) -> NetworkConditions {
+    let mut choose_probability = || [0.0, 0.0, 0.01, 0.1][random.random_range(0..4)];
+    NetworkConditions {
+        loss_probability: choose_probability(),
+        duplication_probability: choose_probability(),
+        delay_probability: choose_probability(),
+        jitter: [0, 1, 4][random.random_range(0..3)],
+    }
+}

@@ -1,0 +1,27 @@
+//! The properties that a simulation can find broken.
+
+use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("epoch {epoch} of group {group} sent two different records with LSN {lsn}")]
+    ReusedLsn { group: GroupId, epoch: Epoch, lsn: Lsn },
+    #[error("epoch {epoch} of group {group} committed a second record with LSN {lsn}")]
+    ConflictingCommit { group: GroupId, epoch: Epoch, lsn: Lsn },
+    #[error("node {node} supplied a record {lsn} of group {group} that is not the committed one")]
+    WrongBackfill { node: NodeId, group: GroupId, lsn: Lsn },
+    #[error("database {database} returned a state that lacks a write seen before the request")]
+    StaleResult { database: DatabaseId },
+    #[error("database {database} returned two states of which neither follows the other")]
+    ForkedHistory { database: DatabaseId },
+    #[error("node {node} has a wrong version of page {page_number} of database {database}")]
+    WrongPage { node: NodeId, database: DatabaseId, page_number: PageNumber },
+    #[error("two different cell maps have version {version}")]
+    ConflictingMap { version: u64 },
+    #[error("map version {actual} was returned after version {expected} had been seen")]
+    StaleMap { expected: u64, actual: u64 },
+    #[error("node {node} stopped without an injected disk error: {reason}")]
+    UnexpectedStop { node: NodeId, reason: String },
+    #[error("timed out waiting until {condition}")]
+    Timeout { condition: String },
+}
