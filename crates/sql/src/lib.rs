@@ -6,6 +6,7 @@
 mod bind;
 pub mod catalog;
 mod ddl;
+mod deparse;
 mod environment;
 mod execute;
 mod host;
@@ -15,7 +16,6 @@ mod plan;
 mod plan_cache;
 mod routine;
 mod row_buffer;
-#[allow(dead_code)]
 mod schema_support;
 mod sqlite;
 mod system_catalog;

@@ -47,6 +47,14 @@ impl Binder<'_> {
         self.cast(expr, target, NO_TYPMOD, CastContext::Assignment)
     }
 
+    /// Converts an `int2vector` or an `oidvector` to an array, whose first index is 1.
+    pub(super) fn convert_vector(&mut self, expr: Expr) -> SqlResult<Expr> {
+        match expr.data_type.get_vector_element_type().and_then(Type::get_array_type) {
+            Some(array_type) => self.coerce(expr, array_type),
+            None => Ok(expr),
+        }
+    }
+
     pub(super) fn coerce_all(
         &mut self,
         exprs: Vec<Expr>,

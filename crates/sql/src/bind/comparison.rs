@@ -239,6 +239,7 @@ impl Binder<'_> {
         array: &ast::Expr,
     ) -> SqlResult<Expr> {
         let (left, array) = (self.bind_expr(left)?, self.bind_expr(array)?);
+        let array = self.convert_vector(array)?;
         self.apply_quantifier(symbol, quantifier, left, array)
     }
 

@@ -247,8 +247,7 @@ impl Binder<'_> {
     }
 
     /// Binds the operand of a subscript, and returns it with the type of its elements.
-    fn bind_subscripted(&mut self, operand: &ast::Expr) -> SqlResult<(Expr, Type)> {
-        let array = self.bind_expr(operand)?;
+    fn check_subscripted(array: Expr, operand: &ast::Expr) -> SqlResult<(Expr, Type)> {
         let data_type = array.data_type;
         match data_type.get_element_type() {
             Some(element_type) => Ok((array, element_type)),
@@ -270,8 +269,14 @@ impl Binder<'_> {
     }
 
     fn bind_subscript(&mut self, operand: &ast::Expr, index: &ast::Expr) -> SqlResult<Expr> {
-        let (array, element_type) = self.bind_subscripted(operand)?;
-        let (type_modifier, index) = (array.type_modifier, self.bind_array_index(index)?);
+        let (mut array, mut index) = (self.bind_expr(operand)?, self.bind_array_index(index)?);
+        if array.data_type.get_vector_element_type().is_some() {
+            array = self.convert_vector(array)?;
+            index = self
+                .apply_operator("+", vec![index, Expr::from_constant(Value::Int(1), Type::Int4)])?;
+        }
+        let (array, element_type) = Self::check_subscripted(array, operand)?;
+        let type_modifier = array.type_modifier;
         let element = create_internal_call(&internal::SUBSCRIPT, vec![array, index], element_type);
         Ok(element.with_type_modifier(type_modifier))
     }
@@ -282,7 +287,7 @@ impl Binder<'_> {
         lower: Option<&ast::Expr>,
         upper: Option<&ast::Expr>,
     ) -> SqlResult<Expr> {
-        let (array, _) = self.bind_subscripted(operand)?;
+        let (array, _) = Self::check_subscripted(self.bind_expr(operand)?, operand)?;
         let array_type = array.data_type;
         let mut bind_bound = |bound: Option<_>, default: i32| match bound {
             Some(bound) => self.bind_array_index(bound),

@@ -144,7 +144,7 @@ impl Binder<'_> {
 
     fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {
         let mut query = self.bind_definition(|binder| {
-            // binder.last_column_ids.clone_from(&view.last_column_ids);
+            binder.last_column_ids.clone_from(&view.last_column_ids);
             binder.bind_typed_query(&view.query.query)
         })?;
         for (number, (column, view_column)) in
@@ -250,7 +250,8 @@ impl Binder<'_> {
 
     fn bind_parallel_unnest(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {
         check_plain_call(call)?;
-        let arrays = self.bind_arguments(call)?;
+        let arrays = self.bind_arguments(call)?.into_iter().map(|array| self.convert_vector(array));
+        let arrays = arrays.collect::<SqlResult<Vec<_>>>()?;
         let get_element_type = |array: &Expr| {
             resolve_function("unnest", &[array.data_type]).map(|resolved| resolved.result_type)
         };

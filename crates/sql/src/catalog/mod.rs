@@ -3,21 +3,25 @@
 //! A [`Catalog`] is an immutable value. It is stored in the database that it describes, so it
 //! commits, rolls back and replicates with the data. Every object belongs to the schema `public`.
 
+mod dependency;
 mod object;
 mod storage;
+mod stored_text;
 mod table;
 
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{QualifiedName, TypeName};
+use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
-pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, StoredExpr, StoredQuery};
-pub use object::{View, ViewColumn};
+pub(crate) use dependency::{Dependency, Item};
+pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 pub use storage::CatalogCache;
+pub use stored_text::{Reference, StoredExpr, StoredQuery};
 pub use table::{Check, Column, ColumnDefault, ForeignKey, Index, IndexKey, IndexKeyValue};
-pub use table::{KeyConstraint, Table};
+pub use table::{Constraint, KeyConstraint, Table};
 
 /// Identifies an object, index or constraint within its database. Clients see it as the OID.
 pub type Oid = u32;
@@ -77,6 +81,14 @@ impl Catalog {
 
     pub fn get_relations(&self) -> impl Iterator<Item = Relation<'_>> {
         self.get_objects().flat_map(Object::get_relations)
+    }
+
+    pub fn get_indexes(&self) -> impl Iterator<Item = (&Table, &Index)> {
+        self.get_tables().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
+    }
+
+    pub fn get_constraints(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
+        self.get_tables().flat_map(|table| table.get_constraints().map(move |found| (table, found)))
     }
 
     /// Returns the table that another catalog entry or a plan refers to by `id`.
@@ -159,6 +171,15 @@ impl Catalog {
         Err(sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))
     }
 
+    /// Returns the result of `format_type`: the name of a type as SQL writes it.
+    pub fn format_type(&self, data_type: Type, type_modifier: i32) -> String {
+        let suffix = if matches!(data_type, Type::Array(_)) { "[]" } else { "" };
+        match self.find_enum(data_type.get_element_type().unwrap_or(data_type).get_oid()) {
+            Some(definition) => format!("{}{suffix}", quote_identifier(&definition.name)),
+            None => data_type.format_with_typmod(type_modifier),
+        }
+    }
+
     /// Returns the foreign keys that refer to the table `table_id`, with the tables that have
     /// them, in creation order.
     pub fn get_referencing_keys(&self, table_id: Oid) -> Vec<(&Table, &ForeignKey)> {
@@ -172,7 +193,7 @@ impl Catalog {
     }
 
     /// Returns an unused even id. The odd id after it is the array type of an enum.
-    pub fn allocate_id(&mut self) -> SqlResult<Oid> {
+    pub(crate) fn allocate_id(&mut self) -> SqlResult<Oid> {
         let id = self.next_id;
         self.next_id = id.checked_add(2).ok_or_else(|| {
             sql_error!(PROGRAM_LIMIT_EXCEEDED, "the database has used all object identifiers")
@@ -190,7 +211,20 @@ impl Catalog {
         self.objects.insert(id, Rc::new(object));
     }
 
-    pub fn remove_object(&mut self, id: Oid) {
+    /// Applies `change` to a copy of the table `id`, which then replaces the table.
+    pub(crate) fn update_table(
+        &mut self,
+        id: Oid,
+        change: impl FnOnce(&mut Table) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let mut table = self.get_table(id)?.clone();
+        change(&mut table)?;
+        table.checks.sort_by(|left, right| left.name.cmp(&right.name));
+        self.put_object(Object::Table(table));
+        Ok(())
+    }
+
+    pub(crate) fn remove_object(&mut self, id: Oid) {
         if let Some(object) = self.objects.remove(&id) {
             for relation in object.get_relations() {
                 self.relation_owners.remove(relation.get_name());

@@ -1,11 +1,10 @@
 //! The kinds of object in a catalog.
 
-use celldb_sql_parser::ast::{Expr, ObjectKind, Query};
-use celldb_sql_parser::{parse_expression, parse_query};
-use celldb_sql_types::{EnumType, SqlError, Type};
+use celldb_sql_parser::ast::ObjectKind;
+use celldb_sql_types::{EnumType, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnId, Index, Oid, Table};
+use super::{ColumnId, Index, Oid, StoredQuery, Table};
 
 /// The unit in which a catalog is stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,7 +105,17 @@ pub struct View {
     pub object_ids: Vec<Oid>,
     /// The table columns that `query` uses.
     pub table_columns: Vec<(Oid, ColumnId)>,
+    /// [`Table::last_column_id`] of each table when the view was created. `query` does not see
+    /// the columns that were added later.
+    pub last_column_ids: Vec<(Oid, ColumnId)>,
     pub comment: Option<String>,
+}
+
+impl View {
+    /// Returns the result of `pg_get_viewdef`, which keeps the user's formatting.
+    pub fn format_definition(&self) -> String {
+        format!(" {};", self.query.text)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,6 +124,7 @@ pub struct ViewColumn {
     #[serde(with = "super::storage::type_as_oid")]
     pub data_type: Type,
     pub type_modifier: i32,
+    pub comment: Option<String>,
 }
 
 /// The definition of a sequence. Its position is kept by the [`Host`](crate::Host).
@@ -138,6 +148,12 @@ pub struct Sequence {
     pub comment: Option<String>,
 }
 
+impl Sequence {
+    /// The columns of a sequence's only row.
+    pub const COLUMNS: &[(&str, Type)] =
+        &[("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+}
+
 /// The column with which a sequence is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequenceOwner {
@@ -151,49 +167,4 @@ pub struct Enum {
     pub id: Oid,
     pub definition: EnumType,
     pub comment: Option<String>,
-}
-
-/// An expression that is stored as text, so that the disk format does not depend on the syntax
-/// tree. It refers to columns and other objects by their current names.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct StoredExpr {
-    pub text: String,
-    pub expr: Expr,
-}
-
-impl TryFrom<String> for StoredExpr {
-    type Error = SqlError;
-
-    fn try_from(text: String) -> Result<Self, SqlError> {
-        Ok(Self { expr: parse_expression(&text)?, text })
-    }
-}
-
-impl From<StoredExpr> for String {
-    fn from(stored: StoredExpr) -> Self {
-        stored.text
-    }
-}
-
-/// A query that is stored as text, like a [`StoredExpr`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct StoredQuery {
-    pub text: String,
-    pub query: Box<Query>,
-}
-
-impl TryFrom<String> for StoredQuery {
-    type Error = SqlError;
-
-    fn try_from(text: String) -> Result<Self, SqlError> {
-        Ok(Self { query: Box::new(parse_query(&text)?), text })
-    }
-}
-
-impl From<StoredQuery> for String {
-    fn from(stored: StoredQuery) -> Self {
-        stored.text
-    }
 }

@@ -91,16 +91,22 @@ fn read_object_rows(connection: &Connection) -> rusqlite::Result<Vec<(Oid, Vec<u
 
 impl Catalog {
     /// Writes the difference between `self` and `previous`, the catalog that is stored.
-    pub fn save(&self, previous: &Catalog, connection: &Connection) -> SqlResult<()> {
+    pub(crate) fn save(&self, previous: &Catalog, connection: &Connection) -> SqlResult<()> {
+        let is_unchanged = |(id, object)| {
+            previous.objects.get(id).is_some_and(|stored| Rc::ptr_eq(stored, object))
+        };
+        if self.objects.len() == previous.objects.len() && self.objects.iter().all(is_unchanged) {
+            return Ok(());
+        }
         let mut changed_rows = Vec::new();
         let mut hasher = Sha256::new_with_prefix(self.next_id.to_le_bytes());
         let mut total_size = 0;
-        for (&id, object) in &self.objects {
+        for (id, object) in &self.objects {
             let bytes = encode(object.as_ref())?;
             total_size += bytes.len();
             hasher.update(&bytes);
-            if !previous.objects.get(&id).is_some_and(|stored| Rc::ptr_eq(stored, object)) {
-                changed_rows.push((id, bytes));
+            if !is_unchanged((id, object)) {
+                changed_rows.push((*id, bytes));
             }
         }
         if total_size > MAX_CATALOG_BYTES {

@@ -9,9 +9,9 @@ use celldb_sql_parser::ast::{Deferral, ReferentialAction};
 use celldb_sql_types::{SqlError, SqlResult, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnId, Oid, StoredExpr};
+use super::{ColumnId, Oid, Reference, StoredExpr};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub id: Oid,
     pub name: String,
@@ -47,6 +47,55 @@ impl Table {
         Ok(&self.columns[self.get_column_index(id)?])
     }
 
+    pub(crate) fn get_column_mut(&mut self, id: ColumnId) -> SqlResult<&mut Column> {
+        let index = self.get_column_index(id)?;
+        Ok(&mut self.columns[index])
+    }
+
+    pub fn get_column_names(&self, ids: &[ColumnId]) -> SqlResult<Vec<&str>> {
+        ids.iter().map(|&id| Ok(self.get_column(id)?.name.as_str())).collect()
+    }
+
+    /// Returns the columns that `expression` uses, in order of first use.
+    pub fn get_used_column_ids(&self, expression: &StoredExpr) -> Vec<ColumnId> {
+        let find_column = |reference: &Reference| match reference {
+            Reference::Column(name) => Some(self.find_column(name)?.id),
+            _ => None,
+        };
+        expression.references.iter().filter_map(find_column).collect()
+    }
+
+    /// Returns the key constraints, the checks and the foreign keys.
+    pub fn get_constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
+        let keys = self.indexes.iter();
+        keys.filter_map(|index| Some(Constraint::Key(index, index.constraint.as_ref()?)))
+            .chain(self.checks.iter().map(Constraint::Check))
+            .chain(self.foreign_keys.iter().map(Constraint::ForeignKey))
+    }
+
+    pub fn find_constraint(&self, name: &str) -> Option<Constraint<'_>> {
+        self.get_constraints().find(|constraint| constraint.get_name() == name)
+    }
+
+    /// Returns the expressions of all defaults, checks and indexes.
+    pub(crate) fn get_expressions_mut(&mut self) -> Vec<&mut StoredExpr> {
+        let mut expressions: Vec<_> = self.checks.iter_mut().map(|c| &mut c.condition).collect();
+        for default in self.columns.iter_mut().filter_map(|column| column.default.as_mut()) {
+            if let ColumnDefault::Expression(value) | ColumnDefault::Generated(value) = default {
+                expressions.push(value);
+            }
+        }
+        for index in &mut self.indexes {
+            expressions.extend(&mut index.predicate);
+            for key in &mut index.keys {
+                if let IndexKeyValue::Expression(value) = &mut key.value {
+                    expressions.push(value);
+                }
+            }
+        }
+        expressions
+    }
+
     pub fn find_primary_key(&self) -> Option<&Index> {
         self.indexes.iter().find(|index| index.is_primary_key())
     }
@@ -67,6 +116,34 @@ pub struct Column {
     pub is_not_null: bool,
     pub default: Option<ColumnDefault>,
     pub comment: Option<String>,
+}
+
+impl Column {
+    /// Returns a nullable column without a default.
+    pub fn new(id: ColumnId, name: &str, data_type: Type, type_modifier: i32) -> Self {
+        let name = name.to_owned();
+        Self {
+            id,
+            name,
+            data_type,
+            type_modifier,
+            is_not_null: false,
+            default: None,
+            comment: None,
+        }
+    }
+
+    pub fn is_generated(&self) -> bool {
+        matches!(self.default, Some(ColumnDefault::Generated(_)))
+    }
+
+    /// Returns the expression of a default or of a generated column.
+    pub fn get_expression(&self) -> Option<&StoredExpr> {
+        match self.default.as_ref()? {
+            ColumnDefault::Expression(value) | ColumnDefault::Generated(value) => Some(value),
+            ColumnDefault::Identity { .. } => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,9 +177,65 @@ impl Index {
         self.constraint.as_ref().is_some_and(|constraint| constraint.is_primary)
     }
 
+    /// Returns the keys that are expressions, and the predicate.
+    pub fn get_expressions(&self) -> impl Iterator<Item = &StoredExpr> {
+        let keys = self.keys.iter().filter_map(|key| match &key.value {
+            IndexKeyValue::Column(_) => None,
+            IndexKeyValue::Expression(expression) => Some(expression),
+        });
+        keys.chain(&self.predicate)
+    }
+
     /// Returns the key columns, or `None` if a key is an expression.
     pub fn get_column_ids(&self) -> Option<Vec<ColumnId>> {
         self.keys.iter().map(IndexKey::get_column_id).collect()
+    }
+}
+
+/// Anything that has a row in `pg_constraint`.
+#[derive(Clone, Copy, Debug)]
+pub enum Constraint<'a> {
+    Key(&'a Index, &'a KeyConstraint),
+    Check(&'a Check),
+    ForeignKey(&'a ForeignKey),
+}
+
+impl<'a> Constraint<'a> {
+    pub fn as_foreign_key(self) -> Option<&'a ForeignKey> {
+        if let Self::ForeignKey(key) = self { Some(key) } else { None }
+    }
+
+    pub fn is_validated(self) -> bool {
+        match self {
+            Self::Key(..) => true,
+            Self::Check(Check { is_validated, .. })
+            | Self::ForeignKey(ForeignKey { is_validated, .. }) => *is_validated,
+        }
+    }
+
+    /// Returns the columns of `table` that the constraint restricts.
+    pub fn get_column_ids(self, table: &Table) -> Vec<ColumnId> {
+        match self {
+            Self::Key(index, _) => index.get_column_ids().unwrap_or_default(),
+            Self::Check(check) => table.get_used_column_ids(&check.condition),
+            Self::ForeignKey(key) => key.column_ids.clone(),
+        }
+    }
+
+    pub fn get_id(self) -> Oid {
+        match self {
+            Self::Key(_, KeyConstraint { id, .. })
+            | Self::Check(Check { id, .. })
+            | Self::ForeignKey(ForeignKey { id, .. }) => *id,
+        }
+    }
+
+    pub fn get_name(self) -> &'a str {
+        match self {
+            Self::Key(Index { name, .. }, _)
+            | Self::Check(Check { name, .. })
+            | Self::ForeignKey(ForeignKey { name, .. }) => name,
+        }
     }
 }
 

@@ -1,23 +1,188 @@
-//! Data definition statements.
-#![allow(unused_variables)]
+//! Runs data definition statements.
+//!
+//! A statement edits a copy of the catalog and the SQLite schema together, and saves the catalog
+//! last. Both are pages of the database, so the caller's rollback undoes a failed statement.
+
+mod alter;
+mod column;
+mod column_type;
+mod comment;
+mod constraint;
+mod drop;
+mod enum_type;
+mod expression;
+mod foreign_key;
+mod index;
+mod naming;
+mod physical;
+mod rename;
+mod sequence;
+mod table;
+mod validation;
+mod view;
 
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::Definition;
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_parser::ast::{Definition, ObjectKind, QualifiedName, Statement};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 
-use crate::catalog::Catalog;
-use crate::{CommandTag, Host, SqlConnection};
+use crate::catalog::{Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists};
+use crate::{CommandTag, Host, SqlConnection, system_catalog};
 
-pub(crate) fn get_command(definition: &Definition) -> &'static str {
-    "DDL"
+/// The state of one running statement.
+struct SchemaEditor<'a> {
+    catalog: Catalog,
+    connection: &'a SqlConnection,
+    host: &'a dyn Host,
 }
 
+/// Returns the command tag of `definition`.
+pub(crate) fn get_command(definition: &Definition) -> &'static str {
+    match definition {
+        Definition::CreateSchema { .. } => "CREATE SCHEMA",
+        Definition::CreateTable(_) => "CREATE TABLE",
+        Definition::CreateTableAs(_) => "CREATE TABLE AS",
+        Definition::CreateIndex(_) => "CREATE INDEX",
+        Definition::CreateSequence { .. } => "CREATE SEQUENCE",
+        Definition::CreateView(_) => "CREATE VIEW",
+        Definition::CreateEnum { .. } => "CREATE TYPE",
+        Definition::Alter { kind, .. } => match kind {
+            ObjectKind::Schema => "ALTER SCHEMA",
+            ObjectKind::Table => "ALTER TABLE",
+            ObjectKind::Index => "ALTER INDEX",
+            ObjectKind::Sequence => "ALTER SEQUENCE",
+            ObjectKind::View => "ALTER VIEW",
+            ObjectKind::Type => "ALTER TYPE",
+        },
+        Definition::Drop(drop) => match drop.kind {
+            ObjectKind::Schema => "DROP SCHEMA",
+            ObjectKind::Table => "DROP TABLE",
+            ObjectKind::Index => "DROP INDEX",
+            ObjectKind::Sequence => "DROP SEQUENCE",
+            ObjectKind::View => "DROP VIEW",
+            ObjectKind::Type => "DROP TYPE",
+        },
+        Definition::Truncate { .. } => "TRUNCATE TABLE",
+        Definition::Comment { .. } => "COMMENT",
+        Definition::Maintain { is_vacuum: true, .. } => "VACUUM",
+        Definition::Maintain { is_vacuum: false, .. } => "ANALYZE",
+    }
+}
+
+/// Runs `definition` on the database whose current catalog is `catalog`. The caller loads the new
+/// catalog afterwards, or rolls back after an error.
 pub(crate) fn execute(
     definition: &Definition,
     connection: &SqlConnection,
     catalog: &Rc<Catalog>,
     host: &dyn Host,
 ) -> SqlResult<CommandTag> {
-    Err(SqlError::unsupported("data definition"))
+    let mut editor = SchemaEditor { catalog: Catalog::clone(catalog), connection, host };
+    let mut tag = CommandTag { command: get_command(definition), row_count: None };
+    match definition {
+        Definition::CreateSchema { name, if_not_exists } => {
+            editor.create_schema(name, *if_not_exists)?
+        }
+        Definition::CreateTable(table) => editor.create_table(table)?,
+        Definition::CreateTableAs(table) => {
+            if let Some(row_count) = editor.create_table_as(table)? {
+                tag = CommandTag { command: "SELECT", row_count: Some(row_count) };
+            }
+        }
+        Definition::CreateIndex(index) => editor.create_index(index)?,
+        Definition::CreateSequence { name, options, if_not_exists } => {
+            editor.create_sequence(name, options, *if_not_exists)?;
+        }
+        Definition::CreateView(view) => editor.create_view(view)?,
+        Definition::CreateEnum { name, labels } => editor.create_enum(name, labels)?,
+        Definition::Alter { kind, name, if_exists, actions } => {
+            editor.alter_object(*kind, name, *if_exists, actions)?;
+        }
+        Definition::Drop(drop) => editor.drop_objects(drop)?,
+        Definition::Truncate { tables, restarts_identity, is_cascade } => {
+            editor.truncate_tables(tables, *restarts_identity, *is_cascade)?;
+        }
+        Definition::Comment { target, comment } => editor.set_comment(target, comment.clone())?,
+        // Deleted rows leave no garbage, and plans do not use statistics.
+        Definition::Maintain { tables, .. } => {
+            tables.iter().try_for_each(|name| editor.resolve_relation(name).map(|_| ()))?;
+        }
+    }
+    editor.catalog.save(catalog, connection.get_sqlite())?;
+    Ok(tag)
+}
+
+impl SchemaEditor<'_> {
+    fn create_schema(&self, name: &str, if_not_exists: bool) -> SqlResult<()> {
+        if name != USER_SCHEMA {
+            return Err(SqlError::unsupported("a schema other than public"));
+        }
+        self.skip_or_fail(
+            if_not_exists,
+            sql_error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"),
+        )
+    }
+
+    /// Returns `error`, or sends it as a notice if the statement has `IF [NOT] EXISTS`.
+    fn skip_or_fail(&self, should_skip: bool, mut error: SqlError) -> SqlResult<()> {
+        if !should_skip {
+            return Err(error);
+        }
+        if !error.message.contains("already exists") {
+            error.state = SqlState::SUCCESSFUL_COMPLETION;
+        }
+        error.message.push_str(", skipping");
+        error.position = None;
+        self.host.send_notice(error);
+        Ok(())
+    }
+
+    fn find_relation(&self, name: &QualifiedName) -> SqlResult<Option<Relation<'_>>> {
+        if system_catalog::find_relation(name)?.is_some() {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied: \"{}\" is a system catalog",
+                name.name
+            ));
+        }
+        Ok(self.catalog.resolve_relation(name).ok())
+    }
+
+    fn resolve_relation(&self, name: &QualifiedName) -> SqlResult<Relation<'_>> {
+        self.find_relation(name)?.ok_or_else(|| create_missing_error("relation", name))
+    }
+
+    fn resolve_table(&self, name: &QualifiedName) -> SqlResult<&Table> {
+        match self.resolve_relation(name)? {
+            Relation::Table(table) => Ok(table),
+            relation => Err(create_wrong_kind_error(relation, ObjectKind::Table)),
+        }
+    }
+
+    fn get_table(&self, id: Oid) -> SqlResult<&Table> {
+        self.catalog.get_table(id)
+    }
+
+    /// Runs `statement` against the edited catalog, and returns its tag and its rows.
+    fn run_statement(&self, statement: &Statement) -> SqlResult<(CommandTag, Vec<Vec<Value>>)> {
+        let plan = crate::compile(statement, &[], &Rc::new(self.catalog.clone()))?;
+        let mut rows = Vec::new();
+        Ok((crate::execute(&plan, self.connection, &[], self.host, &mut rows)?, rows))
+    }
+}
+
+/// Returns the error for a missing relation, table, index, sequence, view or type.
+fn create_missing_error(noun: &str, name: &QualifiedName) -> SqlError {
+    let state = match noun {
+        "index" | "type" => SqlState::UNDEFINED_OBJECT,
+        _ => SqlState::UNDEFINED_TABLE,
+    };
+    let error = SqlError::new(state, format!("{noun} \"{name}\" does not exist"));
+    check_schema_exists(name).err().unwrap_or(error)
+}
+
+fn create_wrong_kind_error(relation: Relation<'_>, expected_kind: ObjectKind) -> SqlError {
+    let article = if expected_kind == ObjectKind::Index { "an" } else { "a" };
+    let (name, noun) = (relation.get_name(), expected_kind.get_name());
+    sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is not {article} {noun}")
 }

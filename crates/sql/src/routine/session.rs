@@ -61,6 +61,17 @@ pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define("pg_backend_pid", NO_ARGUMENTS, Int4, Stable, |_, _, environment| {
         Ok(Value::Int(environment.host.get_backend_pid().into()))
     }),
+    // No table is a partition. psql calls this function to find inherited foreign keys.
+    SessionFunction {
+        builtin: Builtin {
+            name: "pg_partition_ancestors",
+            volatility: Stable,
+            is_strict: true,
+            body: Body::Set(|_, _, _| Ok(Box::new(std::iter::empty()))),
+        },
+        signatures: &[&[Regclass]],
+        result_type: Regclass,
+    },
     define("pg_is_in_recovery", NO_ARGUMENTS, Bool, Stable, |_, _, _| Ok(Value::Bool(false))),
     define("pg_sleep", &[&[Float8]], Void, Volatile, sleep),
     define_advisory("pg_advisory_lock", Void),

@@ -1,41 +1,95 @@
-//! The relations and functions of `pg_catalog`.
-#![allow(unused_variables, clippy::type_complexity)]
+//! `pg_catalog` and `information_schema`, computed from a [`Catalog`] as PostgreSQL 15 shows them.
+//!
+//! Each relation has all of PostgreSQL's columns and goes through the ordinary compiler, so any
+//! query on it works, not only those that known clients send.
+
+mod absent_features;
+mod columns;
+mod constraints;
+mod database;
+mod definition;
+mod function;
+mod information_schema;
+mod object_name;
+mod relations;
+mod types;
 
 use celldb_sql_parser::ast::QualifiedName;
-use celldb_sql_types::{SqlResult, Type, Value};
+use celldb_sql_types::{SqlError, SqlResult};
 
-use crate::Host;
-use crate::catalog::Catalog;
+pub(crate) use definition::SystemRelation;
+pub(crate) use function::{CatalogFunction, find_functions};
+pub(crate) use object_name::{format_object_name, parse_object_name};
 
-#[derive(Debug)]
-pub(crate) struct SystemRelation {
-    pub oid: u32,
-    pub name: &'static str,
-    pub columns: &'static [(&'static str, Type)],
-    pub get_rows: fn(&Catalog, &dyn Host) -> SqlResult<Vec<Vec<Value>>>,
+use crate::catalog::{Oid, USER_SCHEMA};
+
+/// The OID of the database's only role.
+const OWNER_OID: Oid = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Schema {
+    System = 11,
+    User = 2200,
+    Information = 13207,
 }
 
-#[derive(Debug)]
-pub(crate) struct CatalogFunction {
-    pub name: &'static str,
-    pub parameter_types: &'static [Type],
-    pub result_type: Type,
-    pub is_strict: bool,
-    pub implementation: fn(&Catalog, &dyn Host, &[Value]) -> SqlResult<Value>,
+impl Schema {
+    const ALL: [Self; 3] = [Self::System, Self::User, Self::Information];
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::System => "pg_catalog",
+            Self::User => USER_SCHEMA,
+            Self::Information => "information_schema",
+        }
+    }
 }
 
+/// PostgreSQL's other system relations. A name that ends in `*` is a prefix.
+const UNSUPPORTED_RELATIONS: &str = "pg_aggregate pg_amop pg_amproc pg_auth* pg_available_* \
+    pg_backend_memory_contexts pg_cast pg_config pg_conversion pg_cursors pg_db_role_setting \
+    pg_default_acl pg_event_trigger pg_file_settings pg_foreign_* pg_group pg_hba_file_rules \
+    pg_ident_file_mappings pg_init_privs pg_language pg_largeobject* pg_locks pg_operator \
+    pg_opfamily pg_parameter_acl pg_policies pg_prepared_* pg_proc pg_publication_tables \
+    pg_replication_* pg_rules pg_seclabel* pg_settings pg_shadow pg_shdepend \
+    pg_shdescription pg_shmem_allocations pg_shseclabel pg_stat* pg_subscription* pg_timezone_* \
+    pg_transform pg_ts_* pg_user_mapping*";
+
+fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
+    [
+        relations::RELATIONS,
+        columns::RELATIONS,
+        constraints::RELATIONS,
+        types::RELATIONS,
+        database::RELATIONS,
+        absent_features::RELATIONS,
+        information_schema::RELATIONS,
+    ]
+    .into_iter()
+    .flatten()
+}
+
+/// Returns the system relation that `name` refers to, or 0A000 if only PostgreSQL has it.
 pub(crate) fn find_relation(name: &QualifiedName) -> SqlResult<Option<&'static SystemRelation>> {
-    Ok(None)
+    let schema = match name.schema.as_deref() {
+        Some("information_schema") => Schema::Information,
+        None | Some("pg_catalog") if name.name.starts_with("pg_") => Schema::System,
+        _ => return Ok(None),
+    };
+    let relation = get_system_relations().find(|r| r.schema == schema && r.name == name.name);
+    let matches_name = |pattern: &str| match pattern.strip_suffix('*') {
+        Some(prefix) => name.name.starts_with(prefix),
+        None => name.name == pattern,
+    };
+    if relation.is_none()
+        && (schema == Schema::Information || UNSUPPORTED_RELATIONS.split(' ').any(matches_name))
+    {
+        let error = SqlError::unsupported(format!("the system catalog {name}"));
+        return Err(error.with_position(name.position.0));
+    }
+    Ok(relation)
 }
-pub(crate) fn find_relation_by_oid(oid: u32) -> Option<&'static SystemRelation> {
-    None
-}
-pub(crate) fn find_functions(name: &str) -> impl Iterator<Item = &'static CatalogFunction> {
-    std::iter::empty()
-}
-pub(crate) fn parse_object_name(name: &str, data_type: Type, catalog: &Catalog) -> SqlResult<u32> {
-    Ok(catalog.resolve_relation(&celldb_sql_parser::parse_relation_name(name)?)?.get_id())
-}
-pub(crate) fn format_object_name(oid: u32, data_type: Type, catalog: &Catalog) -> String {
-    oid.to_string()
+
+pub(crate) fn find_relation_by_oid(oid: Oid) -> Option<&'static SystemRelation> {
+    get_system_relations().find(|relation| relation.oid == oid)
 }

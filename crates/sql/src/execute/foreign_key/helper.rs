@@ -80,7 +80,7 @@ impl<'a> Reference<'a> {
         Ok(program)
     }
 
-    fn get_side(self, side: Side) -> (&'a Table, &'a [ColumnId]) {
+    pub fn get_side(self, side: Side) -> (&'a Table, &'a [ColumnId]) {
         match side {
             Side::Referencing => (self.table, &self.constraint.column_ids),
             Side::Referenced => (self.referenced_table, &self.constraint.referenced_column_ids),

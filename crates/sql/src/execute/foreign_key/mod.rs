@@ -8,7 +8,7 @@ mod helper;
 mod watcher;
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{Deferral, ReferentialAction};
@@ -62,6 +62,9 @@ pub(crate) struct ForeignKeyState {
     /// The transaction's deferred checks. Each holds only a key value and is true of a consistent
     /// database, so it stays valid through rollbacks to savepoints.
     deferred_events: RefCell<KeyEvents>,
+    /// The constraints with a deferred check that `SET CONSTRAINTS` has not run, each with the
+    /// table whose write queued it.
+    unchecked_writes: RefCell<BTreeSet<(Oid, Oid)>>,
     /// The transaction's `SET CONSTRAINTS` statements, oldest first. `None` is `ALL`.
     deferral_overrides: RefCell<Vec<(Option<Oid>, bool)>>,
     helpers: HelperCache,
@@ -97,6 +100,12 @@ impl SqlConnection {
     pub fn reset_transaction_state(&self) {
         self.foreign_keys.deferred_events.take();
         self.foreign_keys.deferral_overrides.take();
+        self.foreign_keys.unchecked_writes.take();
+    }
+
+    /// Returns whether a write to the table `table_id` still waits for a deferred check.
+    pub(crate) fn has_deferred_checks(&self, table_id: Oid) -> bool {
+        self.foreign_keys.unchecked_writes.borrow().iter().any(|&(_, id)| id == table_id)
     }
 }
 
@@ -115,7 +124,10 @@ pub(super) fn set_constraints(
             retained.chain(ids.iter().map(|&id| (Some(id), is_deferred))).collect()
         }
     });
-    check_deferred(executor, |constraint| !state.is_deferred(constraint))
+    check_deferred(executor, |constraint| !state.is_deferred(constraint))?;
+    let is_affected = |id| constraint_ids.is_none_or(|ids| ids.contains(&id));
+    state.unchecked_writes.borrow_mut().retain(|&(id, _)| is_deferred || !is_affected(id));
+    Ok(())
 }
 
 fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> SqlResult<()> {
@@ -148,6 +160,8 @@ pub(super) fn process_events(executor: Executor, mut events: KeyEvents) -> SqlRe
         };
         match action {
             ReferentialAction::NoAction if state.is_deferred(reference.constraint) => {
+                let (written_table, _) = reference.get_side(event.side);
+                state.unchecked_writes.borrow_mut().insert((event.constraint_id, written_table.id));
                 state.deferred_events.borrow_mut().push(event)?;
             }
             ReferentialAction::NoAction => check_key(reference, &event)?,

@@ -1,0 +1,175 @@
+//! `DROP`, and the removal of dependent items.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+
+use super::{SchemaEditor, create_missing_error, create_wrong_kind_error};
+use crate::catalog::{
+    Dependency, Item, Object, Oid, Relation, Sequence, SequenceOwner, Table, USER_SCHEMA,
+};
+
+impl SchemaEditor<'_> {
+    pub(super) fn drop_objects(&mut self, definition: &DropObjects) -> SqlResult<()> {
+        let mut items = Vec::new();
+        for name in &definition.names {
+            match self.find_dropped_item(definition.kind, name)? {
+                Some(item) => items.push(item),
+                None if definition.kind == ObjectKind::Schema => {
+                    let error = sql_error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist");
+                    self.skip_or_fail(definition.if_exists, error)?;
+                }
+                None => {
+                    let error = create_missing_error(definition.kind.get_name(), name);
+                    self.skip_or_fail(definition.if_exists, error)?;
+                }
+            }
+        }
+        self.drop_items(items, definition.is_cascade)
+    }
+
+    fn find_dropped_item(&self, kind: ObjectKind, name: &QualifiedName) -> SqlResult<Option<Item>> {
+        let relation = match kind {
+            ObjectKind::Schema
+                if [USER_SCHEMA, "pg_catalog", "information_schema"].contains(&&*name.name) =>
+            {
+                return Err(SqlError::unsupported("DROP SCHEMA"));
+            }
+            ObjectKind::Schema => None,
+            ObjectKind::Type => {
+                return Ok(self.find_enum(name).map(|found| Item::Object(found.id)));
+            }
+            _ => self.find_relation(name)?,
+        };
+        let owner = match relation {
+            Some(relation) if relation.get_kind() != kind => {
+                return Err(create_wrong_kind_error(relation, kind));
+            }
+            Some(Relation::Index(_, index)) if index.constraint.is_some() => "a constraint",
+            Some(Relation::Sequence(Sequence {
+                owner: Some(SequenceOwner { is_identity: true, .. }),
+                ..
+            })) => "an identity column",
+            _ => return Ok(relation.map(Item::from)),
+        };
+        Err(sql_error!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop {} {name} because {owner} requires it",
+            kind.get_name()
+        ))
+    }
+
+    /// Drops `items` and what depends on them. Without `is_cascade`, a dependent item that is not
+    /// dropped automatically is 2BP01.
+    pub(super) fn drop_items(&mut self, items: Vec<Item>, is_cascade: bool) -> SqlResult<()> {
+        let dependencies = self.catalog.get_dependencies();
+        let all_items = find_dependents(&items, dependencies.iter());
+        let automatic_items =
+            find_dependents(&items, dependencies.iter().filter(|d| d.is_automatic));
+        let describe = |item: &Item| self.describe_item(*item);
+        let cascaded_items: Vec<_> = all_items.difference(&automatic_items).map(describe).collect();
+        if !is_cascade && !cascaded_items.is_empty() {
+            let error = sql_error!(
+                DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop {} because other objects depend on it",
+                items.iter().map(describe).collect::<Vec<_>>().join(", ")
+            );
+            return Err(error
+                .with_detail(format!("Dependent objects: {}.", cascaded_items.join(", ")))
+                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        for description in cascaded_items {
+            self.send_notice(format!("drop cascades to {description}"));
+        }
+        for &item in &all_items {
+            match item {
+                Item::Object(id) => self.remove_object(id)?,
+                _ if all_items.contains(&Item::Object(item.get_object_id())) => {}
+                _ => self.remove_member(item)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_object(&mut self, id: Oid) -> SqlResult<()> {
+        if let Some(Object::Table(_)) = self.catalog.get_object(id) {
+            self.check_no_deferred_checks(id)?;
+            self.drop_sqlite_table(id)?;
+        }
+        self.catalog.remove_object(id);
+        Ok(())
+    }
+
+    /// A dropped column stays in SQLite until the table is rebuilt, so no row is written.
+    fn remove_member(&mut self, item: Item) -> SqlResult<()> {
+        let mut table = self.get_table(item.get_object_id())?.clone();
+        match item {
+            Item::ForeignKey(_, id) => table.foreign_keys.retain(|key| key.id != id),
+            Item::Check(_, id) => table.checks.retain(|check| check.id != id),
+            Item::Index(_, id) => self.remove_index(&mut table, id)?,
+            Item::Default(_, id) => table.get_column_mut(id)?.default = None,
+            Item::Column(_, id) => table.columns.retain(|column| column.id != id),
+            Item::Object(_) => {}
+        }
+        self.catalog.put_object(Object::Table(table));
+        Ok(())
+    }
+
+    fn remove_index(&self, table: &mut Table, id: Oid) -> SqlResult<()> {
+        let is_rowid =
+            table.indexes.iter().any(|index| index.id == id && table.is_rowid_index(index));
+        table.indexes.retain(|index| index.id != id);
+        if !is_rowid {
+            return self.drop_sqlite_index(id);
+        }
+        table.rowid_column_id = None;
+        self.rebuild_sqlite_table(table, None)
+    }
+
+    fn describe_item(&self, item: Item) -> String {
+        let describe_relation = |relation: Relation| {
+            format!("{} {}", relation.get_kind().get_name(), relation.get_name())
+        };
+        let description = match (self.catalog.get_object(item.get_object_id()), item) {
+            (Some(Object::Enum(user_enum)), _) => {
+                Some(format!("type {}", user_enum.definition.name))
+            }
+            (_, Item::Object(id) | Item::Index(_, id)) => {
+                self.catalog.find_relation_by_id(id).map(describe_relation)
+            }
+            (Some(Object::Table(table)), Item::ForeignKey(_, id) | Item::Check(_, id)) => {
+                let constraint =
+                    table.get_constraints().find(|constraint| constraint.get_id() == id);
+                constraint
+                    .map(|found| format!("constraint {} on table {}", found.get_name(), table.name))
+            }
+            (Some(Object::Table(table)), Item::Default(_, id) | Item::Column(_, id)) => {
+                let prefix =
+                    if matches!(item, Item::Default(..)) { "default value for " } else { "" };
+                let column = table.get_column(id).ok();
+                column
+                    .map(|column| format!("{prefix}column {} of table {}", column.name, table.name))
+            }
+            _ => None,
+        };
+        description.unwrap_or_else(|| format!("{item:?}"))
+    }
+}
+
+/// Returns `items` and everything that reaches them through `dependencies`.
+fn find_dependents<'a>(
+    items: &[Item],
+    dependencies: impl Iterator<Item = &'a Dependency>,
+) -> BTreeSet<Item> {
+    let mut dependents: BTreeMap<Item, Vec<Item>> = BTreeMap::new();
+    for dependency in dependencies {
+        dependents.entry(dependency.referenced).or_default().push(dependency.dependent);
+    }
+    let (mut found_items, mut pending_items) = (BTreeSet::new(), items.to_vec());
+    while let Some(item) = pending_items.pop() {
+        found_items.insert(item);
+        pending_items.extend(dependents.remove(&item).unwrap_or_default());
+    }
+    found_items
+}

@@ -1,0 +1,175 @@
+//! The SQLite tables and indexes behind the catalog. No text from the client reaches SQLite.
+
+use celldb_sql_parser::ast::Expr;
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
+use rusqlite::Connection;
+
+use super::SchemaEditor;
+use crate::catalog::{Column, ColumnId, Index, IndexKeyValue, Oid, Table};
+use crate::schema_support::{
+    bind_column_value, bind_table_condition, bind_table_expression, lower_table_condition,
+    lower_table_expression,
+};
+
+impl SchemaEditor<'_> {
+    fn use_sqlite<T>(
+        &self,
+        operation: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+    ) -> SqlResult<T> {
+        self.connection.with_context(&self.catalog, self.host, || {
+            operation(self.connection.get_sqlite()).map_err(|e| self.connection.convert_error(e))
+        })
+    }
+
+    fn run_sqlite(&self, statements: &str) -> SqlResult<()> {
+        self.use_sqlite(|sqlite| sqlite.execute_batch(statements))
+    }
+
+    /// Creates `table` without its indexes.
+    pub(super) fn create_sqlite_table(&self, table: &Table) -> SqlResult<()> {
+        self.run_sqlite(&format!("CREATE TABLE t{} ({})", table.id, declare_columns(table)))
+    }
+
+    pub(super) fn drop_sqlite_table(&self, id: Oid) -> SqlResult<()> {
+        self.run_sqlite(&format!("DROP TABLE t{id}"))
+    }
+
+    pub(super) fn delete_all_rows(&self, id: Oid) -> SqlResult<()> {
+        self.run_sqlite(&format!("DELETE FROM t{id}"))
+    }
+
+    pub(super) fn has_rows(&self, id: Oid) -> SqlResult<bool> {
+        self.use_sqlite(|sqlite| sqlite.prepare(&format!("SELECT 1 FROM t{id}"))?.exists([]))
+    }
+
+    /// Builds `index`, and returns 23505 if it is unique and the rows are not.
+    pub(super) fn create_sqlite_index(&self, table: &Table, index: &Index) -> SqlResult<()> {
+        if table.is_rowid_index(index) {
+            return Ok(());
+        }
+        let mut keys = Vec::new();
+        for key in &index.keys {
+            let (value, data_type) = match &key.value {
+                IndexKeyValue::Column(id) => (format!("c{id}"), table.get_column(*id)?.data_type),
+                IndexKeyValue::Expression(stored) => {
+                    let bound = bind_table_expression(&stored.expr, table, &self.catalog)?;
+                    (
+                        format!("({})", lower_table_expression(&bound, &self.catalog)?),
+                        bound.data_type,
+                    )
+                }
+            };
+            let direction = if key.is_descending { "DESC" } else { "ASC" };
+            keys.push(format!(
+                "{value} COLLATE {} {direction}",
+                data_type.get_collation().get_name()
+            ));
+        }
+        let kind = if index.is_unique { "UNIQUE INDEX" } else { "INDEX" };
+        let mut statement =
+            format!("CREATE {kind} i{} ON t{} ({})", index.id, table.id, keys.join(", "));
+        if let Some(predicate) = &index.predicate {
+            let bound = bind_table_condition(&predicate.expr, table, &self.catalog)?;
+            statement += &format!(" WHERE {}", lower_table_condition(&bound, &self.catalog)?);
+        }
+        self.run_sqlite(&statement).map_err(|error| describe_duplicates(error, table, index))
+    }
+
+    pub(super) fn drop_sqlite_index(&self, id: Oid) -> SqlResult<()> {
+        self.run_sqlite(&format!("DROP INDEX i{id}"))
+    }
+
+    /// Adds `column` without writing any row: `value`, evaluated once, becomes the SQLite default
+    /// that the existing rows read.
+    pub(super) fn add_sqlite_column(
+        &self,
+        table: &Table,
+        column: &Column,
+        value: Option<&Expr>,
+    ) -> SqlResult<()> {
+        let mut statement =
+            format!("ALTER TABLE t{} ADD COLUMN {}", table.id, declare_column(column));
+        if let Some(value) = value {
+            let value = self.lower_column_value(value, table, column)?;
+            // Without the cast, SQLite reads the default 1.0 as an integer.
+            let query = format!(
+                "SELECT iif(typeof(v) = 'real', 'CAST(' || quote(v) || ' AS REAL)', quote(v)) \
+                 FROM (SELECT {value} AS v)"
+            );
+            let literal: String =
+                self.use_sqlite(|sqlite| sqlite.query_row(&query, [], |row| row.get(0)))?;
+            statement += &format!(" DEFAULT ({literal})");
+        }
+        self.run_sqlite(&statement)
+    }
+
+    /// Sets `column` to `value` in every row.
+    pub(super) fn fill_sqlite_column(
+        &self,
+        table: &Table,
+        column: &Column,
+        value: &Expr,
+    ) -> SqlResult<()> {
+        let value = self.lower_column_value(value, table, column)?;
+        self.run_sqlite(&format!("UPDATE t{} SET c{} = {value}", table.id, column.id))
+    }
+
+    /// Returns the SQLite expression for `value`, over the rows of `table`, converted for `column`.
+    pub(super) fn lower_column_value(
+        &self,
+        value: &Expr,
+        table: &Table,
+        column: &Column,
+    ) -> SqlResult<String> {
+        lower_table_expression(
+            &bind_column_value(value, table, column, &self.catalog)?,
+            &self.catalog,
+        )
+    }
+
+    /// Copies the rows into a SQLite table with the current definition of `table`, and builds its
+    /// indexes. `new_value` is a column and the SQLite expression that replaces its values.
+    pub(super) fn rebuild_sqlite_table(
+        &self,
+        table: &Table,
+        new_value: Option<(ColumnId, String)>,
+    ) -> SqlResult<()> {
+        let get_value = |column: &Column| match &new_value {
+            Some((id, value)) if *id == column.id => value.clone(),
+            _ => format!("c{}", column.id),
+        };
+        let values: Vec<_> = table.columns.iter().map(get_value).collect();
+        let values = if values.is_empty() { "NULL".to_owned() } else { values.join(", ") };
+        let (id, columns) = (table.id, declare_columns(table));
+        self.run_sqlite(&format!(
+            "CREATE TABLE rebuilt ({columns});
+             INSERT INTO rebuilt SELECT {values} FROM t{id} ORDER BY rowid;
+             DROP TABLE t{id};
+             ALTER TABLE rebuilt RENAME TO t{id}"
+        ))?;
+        table.indexes.iter().try_for_each(|index| self.create_sqlite_index(table, index))
+    }
+}
+
+fn declare_columns(table: &Table) -> String {
+    let declare = |column: &Column| match table.rowid_column_id {
+        Some(id) if id == column.id => format!("c{id} INTEGER PRIMARY KEY"),
+        _ => declare_column(column),
+    };
+    let declarations: Vec<_> = table.columns.iter().map(declare).collect();
+    // A SQLite table needs a column, and no real column has the id 0.
+    if declarations.is_empty() { "c0".to_owned() } else { declarations.join(", ") }
+}
+
+fn declare_column(column: &Column) -> String {
+    format!("c{} COLLATE {}", column.id, column.data_type.get_collation().get_name())
+}
+
+fn describe_duplicates(error: SqlError, table: &Table, index: &Index) -> SqlError {
+    if error.state != SqlState::UNIQUE_VIOLATION {
+        return error;
+    }
+    sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name)
+        .with_table(&table.name)
+        .with_constraint(&index.name)
+}

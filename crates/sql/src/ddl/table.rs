@@ -1,0 +1,216 @@
+//! `CREATE TABLE` and `TRUNCATE`.
+
+use celldb_sql_parser::ast::{
+    ConstraintDefinition, ConstraintKind, CreateTable, CreateTableAs, Insert, QualifiedName, Query,
+    Statement,
+};
+use celldb_sql_types::{SqlResult, SqlState, sql_error};
+
+use super::SchemaEditor;
+use super::column::append_column;
+use super::naming::find_duplicate;
+use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA};
+use crate::schema_support::{QueryDescription, describe_query};
+
+impl SchemaEditor<'_> {
+    pub(super) fn create_table(&mut self, definition: &CreateTable) -> SqlResult<()> {
+        let CreateTable { name, if_not_exists, columns, constraints } = definition;
+        if !self.should_create_relation(name, *if_not_exists)? {
+            return Ok(());
+        }
+        check_distinct_columns(columns.iter().map(|column| &column.name))?;
+        let mut table = self.create_empty_table(&name.name)?;
+        let mut column_ids = Vec::new();
+        for column in columns {
+            let (data_type, type_modifier) = self.resolve_column_type(&column.type_name)?;
+            column_ids.push(append_column(&mut table, &column.name, data_type, type_modifier)?);
+        }
+        let constraints = order_constraints(constraints, &table.name)?;
+        table.rowid_column_id = constraints.iter().find_map(|c| find_rowid_column(&table, &c.kind));
+        self.create_sqlite_table(&table)?;
+        let table_id = table.id;
+        self.catalog.put_object(Object::Table(table));
+        for (column, &column_id) in columns.iter().zip(&column_ids) {
+            if self.define_column(table_id, column_id, column)? {
+                self.set_not_null(table_id, column_id)?;
+            }
+        }
+        constraints.iter().try_for_each(|constraint| self.add_constraint(table_id, constraint))
+    }
+
+    fn create_empty_table(&mut self, name: &str) -> SqlResult<Table> {
+        self.check_type_name(name)?;
+        Ok(Table { id: self.catalog.allocate_id()?, name: name.to_owned(), ..Table::default() })
+    }
+
+    /// Returns the number of rows if the query has run.
+    pub(super) fn create_table_as(&mut self, definition: &CreateTableAs) -> SqlResult<Option<u64>> {
+        let CreateTableAs { name, if_not_exists, column_names, query, has_data } = definition;
+        let description = self.describe_named_query(query, column_names)?;
+        if !self.should_create_relation(name, *if_not_exists)? {
+            return Ok(None);
+        }
+        let mut table = self.create_empty_table(&name.name)?;
+        for column in description.columns {
+            append_column(&mut table, &column.name, column.data_type, column.type_modifier)?;
+        }
+        self.create_sqlite_table(&table)?;
+        self.catalog.put_object(Object::Table(table));
+        if !has_data {
+            return Ok(None);
+        }
+        let insert = Insert {
+            with: None,
+            table: QualifiedName { schema: Some(USER_SCHEMA.to_owned()), ..name.clone() },
+            alias: None,
+            columns: Vec::new(),
+            overriding: None,
+            source: Some(query.clone()),
+            on_conflict: None,
+            returning: Vec::new(),
+        };
+        Ok(self.run_statement(&Statement::Insert(Box::new(insert)))?.0.row_count)
+    }
+
+    /// Describes `query` with `column_names` in place of its first column names.
+    pub(super) fn describe_named_query(
+        &self,
+        query: &Query,
+        column_names: &[String],
+    ) -> SqlResult<QueryDescription> {
+        let mut description = describe_query(query, &self.catalog)?;
+        if column_names.len() > description.columns.len() {
+            return Err(sql_error!(SYNTAX_ERROR, "too many column names were specified"));
+        }
+        for (column, name) in description.columns.iter_mut().zip(column_names) {
+            column.name.clone_from(name);
+        }
+        check_distinct_columns(description.columns.iter().map(|column| &column.name))?;
+        Ok(description)
+    }
+
+    pub(super) fn truncate_tables(
+        &mut self,
+        names: &[QualifiedName],
+        restarts_identity: bool,
+        is_cascade: bool,
+    ) -> SqlResult<()> {
+        let table_ids = self.find_truncated_tables(names, is_cascade)?;
+        for &table_id in &table_ids {
+            self.check_no_deferred_checks(table_id)?;
+            self.delete_all_rows(table_id)?;
+        }
+        if restarts_identity {
+            let owned_sequences = self.catalog.get_sequences().filter(|sequence| {
+                sequence.owner.is_some_and(|owner| table_ids.contains(&owner.table_id))
+            });
+            for sequence in owned_sequences.cloned().collect::<Vec<_>>() {
+                let start = sequence.start;
+                self.put_sequence(sequence, (start, false))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the tables called `names`, and with `is_cascade` all tables that refer to them.
+    fn find_truncated_tables(
+        &self,
+        names: &[QualifiedName],
+        is_cascade: bool,
+    ) -> SqlResult<Vec<Oid>> {
+        let get_id = |name| Ok(self.resolve_table(name)?.id);
+        let mut table_ids = names.iter().map(get_id).collect::<SqlResult<Vec<_>>>()?;
+        let mut pending_ids = table_ids.clone();
+        while let Some(table_id) = pending_ids.pop() {
+            for (child, _) in self.catalog.get_referencing_keys(table_id) {
+                if table_ids.contains(&child.id) {
+                    continue;
+                }
+                if !is_cascade {
+                    let (child, parent) = (&child.name, &self.get_table(table_id)?.name);
+                    let error = sql_error!(
+                        FEATURE_NOT_SUPPORTED,
+                        "cannot truncate a table referenced in a foreign key constraint"
+                    );
+                    return Err(
+                        error.with_detail(format!("Table \"{child}\" references \"{parent}\"."))
+                    );
+                }
+                self.send_notice(format!("truncate cascades to table \"{}\"", child.name));
+                table_ids.push(child.id);
+                pending_ids.push(child.id);
+            }
+        }
+        Ok(table_ids)
+    }
+
+    pub(super) fn send_notice(&self, message: String) {
+        self.host
+            .send_notice(celldb_sql_types::SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+    }
+
+    /// A deferred foreign key check must find its table and constraint unchanged at commit.
+    pub(super) fn check_no_deferred_checks(&self, table_id: Oid) -> SqlResult<()> {
+        if self.connection.has_deferred_checks(table_id) {
+            let name = &self.get_table(table_id)?.name;
+            return Err(sql_error!(
+                OBJECT_IN_USE,
+                "cannot change table \"{name}\" because it has pending trigger events"
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn check_distinct_columns<'a>(names: impl Iterator<Item = &'a String>) -> SqlResult<()> {
+    match find_duplicate(names) {
+        Some(name) => {
+            Err(sql_error!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once"))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Returns `constraints` in the order in which PostgreSQL creates them. A `UNIQUE` constraint that
+/// repeats another key is omitted, and gives that key its name.
+fn order_constraints(
+    constraints: &[ConstraintDefinition],
+    table_name: &str,
+) -> SqlResult<Vec<ConstraintDefinition>> {
+    let mut sorted_constraints = constraints.to_vec();
+    sorted_constraints.sort_by_key(|constraint| match constraint.kind {
+        ConstraintKind::Check(_) => 0,
+        ConstraintKind::Key { is_primary, .. } => 2 - u8::from(is_primary),
+        _ => 3,
+    });
+    let mut distinct_constraints: Vec<ConstraintDefinition> = Vec::new();
+    for constraint in sorted_constraints {
+        if let ConstraintKind::KeyUsingIndex { .. } = constraint.kind {
+            let message = format!("cannot use an existing index to create table \"{table_name}\"");
+            return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
+        }
+        match distinct_constraints
+            .iter_mut()
+            .find(|key| is_repeated_key(&key.kind, &constraint.kind))
+        {
+            Some(key) => key.name = key.name.take().or(constraint.name),
+            None => distinct_constraints
+                .push(ConstraintDefinition { is_not_valid: false, ..constraint }),
+        }
+    }
+    Ok(distinct_constraints)
+}
+
+fn is_repeated_key(earlier: &ConstraintKind, later: &ConstraintKind) -> bool {
+    let ConstraintKind::Key { columns, included_columns, .. } = earlier.clone() else {
+        return false;
+    };
+    *later == ConstraintKind::Key { is_primary: false, columns, included_columns }
+}
+
+/// A primary key on one integer column is the rowid, which saves an index and its look-ups.
+fn find_rowid_column(table: &Table, constraint: &ConstraintKind) -> Option<ColumnId> {
+    let ConstraintKind::Key { is_primary: true, columns, .. } = constraint else { return None };
+    let [name] = columns.as_slice() else { return None };
+    table.find_column(name).filter(|column| column.data_type.is_integer()).map(|column| column.id)
+}

@@ -1,0 +1,94 @@
+//! Checks the existing rows of a table against a new constraint, with compiled queries.
+
+use celldb_sql_parser::ast::Statement;
+use celldb_sql_parser::{parse_query, quote_identifier};
+use celldb_sql_types::{SqlResult, Type, Value, format_text, sql_error};
+
+use super::SchemaEditor;
+use crate::catalog::{Check, Column, ForeignKey, Table, USER_SCHEMA};
+
+impl SchemaEditor<'_> {
+    /// Returns `outputs` for the first row of `table`, aliased `checked`, that meets `condition`.
+    fn find_row(
+        &self,
+        table: &Table,
+        outputs: &str,
+        condition: &str,
+    ) -> SqlResult<Option<Vec<Value>>> {
+        if !self.has_rows(table.id)? {
+            return Ok(None);
+        }
+        let table = format_table_name(table);
+        let text = format!("SELECT {outputs} FROM {table} AS checked WHERE {condition} LIMIT 1");
+        Ok(self.run_statement(&Statement::Query(Box::new(parse_query(&text)?)))?.1.pop())
+    }
+
+    /// Must run before `column` is marked not null in the catalog.
+    pub(super) fn validate_not_null(&self, table: &Table, column: &Column) -> SqlResult<()> {
+        let (table_name, name) = (&table.name, &column.name);
+        if self.find_row(table, "1", &format!("{} IS NULL", quote_identifier(name)))?.is_none() {
+            return Ok(());
+        }
+        let error = sql_error!(
+            NOT_NULL_VIOLATION,
+            "column \"{name}\" of relation \"{table_name}\" contains null values"
+        );
+        Err(error.with_table(table_name).with_column(name))
+    }
+
+    pub(super) fn validate_check(&self, table: &Table, check: &Check) -> SqlResult<()> {
+        let (table_name, name) = (&table.name, &check.name);
+        if self.find_row(table, "1", &format!("NOT ({})", check.condition.text))?.is_none() {
+            return Ok(());
+        }
+        let error = sql_error!(
+            CHECK_VIOLATION,
+            "check constraint \"{name}\" of relation \"{table_name}\" is violated by some row"
+        );
+        Err(error.with_table(table_name).with_constraint(name))
+    }
+
+    pub(super) fn validate_foreign_key(&self, table: &Table, key: &ForeignKey) -> SqlResult<()> {
+        let parent = self.get_table(key.referenced_table_id)?;
+        let (mut values, mut matches) = (Vec::new(), Vec::new());
+        for (&id, &parent_id) in key.column_ids.iter().zip(&key.referenced_column_ids) {
+            let value = format!("checked.{}", quote_identifier(&table.get_column(id)?.name));
+            let parent_column = parent.get_column(parent_id)?;
+            // A string is compared by the rules of the referenced column's type.
+            let cast = if parent_column.data_type == Type::Bpchar { "::bpchar" } else { "" };
+            matches
+                .push(format!("parent.{} = {value}{cast}", quote_identifier(&parent_column.name)));
+            values.push(value);
+        }
+        let null_tests: Vec<_> =
+            values.iter().map(|value| format!("{value} IS NOT NULL")).collect();
+        let condition = format!(
+            "({}) AND NOT EXISTS (SELECT 1 FROM {} AS parent WHERE {})",
+            null_tests.join(if key.is_match_full { " OR " } else { " AND " }),
+            format_table_name(parent),
+            matches.join(" AND "),
+        );
+        let Some(row) = self.find_row(table, &values.join(", "), &condition)? else {
+            return Ok(());
+        };
+        let time_zone = self.host.get_time_zone();
+        let values: Vec<_> = row.iter().map(|value| format_text(value, &time_zone)).collect();
+        let detail = format!(
+            "Key ({})=({}) is not present in table \"{}\".",
+            table.get_column_names(&key.column_ids)?.join(", "),
+            values.join(", "),
+            parent.name,
+        );
+        let error = sql_error!(
+            FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+            table.name,
+            key.name
+        );
+        Err(error.with_detail(detail).with_table(&table.name).with_constraint(&key.name))
+    }
+}
+
+fn format_table_name(table: &Table) -> String {
+    format!("{USER_SCHEMA}.{}", quote_identifier(&table.name))
+}

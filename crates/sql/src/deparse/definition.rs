@@ -1,0 +1,132 @@
+//! Prints constraints and indexes as `pg_get_constraintdef` and `pg_get_indexdef` do.
+
+use celldb_sql_parser::ast::{Deferral, Expr, ExprKind, ReferentialAction};
+use celldb_sql_parser::quote_identifier;
+use celldb_sql_types::SqlResult;
+
+use super::{Style, format_expression};
+use crate::catalog::{
+    Catalog, ColumnId, Constraint, ForeignKey, Index, IndexKey, IndexKeyValue, Table, USER_SCHEMA,
+};
+
+pub(crate) fn format_constraint(
+    constraint: Constraint<'_>,
+    table: &Table,
+    catalog: &Catalog,
+    style: Style,
+) -> SqlResult<String> {
+    let text = match constraint {
+        Constraint::Key(index, key) => {
+            let keyword = if key.is_primary { "PRIMARY KEY" } else { "UNIQUE" };
+            let columns = format_columns(table, &constraint.get_column_ids(table))?;
+            format!("{keyword} ({columns}){}", format_included_columns(table, index)?)
+        }
+        Constraint::Check(check) => {
+            let condition = format_expression(&check.condition.expr, style)?;
+            format!("CHECK ({condition})")
+        }
+        Constraint::ForeignKey(key) => format_foreign_key(key, table, catalog)?,
+    };
+    Ok(if constraint.is_validated() { text } else { text + " NOT VALID" })
+}
+
+fn format_foreign_key(key: &ForeignKey, table: &Table, catalog: &Catalog) -> SqlResult<String> {
+    let referenced_table = catalog.get_table(key.referenced_table_id)?;
+    let mut text = format!(
+        "FOREIGN KEY ({}) REFERENCES {}({})",
+        format_columns(table, &key.column_ids)?,
+        quote_identifier(&referenced_table.name),
+        format_columns(referenced_table, &key.referenced_column_ids)?,
+    );
+    if key.is_match_full {
+        text += " MATCH FULL";
+    }
+    for (event, action) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
+        if action != ReferentialAction::NoAction {
+            text += &format!(" ON {event} {}", action.get_keywords());
+        }
+    }
+    text += match key.deferral {
+        Deferral::NotDeferrable => "",
+        Deferral::InitiallyImmediate => " DEFERRABLE",
+        Deferral::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+    };
+    Ok(text)
+}
+
+pub(crate) fn format_index(table: &Table, index: &Index, style: Style) -> SqlResult<String> {
+    let format_key = |key| Ok(format_index_key(table, key, style)? + &format_key_options(key));
+    let keys: Vec<_> = index.keys.iter().map(format_key).collect::<SqlResult<_>>()?;
+    let mut text = format!(
+        "CREATE {}INDEX {} ON {}{} USING btree ({}){}",
+        if index.is_unique { "UNIQUE " } else { "" },
+        quote_identifier(&index.name),
+        if style == Style::Full { format!("{USER_SCHEMA}.") } else { String::new() },
+        quote_identifier(&table.name),
+        keys.join(", "),
+        format_included_columns(table, index)?,
+    );
+    if let Some(predicate) = &index.predicate {
+        text += &format!(" WHERE {}", format_expression(&predicate.expr, style)?);
+    }
+    Ok(text)
+}
+
+/// Prints the column or the expression of `key`.
+pub(crate) fn format_index_key(table: &Table, key: &IndexKey, style: Style) -> SqlResult<String> {
+    let expr = match &key.value {
+        IndexKeyValue::Column(id) => return format_columns(table, &[*id]),
+        IndexKeyValue::Expression(stored) => &stored.expr,
+    };
+    let text = format_expression(expr, style)?;
+    Ok(match expr.kind {
+        ExprKind::Function(_) | ExprKind::Coalesce(_) | ExprKind::NullIf(..) => text,
+        ExprKind::Greatest(_) | ExprKind::Least(_) => text,
+        _ => format!("({text})"),
+    })
+}
+
+/// Returns the name of the index column whose key is `expr`.
+pub(crate) fn get_key_name(expr: &Expr) -> &str {
+    find_name(expr).unwrap_or("expr")
+}
+
+fn find_name(expr: &Expr) -> Option<&str> {
+    match &expr.kind {
+        ExprKind::Column { name, .. } => Some(name),
+        ExprKind::Function(call) => Some(&call.name.name),
+        ExprKind::Cast { operand, type_name } => find_name(operand).or(Some(&type_name.name.name)),
+        ExprKind::Collate(operand) | ExprKind::Subscript { operand, .. } => find_name(operand),
+        ExprKind::Case { otherwise, .. } => {
+            otherwise.as_deref().and_then(find_name).or(Some("case"))
+        }
+        ExprKind::Coalesce(_) => Some("coalesce"),
+        ExprKind::Greatest(_) => Some("greatest"),
+        ExprKind::Least(_) => Some("least"),
+        ExprKind::NullIf(..) => Some("nullif"),
+        _ => None,
+    }
+}
+
+fn format_key_options(key: &IndexKey) -> String {
+    let operator_class = key.operator_class.as_ref().map(|name| format!(" {name}"));
+    operator_class.unwrap_or_default()
+        + match (key.is_descending, key.is_nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, true) => " DESC",
+            (true, false) => " DESC NULLS LAST",
+        }
+}
+
+fn format_included_columns(table: &Table, index: &Index) -> SqlResult<String> {
+    Ok(match index.included_column_ids.as_slice() {
+        [] => String::new(),
+        ids => format!(" INCLUDE ({})", format_columns(table, ids)?),
+    })
+}
+
+fn format_columns(table: &Table, ids: &[ColumnId]) -> SqlResult<String> {
+    let names = table.get_column_names(ids)?;
+    Ok(names.into_iter().map(quote_identifier).collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,145 @@
+//! `pg_attribute` and `pg_attrdef`.
+
+use celldb_sql_types::{NO_TYPMOD, SqlResult, Type};
+
+use super::SystemRelation;
+use super::definition::{define_relation, get_row_oid};
+use super::relations::Class;
+use super::types::{get_alignment, get_collation_oid, get_storage, is_passed_by_value};
+use crate::catalog::{
+    Catalog, Column, ColumnDefault, ColumnId, Index, IndexKeyValue, Oid, Relation, Sequence,
+    StoredExpr, Table,
+};
+use crate::deparse::get_key_name;
+use crate::schema_support::bind_table_expression;
+
+/// Returns the columns of any relation. Their ids are the values of `attnum`.
+pub(super) fn get_columns(class: Class<'_>, catalog: &Catalog) -> SqlResult<Vec<Column>> {
+    let number_columns = |columns: &[(&str, Type)]| -> Vec<Column> {
+        let numbered_columns = columns.iter().zip(1..);
+        numbered_columns
+            .map(|(&(name, data_type), id)| Column::new(id, name, data_type, NO_TYPMOD))
+            .collect()
+    };
+    Ok(match class {
+        Class::User(Relation::Table(table)) => table.columns.clone(),
+        Class::User(Relation::Index(table, index)) => get_index_columns(table, index, catalog)?,
+        Class::User(Relation::View(view)) => {
+            let columns = view.columns.iter().zip(1..);
+            columns.map(|(c, id)| Column::new(id, &c.name, c.data_type, c.type_modifier)).collect()
+        }
+        Class::User(Relation::Sequence(_)) => {
+            let columns = number_columns(Sequence::COLUMNS).into_iter();
+            columns.map(|column| Column { is_not_null: true, ..column }).collect()
+        }
+        Class::System(relation) => number_columns(relation.columns),
+    })
+}
+
+pub(super) fn get_index_columns(
+    table: &Table,
+    index: &Index,
+    catalog: &Catalog,
+) -> SqlResult<Vec<Column>> {
+    let included_values: Vec<_> =
+        index.included_column_ids.iter().copied().map(IndexKeyValue::Column).collect();
+    let values = index.keys.iter().map(|key| &key.value).chain(&included_values);
+    let create_column = |(value, number): (&IndexKeyValue, ColumnId)| match value {
+        IndexKeyValue::Column(id) => {
+            let Column { name, data_type, type_modifier, .. } = table.get_column(*id)?;
+            Ok(Column::new(number, name, *data_type, *type_modifier))
+        }
+        IndexKeyValue::Expression(stored) => {
+            let bound = bind_table_expression(&stored.expr, table, catalog)?;
+            Ok(Column::new(
+                number,
+                get_key_name(&stored.expr),
+                bound.data_type,
+                bound.type_modifier,
+            ))
+        }
+    };
+    values.zip(1..).map(create_column).collect()
+}
+
+/// A row of `pg_attribute`.
+struct Attribute {
+    relation_oid: Oid,
+    column: Column,
+    is_dropped: bool,
+}
+
+fn get_attributes(catalog: &Catalog) -> SqlResult<Vec<Attribute>> {
+    let mut attributes = Vec::new();
+    for class in Class::get_all(catalog) {
+        let relation_oid = class.get_oid();
+        let columns = get_columns(class, catalog)?.into_iter();
+        attributes.extend(columns.map(|column| Attribute {
+            relation_oid,
+            column,
+            is_dropped: false,
+        }));
+        if let Class::User(Relation::Table(table)) = class {
+            let is_dropped =
+                |id: &ColumnId| table.columns.binary_search_by_key(id, |c| c.id).is_err();
+            attributes.extend((1..=table.last_column_id).filter(is_dropped).map(|id| {
+                let name = format!("........pg.dropped.{id}........");
+                let column = Column::new(id, &name, Type::Unknown, NO_TYPMOD);
+                Attribute { relation_oid, column, is_dropped: true }
+            }));
+        }
+    }
+    Ok(attributes)
+}
+
+fn get_defaults(catalog: &Catalog) -> impl Iterator<Item = (&Table, &Column, &StoredExpr)> {
+    catalog.get_tables().flat_map(|table| {
+        table
+            .columns
+            .iter()
+            .filter_map(move |column| Some((table, column, column.get_expression()?)))
+    })
+}
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_attribute" 1249 |catalog, _|
+    for Attribute { relation_oid, column, is_dropped } in get_attributes(catalog)? => {
+        attrelid: Oid = relation_oid,
+        attname: Name = &column.name,
+        atttypid: Oid = if is_dropped { 0 } else { column.data_type.get_oid() },
+        attstattarget: Int4 = -1,
+        attlen: Int2 = column.data_type.get_size(),
+        attnum: Int2 = column.id,
+        attndims: Int4 = i32::from(column.data_type.get_element_type().is_some()),
+        attcacheoff: Int4 = -1,
+        atttypmod: Int4 = column.type_modifier,
+        attbyval: Bool = is_passed_by_value(column.data_type),
+        attalign: Char = get_alignment(column.data_type),
+        attstorage: Char = get_storage(column.data_type),
+        attcompression: Char = "",
+        attnotnull: Bool = column.is_not_null,
+        atthasdef: Bool = column.get_expression().is_some(),
+        atthasmissing: Bool = false,
+        attidentity: Char = match column.default {
+            Some(ColumnDefault::Identity { is_always: true, .. }) => "a",
+            Some(ColumnDefault::Identity { is_always: false, .. }) => "d",
+            _ => "",
+        },
+        attgenerated: Char = if column.is_generated() { "s" } else { "" },
+        attisdropped: Bool = is_dropped,
+        attislocal: Bool = true,
+        attinhcount: Int4 = 0,
+        attcollation: Oid = get_collation_oid(column.data_type),
+        attacl: [Text],
+        attoptions: [Text],
+        attfdwoptions: [Text],
+        attmissingval: [Text],
+    }),
+    define_relation!(System "pg_attrdef" 2604 |catalog, _|
+    for (index, (table, column, default)) in get_defaults(catalog).enumerate() => {
+        oid: Oid = get_row_oid(index),
+        adrelid: Oid = table.id,
+        adnum: Int2 = column.id,
+        adbin: Text = &default.text,
+    }),
+];

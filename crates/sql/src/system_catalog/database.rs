@@ -1,0 +1,96 @@
+//! The relations that are the same for every schema: the database, its role and so on.
+
+use super::definition::define_relation;
+use super::relations::{BTREE_OID, HEAP_OID};
+use super::{OWNER_OID, Schema, SystemRelation};
+use crate::catalog::Oid;
+
+pub(super) const DEFAULT_COLLATION_OID: Oid = 100;
+pub(super) const C_COLLATION_OID: Oid = 950;
+pub(super) const UTF8_ENCODING: i64 = 6;
+const DATABASE_OID: Oid = 5;
+const DEFAULT_TABLESPACE_OID: Oid = 1663;
+
+const COLLATIONS: [(Oid, &str); 3] =
+    [(DEFAULT_COLLATION_OID, "default"), (C_COLLATION_OID, "C"), (951, "POSIX")];
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    // A tenant sees only its own database.
+    define_relation!(System "pg_database" 1262 |_, host| for name in [host.get_database_name()] => {
+        oid: Oid = DATABASE_OID,
+        datname: Name = name,
+        datdba: Oid = OWNER_OID,
+        encoding: Int4 = UTF8_ENCODING,
+        datlocprovider: Char = "c",
+        datistemplate: Bool = false,
+        datallowconn: Bool = true,
+        datconnlimit: Int4 = -1,
+        datfrozenxid: Oid = 0,
+        datminmxid: Oid = 0,
+        dattablespace: Oid = DEFAULT_TABLESPACE_OID,
+        datcollate: Text = "C",
+        datctype: Text = "C",
+        daticulocale: Text,
+        datcollversion: Text,
+        datacl: [Text],
+    }),
+    define_relation!(System "pg_namespace" 2615 |_, _| for schema in Schema::ALL => {
+        oid: Oid = schema,
+        nspname: Name = schema.get_name(),
+        nspowner: Oid = OWNER_OID,
+        nspacl: [Text],
+    }),
+    define_relation!(System "pg_roles" 12000 |_, host| for name in [host.get_user_name()] => {
+        rolname: Name = name,
+        rolsuper: Bool = false,
+        rolinherit: Bool = true,
+        rolcreaterole: Bool = false,
+        rolcreatedb: Bool = false,
+        rolcanlogin: Bool = true,
+        rolreplication: Bool = false,
+        rolconnlimit: Int4 = -1,
+        rolpassword: Text = "********",
+        rolvaliduntil: Timestamptz,
+        rolbypassrls: Bool = false,
+        rolconfig: [Text],
+        oid: Oid = OWNER_OID,
+    }),
+    define_relation!(System "pg_user" 12014 |_, host| for name in [host.get_user_name()] => {
+        usename: Name = name,
+        usesysid: Oid = OWNER_OID,
+        usecreatedb: Bool = false,
+        usesuper: Bool = false,
+        userepl: Bool = false,
+        usebypassrls: Bool = false,
+        passwd: Text = "********",
+        valuntil: Timestamptz,
+        useconfig: [Text],
+    }),
+    define_relation!(System "pg_am" 2601 |_, _|
+    for (oid, name, kind) in [(HEAP_OID, "heap", "t"), (BTREE_OID, "btree", "i")] => {
+        oid: Oid = oid,
+        amname: Name = name,
+        amhandler: Regproc = 0,
+        amtype: Char = kind,
+    }),
+    define_relation!(System "pg_collation" 3456 |_, _| for (oid, name) in COLLATIONS => {
+        oid: Oid = oid,
+        collname: Name = name,
+        collnamespace: Oid = Schema::System,
+        collowner: Oid = OWNER_OID,
+        collprovider: Char = if oid == DEFAULT_COLLATION_OID { "d" } else { "c" },
+        collisdeterministic: Bool = true,
+        collencoding: Int4 = -1,
+        collcollate: Text = (oid != DEFAULT_COLLATION_OID).then_some(name),
+        collctype: Text = (oid != DEFAULT_COLLATION_OID).then_some(name),
+        colliculocale: Text,
+        collversion: Text,
+    }),
+    define_relation!(System "pg_tablespace" 1213 |_, _| for oid in [DEFAULT_TABLESPACE_OID] => {
+        oid: Oid = oid,
+        spcname: Name = "pg_default",
+        spcowner: Oid = OWNER_OID,
+        spcacl: [Text],
+        spcoptions: [Text],
+    }),
+];

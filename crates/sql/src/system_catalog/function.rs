@@ -1,0 +1,258 @@
+//! The functions that describe the objects of a catalog.
+
+use celldb_sql_parser::{parse_expression, quote_identifier};
+use celldb_sql_types::Type::{
+    Bool, Int4, Name, Oid as OidType, Regclass, Regnamespace, Regtype, Text,
+};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, sql_error};
+
+use super::database::UTF8_ENCODING;
+use super::definition::IntoValue;
+use super::object_name::{format_type, parse_object_name};
+use super::relations::{Class, PG_CLASS_OID, get_descriptions};
+use super::{OWNER_OID, Schema};
+use crate::Host;
+use crate::catalog::{Catalog, Object, Oid, Relation, USER_SCHEMA};
+use crate::deparse::{Style, format_constraint, format_expression, format_index, format_index_key};
+
+type Implementation = fn(&Catalog, &dyn Host, &[Value]) -> SqlResult<Value>;
+
+#[derive(Debug)]
+pub(crate) struct CatalogFunction {
+    pub name: &'static str,
+    pub parameter_types: &'static [Type],
+    pub result_type: Type,
+    /// A null argument gives null without a call.
+    pub is_strict: bool,
+    pub implementation: Implementation,
+}
+
+const fn define(
+    name: &'static str,
+    parameter_types: &'static [Type],
+    result_type: Type,
+    implementation: Implementation,
+) -> CatalogFunction {
+    CatalogFunction { name, parameter_types, result_type, is_strict: true, implementation }
+}
+
+const FUNCTIONS: &[CatalogFunction] = &[
+    CatalogFunction {
+        is_strict: false,
+        ..define("format_type", &[OidType, Int4], Text, get_type_name)
+    },
+    define("pg_get_expr", &[Text, OidType], Text, get_expression),
+    define("pg_get_expr", &[Text, OidType, Bool], Text, get_expression),
+    define("pg_get_constraintdef", &[OidType], Text, get_constraint_definition),
+    define("pg_get_constraintdef", &[OidType, Bool], Text, get_constraint_definition),
+    define("pg_get_indexdef", &[OidType], Text, get_index_definition),
+    define("pg_get_indexdef", &[OidType, Int4, Bool], Text, get_index_definition),
+    define("pg_get_viewdef", &[OidType], Text, get_view_definition),
+    define("pg_get_viewdef", &[OidType, Bool], Text, get_view_definition),
+    define("pg_get_viewdef", &[Text], Text, get_view_definition),
+    define("pg_get_viewdef", &[Text, Bool], Text, get_view_definition),
+    define("pg_get_serial_sequence", &[Text, Text], Text, get_serial_sequence),
+    define("pg_get_userbyid", &[OidType], Name, get_role_name),
+    define("pg_encoding_to_char", &[Int4], Name, get_encoding_name),
+    define("obj_description", &[OidType], Text, get_object_description),
+    define("obj_description", &[OidType, Name], Text, get_object_description),
+    define("col_description", &[OidType, Int4], Text, get_column_description),
+    define("pg_table_is_visible", &[OidType], Bool, is_relation_visible),
+    define("pg_type_is_visible", &[OidType], Bool, is_type_visible),
+    define("pg_collation_is_visible", &[OidType], Bool, |_, _, _| Ok(Value::Bool(true))),
+    define("pg_relation_is_publishable", &[Regclass], Bool, |_, _, _| Ok(Value::Bool(false))),
+    define("to_regclass", &[Text], Regclass, |catalog, _, name| find_oid(catalog, name, Regclass)),
+    define("to_regtype", &[Text], Regtype, |catalog, _, name| find_oid(catalog, name, Regtype)),
+    define("to_regnamespace", &[Text], Regnamespace, |catalog, _, name| {
+        find_oid(catalog, name, Regnamespace)
+    }),
+    // These describe objects that cannot exist.
+    define("shobj_description", &[OidType, Name], Text, get_null),
+    define("pg_get_partkeydef", &[OidType], Text, get_null),
+    define("pg_get_ruledef", &[OidType, Bool], Text, get_null),
+    define("pg_get_statisticsobjdef_columns", &[OidType], Text, get_null),
+    define("pg_get_triggerdef", &[OidType], Text, get_null),
+    define("pg_get_triggerdef", &[OidType, Bool], Text, get_null),
+];
+
+/// Returns the overloads of the function `name`.
+pub(crate) fn find_functions(name: &str) -> impl Iterator<Item = &'static CatalogFunction> {
+    FUNCTIONS.iter().filter(move |function| function.name == name)
+}
+
+fn get_integer(arguments: &[Value], index: usize) -> Option<i64> {
+    if let Some(&Value::Int(value)) = arguments.get(index) { Some(value) } else { None }
+}
+
+fn get_text(arguments: &[Value], index: usize) -> SqlResult<&str> {
+    match arguments.get(index) {
+        Some(Value::Text(text)) => Ok(text),
+        other => Err(SqlError::internal(format!("argument {index} is {other:?}, expected text"))),
+    }
+}
+
+/// Returns the first argument.
+fn get_oid(arguments: &[Value]) -> Oid {
+    get_integer(arguments, 0).unwrap_or_default() as Oid
+}
+
+/// The optional last argument asks for pretty printing.
+fn get_style(arguments: &[Value]) -> Style {
+    if arguments.last() == Some(&Value::Bool(true)) { Style::Pretty } else { Style::Full }
+}
+
+fn get_null(_: &Catalog, _: &dyn Host, _: &[Value]) -> SqlResult<Value> {
+    Ok(Value::Null)
+}
+
+fn get_type_name(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    let modifier = get_integer(arguments, 1).map(|modifier| modifier as i32);
+    let name = get_integer(arguments, 0).map(|oid| match oid {
+        0 => "-".to_owned(),
+        _ => format_type(oid as Oid, modifier, catalog).unwrap_or_else(|| "???".to_owned()),
+    });
+    Ok(name.into_value())
+}
+
+/// Columns such as `adbin` hold the text in [`Style::Full`]. `indexprs` holds a list.
+fn get_expression(_: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    let text = get_text(arguments, 0)?;
+    match (get_style(arguments), parse_expression(text)) {
+        (Style::Pretty, Ok(expr)) => format_expression(&expr, Style::Pretty).map(Value::Text),
+        _ => Ok(text.into_value()),
+    }
+}
+
+fn get_constraint_definition(
+    catalog: &Catalog,
+    _: &dyn Host,
+    arguments: &[Value],
+) -> SqlResult<Value> {
+    let oid = get_oid(arguments);
+    let found = catalog.get_constraints().find(|(_, constraint)| constraint.get_id() == oid);
+    let text = found.map(|(table, constraint)| {
+        format_constraint(constraint, table, catalog, get_style(arguments))
+    });
+    Ok(text.transpose()?.into_value())
+}
+
+/// The optional second argument selects one column, numbered from 1.
+fn get_index_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    let Some(Relation::Index(table, index)) = catalog.find_relation_by_id(get_oid(arguments))
+    else {
+        return Ok(Value::Null);
+    };
+    let style = get_style(arguments);
+    let position = match get_integer(arguments, 1).unwrap_or(0) {
+        0 => return format_index(table, index, style).map(Value::Text),
+        number => usize::try_from(number - 1).unwrap_or(usize::MAX),
+    };
+    Ok(Value::Text(match index.keys.get(position) {
+        Some(key) => format_index_key(table, key, style)?,
+        None => match index.included_column_ids.get(position - index.keys.len()) {
+            Some(&id) => quote_identifier(&table.get_column(id)?.name).into_owned(),
+            None => String::new(),
+        },
+    }))
+}
+
+fn get_view_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    let oid = match arguments {
+        [Value::Text(name), ..] => parse_object_name(name, Regclass, catalog)?,
+        _ => get_oid(arguments),
+    };
+    Ok(catalog
+        .get_object(oid)
+        .and_then(Object::as_view)
+        .map(|view| view.format_definition())
+        .into_value())
+}
+
+fn get_serial_sequence(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    let (table_name, column_name) = (get_text(arguments, 0)?, get_text(arguments, 1)?);
+    let table_id = parse_object_name(table_name, Regclass, catalog)?;
+    let Some(Object::Table(table)) = catalog.get_object(table_id) else { return Ok(Value::Null) };
+    let column = table.find_column(column_name).ok_or_else(|| {
+        let table_name = &table.name;
+        sql_error!(
+            UNDEFINED_COLUMN,
+            "column \"{column_name}\" of relation \"{table_name}\" does not exist"
+        )
+    })?;
+    let sequence = catalog.get_sequences().find(|sequence| {
+        sequence
+            .owner
+            .is_some_and(|owner| (owner.table_id, owner.column_id) == (table_id, column.id))
+    });
+    Ok(sequence
+        .map(|sequence| format!("{USER_SCHEMA}.{}", quote_identifier(&sequence.name)))
+        .into_value())
+}
+
+fn get_role_name(_: &Catalog, host: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    Ok(Value::Text(match get_oid(arguments) {
+        OWNER_OID => host.get_user_name(),
+        oid => format!("unknown (OID={oid})"),
+    }))
+}
+
+fn get_encoding_name(_: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    match get_integer(arguments, 0) {
+        Some(UTF8_ENCODING) => Ok("UTF8".into_value()),
+        _ => Err(SqlError::unsupported("an encoding other than UTF8")),
+    }
+}
+
+/// OIDs are unique in a database, so the optional name of the system catalog only filters.
+fn get_object_description(
+    catalog: &Catalog,
+    _: &dyn Host,
+    arguments: &[Value],
+) -> SqlResult<Value> {
+    let is_in_class = |class_oid| match (arguments.get(1), super::find_relation_by_oid(class_oid)) {
+        (Some(Value::Text(name)), Some(class)) => class.name == name,
+        _ => true,
+    };
+    let description = get_descriptions(catalog).into_iter().find(|description| {
+        (description.object_oid, description.column_number) == (get_oid(arguments), 0)
+            && is_in_class(description.class_oid)
+    });
+    Ok(description.map(|description| description.text).into_value())
+}
+
+fn get_column_description(
+    catalog: &Catalog,
+    _: &dyn Host,
+    arguments: &[Value],
+) -> SqlResult<Value> {
+    let description = get_descriptions(catalog).into_iter().find(|description| {
+        (description.object_oid, description.class_oid) == (get_oid(arguments), PG_CLASS_OID)
+            && get_integer(arguments, 1) == Some(description.column_number.into())
+    });
+    Ok(description.map(|description| description.text).into_value())
+}
+
+fn is_relation_visible(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    let class = Class::find(catalog, get_oid(arguments));
+    Ok(class.map(|class| class.get_schema() != Schema::Information).into_value())
+}
+
+fn is_type_visible(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    Ok(format_type(get_oid(arguments), None, catalog).map(|_| true).into_value())
+}
+
+/// Returns null instead of an error if there is no object with the given name.
+fn find_oid(catalog: &Catalog, arguments: &[Value], data_type: Type) -> SqlResult<Value> {
+    use SqlState as State;
+    match parse_object_name(get_text(arguments, 0)?, data_type, catalog) {
+        Err(error)
+            if matches!(
+                error.state,
+                State::UNDEFINED_TABLE | State::UNDEFINED_OBJECT | State::INVALID_SCHEMA_NAME
+            ) =>
+        {
+            Ok(Value::Null)
+        }
+        result => result.map(Oid::into_value),
+    }
+}

@@ -1,0 +1,251 @@
+//! `pg_class` and the other relations that have one row per table, view or sequence.
+
+use celldb_sql_types::SqlResult;
+
+use super::definition::define_relation;
+use super::{OWNER_OID, Schema, SystemRelation, get_system_relations};
+use crate::Host;
+use crate::catalog::{Catalog, Constraint, Oid, Relation, Sequence, Table, USER_SCHEMA};
+use crate::deparse::{Style, format_index};
+
+pub(super) const PG_CLASS_OID: Oid = 1259;
+pub(super) const PG_TYPE_OID: Oid = 1247;
+pub(super) const PG_CONSTRAINT_OID: Oid = 2606;
+pub(super) const HEAP_OID: Oid = 2;
+pub(super) const BTREE_OID: Oid = 403;
+
+/// A row of `pg_class`.
+#[derive(Clone, Copy)]
+pub(super) enum Class<'a> {
+    User(Relation<'a>),
+    System(&'static SystemRelation),
+}
+
+impl<'a> Class<'a> {
+    pub fn get_all(catalog: &'a Catalog) -> impl Iterator<Item = Self> {
+        catalog.get_relations().map(Self::User).chain(get_system_relations().map(Self::System))
+    }
+
+    pub fn find(catalog: &'a Catalog, oid: Oid) -> Option<Self> {
+        let relation = catalog.find_relation_by_id(oid).map(Self::User);
+        relation.or_else(|| super::find_relation_by_oid(oid).map(Self::System))
+    }
+
+    pub fn get_oid(self) -> Oid {
+        match self {
+            Self::User(relation) => relation.get_id(),
+            Self::System(relation) => relation.oid,
+        }
+    }
+
+    pub fn get_name(self) -> &'a str {
+        match self {
+            Self::User(relation) => relation.get_name(),
+            Self::System(relation) => relation.name,
+        }
+    }
+
+    pub fn get_schema(self) -> Schema {
+        match self {
+            Self::User(_) => Schema::User,
+            Self::System(relation) => relation.schema,
+        }
+    }
+
+    /// Returns `relkind`. PostgreSQL's system views have OIDs from 12000.
+    pub fn get_kind(self) -> &'static str {
+        match self {
+            Self::User(Relation::Table(_)) | Self::System(SystemRelation { oid: ..12000, .. }) => {
+                "r"
+            }
+            Self::User(Relation::View(_)) | Self::System(_) => "v",
+            Self::User(Relation::Sequence(_)) => "S",
+            Self::User(Relation::Index(..)) => "i",
+        }
+    }
+
+    /// Returns the OID of the row type of a user's table or view.
+    pub fn get_row_type_oid(self) -> Option<Oid> {
+        matches!(self, Self::User(Relation::Table(_) | Relation::View(_)))
+            .then(|| self.get_oid() + 1)
+    }
+
+    fn as_table(self) -> Option<&'a Table> {
+        if let Self::User(Relation::Table(table)) = self { Some(table) } else { None }
+    }
+
+    fn get_column_count(self) -> usize {
+        match self {
+            Self::User(Relation::Table(table)) => table.last_column_id as usize,
+            Self::User(Relation::View(view)) => view.columns.len(),
+            Self::User(Relation::Sequence(_)) => Sequence::COLUMNS.len(),
+            Self::User(Relation::Index(_, index)) => {
+                index.keys.len() + index.included_column_ids.len()
+            }
+            Self::System(relation) => relation.columns.len(),
+        }
+    }
+
+    fn has_index(self) -> bool {
+        self.as_table().is_some_and(|table| !table.indexes.is_empty())
+    }
+
+    /// PostgreSQL implements foreign keys as triggers, and psql looks for them only if this holds.
+    fn has_triggers(self, catalog: &Catalog) -> bool {
+        self.as_table().is_some_and(|table| {
+            !table.foreign_keys.is_empty() || !catalog.get_referencing_keys(table.id).is_empty()
+        })
+    }
+}
+
+/// A row of `pg_description`.
+pub(super) struct Description<'a> {
+    pub object_oid: Oid,
+    pub class_oid: Oid,
+    pub column_number: i16,
+    pub text: &'a str,
+}
+
+pub(super) fn get_descriptions(catalog: &Catalog) -> Vec<Description<'_>> {
+    let mut comments = Vec::new();
+    for relation in catalog.get_relations() {
+        let oid = relation.get_id();
+        let comment = match relation {
+            Relation::Table(table) => {
+                comments
+                    .extend(table.columns.iter().map(|c| (oid, PG_CLASS_OID, c.id, &c.comment)));
+                comments.extend(table.get_constraints().map(|constraint| {
+                    let comment = match constraint {
+                        Constraint::Key(_, key) => &key.comment,
+                        Constraint::Check(check) => &check.comment,
+                        Constraint::ForeignKey(key) => &key.comment,
+                    };
+                    (constraint.get_id(), PG_CONSTRAINT_OID, 0, comment)
+                }));
+                &table.comment
+            }
+            Relation::View(view) => {
+                let columns = view.columns.iter().zip(1..);
+                comments.extend(
+                    columns.map(|(column, number)| (oid, PG_CLASS_OID, number, &column.comment)),
+                );
+                &view.comment
+            }
+            Relation::Sequence(sequence) => &sequence.comment,
+            Relation::Index(_, index) => &index.comment,
+        };
+        comments.push((oid, PG_CLASS_OID, 0, comment));
+    }
+    comments.extend(catalog.get_enums().map(|found| (found.id, PG_TYPE_OID, 0, &found.comment)));
+    let describe = |(object_oid, class_oid, column_number, comment)| {
+        Some(Description { object_oid, class_oid, column_number, text: Option::as_deref(comment)? })
+    };
+    comments.into_iter().filter_map(describe).collect()
+}
+
+fn get_used_value(sequence: &Sequence, host: &dyn Host) -> SqlResult<Option<i64>> {
+    host.get_sequence_state(sequence).map(|(last_value, is_called)| is_called.then_some(last_value))
+}
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_class" 1259 |catalog, _| for class in Class::get_all(catalog) => {
+        oid: Oid = class.get_oid(),
+        relname: Name = class.get_name(),
+        relnamespace: Oid = class.get_schema(),
+        reltype: Oid = class.get_row_type_oid().unwrap_or(0),
+        reloftype: Oid = 0,
+        relowner: Oid = OWNER_OID,
+        relam: Oid = match class.get_kind() { "r" => HEAP_OID, "i" => BTREE_OID, _ => 0 },
+        relfilenode: Oid = if class.get_kind() == "v" { 0 } else { class.get_oid() },
+        reltablespace: Oid = 0,
+        relpages: Int4 = 0,
+        // -1 means that the table has never been analyzed.
+        reltuples: Float4 = -1.0,
+        relallvisible: Int4 = 0,
+        reltoastrelid: Oid = 0,
+        relhasindex: Bool = class.has_index(),
+        relisshared: Bool = false,
+        relpersistence: Char = "p",
+        relkind: Char = class.get_kind(),
+        relnatts: Int2 = class.get_column_count(),
+        relchecks: Int2 = class.as_table().map_or(0, |table| table.checks.len()),
+        relhasrules: Bool = class.get_kind() == "v",
+        relhastriggers: Bool = class.has_triggers(catalog),
+        relhassubclass: Bool = false,
+        relrowsecurity: Bool = false,
+        relforcerowsecurity: Bool = false,
+        relispopulated: Bool = true,
+        relreplident: Char = if class.as_table().is_some() { "d" } else { "n" },
+        relispartition: Bool = false,
+        relrewrite: Oid = 0,
+        relfrozenxid: Oid = 0,
+        relminmxid: Oid = 0,
+        relacl: [Text],
+        reloptions: [Text],
+        relpartbound: Text,
+    }),
+    define_relation!(System "pg_description" 2609 |catalog, _| for description in get_descriptions(catalog) => {
+        objoid: Oid = description.object_oid,
+        classoid: Oid = description.class_oid,
+        objsubid: Int4 = description.column_number,
+        description: Text = description.text,
+    }),
+    define_relation!(System "pg_sequence" 2224 |catalog, _| for sequence in catalog.get_sequences() => {
+        seqrelid: Oid = sequence.id,
+        seqtypid: Oid = sequence.data_type.get_oid(),
+        seqstart: Int8 = sequence.start,
+        seqincrement: Int8 = sequence.increment,
+        seqmax: Int8 = sequence.maximum,
+        seqmin: Int8 = sequence.minimum,
+        seqcache: Int8 = sequence.cache_size,
+        seqcycle: Bool = sequence.is_cyclic,
+    }),
+    // Only the ownership of sequences, which is what clients look up here.
+    define_relation!(System "pg_depend" 2608 |catalog, _|
+    for (sequence, owner) in catalog.get_sequences().filter_map(|s| Some((s, s.owner?))) => {
+        classid: Oid = PG_CLASS_OID,
+        objid: Oid = sequence.id,
+        objsubid: Int4 = 0,
+        refclassid: Oid = PG_CLASS_OID,
+        refobjid: Oid = owner.table_id,
+        refobjsubid: Int4 = owner.column_id,
+        deptype: Char = if owner.is_identity { "i" } else { "a" },
+    }),
+    define_relation!(System "pg_tables" 12033 |catalog, host|
+    for class in Class::get_all(catalog).filter(|class| class.get_kind() == "r") => {
+        schemaname: Name = class.get_schema().get_name(),
+        tablename: Name = class.get_name(),
+        tableowner: Name = host.get_user_name(),
+        tablespace: Name,
+        hasindexes: Bool = class.has_index(),
+        hasrules: Bool = false,
+        hastriggers: Bool = class.has_triggers(catalog),
+        rowsecurity: Bool = false,
+    }),
+    define_relation!(System "pg_views" 12028 |catalog, host| for view in catalog.get_views() => {
+        schemaname: Name = USER_SCHEMA,
+        viewname: Name = &view.name,
+        viewowner: Name = host.get_user_name(),
+        definition: Text = view.format_definition(),
+    }),
+    define_relation!(System "pg_indexes" 12043 |catalog, _| for (table, index) in catalog.get_indexes() => {
+        schemaname: Name = USER_SCHEMA,
+        tablename: Name = &table.name,
+        indexname: Name = &index.name,
+        tablespace: Name,
+        indexdef: Text = format_index(table, index, Style::Full)?,
+    }),
+    define_relation!(System "pg_sequences" 12048 |catalog, host| for sequence in catalog.get_sequences() => {
+        schemaname: Name = USER_SCHEMA,
+        sequencename: Name = &sequence.name,
+        sequenceowner: Name = host.get_user_name(),
+        data_type: Regtype = sequence.data_type.get_oid(),
+        start_value: Int8 = sequence.start,
+        min_value: Int8 = sequence.minimum,
+        max_value: Int8 = sequence.maximum,
+        increment_by: Int8 = sequence.increment,
+        cycle: Bool = sequence.is_cyclic,
+        cache_size: Int8 = sequence.cache_size,
+        last_value: Int8 = get_used_value(sequence, host)?,
+    }),
+];

@@ -1,0 +1,174 @@
+//! `pg_type` and `pg_enum`.
+
+use celldb_sql_types::{Category, EnumLabel, Type};
+
+use super::database::{C_COLLATION_OID, DEFAULT_COLLATION_OID};
+use super::definition::{define_relation, get_row_oid};
+use super::relations::Class;
+use super::{OWNER_OID, Schema, SystemRelation};
+use crate::catalog::{Catalog, Oid};
+
+const FUNCTION_SUFFIXES: [&str; 4] = ["in", "out", "recv", "send"];
+
+/// The input and output functions of types get the OIDs from here, which PostgreSQL leaves unused.
+const FIRST_FUNCTION_OID: Oid = 8000;
+
+/// A row of `pg_type`.
+pub(super) struct TypeEntry {
+    pub oid: Oid,
+    pub name: String,
+    pub schema: Schema,
+    /// [`Type::Record`] for the row type of a relation.
+    pub data_type: Type,
+    pub relation_oid: Option<Oid>,
+}
+
+pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry> {
+    let enums = catalog.get_enums().map(|user_enum| Type::Enum(user_enum.id));
+    let element_types = Type::BUILT_IN.iter().copied().chain(enums);
+    let data_types =
+        element_types.flat_map(|element| [element].into_iter().chain(element.get_array_type()));
+    let row_types = catalog.get_relations().filter_map(|relation| {
+        let oid = Class::User(relation).get_row_type_oid()?;
+        let (name, relation_oid) = (relation.get_name().to_owned(), Some(relation.get_id()));
+        Some(TypeEntry { oid, name, schema: Schema::User, data_type: Type::Record, relation_oid })
+    });
+    data_types.map(|data_type| describe_type(data_type, catalog)).chain(row_types)
+}
+
+pub(super) fn describe_type(data_type: Type, catalog: &Catalog) -> TypeEntry {
+    let element_type = data_type.get_element_type().unwrap_or(data_type);
+    let (name, schema) = match catalog.find_enum(element_type.get_oid()) {
+        Some(definition) => (definition.name.as_str(), Schema::User),
+        None => (element_type.get_name(), Schema::System),
+    };
+    let name = if element_type == data_type { name.to_owned() } else { format!("_{name}") };
+    TypeEntry { oid: data_type.get_oid(), name, schema, data_type, relation_oid: None }
+}
+
+pub(super) fn is_passed_by_value(data_type: Type) -> bool {
+    matches!(data_type.get_size(), 1 | 2 | 4 | 8)
+}
+
+pub(super) fn get_alignment(data_type: Type) -> &'static str {
+    match (data_type, data_type.get_size()) {
+        (Type::Array(element), _) if get_alignment(element.get_type()) == "d" => "d",
+        (Type::Name | Type::Uuid | Type::Unknown, _) | (_, 1) => "c",
+        (Type::Interval | Type::Record | Type::AnyArray | Type::AnyCompatibleArray, _) | (_, 8) => {
+            "d"
+        }
+        (_, 2) => "s",
+        _ => "i",
+    }
+}
+
+pub(super) fn get_storage(data_type: Type) -> &'static str {
+    match (data_type, data_type.get_size()) {
+        (Type::Numeric, _) => "m",
+        (_, -1) => "x",
+        _ => "p",
+    }
+}
+
+pub(super) fn get_collation_oid(data_type: Type) -> Oid {
+    match data_type.get_element_type().unwrap_or(data_type) {
+        Type::Name => C_COLLATION_OID,
+        Type::Text | Type::Varchar | Type::Bpchar => DEFAULT_COLLATION_OID,
+        _ => 0,
+    }
+}
+
+/// Returns the OIDs and names of the types' input and output functions, such as `int4in`. Drivers
+/// recognize arrays and enums by them.
+pub(super) fn get_type_functions() -> impl Iterator<Item = (Oid, String)> {
+    let prefixes = Type::BUILT_IN.iter().map(|&data_type| {
+        use Type::*;
+        let name = match data_type {
+            AnyArray => "array",
+            AnyEnum => "enum",
+            _ => data_type.get_name(),
+        };
+        let has_separator = matches!(data_type, Json | Jsonb | Numeric | Uuid | Interval)
+            || matches!(data_type.get_category(), Category::DateTime | Category::Pseudo);
+        format!("{name}{}", if has_separator { "_" } else { "" })
+    });
+    (FIRST_FUNCTION_OID..)
+        .zip(prefixes.flat_map(|prefix| FUNCTION_SUFFIXES.map(|suffix| prefix.clone() + suffix)))
+}
+
+/// Returns the OID of the function of `data_type` with the suffix at `suffix_index`.
+fn get_function_oid(data_type: Type, suffix_index: usize) -> usize {
+    let owner = match data_type {
+        Type::Array(_) => Type::AnyArray,
+        Type::Enum(_) => Type::AnyEnum,
+        _ => data_type,
+    };
+    let type_index =
+        Type::BUILT_IN.iter().position(|&built_in| built_in == owner).unwrap_or_default();
+    FIRST_FUNCTION_OID as usize + type_index * FUNCTION_SUFFIXES.len() + suffix_index
+}
+
+/// Returns each label with the OID of its enum and its 1-based position.
+fn get_labels(catalog: &Catalog) -> impl Iterator<Item = (Oid, (&EnumLabel, u16))> {
+    catalog.get_enums().flat_map(|user_enum| {
+        user_enum
+            .definition
+            .get_labels()
+            .iter()
+            .zip(1..=u16::MAX)
+            .map(|label| (user_enum.id, label))
+    })
+}
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_type" 1247 |catalog, _|
+    for TypeEntry { oid, name, schema, data_type, relation_oid } in get_types(catalog) => {
+        oid: Oid = oid,
+        typname: Name = name,
+        typnamespace: Oid = schema,
+        typowner: Oid = OWNER_OID,
+        typlen: Int2 = data_type.get_size(),
+        typbyval: Bool = is_passed_by_value(data_type),
+        typtype: Char = match data_type.get_category() {
+            _ if relation_oid.is_some() => "c",
+            Category::Enum => "e",
+            Category::Pseudo | Category::Unknown => "p",
+            _ => "b",
+        },
+        typcategory: Char = String::from(match relation_oid {
+            Some(_) => 'C',
+            None => char::from(data_type.get_category() as u8),
+        }),
+        typispreferred: Bool = data_type.is_preferred(),
+        typisdefined: Bool = true,
+        typdelim: Char = ",",
+        typrelid: Oid = relation_oid.unwrap_or(0),
+        typsubscript: Regproc = 0,
+        typelem: Oid = data_type.get_element_type().map_or(0, Type::get_oid),
+        typarray: Oid = data_type.get_array_type().filter(|_| relation_oid.is_none()).map_or(0, Type::get_oid),
+        typinput: Regproc = get_function_oid(data_type, 0),
+        typoutput: Regproc = get_function_oid(data_type, 1),
+        typreceive: Regproc = get_function_oid(data_type, 2),
+        typsend: Regproc = get_function_oid(data_type, 3),
+        typmodin: Regproc = 0,
+        typmodout: Regproc = 0,
+        typanalyze: Regproc = 0,
+        typalign: Char = get_alignment(data_type),
+        typstorage: Char = get_storage(data_type),
+        typnotnull: Bool = false,
+        typbasetype: Oid = 0,
+        typtypmod: Int4 = -1,
+        typndims: Int4 = 0,
+        typcollation: Oid = get_collation_oid(data_type),
+        typdefaultbin: Text,
+        typdefault: Text,
+        typacl: [Text],
+    }),
+    define_relation!(System "pg_enum" 3501 |catalog, _|
+    for (index, (enum_oid, (label, position))) in get_labels(catalog).enumerate() => {
+        oid: Oid = get_row_oid(index),
+        enumtypid: Oid = enum_oid,
+        enumsortorder: Float4 = f32::from(position),
+        enumlabel: Name = &label.text,
+    }),
+];
