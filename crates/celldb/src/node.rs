@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{panic, process};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use celldb_protocol::map::Role;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -43,10 +43,10 @@ pub async fn run(arguments: NodeArgs) -> anyhow::Result<()> {
     tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");
     match role {
         Role::Log => celldb_log_node::run(config, name).await,
+        Role::Compute => celldb_compute::run(config, name).await,
         Role::Gateway => celldb_gateway::run(config, name).await,
         Role::Router => celldb_router::run(config, name).await,
         Role::Control => celldb_control::run(config, name).await,
-        _ => bail!("this build cannot run the role {role}"),
     }
 }
 

@@ -1,0 +1,102 @@
+//! The groups that this node serves, and their open databases.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use celldb_engine::{Database, Engine};
+use celldb_protocol::session::ServedGroup;
+use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId};
+use celldb_session::DatabaseDirectory;
+use rustc_hash::FxHashMap;
+
+use crate::group_log::{DatabaseLogHandle, GroupLog};
+use crate::log_client::LogClient;
+
+struct OpenGroup {
+    log: Rc<GroupLog>,
+    /// A database is opened by its first request, so a takeover costs nothing per database.
+    databases: FxHashMap<DatabaseId, Database>,
+}
+
+pub(crate) struct Directory {
+    engine: Engine,
+    client: Rc<LogClient>,
+    groups: RefCell<FxHashMap<GroupId, OpenGroup>>,
+}
+
+impl Directory {
+    pub fn new(engine: Engine, client: Rc<LogClient>) -> Self {
+        Self { engine, client, groups: RefCell::default() }
+    }
+
+    pub fn add_group(&self, group: GroupId, epoch: Epoch) {
+        let log = Rc::new(GroupLog::new(self.client.clone(), group, epoch));
+        self.groups.borrow_mut().insert(group, OpenGroup { log, databases: FxHashMap::default() });
+    }
+
+    /// Fails everything that waits for the group, and discards its cached state.
+    pub fn remove_group(&self, group: GroupId) {
+        let Some(open_group) = self.groups.borrow_mut().remove(&group) else { return };
+        open_group.log.fail_waiters();
+        self.client.cancel_fetches(group);
+        open_group.databases.values().for_each(Database::close);
+    }
+
+    pub fn find_log(&self, group: GroupId) -> Option<Rc<GroupLog>> {
+        self.groups.borrow().get(&group).map(|open_group| open_group.log.clone())
+    }
+
+    pub fn release_waiters(&self) {
+        let groups = self.groups.borrow();
+        for (group, writer) in self.client.borrow_owner().list_writers() {
+            if let Some(open_group) = groups.get(&group) {
+                open_group.log.release_waiters(writer);
+            }
+        }
+    }
+
+    pub fn close_deleted_databases(&self, map: &CellMap) {
+        let mut deleted_databases = Vec::new();
+        for open_group in self.groups.borrow_mut().values_mut() {
+            deleted_databases
+                .extend(open_group.databases.extract_if(|database, _| is_deleted(map, *database)));
+        }
+        deleted_databases.iter().for_each(|(_, database)| database.close());
+    }
+}
+
+impl DatabaseDirectory for Directory {
+    fn list_served_groups(&self) -> Vec<ServedGroup> {
+        let describe = |(group, OpenGroup { log, .. }): (&GroupId, &OpenGroup)| ServedGroup {
+            group: *group,
+            epoch: log.get_epoch(),
+            committed_lsn: log.get_committed_lsn(),
+        };
+        self.groups.borrow().iter().map(describe).collect()
+    }
+
+    fn open_database(
+        &self,
+        group: GroupId,
+        epoch: Epoch,
+        database: DatabaseId,
+    ) -> Option<Database> {
+        let mut groups = self.groups.borrow_mut();
+        let OpenGroup { log, databases } = groups.get_mut(&group)?;
+        if log.get_epoch() != epoch || is_deleted(&self.client.get_map(), database) {
+            return None;
+        }
+        let open = || {
+            self.engine.open_database(
+                database,
+                Rc::new(DatabaseLogHandle { group_log: log.clone(), database }),
+            )
+        };
+        Some(databases.entry(database).or_insert_with(open).clone())
+    }
+}
+
+/// A database that is newer than `map` is not deleted: its gateway has a newer copy of the map.
+fn is_deleted(map: &CellMap, database: DatabaseId) -> bool {
+    database <= map.last_database_id && !map.databases.contains_key(&database)
+}

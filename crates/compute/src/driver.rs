@@ -1,0 +1,128 @@
+//! The task that connects the [`Owner`](celldb_replication::Owner) to sockets and timers.
+
+use std::rc::Rc;
+
+use anyhow::Context;
+use celldb_protocol::heartbeat::Heartbeat;
+use celldb_protocol::log::LogMessage;
+use celldb_protocol::transfer::TransferMessage;
+use celldb_replication::{Message, OwnerEvent, TICK_INTERVAL};
+use celldb_session::SessionServer;
+use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender};
+use tokio::time::MissedTickBehavior;
+
+use crate::directory::Directory;
+use crate::heartbeat::HeartbeatThread;
+use crate::log_client::LogClient;
+
+pub(crate) struct Driver {
+    client: Rc<LogClient>,
+    directory: Rc<Directory>,
+    sessions: Rc<SessionServer>,
+    heartbeats: HeartbeatThread,
+    maps: MapSubscription,
+    log_channel: (Sender<LogMessage>, Receiver<LogMessage>),
+    page_channel: (Sender<TransferMessage>, Receiver<TransferMessage>),
+}
+
+impl Driver {
+    pub fn new(
+        network: &Network,
+        client: Rc<LogClient>,
+        directory: Rc<Directory>,
+        sessions: Rc<SessionServer>,
+        heartbeats: HeartbeatThread,
+        maps: MapSubscription,
+    ) -> Self {
+        let (log_channel, page_channel) =
+            (network.open_channel(Channel::Log), network.open_channel(Channel::Pages));
+        Self { client, directory, sessions, heartbeats, maps, log_channel, page_channel }
+    }
+
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let mut ticker = tokio::time::interval(TICK_INTERVAL);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticker.tick() => self.tick().context("the heartbeat thread has stopped")?,
+                event = self.log_channel.1.recv() => self.handle_event(event, Message::Log),
+                event = self.page_channel.1.recv() => self.handle_event(event, Message::Transfer),
+                () = self.client.wait_for_output() => {}
+                map = self.maps.wait_for_new_map() => {
+                    self.directory.close_deleted_databases(&map);
+                    self.client.borrow_owner().update_map(map);
+                }
+            }
+            while let Some(event) = self.log_channel.1.try_recv() {
+                self.handle_event(event, Message::Log);
+            }
+            while let Some(event) = self.page_channel.1.try_recv() {
+                self.handle_event(event, Message::Transfer);
+            }
+            self.handle_owner_events();
+            self.directory.release_waiters();
+            self.client.borrow_owner().flush(&mut self.client.borrow_outbox());
+            self.send_messages();
+        }
+    }
+
+    fn tick(&mut self) -> Option<()> {
+        let (mut owner, mut outbox) = (self.client.borrow_owner(), self.client.borrow_outbox());
+        for (log_node, heartbeat) in self.heartbeats.take_log_heartbeats()? {
+            owner.handle_message(
+                log_node,
+                Message::Heartbeat(Heartbeat::Log(heartbeat)),
+                &mut outbox,
+            );
+            // A takeover then finds its connections open.
+            self.log_channel.0.connect(log_node);
+            self.page_channel.0.connect(log_node);
+        }
+        owner.set_available(self.heartbeats.is_reachable());
+        owner.tick(&mut outbox);
+        self.heartbeats.publish(owner.build_heartbeat());
+        Some(())
+    }
+
+    /// The protocol repairs lost messages by itself, so a disconnection needs no action.
+    fn handle_event<M>(&self, event: Event<M>, wrap: fn(M) -> Message) {
+        if let Event::Message(sender, message) = event {
+            self.client.borrow_owner().handle_message(
+                sender,
+                wrap(message),
+                &mut self.client.borrow_outbox(),
+            );
+        }
+    }
+
+    fn handle_owner_events(&self) {
+        let events = self.client.borrow_owner().take_events();
+        for event in events {
+            match event {
+                OwnerEvent::Acquired(group, epoch) => {
+                    metrics::counter!("celldb_takeovers_total").increment(1);
+                    self.directory.add_group(group, epoch);
+                    self.heartbeats.publish(self.client.borrow_owner().build_heartbeat());
+                }
+                OwnerEvent::Lost(group) => {
+                    self.directory.remove_group(group);
+                    self.sessions.drop_group(group);
+                }
+                OwnerEvent::Fetched(id, pages) => self.client.complete_fetch(id, pages),
+            }
+        }
+    }
+
+    fn send_messages(&self) {
+        for (recipient, message) in self.client.borrow_outbox().messages.drain(..) {
+            match message {
+                Message::Log(message) => self.log_channel.0.send(recipient, &message),
+                Message::Transfer(message) => self.page_channel.0.send(recipient, &message),
+                Message::Heartbeat(_) | Message::Map(_) => {
+                    unreachable!("an owner sends only log and transfer messages")
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! One epoch of one group, as the engine sees it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use celldb_engine::{DatabaseLog, LogError};
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, PageNumber, Round};
+use celldb_replication::{Capacity, Writer};
+use tokio::sync::oneshot;
+
+use crate::log_client::LogClient;
+
+/// A task at the output gate. Dropping `sender` tells it that the epoch has ended.
+struct Waiter {
+    lsn: Lsn,
+    round: Round,
+    sender: oneshot::Sender<()>,
+}
+
+pub(crate) struct GroupLog {
+    client: Rc<LogClient>,
+    group: GroupId,
+    epoch: Epoch,
+    /// The last known commit LSN, which stays valid after the epoch has ended.
+    committed_lsn: Cell<Lsn>,
+    waiters: RefCell<Vec<Waiter>>,
+}
+
+impl GroupLog {
+    pub fn new(client: Rc<LogClient>, group: GroupId, epoch: Epoch) -> Self {
+        Self { client, group, epoch, committed_lsn: Cell::default(), waiters: RefCell::default() }
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn get_committed_lsn(&self) -> Lsn {
+        self.committed_lsn.get()
+    }
+
+    /// Wakes the tasks whose conditions `writer` now meets.
+    pub fn release_waiters(&self, writer: &Writer) {
+        self.committed_lsn.set(writer.get_commit_lsn());
+        for waiter in self
+            .waiters
+            .borrow_mut()
+            .extract_if(.., |waiter| writer.has_confirmed(waiter.lsn, waiter.round))
+        {
+            waiter.sender.send(()).ok();
+        }
+    }
+
+    pub fn fail_waiters(&self) {
+        self.waiters.take();
+    }
+
+    pub fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        self.client.wake_driver();
+        self.use_writer(|writer| writer.append(payload))
+    }
+
+    pub async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {
+        let (is_confirmed, needs_flush) = self.use_writer(|writer| {
+            writer.request_round(round);
+            (writer.has_confirmed(lsn, round), writer.needs_flush())
+        })?;
+        if is_confirmed {
+            return Ok(());
+        }
+        if needs_flush {
+            self.client.wake_driver();
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.borrow_mut().push(Waiter { lsn, round, sender });
+        receiver.await.map_err(|_| LogError::Fenced)
+    }
+
+    /// Runs `action` on the writer of this epoch, never on a later one of the same group.
+    fn use_writer<T>(&self, action: impl FnOnce(&mut Writer) -> T) -> Result<T, LogError> {
+        let mut owner = self.client.borrow_owner();
+        owner
+            .get_writer(self.group)
+            .filter(|writer| writer.get_epoch() == self.epoch)
+            .map(action)
+            .ok_or(LogError::Fenced)
+    }
+}
+
+/// One database's share of a [`GroupLog`].
+pub(crate) struct DatabaseLogHandle {
+    pub group_log: Rc<GroupLog>,
+    pub database: DatabaseId,
+}
+
+#[async_trait(?Send)]
+impl DatabaseLog for DatabaseLogHandle {
+    /// After the epoch has ended the value does not matter, because no append succeeds.
+    fn get_next_lsn(&self) -> Lsn {
+        self.group_log.use_writer(|writer| writer.get_next_lsn()).unwrap_or_default()
+    }
+
+    fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        self.group_log.append(payload)
+    }
+
+    fn get_committed_lsn(&self) -> Lsn {
+        self.group_log.get_committed_lsn()
+    }
+
+    async fn wait_for_capacity(&self) -> Result<(), LogError> {
+        loop {
+            let (capacity, commit_lsn) = self
+                .group_log
+                .use_writer(|writer| (writer.get_capacity(), writer.get_commit_lsn()))?;
+            match capacity {
+                Capacity::Available => return Ok(()),
+                Capacity::DiskFull => return Err(LogError::DiskFull),
+                Capacity::Exhausted => {
+                    self.group_log.wait_for_quorum(commit_lsn.next(), Round(0)).await?
+                }
+            }
+        }
+    }
+
+    async fn fetch_pages(
+        &self,
+        pages: Vec<PageNumber>,
+        min_lsn: Lsn,
+    ) -> Result<FetchedPages, LogError> {
+        let GroupLog { client, group, .. } = &*self.group_log;
+        self.group_log.wait_for_quorum(min_lsn, Round(0)).await?;
+        self.group_log.use_writer(|_| ())?;
+        client.fetch_pages(*group, self.database, pages, min_lsn).await
+    }
+
+    /// After the epoch has ended the value does not matter, because no wait succeeds.
+    fn get_round(&self) -> Round {
+        self.group_log.use_writer(|writer| writer.get_next_round()).unwrap_or_default()
+    }
+
+    async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {
+        self.group_log.wait_for_quorum(lsn, round).await
+    }
+}

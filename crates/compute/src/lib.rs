@@ -1,0 +1,68 @@
+//! A compute node: it owns placement groups and runs the SQL of their databases.
+//!
+//! The node keeps nothing on disk but temporary files (I8). This crate connects the replication
+//! state machines to sockets and timers, and presents each served group to the engine as a log.
+
+mod deletion;
+mod directory;
+mod driver;
+mod group_log;
+mod handoff;
+mod heartbeat;
+mod log_client;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Context;
+use celldb_config::RegionConfig;
+use celldb_engine::{Engine, EngineOptions};
+use celldb_protocol::BootId;
+use celldb_replication::{Owner, count_ticks};
+use celldb_session::SessionServer;
+use celldb_transport::{MapSubscription, Network};
+
+use crate::directory::Directory;
+use crate::driver::Driver;
+use crate::heartbeat::HeartbeatThread;
+use crate::log_client::LogClient;
+
+/// Runs the compute node named `node_name` on the current `LocalSet`. It returns only an error.
+pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
+    let (cell, node) = config.get_node(node_name)?;
+    let settings = &cell.settings;
+    let network = Network::bind(&config, node_name)?;
+    std::fs::create_dir_all(&node.data_dir)
+        .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
+    let engine = Engine::new(EngineOptions {
+        page_cache_bytes: settings.get_compute_cache_bytes() as usize,
+        temporary_directory: node.data_dir.clone(),
+        ..EngineOptions::default()
+    });
+    let heartbeats = HeartbeatThread::start(&network, node.id, settings.get_failure_timeout())?;
+    let mut maps = MapSubscription::start(&network)?;
+    let map = maps.wait_for_new_map().await;
+    tracing::info!(map_version = map.version, "joined the cell");
+
+    let owner = Owner::new(
+        node.id,
+        BootId(rand::random()),
+        count_ticks(settings.get_failure_timeout()),
+        map,
+    );
+    let client = Rc::new(LogClient::new(owner));
+    let directory = Rc::new(Directory::new(engine, client.clone()));
+    let sessions = SessionServer::new(directory.clone(), settings);
+    let driver = Driver::new(
+        &network,
+        client.clone(),
+        directory.clone(),
+        sessions.clone(),
+        heartbeats,
+        maps,
+    );
+    tokio::task::spawn_local(handoff::run_handoffs(node.id, client.clone(), sessions.clone()));
+    tokio::task::spawn_local(deletion::run_deletions(network.clone(), client, directory));
+    tokio::task::spawn_local(async move { sessions.run(&network).await });
+    driver.run().await
+}

@@ -1,0 +1,81 @@
+//! The node's [`Owner`], shared between the driver and the tasks that run SQL.
+
+use std::cell::{RefCell, RefMut};
+use std::sync::Arc;
+
+use celldb_engine::LogError;
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::transfer::FetchId;
+use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, PageNumber};
+use celldb_replication::{Outbox, Owner};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot};
+
+pub(crate) struct LogClient {
+    owner: RefCell<Owner>,
+    outbox: RefCell<Outbox>,
+    fetches: RefCell<FxHashMap<FetchId, (GroupId, oneshot::Sender<FetchedPages>)>>,
+    /// Wakes the driver when a task has left it something to send.
+    output_ready: Notify,
+}
+
+impl LogClient {
+    pub fn new(owner: Owner) -> Self {
+        Self {
+            owner: owner.into(),
+            outbox: RefCell::default(),
+            fetches: RefCell::default(),
+            output_ready: Notify::new(),
+        }
+    }
+
+    pub fn borrow_owner(&self) -> RefMut<'_, Owner> {
+        self.owner.borrow_mut()
+    }
+
+    pub fn borrow_outbox(&self) -> RefMut<'_, Outbox> {
+        self.outbox.borrow_mut()
+    }
+
+    pub fn get_map(&self) -> Arc<CellMap> {
+        self.owner.borrow().get_map().clone()
+    }
+
+    pub fn wake_driver(&self) {
+        self.output_ready.notify_one();
+    }
+
+    pub async fn wait_for_output(&self) {
+        self.output_ready.notified().await;
+    }
+
+    pub async fn fetch_pages(
+        &self,
+        group: GroupId,
+        database: DatabaseId,
+        page_numbers: Vec<PageNumber>,
+        min_lsn: Lsn,
+    ) -> Result<FetchedPages, LogError> {
+        let id = self.borrow_owner().fetch_pages(
+            group,
+            database,
+            page_numbers,
+            min_lsn,
+            &mut self.borrow_outbox(),
+        );
+        let (sender, receiver) = oneshot::channel();
+        self.fetches.borrow_mut().insert(id.ok_or(LogError::Fenced)?, (group, sender));
+        self.wake_driver();
+        receiver.await.map_err(|_| LogError::Fenced)
+    }
+
+    pub fn complete_fetch(&self, id: FetchId, pages: FetchedPages) {
+        if let Some((_, sender)) = self.fetches.borrow_mut().remove(&id) {
+            sender.send(pages).ok();
+        }
+    }
+
+    pub fn cancel_fetches(&self, group: GroupId) {
+        self.fetches.borrow_mut().retain(|_, (fetch_group, _)| *fetch_group != group);
+    }
+}
