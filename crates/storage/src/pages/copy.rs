@@ -22,6 +22,9 @@ const MAX_OUTSTANDING_REQUEST_COUNT: usize = 8;
 pub struct PageCopy {
     pub progress: CopyProgress,
     source: NodeId,
+    list_source: NodeId,
+    /// Timeouts since the last reply.
+    timeout_count: usize,
     /// `None` until the first request is sent to `source`.
     deadline_tick: Option<u64>,
     /// The LSN of the list of databases, once it has arrived.
@@ -32,6 +35,19 @@ pub struct PageCopy {
 }
 
 impl PageCopy {
+    fn new(source: NodeId) -> PageCopy {
+        PageCopy {
+            progress: CopyProgress::default(),
+            source,
+            list_source: source,
+            timeout_count: 0,
+            deadline_tick: None,
+            target_lsn: None,
+            unrequested_ranges: VecDeque::new(),
+            outstanding_requests: Vec::new(),
+        }
+    }
+
     fn cut_request(&mut self, max_page_count: u32) -> Option<RangeRequest> {
         let range = self.unrequested_ranges.front_mut()?;
         let page_count = range.page_count.min(max_page_count).min(MAX_RANGE_PAGE_COUNT);
@@ -48,14 +64,7 @@ impl GroupPages {
     pub fn start_copy(&mut self, source: NodeId) {
         self.partial_payloads.clear();
         self.repairs.clear();
-        self.copy.get_or_insert_with(|| PageCopy {
-            progress: CopyProgress::default(),
-            source,
-            deadline_tick: None,
-            target_lsn: None,
-            unrequested_ranges: VecDeque::new(),
-            outstanding_requests: Vec::new(),
-        });
+        self.copy.get_or_insert_with(|| PageCopy::new(source));
     }
 
     /// Sends requests, and subtracts the newly requested pages from `page_budget`.
@@ -66,11 +75,12 @@ impl GroupPages {
         if !is_waiting {
             copy.deadline_tick = Some(deadline_tick);
         } else if copy.deadline_tick.is_none_or(|deadline_tick| deadline_tick <= context.tick) {
-            if copy.deadline_tick.replace(deadline_tick).is_some() {
-                copy.source = self.find_next_peer(Some(copy.source)).unwrap_or(copy.source);
+            if copy.deadline_tick.is_some() {
+                self.switch_source(&mut copy);
             }
+            copy.deadline_tick = Some(deadline_tick);
             if copy.target_lsn.is_none() {
-                let min_lsn = self.get_min_copy_lsn();
+                let min_lsn = self.state.applied_lsn.next();
                 self.send_message(context, copy.source, PageBody::ListDatabases { min_lsn });
             }
             for request in &copy.outstanding_requests {
@@ -87,8 +97,8 @@ impl GroupPages {
         self.copy = Some(copy);
     }
 
-    pub fn handle_databases(&mut self, lsn: Lsn, databases: &[DatabaseListing]) {
-        let min_lsn = self.get_min_copy_lsn();
+    pub fn handle_databases(&mut self, from: NodeId, lsn: Lsn, databases: &[DatabaseListing]) {
+        let min_lsn = self.state.applied_lsn.next();
         let Some(mut copy) = self.copy.take_if(|copy| copy.target_lsn.is_none() && lsn >= min_lsn)
         else {
             return;
@@ -112,7 +122,9 @@ impl GroupPages {
             }
         }
         deleted_databases.into_iter().for_each(|database| self.remove_database(database));
-        copy.target_lsn = Some(lsn);
+        (copy.target_lsn, copy.list_source, copy.timeout_count) = (Some(lsn), from, 0);
+        // The layout is now that of `lsn`, even if the copy starts over from an older list.
+        self.state.complete_lsn = self.state.complete_lsn.max(lsn);
         self.copy = Some(copy);
         self.finish_copy_if_complete();
     }
@@ -140,14 +152,21 @@ impl GroupPages {
         // The peer omits the pages that it has truncated since the list's LSN.
         self.state.complete_lsn = self.state.complete_lsn.max(lsn);
         copy.outstanding_requests.remove(index);
+        copy.timeout_count = 0;
         copy.progress.copied_page_count += u64::from(request.page_count);
         copy.deadline_tick = Some(context.tick + context.options.peer_timeout_ticks);
         self.finish_copy_if_complete();
         Ok(())
     }
 
-    fn get_min_copy_lsn(&self) -> Lsn {
-        self.state.applied_lsn.next().max(self.state.complete_lsn)
+    /// If no peer can supply some page at the list's LSN, starts over with the next peer's list.
+    /// The only intact copy may be on a former member, whose pages no longer advance.
+    fn switch_source(&self, copy: &mut PageCopy) {
+        copy.timeout_count += 1;
+        if copy.target_lsn.is_some() && copy.timeout_count > self.peers.len() {
+            *copy = PageCopy::new(copy.list_source);
+        }
+        copy.source = self.find_next_peer(Some(copy.source)).unwrap_or(copy.source);
     }
 
     fn finish_copy_if_complete(&mut self) {
