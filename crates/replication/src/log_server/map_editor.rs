@@ -39,7 +39,14 @@ impl MapEditor {
         let stored_map = pages.decode_map()?;
         let stored_version = stored_map.as_ref().map_or(0, |map| map.version);
         let map = stored_map.map_or_else(|| initial_map.clone(), Arc::new);
-        Ok(Self { pages, stored_version, map, replies: Vec::new(), batch: None })
+        // The previous owner may have stopped before it published its last change.
+        let batch = (stored_version > 0).then(|| Batch {
+            lsn: Lsn::ZERO,
+            round: Round(0),
+            map: map.clone(),
+            replies: Vec::new(),
+        });
+        Ok(Self { pages, stored_version, map, replies: Vec::new(), batch })
     }
 
     pub fn get_uncommitted_map(&self) -> &Arc<CellMap> {

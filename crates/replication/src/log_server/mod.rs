@@ -7,6 +7,7 @@ mod backfill;
 mod disk_clock;
 mod environment;
 mod hosted_group;
+mod inventory;
 mod map_editor;
 mod map_follower;
 mod map_owner;
@@ -34,12 +35,13 @@ use self::disk_clock::DISK_CLOCK_KEY;
 use self::environment::Environment;
 pub use self::environment::LogServerOptions;
 use self::hosted_group::HostedGroup;
+use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
 use self::map_follower::MapFollower;
 use self::map_owner::MapOwner;
 use self::witness::OwnerWitness;
 use crate::replica::decode_metadata;
 use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
-use crate::{Message, Replica, ReplicaMetadata};
+use crate::{Message, Replica, ReplicaLog, ReplicaMetadata};
 
 /// A failure after which the node must stop.
 #[derive(Debug, thiserror::Error)]
@@ -103,7 +105,7 @@ impl LogServer {
             .store
             .list_groups()
             .into_iter()
-            .filter(|group| *group != DISK_CLOCK_KEY)
+            .filter(|group| ![DISK_CLOCK_KEY, INVENTORY_KEY].contains(group))
         {
             match server.environment.store.get_metadata(group) {
                 Some(bytes) => {
@@ -117,6 +119,9 @@ impl LogServer {
                 }
                 None => server.environment.store.remove_group(group),
             }
+        }
+        if report.is_damaged {
+            set_inventory_complete(false, &mut server.environment.store);
         }
         server.update_placement(GroupId::MAP, &initial_map, &initial_map.groups[&GroupId::MAP]);
         Ok(server)
@@ -285,6 +290,7 @@ impl LogServer {
                 self.groups
                     .values_mut()
                     .for_each(|group| group.replica.mark_incomplete(&mut environment.store));
+                set_inventory_complete(self.map.is_some(), &mut environment.store);
             }
             _ => {}
         }
@@ -334,25 +340,25 @@ impl LogServer {
                 self.update_placement(*group, &map, placement);
             }
         }
-        self.map = Some(map);
+        if self.map.replace(map).is_none() {
+            set_inventory_complete(true, &mut self.environment.store);
+        }
         self.is_heartbeat_due = true;
     }
 
-    /// A member that finds no replica on its disk at a restart has lost it, and has to recover.
+    /// A member that finds no replica on its disk at a restart may have lost it, and has to recover.
     fn update_placement(&mut self, group: GroupId, map: &CellMap, placement: &GroupPlacement) {
         let LogServerOptions { node, boot, .. } = self.environment.options;
         if placement.list_participants().any(|member| member.node == node)
             && !self.groups.contains_key(&group)
         {
             let replica = match self.map {
-                None => Replica::open(
-                    node,
-                    boot,
-                    group,
-                    ReplicaMetadata::default(),
-                    Lsn::ZERO,
-                    Vec::new(),
-                ),
+                None => {
+                    let is_complete = is_inventory_complete(&self.environment.store);
+                    let metadata = ReplicaMetadata { is_complete, ..ReplicaMetadata::default() };
+                    ReplicaLog::put_metadata(&mut self.environment.store, group, &metadata);
+                    Replica::open(node, boot, group, metadata, Lsn::ZERO, Vec::new())
+                }
                 Some(_) => Replica::create(node, boot, group),
             };
             self.groups.insert(group, HostedGroup::new(group, replica));

@@ -94,7 +94,7 @@ impl RepairCoordinator {
         }
     }
 
-    /// Seals the old members of a closed group and commits a marker on its target members.
+    /// Seals the old members of a closed group and stores a marker on its target members.
     /// Returns the change that completes the repair once that is done.
     fn drive_writer(
         &mut self,
@@ -108,7 +108,7 @@ impl RepairCoordinator {
             let Some(fencing_epoch) = writer.get_fencing_epoch() else {
                 writer.tick(outbox);
                 return writer
-                    .is_serving()
+                    .has_copied_log()
                     .then_some(MapChange::FinishRepair { group, generation });
             };
             self.last_counter = self.last_counter.max(fencing_epoch.counter);

@@ -226,7 +226,9 @@ impl Owner {
     fn accept_handoff(&mut self, group: GroupId, epoch: Epoch, outbox: &mut Outbox) {
         let is_current = self.eligible_groups.contains(&group) && {
             let placement = &self.map.groups[&group];
-            placement.generation == epoch.generation && self.find_highest_epoch(group) <= epoch
+            placement.generation == epoch.generation
+                && placement.target.is_none()
+                && self.find_highest_epoch(group) <= epoch
         };
         if is_current && self.can_start_writer(group) {
             self.highest_epochs.insert(group, epoch);

@@ -3,7 +3,7 @@
 //! A writer collects promises, adopts the highest log among them, and commits a marker record in
 //! its own epoch. From then on it serves: it appends records and confirms its epoch in numbered
 //! rounds, until a replica reports a higher epoch. A repair is the same sequence with promises
-//! from the old replica set and the marker on the new one.
+//! from the old replica set and the marker on the new one, except that it commits nothing.
 
 mod election;
 mod follower;
@@ -47,6 +47,7 @@ pub struct Writer {
     epoch: Epoch,
     /// The higher epoch that ended this one.
     fenced_by: Option<Epoch>,
+    is_repair: bool,
     /// Present until a quorum has promised.
     election: Option<Election>,
     followers: Vec<Follower>,
@@ -90,6 +91,7 @@ impl Writer {
             group,
             epoch,
             fenced_by: None,
+            is_repair: placement.target.is_some(),
             election: Some(Election::new(&placement.members, promise_count)),
             followers: members.iter().copied().map(Follower::new).collect(),
             incarnations: Incarnations::default(),
@@ -122,6 +124,11 @@ impl Writer {
         self.fenced_by.is_none()
             && self.election.is_none()
             && self.get_commit_lsn() >= self.marker_lsn
+    }
+
+    /// Returns whether this repair has stored the log on a write quorum of the target members.
+    pub fn has_copied_log(&self) -> bool {
+        self.election.is_none() && self.find_durable_lsn() >= self.marker_lsn
     }
 
     pub fn get_marker_lsn(&self) -> Lsn {
@@ -432,12 +439,19 @@ impl Writer {
 
     /// Adopted records commit only together with the marker: a quorum of copies in an older epoch
     /// can still be outranked by a shorter log with a newer one.
+    ///
+    /// A repair commits nothing. Another attempt may collect promises from old members that have not
+    /// seen this one's marker, and replace it. The first owner of the next generation decides.
     fn advance_commit(&mut self) {
-        let durable_lsns = self.followers.iter().filter_map(|follower| follower.durable_lsn);
-        let lsn = find_quorum_value(durable_lsns, self.get_quorum());
-        if lsn >= self.marker_lsn {
+        let lsn = self.find_durable_lsn();
+        if lsn >= self.marker_lsn && !self.is_repair {
             self.tail.commit(lsn);
         }
+    }
+
+    fn find_durable_lsn(&self) -> Lsn {
+        let durable_lsns = self.followers.iter().filter_map(|follower| follower.durable_lsn);
+        find_quorum_value(durable_lsns, self.get_quorum())
     }
 
     /// A prefix may be removed once its pages are durable in every zone or on a write quorum (I1).
