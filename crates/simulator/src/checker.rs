@@ -45,18 +45,20 @@ impl LogChecker {
         epoch: Epoch,
         commit_lsn: Lsn,
     ) -> Result<(), Violation> {
-        let Some(proposed) = self.proposed_records.get_mut(&epoch) else { return Ok(()) };
-        while let Some(entry) = proposed.first_entry().filter(|entry| *entry.key() <= commit_lsn) {
+        while let Some(proposed) = self.proposed_records.get_mut(&epoch)
+            && let Some(entry) = proposed.first_entry().filter(|entry| *entry.key() <= commit_lsn)
+        {
             let (lsn, checksum) = entry.remove_entry();
-            if *self.committed_records.entry(lsn).or_insert(checksum) != checksum {
+            if !self.commit_record(lsn, checksum) {
                 return Err(Violation::ConflictingCommit { group, epoch, lsn });
             }
         }
         Ok(())
     }
 
-    pub fn get_committed_records(&self) -> &BTreeMap<Lsn, u64> {
-        &self.committed_records
+    /// Returns false if another record is committed at `lsn`.
+    pub fn commit_record(&mut self, lsn: Lsn, checksum: u64) -> bool {
+        *self.committed_records.entry(lsn).or_insert(checksum) == checksum
     }
 }
 
@@ -92,10 +94,9 @@ impl Checker {
                 self.logs.entry(*group).or_default().observe_append(*group, append)?;
             }
             Message::Transfer(TransferMessage::Records { group, records, .. }) => {
-                let committed = self.logs.entry(*group).or_default().get_committed_records();
-                let mut records = records.iter();
+                let log = self.logs.entry(*group).or_default();
                 if let Some(record) =
-                    records.find(|it| committed.get(&it.lsn) != Some(&it.checksum))
+                    records.iter().find(|it| !log.commit_record(it.lsn, it.checksum))
                 {
                     return Err(Violation::WrongBackfill {
                         node: sender,

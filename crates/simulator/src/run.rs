@@ -20,6 +20,7 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
     // A new cell needs all of its log nodes once, to learn that their disks are rightly empty.
     cell.wait_for_recovery(&cell.list_nodes())?;
+    cell.run_for(SECOND / 5)?;
     cell.set_network_conditions(conditions);
     let mut schedule = FaultSchedule::new(&cell, &budget, SmallRng::from_rng(&mut random));
     let duration = [2, 3, 3, 4, 6, 12][random.random_range(0..6)] * SECOND;
