@@ -1,0 +1,97 @@
+//! DDL and large transactions.
+
+use crate::harness::{BEGIN_READ_COMMITTED, run_test};
+
+const CREDIT: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
+const ADD_COLUMN: &str = "ALTER TABLE accounts ADD COLUMN tier int NOT NULL DEFAULT 5";
+
+#[test]
+fn ddl_queues_between_writers_and_blocks_no_reader() {
+    run_test(|fixture| {
+        let [early, migration] = fixture.begin("BEGIN");
+        let [late] = fixture.begin("BEGIN; SELECT balance FROM accounts WHERE id = 3");
+        early.run_all(CREDIT);
+        let ddl = migration.start_blocked(ADD_COLUMN);
+        let insert = late.start_blocked("INSERT INTO accounts (id, balance) VALUES (4, 4)");
+        early.run_all(&format!("{CREDIT}; COMMIT"));
+        assert_eq!(ddl.finish(), "ALTER TABLE");
+        assert_eq!(fixture.run("SELECT * FROM accounts WHERE id = 1"), "1|120");
+        migration.run_all("COMMIT");
+        assert_eq!(insert.finish(), "INSERT 0 1");
+        late.run_all("COMMIT");
+        assert_eq!(fixture.run("SELECT * FROM accounts WHERE id = 4"), "4|4|5");
+    });
+}
+
+#[test]
+fn waiting_writer_obeys_new_constraint() {
+    run_test(|fixture| {
+        let [migration] = fixture.begin("BEGIN; ALTER TABLE accounts ADD CHECK (balance <= 100)");
+        let credit = fixture.connect().start_blocked(CREDIT);
+        migration.run_all("COMMIT");
+        assert_eq!(credit.finish(), "23514");
+    });
+}
+
+#[test]
+fn rolls_back_ddl() {
+    run_test(|fixture| {
+        let [client] = fixture.begin(&format!("BEGIN; {CREDIT}; SAVEPOINT; {ADD_COLUMN}"));
+        assert_eq!(client.run("SELECT * FROM accounts WHERE id = 1"), "1|110|5");
+        client.run_all("ROLLBACK TO");
+        assert_eq!(client.run("SELECT * FROM accounts WHERE id = 1"), "1|110");
+        client.run_all("DROP TABLE accounts; ROLLBACK");
+        assert_eq!(fixture.get_balances(), "100, 100, 100");
+    });
+}
+
+#[test]
+fn wait_for_database_lock_times_out() {
+    run_test(|fixture| {
+        let [_writer] = fixture.begin(&format!("BEGIN; {CREDIT}"));
+        assert_eq!(fixture.connect().start_blocked(ADD_COLUMN).finish(), "55P03");
+        assert_eq!(fixture.run(CREDIT), "UPDATE 1");
+    });
+}
+
+#[test]
+fn bulk_load_takes_database_lock() {
+    run_test(|fixture| {
+        let [loader] = fixture
+            .begin("BEGIN; INSERT INTO accounts SELECT n, 1 FROM generate_series(4, 30000) AS n");
+        let credit = fixture.connect().start_blocked(CREDIT);
+        loader.run_all("COMMIT");
+        assert_eq!(credit.finish(), "UPDATE 1");
+        assert_eq!(fixture.engine.get_statistics().replay_count, 0);
+    });
+}
+
+#[test]
+fn concurrent_bulk_loads_do_not_deadlock() {
+    for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
+        run_test(move |fixture| {
+            let [first, second] = fixture.begin(begin);
+            first.run_all("DELETE FROM accounts WHERE id = 1");
+            second.run_all("DELETE FROM accounts WHERE id = 2");
+            first.run_all(
+                "INSERT INTO accounts SELECT n, 1 FROM generate_series(10001, 35000) AS n",
+            );
+            second.run_all(
+                "INSERT INTO accounts SELECT n, 1 FROM generate_series(50001, 75000) AS n; COMMIT",
+            );
+            first.run_all("DELETE FROM accounts WHERE id = 3; COMMIT");
+            assert_eq!(fixture.run("SELECT count(*), sum(balance) FROM accounts"), "50000|50000");
+        });
+    }
+}
+
+#[test]
+fn exclusive_transaction_cannot_conflict() {
+    run_test(|fixture| {
+        let [client] = fixture.begin("BEGIN EXCLUSIVE; SELECT sum(balance) FROM accounts");
+        let credit = fixture.connect().start_blocked(CREDIT);
+        client.run_all("UPDATE accounts SET balance = 0; COMMIT");
+        assert_eq!(credit.finish(), "UPDATE 1");
+        assert_eq!(fixture.get_balances(), "10, 0, 0");
+    });
+}

@@ -1,0 +1,107 @@
+//! The output gate, takeovers, sequences and receipts.
+
+use celldb_engine::{DatabaseLog, Receipt, ReceiptStatus};
+use celldb_protocol::Lsn;
+
+use crate::harness::run_test;
+
+const CREDIT: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
+
+#[test]
+fn commit_releases_row_before_quorum_and_readers_depend_on_it() {
+    run_test(|fixture| {
+        fixture.log.set_commits_paused(true);
+        let [first, second, reader, failed] = [(); 4].map(|()| fixture.connect());
+        let lsn = fixture.log.get_next_lsn();
+        first.run_all("INSERT INTO accounts VALUES (4, 4)");
+        second.run_all("UPDATE accounts SET balance = 5 WHERE id = 4");
+        assert_eq!(reader.run("SELECT balance FROM accounts WHERE id = 4"), "5");
+        assert_eq!(failed.run("INSERT INTO accounts VALUES (4, 0)"), "23505");
+        let visible_lsns =
+            [first, second, reader, failed].map(|client| client.session.get_visible_lsn());
+        assert_eq!(visible_lsns, [lsn, lsn.next(), lsn.next(), lsn.next()]);
+        assert_eq!(fixture.take_over().get_balances(), "100, 100, 100");
+    });
+}
+
+#[test]
+fn fenced_owner_commits_nothing() {
+    run_test(|fixture| {
+        let [client] = fixture.begin(&format!("BEGIN; {CREDIT}"));
+        let lock = fixture.connect().start_blocked("SELECT * FROM accounts FOR UPDATE");
+        let next_owner = fixture.take_over();
+        fixture.database.close();
+        assert_eq!([lock.finish(), client.run("COMMIT")], ["40001", "40001"]);
+        assert_eq!(next_owner.get_balances(), "100, 100, 100");
+    });
+}
+
+#[test]
+fn full_disk_refuses_writes_but_not_reads() {
+    run_test(|fixture| {
+        fixture.log.set_disk_full(true);
+        assert_eq!(fixture.run(CREDIT), "53100");
+        assert_eq!(fixture.get_balances(), "100, 100, 100");
+        assert_eq!(fixture.engine.get_statistics().active_connection_count, 0);
+    });
+}
+
+#[test]
+fn sequence_ignores_rollback_and_never_repeats_after_takeover() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE SEQUENCE counter");
+        let [client] = fixture.begin("BEGIN");
+        assert_eq!(client.run("SELECT nextval('counter')"), "1");
+        assert_eq!(client.session.get_visible_lsn(), fixture.log.get_committed_lsn());
+        client.run_all("ROLLBACK");
+        let append_count = fixture.log.get_statistics().append_count;
+        assert_eq!(fixture.run("SELECT max(nextval('counter')) FROM generate_series(2, 32)"), "32");
+        assert_eq!(fixture.log.get_statistics().append_count, append_count);
+        assert_eq!(fixture.run("SELECT nextval('counter')"), "33");
+        assert_eq!(fixture.take_over().run("SELECT nextval('counter')"), "97");
+    });
+}
+
+#[test]
+fn sequence_observes_bounds_and_direction() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE SEQUENCE cyclic INCREMENT -2 MINVALUE 1 MAXVALUE 6 CYCLE;
+             CREATE SEQUENCE bounded START 9223372036854775806",
+        );
+        assert_eq!(
+            fixture.run("SELECT nextval('cyclic') FROM generate_series(1, 5)"),
+            "6, 4, 2, 6, 4"
+        );
+        assert_eq!(fixture.run("SELECT nextval('bounded')"), "9223372036854775806");
+        let fixture = fixture.take_over();
+        assert_eq!(fixture.run("SELECT nextval('bounded')"), "2200H");
+        assert_eq!(fixture.run("SELECT setval('bounded', 5, false)"), "5");
+        assert_eq!(fixture.take_over().run("SELECT nextval('bounded')"), "5");
+    });
+}
+
+#[test]
+fn receipt_commits_atomically_with_its_transaction() {
+    run_test(|fixture| {
+        let client = fixture.connect();
+        for sequence in [1, 2] {
+            client.run_all(&format!("BEGIN; {CREDIT}"));
+            assert_eq!(
+                fixture.run("UPDATE accounts SET balance = balance + 1 WHERE id = 2"),
+                "UPDATE 1"
+            );
+            fixture.log.set_commits_paused(sequence == 2);
+            client
+                .commit_with_receipt(&Receipt { session: 7, sequence, result: "result".into() })
+                .unwrap();
+        }
+        let fixture = fixture.take_over();
+        let find_receipt =
+            |session, sequence| fixture.database.find_receipt(session, sequence, Lsn::ZERO);
+        assert_eq!(fixture.get_balances(), "110, 102, 100");
+        assert_eq!(find_receipt(7, 1), Ok(ReceiptStatus::Committed("result".into())));
+        assert_eq!(find_receipt(7, 2), Ok(ReceiptStatus::NotCommitted));
+        assert_eq!(find_receipt(8, 1), Ok(ReceiptStatus::NotCommitted));
+    });
+}

@@ -1,0 +1,10 @@
+//! Tests of transactions through the public interface, on virtual time.
+
+mod harness;
+
+mod database_lock;
+mod durability;
+mod random_histories;
+mod read_committed;
+mod row_locks;
+mod serializable;

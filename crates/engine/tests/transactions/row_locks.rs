@@ -1,0 +1,249 @@
+//! Row, key and advisory locks.
+
+use std::time::Duration;
+
+use crate::harness::{BEGIN_READ_COMMITTED, Fixture, run_test};
+
+const CREDIT: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
+const DEBIT: &str = "UPDATE accounts SET balance = balance - 60 WHERE id = 1";
+const LOCK_FIRST: &str = "SELECT balance FROM accounts WHERE id = 1 FOR UPDATE";
+const LOCK_SECOND: &str = "SELECT balance FROM accounts WHERE id = 2 FOR UPDATE";
+const READ_FIRST: &str = "SELECT balance FROM accounts WHERE id = 1";
+
+fn run_at_both_levels(test: fn(Fixture, &str)) {
+    for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
+        run_test(move |fixture| test(fixture, begin));
+    }
+}
+
+#[test]
+fn queues_lockers_in_order_and_shows_each_the_newest_row() {
+    run_at_both_levels(|fixture, begin| {
+        let [first, second, third] = fixture.begin(begin);
+        third.run_all("INSERT INTO accounts VALUES (4, 4)");
+        assert_eq!(first.run(LOCK_FIRST), "100");
+        let (second_lock, third_lock) =
+            (second.start_blocked(LOCK_FIRST), third.start_blocked(LOCK_FIRST));
+        first.run_all("UPDATE accounts SET balance = 50 WHERE id = 1; COMMIT");
+        assert_eq!(second_lock.finish(), "50");
+        assert!(third_lock.is_blocked());
+        second.run_all("UPDATE accounts SET balance = 20 WHERE id = 1; COMMIT");
+        assert_eq!(third_lock.finish(), "20");
+        third.run_all("COMMIT");
+        assert_eq!(fixture.get_balances(), "20, 100, 100, 4");
+    });
+}
+
+#[test]
+fn queues_debits_so_that_the_second_fails_its_check() {
+    run_at_both_levels(|fixture, begin| {
+        let [first, second] = fixture.begin(begin);
+        first.run_all(DEBIT);
+        let debit = second.start_blocked(DEBIT);
+        first.run_all("COMMIT");
+        assert_eq!(debit.finish(), "23514");
+    });
+}
+
+#[test]
+fn blind_credits_do_not_exclude_each_other() {
+    run_test(|fixture| {
+        let clients = fixture.begin::<8>("BEGIN");
+        clients.iter().for_each(|client| assert_eq!(client.run(CREDIT), "UPDATE 1"));
+        clients.iter().rev().for_each(|client| client.run_all("COMMIT"));
+        assert_eq!(fixture.get_balances(), "180, 100, 100");
+    });
+}
+
+#[test]
+fn locker_waits_for_blind_credits_and_precedes_later_ones() {
+    run_test(|fixture| {
+        let [early, locker, late] = fixture.begin("BEGIN");
+        early.run_all(CREDIT);
+        let lock = locker.start_blocked(LOCK_FIRST);
+        let credit = late.start_blocked(CREDIT);
+        early.run_all("COMMIT");
+        assert_eq!(lock.finish(), "110");
+        locker.run_all("UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT");
+        assert_eq!(credit.finish(), "UPDATE 1");
+        late.run_all("COMMIT");
+        assert_eq!(fixture.get_balances(), "10, 100, 100");
+    });
+}
+
+#[test]
+fn reading_after_blind_credit_makes_other_credits_wait() {
+    run_test(|fixture| {
+        let [reader, second_reader, committer] = fixture.begin(&format!("BEGIN; {CREDIT}"));
+        assert_eq!(reader.run(READ_FIRST), "110");
+        let read = second_reader.start_blocked(READ_FIRST);
+        let commit = committer.start_blocked("COMMIT");
+        reader.run_all("COMMIT");
+        assert_eq!(read.finish(), "120");
+        second_reader.run_all("COMMIT");
+        assert_eq!(commit.finish(), "COMMIT");
+        assert_eq!(fixture.get_balances(), "130, 100, 100");
+    });
+}
+
+#[test]
+fn supports_nowait_and_lock_timeout() {
+    run_at_both_levels(|fixture, begin| {
+        let [holder] = fixture.begin(begin);
+        holder.run_all(CREDIT);
+        assert_eq!(fixture.run(&format!("{LOCK_FIRST} NOWAIT")), "55P03");
+        let client = fixture.connect();
+        client.settings.lock_timeout.set(Some(Duration::from_secs(3)));
+        assert_eq!(client.start_blocked(LOCK_FIRST).finish(), "55P03");
+        assert_eq!(client.run("SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE"), "1");
+    });
+}
+
+#[test]
+fn skips_locked_rows_also_in_replay() {
+    run_at_both_levels(|fixture, begin| {
+        let take_job = "DELETE FROM accounts WHERE id =
+            (SELECT id FROM accounts ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id";
+        let workers = fixture.begin::<4>(begin);
+        assert_eq!(workers.each_ref().map(|worker| worker.run(take_job)), ["1", "2", "3", ""]);
+        workers[0].run_all("ROLLBACK");
+        workers[1..].iter().for_each(|worker| worker.run_all("COMMIT"));
+        assert_eq!(fixture.run("SELECT id FROM accounts"), "1");
+    });
+}
+
+#[test]
+fn detects_deadlock() {
+    run_at_both_levels(|fixture, begin| {
+        let [first, second] = fixture.begin(begin);
+        first.run_all(LOCK_FIRST);
+        second.run_all(LOCK_SECOND);
+        let (victim, survivor) =
+            (first.start_blocked(LOCK_SECOND), second.start_blocked(LOCK_FIRST));
+        assert_eq!(victim.finish(), "40P01");
+        first.run_all("ROLLBACK");
+        assert_eq!(survivor.finish(), "100");
+    });
+}
+
+#[test]
+fn reorders_queue_instead_of_reporting_deadlock() {
+    run_at_both_levels(|fixture, begin| {
+        let share_first = "SELECT balance FROM accounts WHERE id = 1 FOR SHARE";
+        let [first, second, third] = fixture.begin(begin);
+        first.run_all(share_first);
+        third.run_all(LOCK_SECOND);
+        let pending = [
+            second.start_blocked(LOCK_FIRST),
+            first.start_blocked(LOCK_SECOND),
+            third.start_blocked(share_first),
+        ];
+        for (statement, client) in pending.into_iter().zip([second, first, third]).rev() {
+            assert_eq!(statement.finish(), "100");
+            client.run_all("COMMIT");
+        }
+    });
+}
+
+#[test]
+fn rollback_to_savepoint_releases_later_locks() {
+    run_at_both_levels(|fixture, begin| {
+        let [client] = fixture.begin(&format!("{begin}; {LOCK_SECOND}; SAVEPOINT; {DEBIT}"));
+        let lock = fixture.connect().start_blocked(LOCK_FIRST);
+        client.run_all("ROLLBACK TO");
+        assert_eq!(lock.finish(), "100");
+        assert_eq!(fixture.run(&format!("{LOCK_SECOND} NOWAIT")), "55P03");
+    });
+}
+
+#[test]
+fn queues_inserts_of_equal_keys() {
+    run_at_both_levels(|fixture, begin| {
+        fixture.connect().run_all("CREATE TABLE counters (key numeric UNIQUE, count int)");
+        let [first, duplicate, upsert] = fixture.begin(begin);
+        first.run_all("INSERT INTO counters VALUES (1.0, 1)");
+        let insert = duplicate.start_blocked("INSERT INTO counters VALUES (1.00, 1)");
+        let update = upsert.start_blocked(
+            "INSERT INTO counters VALUES (1, 1) ON CONFLICT (key) DO UPDATE SET count = counters.count + 1 RETURNING count",
+        );
+        first.run_all("COMMIT");
+        assert_eq!(insert.finish(), "23505");
+        duplicate.run_all("ROLLBACK");
+        assert_eq!(update.finish(), "2");
+        upsert.run_all("COMMIT");
+    });
+}
+
+#[test]
+fn rows_inserted_by_different_transactions_share_no_lock() {
+    run_at_both_levels(|fixture, begin| {
+        fixture.connect().run_all("CREATE TABLE notes (author int, is_final bool)");
+        let clients = fixture.begin::<2>(begin);
+        for (author, client) in clients.iter().enumerate() {
+            client.run_all(&format!("INSERT INTO notes VALUES ({author}, false)"));
+            assert_eq!(client.run(&format!("UPDATE notes SET is_final = NOT is_final WHERE author = {author} RETURNING is_final")), "t");
+        }
+        clients.iter().for_each(|client| client.run_all("COMMIT"));
+        assert_eq!(fixture.run("SELECT * FROM notes ORDER BY author"), "0|t, 1|t");
+    });
+}
+
+#[test]
+fn foreign_key_orders_child_insert_and_parent_delete() {
+    run_at_both_levels(|fixture, begin| {
+        fixture.connect().run_all("CREATE TABLE cards (account_id int REFERENCES accounts)");
+        let [inserter, deleter] = fixture.begin(begin);
+        inserter.run_all("INSERT INTO cards VALUES (1)");
+        assert_eq!(fixture.run(DEBIT), "UPDATE 1");
+        let delete = deleter.start_blocked("DELETE FROM accounts WHERE id = 1");
+        inserter.run_all("COMMIT");
+        assert_eq!(delete.finish(), "23503");
+
+        let [inserter, deleter] = fixture.begin(begin);
+        deleter.run_all("DELETE FROM accounts WHERE id = 2");
+        let insert = inserter.start_blocked("INSERT INTO cards VALUES (2)");
+        deleter.run_all("COMMIT");
+        assert_eq!(insert.finish(), "23503");
+    });
+}
+
+#[test]
+fn checks_deferred_foreign_key_on_newest_version() {
+    run_at_both_levels(|fixture, begin| {
+        fixture.connect().run_all(
+            "CREATE TABLE cards (account_id int REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)",
+        );
+        let [orphan, adopted] = fixture.begin(begin);
+        orphan.run_all("INSERT INTO cards VALUES (8)");
+        adopted.run_all("INSERT INTO cards VALUES (9)");
+        assert_eq!(fixture.run("INSERT INTO accounts VALUES (9, 0)"), "INSERT 0 1");
+        assert_eq!([adopted.run("COMMIT"), orphan.run("COMMIT")], ["COMMIT", "23503"]);
+    });
+}
+
+#[test]
+fn advisory_lock_holder_sees_work_of_previous_holder() {
+    run_at_both_levels(|fixture, begin| {
+        let [first, second] = fixture.begin(begin);
+        first.run_all("SELECT pg_advisory_xact_lock(7)");
+        let lock = second.start_blocked("SELECT pg_advisory_xact_lock(7)");
+        first.run_all(&format!("{DEBIT}; COMMIT"));
+        assert_eq!(lock.finish(), "");
+        assert_eq!(second.run(READ_FIRST), "40");
+        second.run_all("UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT");
+    });
+}
+
+#[test]
+fn counts_session_advisory_locks_once_despite_replay() {
+    run_test(|fixture| {
+        let try_lock = "SELECT pg_try_advisory_lock(7)";
+        let [client] = fixture.begin(&format!("BEGIN; {try_lock}; {try_lock}; {CREDIT}"));
+        assert_eq!(fixture.run(CREDIT), "UPDATE 1");
+        client.run_all("COMMIT");
+        assert_eq!([client.run("SELECT pg_advisory_unlock(7)"), fixture.run(try_lock)], ["t", "f"]);
+        assert!(client.session.has_session_locks());
+        assert_eq!([client.run("SELECT pg_advisory_unlock(7)"), fixture.run(try_lock)], ["t", "t"]);
+        assert_eq!(client.run(try_lock), "t", "closing a session releases its locks");
+    });
+}

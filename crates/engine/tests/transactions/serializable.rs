@@ -1,0 +1,160 @@
+//! Snapshots, and replay at the default isolation level.
+
+use celldb_sql_types::sql_error;
+
+use crate::harness::run_test;
+
+#[test]
+fn report_keeps_its_snapshot_and_blocks_nobody() {
+    run_test(|fixture| {
+        let [report] = fixture.begin("BEGIN");
+        assert_eq!(report.run("SELECT sum(balance) FROM accounts"), "300");
+        assert_eq!(fixture.run("DELETE FROM accounts WHERE id = 1"), "DELETE 1");
+        assert_eq!(fixture.run("DROP TABLE accounts"), "DROP TABLE");
+        assert_eq!(report.run("SELECT count(*) FROM accounts"), "3");
+        assert_eq!(report.run("COMMIT"), "COMMIT");
+    });
+}
+
+#[test]
+fn open_transactions_on_different_rows_both_commit() {
+    run_test(|fixture| {
+        let [first, second] = fixture.begin("BEGIN");
+        assert_eq!(
+            first.run("UPDATE accounts SET balance = 1 WHERE id = 1 RETURNING balance"),
+            "1"
+        );
+        assert_eq!(
+            second.run("UPDATE accounts SET balance = 2 WHERE id = 2 RETURNING balance"),
+            "2"
+        );
+        assert_eq!(fixture.get_balances(), "100, 100, 100");
+        second.run_all("COMMIT");
+        first.run_all("COMMIT");
+        assert_eq!(fixture.get_balances(), "1, 2, 100");
+    });
+}
+
+#[test]
+fn rejects_write_skew() {
+    run_test(|fixture| {
+        let [first, second] = fixture.begin("BEGIN; SELECT sum(balance) FROM accounts");
+        first.run_all("UPDATE accounts SET balance = 0 WHERE id = 1");
+        second.run_all("UPDATE accounts SET balance = 0 WHERE id = 2");
+        assert_eq!([first.run("COMMIT"), second.run("COMMIT")], ["COMMIT", "40001"]);
+        assert_eq!(fixture.get_balances(), "0, 100, 100");
+    });
+}
+
+#[test]
+fn rejects_phantom_that_changes_row_count() {
+    run_test(|fixture| {
+        let [client] = fixture.begin("BEGIN");
+        assert_eq!(client.run("DELETE FROM accounts WHERE id > 2"), "DELETE 1");
+        assert_eq!(fixture.run("INSERT INTO accounts VALUES (4, 7)"), "INSERT 0 1");
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn replays_failed_statement() {
+    run_test(|fixture| {
+        let [client] = fixture.begin("BEGIN; SAVEPOINT");
+        assert_eq!(client.run("INSERT INTO accounts VALUES (3, 0)"), "23505");
+        assert_eq!(client.run("SELECT 1"), "25P02");
+        client.run_all("ROLLBACK TO; UPDATE accounts SET balance = 1 WHERE id = 1");
+        assert_eq!(fixture.run("DELETE FROM accounts WHERE id = 3"), "DELETE 1");
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn replays_rolled_back_statement() {
+    run_test(|fixture| {
+        let [client] = fixture.begin("BEGIN; SAVEPOINT");
+        assert_eq!(client.run("DELETE FROM accounts WHERE id = 3 RETURNING balance"), "100");
+        client.run_all("ROLLBACK TO; UPDATE accounts SET balance = 1 WHERE id = 1");
+        assert_eq!(fixture.run("UPDATE accounts SET balance = 5 WHERE id = 3"), "UPDATE 1");
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn replays_savepoints_and_errors_that_are_unchanged() {
+    run_test(|fixture| {
+        let [client] =
+            fixture.begin("BEGIN; SAVEPOINT; INSERT INTO accounts VALUES (4, 4); SAVEPOINT");
+        assert_eq!(client.run("INSERT INTO accounts VALUES (5, 5), (1, 0)"), "23505");
+        client.run_all("ROLLBACK TO; INSERT INTO accounts VALUES (6, 6); RELEASE; RELEASE");
+        assert_eq!(fixture.run("UPDATE accounts SET balance = 2 WHERE id = 2"), "UPDATE 1");
+        client.run_all("COMMIT");
+        assert_eq!(fixture.get_balances(), "100, 2, 100, 4, 6");
+    });
+}
+
+#[test]
+fn replays_with_recorded_times_sequences_and_random_values() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE events (id serial, token uuid DEFAULT gen_random_uuid(),
+                 started timestamptz DEFAULT now(), written timestamptz DEFAULT clock_timestamp())",
+        );
+        let [client] = fixture.begin("BEGIN");
+        let event = client.run("INSERT INTO events DEFAULT VALUES RETURNING *");
+        assert_eq!(fixture.run("INSERT INTO events DEFAULT VALUES RETURNING id"), "2");
+        client.run_all("COMMIT");
+        assert_eq!(fixture.engine.get_statistics().replay_count, 1);
+        assert_eq!(fixture.run("SELECT * FROM events WHERE id = 1"), event);
+        assert_eq!(client.run("SELECT lastval(), nextval('events_id_seq')"), "1|3");
+    });
+}
+
+#[test]
+fn restores_savepoint_after_cancelled_write() {
+    run_test(|fixture| {
+        let [client] =
+            fixture.begin("BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1; SAVEPOINT");
+        let insert = client
+            .start_blocked("INSERT INTO accounts SELECT 4, 4 FROM (SELECT pg_sleep(5)) AS delay");
+        client.session.cancel(sql_error!(QUERY_CANCELED, "canceled"));
+        assert_eq!(insert.finish(), "57014");
+        client.session.clear_cancellation();
+        assert_eq!(fixture.run("UPDATE accounts SET balance = 2 WHERE id = 2"), "UPDATE 1");
+        client.run_all("ROLLBACK TO; COMMIT");
+        assert_eq!(fixture.get_balances(), "1, 2, 100");
+    });
+}
+
+#[test]
+fn refuses_writes_in_read_only_transaction() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE SEQUENCE counter");
+        for sql in [
+            "DELETE FROM accounts",
+            "SELECT 1 FROM accounts FOR UPDATE",
+            "SELECT nextval('counter')",
+        ] {
+            let [client] = fixture.begin("BEGIN READ ONLY");
+            assert_eq!(client.run(sql), "25006", "{sql}");
+        }
+    });
+}
+
+#[test]
+fn writer_that_waits_for_page_blocks_nobody() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE archive (id int PRIMARY KEY, content text);
+             INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 200) AS n",
+        );
+        let fixture = fixture.take_over();
+        let [client] = fixture.begin("BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1");
+        fixture.log.set_fetches_paused(true);
+        let update = client.start_blocked("UPDATE archive SET content = '' WHERE id = 150");
+        assert_eq!(fixture.run("UPDATE accounts SET balance = 2 WHERE id = 2"), "UPDATE 1");
+        fixture.log.set_fetches_paused(false);
+        assert_eq!(update.finish(), "UPDATE 1");
+        client.run_all("COMMIT");
+        assert_eq!(fixture.get_balances(), "1, 2, 100");
+    });
+}
