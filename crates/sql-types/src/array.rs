@@ -121,6 +121,19 @@ fn find_indexes(array: &[Value], target: Option<&Value>) -> impl Iterator<Item =
     (1..).zip(array).filter(move |(_, element)| is_same(element, target)).map(|(index, _)| index)
 }
 
+fn find_index_from(
+    array: &[Value],
+    target: Option<&Value>,
+    start: Option<i64>,
+) -> SqlResult<Option<i64>> {
+    if array.is_empty() || target.is_none() && !array.contains(&Value::Null) {
+        return Ok(None);
+    }
+    let start = start
+        .ok_or_else(|| sql_error!(NULL_VALUE_NOT_ALLOWED, "initial position must not be null"))?;
+    Ok(find_indexes(array, target).find(|index| *index >= start))
+}
+
 /// Returns the length of `dimension`. An empty array has no dimensions.
 fn get_length(array: &[Value], dimension: i64) -> Option<usize> {
     (dimension == 1 && !array.is_empty()).then_some(array.len())
@@ -175,8 +188,9 @@ pub(crate) fn register_functions(registry: &mut Registry) {
             get_length(array, 1).map(|length| format!("[1:{length}]"));
         "array_position"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
             -> Nullable<Int4> = find_indexes(array, target).next();
-        "array_position"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>, start: Int4)
-            -> Nullable<Int4> = find_indexes(array, target).find(|index| *index >= start);
+        "array_position"(
+            array: AnyCompatibleArray, target: Nullable<AnyCompatible>, start: Nullable<Int4>
+        ) -> Nullable<Int4> = find_index_from(array, target, start)?;
         "array_positions"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
             -> Int4Array = find_indexes(array, target).map(Value::Int).collect::<Vec<_>>();
         "array_remove"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)

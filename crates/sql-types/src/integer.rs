@@ -19,7 +19,11 @@ pub(crate) fn check_range(value: impl TryInto<i64>, data_type: Type) -> SqlResul
             .ok()
             .map(i64::from),
     });
-    checked.ok_or_else(|| sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "{data_type} out of range"))
+    checked.ok_or_else(|| create_range_error(data_type))
+}
+
+pub(crate) fn create_range_error(data_type: Type) -> SqlError {
+    sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "{data_type} out of range")
 }
 
 pub(crate) fn parse(input: &str, data_type: Type) -> SqlResult<i64> {

@@ -3,7 +3,7 @@
 use crate::bytea::write_hex;
 use crate::context::generate_random_bytes;
 use crate::function::registry::Registry;
-use crate::{Context, SqlError, SqlResult, Type};
+use crate::{Context, SqlError, SqlResult, Timestamp, Type};
 
 /// Accepts optional braces, and a hyphen after any group of four digits.
 pub(crate) fn parse(input: &str) -> SqlResult<[u8; 16]> {
@@ -49,12 +49,32 @@ fn generate_version_7(context: &dyn Context) -> [u8; 16] {
     set_version(bytes, 7)
 }
 
+/// Returns the creation time of a UUID of version 1 or 7.
+fn extract_timestamp(bytes: [u8; 16]) -> Option<Timestamp> {
+    /// Version 1 counts from 1582-10-15.
+    const GREGORIAN_TO_UNIX_MICROS: i64 = 12_219_292_800_000_000;
+    let fields = (u128::from_be_bytes(bytes) >> 64) as u64;
+    let unix_micros = match get_version(bytes)? {
+        1 => {
+            let ticks = (fields & 0xfff) << 48 | (fields >> 16 & 0xffff) << 32 | fields >> 32;
+            ticks as i64 / 10 - GREGORIAN_TO_UNIX_MICROS
+        }
+        7 => (fields >> 16) as i64 * 1000,
+        _ => return None,
+    };
+    Some(Timestamp::from_unix_micros(unix_micros))
+}
+
+fn get_version(bytes: [u8; 16]) -> Option<u8> {
+    (bytes[8] >> 6 == 2).then_some(bytes[6] >> 4)
+}
+
 pub(crate) fn register_functions(registry: &mut Registry) {
     define_functions! { registry, context;
         #[Volatile] "gen_random_uuid uuidv4"() -> Uuid =
             set_version(generate_random_bytes(context), 4);
         #[Volatile] "uuidv7"() -> Uuid = generate_version_7(context);
-        "uuid_extract_version"(uuid: Uuid) -> Nullable<Int2> =
-            (uuid[8] >> 6 == 2).then_some(uuid[6] >> 4);
+        "uuid_extract_version"(uuid: Uuid) -> Nullable<Int2> = get_version(uuid);
+        "uuid_extract_timestamp"(uuid: Uuid) -> Nullable<Timestamptz> = extract_timestamp(uuid);
     }
 }

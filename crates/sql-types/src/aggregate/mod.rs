@@ -8,7 +8,7 @@ mod statistics;
 use std::collections::VecDeque;
 
 use crate::function::registry::Registry;
-use crate::{Context, Implementation, SqlError, SqlResult, Type, Value};
+use crate::{Context, Implementation, SqlError, SqlResult, Type, Value, Volatility};
 
 pub type AccumulatorFactory = fn() -> Box<dyn Accumulator>;
 
@@ -75,7 +75,11 @@ impl Registry {
         create_accumulator: AccumulatorFactory,
     ) {
         let implementation = Implementation::Aggregate(create_accumulator);
-        self.add(names, parameter_types, result_type, implementation).is_strict = false;
+        let function = self.add(names, parameter_types, result_type, implementation);
+        function.is_strict = false;
+        if matches!(result_type, Type::Json | Type::Jsonb) {
+            function.volatility = Volatility::Stable;
+        }
     }
 }
 

@@ -36,7 +36,7 @@ impl Accumulator for Reduction {
             Value::Numeric(sum) if self.is_average => {
                 Value::Numeric(sum.divide(&self.count.into())?)
             }
-            Value::Float8(sum) if self.is_average => Value::Float8((sum + 0.0) / self.count as f64),
+
             Value::Interval(sum) if self.is_average => {
                 Value::Interval(sum.divide(self.count as f64)?)
             }
@@ -98,8 +98,6 @@ pub(super) fn register_functions(registry: &mut Registry) {
         (Int4, Numeric),
         (Int8, Numeric),
         (Numeric, Numeric),
-        (Float4, Float8),
-        (Float8, Float8),
         (Interval, Interval),
     ] {
         registry.add_aggregate("avg", &[input], result, || {

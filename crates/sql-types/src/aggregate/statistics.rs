@@ -1,5 +1,5 @@
 //! Variance and standard deviation: exact for integers and `numeric`, and by the Youngs-Cramer
-//! recurrence for floats, as in PostgreSQL.
+//! recurrence for floats, as in PostgreSQL. The average of floats shares that state.
 
 use super::reduce::widen;
 use super::{Accumulator, AccumulatorFactory, get_arguments};
@@ -12,14 +12,21 @@ enum Moments {
     Float { sum: f64, deviation_square_sum: f64 },
 }
 
-struct Variance {
+#[derive(Clone, Copy, PartialEq)]
+enum Statistic {
+    Average,
+    Variance,
+    Deviation,
+}
+
+struct MomentAggregate {
     moments: Moments,
     count: i64,
     is_sample: bool,
-    is_deviation: bool,
+    statistic: Statistic,
 }
 
-impl Accumulator for Variance {
+impl Accumulator for MomentAggregate {
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         let [input] = get_arguments(arguments)?;
         let count = self.count as f64 + 1.0;
@@ -56,6 +63,7 @@ impl Accumulator for Variance {
     }
 
     fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {
+        let is_deviation = self.statistic == Statistic::Deviation;
         let degrees_of_freedom = self.count - i64::from(self.is_sample);
         Ok(match &self.moments {
             Moments::Exact { sum, square_sum } if degrees_of_freedom > 0 => {
@@ -66,32 +74,39 @@ impl Accumulator for Variance {
                 } else {
                     numerator.divide(&count.multiply(&degrees_of_freedom.into())?)?
                 };
-                Value::Numeric(if self.is_deviation {
+                Value::Numeric(if is_deviation {
                     variance.compute_root_at_same_scale()
                 } else {
                     variance
                 })
             }
+            Moments::Float { sum, .. } if self.statistic == Statistic::Average => {
+                Value::Float8((sum + 0.0) / self.count as f64)
+            }
             Moments::Float { deviation_square_sum, .. } if degrees_of_freedom > 0 => {
                 let variance = deviation_square_sum / degrees_of_freedom as f64;
-                Value::Float8(if self.is_deviation { variance.sqrt() } else { variance })
+                Value::Float8(if is_deviation { variance.sqrt() } else { variance })
             }
             _ => Value::Null,
         })
     }
 }
 
-fn create_variance(is_sample: bool, is_deviation: bool) -> Box<dyn Accumulator> {
-    Box::new(Variance { moments: Moments::Empty, count: 0, is_sample, is_deviation })
+fn create_aggregate(statistic: Statistic, is_sample: bool) -> Box<dyn Accumulator> {
+    Box::new(MomentAggregate { moments: Moments::Empty, count: 0, is_sample, statistic })
 }
 
 pub(super) fn register_functions(registry: &mut Registry) {
     use Type::*;
+    for input in [Float4, Float8] {
+        registry
+            .add_aggregate("avg", &[input], Float8, || create_aggregate(Statistic::Average, false));
+    }
     let aggregates: [(&str, AccumulatorFactory); 4] = [
-        ("variance var_samp", || create_variance(true, false)),
-        ("var_pop", || create_variance(false, false)),
-        ("stddev stddev_samp", || create_variance(true, true)),
-        ("stddev_pop", || create_variance(false, true)),
+        ("variance var_samp", || create_aggregate(Statistic::Variance, true)),
+        ("var_pop", || create_aggregate(Statistic::Variance, false)),
+        ("stddev stddev_samp", || create_aggregate(Statistic::Deviation, true)),
+        ("stddev_pop", || create_aggregate(Statistic::Deviation, false)),
     ];
     for (names, create_accumulator) in aggregates {
         for input in [Int2, Int4, Int8, Numeric, Float4, Float8] {

@@ -5,7 +5,7 @@
 //! | `bool`, integers | INTEGER | The value |
 //! | `date`, `time`, timestamps | INTEGER | Days or microseconds, as in the binary wire format |
 //! | enums | INTEGER | The rank of the label |
-//! | floats | REAL | The value. NaN, which SQLite turns into NULL, is an empty BLOB and sorts last |
+//! | floats | REAL | The value. NaN, which SQLite turns into NULL, is an empty BLOB |
 //! | strings, `json` | TEXT | The value |
 //! | `numeric`, `jsonb` | TEXT | The text format |
 //! | `interval` | TEXT | Months, days and microseconds, separated by spaces |

@@ -28,7 +28,7 @@ pub(super) fn add_interval(
         if instant.is_finite() && (months, days) != (0, 0) {
             let local = time_zone.localize(instant).local;
             let days = local.get_civil_date().add_months(months.into()).to_days() + i64::from(days);
-            instant = time_zone.convert_to_utc(Timestamp::from_parts(days, local.get_time())?)?;
+            instant = time_zone.convert_parts_to_utc(days, local.get_time())?;
         }
     }
     instant.add_micros(interval.micros)
@@ -85,7 +85,9 @@ pub(super) fn find_bin(
     } else if stride.get_span() <= 0 {
         Err(sql_error!(DATETIME_FIELD_OVERFLOW, "stride must be greater than zero"))
     } else {
-        time.add_micros(-(i128::from(time.0) - i128::from(origin.0)).rem_euclid(stride.get_span()))
+        let distance =
+            time.0.checked_sub(origin.0).ok_or_else(|| create_range_error("interval"))?;
+        time.add_micros(-i128::from(distance).rem_euclid(stride.get_span()))
     }
 }
 

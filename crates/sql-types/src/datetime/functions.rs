@@ -159,13 +159,13 @@ fn register_fields(registry: &mut Registry) {
 fn register_conversions(registry: &mut Registry) {
     define_functions! { registry, context;
         "timezone"(zone: Text, time: Timestamptz) -> Timestamp =
-            parse_zone(zone, context)?.convert_to_local(time)?;
+            map_finite(time, || parse_zone(zone, context)?.convert_to_local(time))?;
         "timezone"(zone: Text, time: Timestamp) -> Timestamptz =
-            parse_zone(zone, context)?.convert_to_utc(time)?;
+            map_finite(time, || parse_zone(zone, context)?.convert_to_utc(time))?;
         "timezone"(offset: Interval, time: Timestamptz) -> Timestamp =
-            TimeZone::from_interval(offset)?.convert_to_local(time)?;
+            map_finite(time, || TimeZone::from_interval(offset)?.convert_to_local(time))?;
         "timezone"(offset: Interval, time: Timestamp) -> Timestamptz =
-            TimeZone::from_interval(offset)?.convert_to_utc(time)?;
+            map_finite(time, || TimeZone::from_interval(offset)?.convert_to_utc(time))?;
         #[Stable] "timezone"(time: Timestamptz) -> Timestamp =
             context.get_time_zone().convert_to_local(time)?;
         #[Stable] "timezone"(time: Timestamp) -> Timestamptz =
@@ -174,6 +174,7 @@ fn register_conversions(registry: &mut Registry) {
         "date"(time: Timestamp) -> Date = time.get_date();
         #[Stable] "date"(time: Timestamptz) -> Date =
             context.get_time_zone().convert_to_local(time)?.get_date();
+        #[Stable] "date"(text: Text) -> Date = super::parse_date(text, context)?;
         "to_timestamp"(seconds: Float8) -> Timestamptz = convert_unix_time(seconds)?;
         #[Stable] "to_timestamp"(text: Text, template: Text) -> Timestamptz =
             template_input::parse_timestamptz(text, template, &context.get_time_zone())?;
@@ -199,13 +200,23 @@ fn register_conversions(registry: &mut Registry) {
             .convert_to_utc(make_timestamp([year, month, day, hour, minute], second)?)?;
         #[Stable] "make_timestamptz"(
             year: Int4, month: Int4, day: Int4, hour: Int4, minute: Int4, second: Float8, zone: Text
-        ) -> Timestamptz = parse_iso_zone(zone, context)?
-            .convert_to_utc(make_timestamp([year, month, day, hour, minute], second)?)?;
+        ) -> Timestamptz = {
+            let local = make_timestamp([year, month, day, hour, minute], second)?;
+            parse_iso_zone(zone, context)?.convert_to_utc(local)?
+        };
         "make_interval"(
             years: Int4, months: Int4, weeks: Int4, days: Int4, hours: Int4, minutes: Int4,
             seconds: Float8
         ) -> Interval = make_interval([years, months, weeks, days, hours, minutes], seconds)?;
     }
+}
+
+/// An infinite `time` needs no conversion, and therefore no valid zone.
+fn map_finite(
+    time: Timestamp,
+    convert: impl FnOnce() -> SqlResult<Timestamp>,
+) -> SqlResult<Timestamp> {
+    if time.is_finite() { convert() } else { Ok(time) }
 }
 
 fn parse_zone(name: &str, context: &dyn Context) -> SqlResult<TimeZone> {

@@ -25,17 +25,12 @@ pub(crate) fn parse_time(input: &str, context: &dyn TimeContext) -> SqlResult<i6
 }
 
 pub(crate) fn parse_timestamp(input: &str, context: &dyn TimeContext) -> SqlResult<Timestamp> {
-    Fields::parse(input, Type::Timestamp, context)?.get_timestamp()
+    Fields::parse(input, Type::Timestamp, context)?.get_timestamp(TimeZone::default)
 }
 
 pub(crate) fn parse_timestamptz(input: &str, context: &dyn TimeContext) -> SqlResult<Timestamp> {
     let fields = Fields::parse(input, Type::Timestamptz, context)?;
-    let local = fields.get_timestamp()?;
-    match fields.time_zone {
-        _ if fields.instant.is_some() => Ok(local),
-        Some(time_zone) => time_zone.convert_to_utc(local),
-        None => context.get_time_zone().convert_to_utc(local),
-    }
+    fields.get_timestamp(|| fields.time_zone.clone().unwrap_or_else(|| context.get_time_zone()))
 }
 
 /// The parts of the input, which may come in almost any order.
@@ -111,8 +106,9 @@ impl<'a> Fields<'a> {
             (false, Some(':')) => {
                 (field, rest) = split_while(text, |c| matches!(c, '0'..='9' | ':' | '.'));
                 self.read_time(field)?;
+                self.get_time()?;
             }
-            (false, Some('-')) if self.has_date() => {
+            (false, Some('-')) if self.has_date() || self.is_compact_time(digits) => {
                 (field, rest) = (digits, after_digits);
                 self.read_number(field)?;
             }
@@ -137,6 +133,10 @@ impl<'a> Fields<'a> {
 
     fn has_date(&self) -> bool {
         self.year.is_some() && (self.month.and(self.day).is_some() || self.day_of_year.is_some())
+    }
+
+    fn is_compact_time(&self, digits: &str) -> bool {
+        self.data_type == Type::Time && matches!(digits.len(), 4 | 6) && !self.input.contains(':')
     }
 
     fn read_date(&mut self, field: &str) -> SqlResult<()> {
@@ -190,15 +190,15 @@ impl<'a> Fields<'a> {
     fn read_number(&mut self, field: &str) -> SqlResult<()> {
         let (digits, fraction) = field.split_at(field.find('.').unwrap_or(field.len()));
         let length = digits.len();
-        if self.has_date() || self.data_type == Type::Time && matches!(length, 4 | 6) {
+        if self.has_date() || self.is_compact_time(digits) {
             if !matches!(length, 4 | 6) {
                 return Err(self.create_syntax_error());
             }
             let second = if length == 6 { &digits[4..] } else { "0" };
             self.read_time(&format!("{}:{}:{second}{fraction}", &digits[..2], &digits[2..4]))
-        } else if !fraction.is_empty() {
+        } else if !fraction.is_empty() || length >= 6 && self.year.or(self.month).is_some() {
             Err(self.create_syntax_error())
-        } else if length >= 6 && self.year.or(self.month).is_none() {
+        } else if length >= 6 {
             self.year = Some(self.parse_integer(&digits[..length - 4])?);
             self.month = Some(self.parse_integer(&digits[length - 4..length - 2])?);
             self.day = Some(self.parse_integer(&digits[length - 2..])?);
@@ -228,7 +228,7 @@ impl<'a> Fields<'a> {
         }
         match self.time.replace((hour, minute, second * MICROS_PER_SECOND + micros)) {
             Some(_) => Err(self.create_syntax_error()),
-            None => self.get_time().map(drop),
+            None => Ok(()),
         }
     }
 
@@ -245,7 +245,7 @@ impl<'a> Fields<'a> {
         let mut parts = field.split(':').map(|digits| self.parse_integer(digits));
         let mut read_part = || parts.next().unwrap_or(Ok(0));
         let (mut hour, mut minute, second) = (read_part()?, read_part()?, read_part()?);
-        if field.len() > 2 && !field.contains(':') {
+        if field.len() > 2 && !field.contains(':') && !rest.starts_with('-') {
             (hour, minute) = (hour / 100, hour % 100);
         }
         if hour > 15 || minute > 59 || second > 59 {
@@ -280,8 +280,15 @@ impl<'a> Fields<'a> {
             _ => TimeZone::find(field, &self.context.get_time_zone())?,
         };
         match time_zone {
+            _ if field.contains('/')
+                && self.data_type != Type::Time
+                && self.month.and(self.day).or(self.day_of_year).is_none()
+                && rest.is_empty() =>
+            {
+                Err(self.create_syntax_error())
+            }
             Some(time_zone) => self.set_time_zone(time_zone).map(|()| rest),
-            None if field != word && (self.has_date() || self.time.is_some()) => {
+            None if field != word && self.month.and(self.day).or(self.day_of_year).is_some() => {
                 Err(sql_error!(INVALID_PARAMETER_VALUE, "time zone \"{field}\" not recognized"))
             }
             None => Err(self.create_syntax_error()),
@@ -371,10 +378,10 @@ impl<'a> Fields<'a> {
         combine_time(hour, minute, second_micros).ok_or_else(|| create_field_error(self.input))
     }
 
-    fn get_timestamp(&self) -> SqlResult<Timestamp> {
+    fn get_timestamp(&self, get_time_zone: impl FnOnce() -> TimeZone) -> SqlResult<Timestamp> {
         match self.instant {
             Some(instant) => Ok(instant),
-            None => Timestamp::from_parts(self.get_days()?, self.get_time()?),
+            None => get_time_zone().convert_parts_to_utc(self.get_days()?, self.get_time()?),
         }
     }
 }

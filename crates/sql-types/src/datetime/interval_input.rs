@@ -66,7 +66,11 @@ impl Sum {
                 self.add_time(sign, unsigned)?;
                 unit = Field::Day;
             } else if let Some((years, months)) = unsigned.split_once('-') {
-                let months @ 0..12 = parse_integer(months)? else { return Err(Failure::Overflow) };
+                let leading_digits = split_while(months, |c| c.is_ascii_digit()).0;
+                if parse_integer(leading_digits)? >= 12 {
+                    return Err(Failure::Overflow);
+                }
+                let months = parse_integer(months)?;
                 unit = Field::Month;
                 self.mark_used(unit)?;
                 self.months += sign * (parse_integer(years)? * 12 + months);

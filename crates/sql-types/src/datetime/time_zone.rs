@@ -49,14 +49,15 @@ const ABBREVIATIONS: &[(i64, &str)] = &[
 const HISTORICAL_ABBREVIATIONS: &[(&str, &str)] = &[("sgt", "Asia/Singapore")];
 
 /// PostgreSQL's remaining abbreviations.
-const UNSUPPORTED_ABBREVIATIONS: &str = "acsst act acwst aesst aft almst almt amst amt anast anat \
-    arst art awsst azost azot azst azt bdst bnt bort bra btt cadt cast cct cetdst chadt chast chut \
-    ckt clst clt cxt davt ddut easst east eetdst egst egt fet fjst fjt fkst fkt fnst fnt galt gamt \
-    gest get gft gilt gyt iot irkst irkt irt jayt kdt kgst kgt kost krast krat lhdt lhst ligt lint \
-    lkt magst magt mart mawt metdst mht mmt mpt msd msk must mut mvt nft novst novt nut nzt omsst \
-    omst petst pett pgt pkst pmdt pmst pont pwt pyst pyt ret sadt sct taht tft tjt tkt tmt tot trut \
-    tvt ulast ulat uyst uzst uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt \
-    yakst yakt yapt yekst yekt";
+const UNSUPPORTED_ABBREVIATIONS: &str = "\
+    acsst act acwst aesst aft almst almt amst amt anast anat arst art awsst azost azot azst azt \
+    bdst bnt bort bra btt cadt cast cct cetdst chadt chast chut ckt clst clt cxt davt ddut easst \
+    east eetdst egst egt fet fjst fjt fkst fkt fnst fnt galt gamt gest get gft gilt gyt iot \
+    irkst irkt irt jayt kdt kgst kgt kost krast krat lhdt lhst ligt lint lkt magst magt mart \
+    mawt metdst mht mmt mpt msd msk must mut mvt nft novst novt nut nzt omsst omst petst pett \
+    pgt pkst pmdt pmst pont pwt pyst pyt ret sadt sct taht tft tjt tkt tmt tot trut tvt ulast \
+    ulat uyst uzst uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst \
+    yakt yapt yekst yekt";
 
 /// A time zone. Cloning is cheap, and the default is UTC.
 #[derive(Clone, Debug)]
@@ -211,9 +212,18 @@ impl TimeZone {
         instant.add_micros(i128::from(self.get_offset(instant)) * i128::from(MICROS_PER_SECOND))
     }
 
-    /// As in PostgreSQL, a skipped local time takes the offset before the transition, and a
-    /// repeated one takes the offset after it.
     pub(crate) fn convert_to_utc(&self, local: Timestamp) -> SqlResult<Timestamp> {
+        if local.is_finite() {
+            self.convert_parts_to_utc(local.get_days(), local.get_time())
+        } else {
+            Ok(local)
+        }
+    }
+
+    /// Only the result must be in range. As in PostgreSQL, a skipped local time takes the offset
+    /// before the transition, and a repeated one takes the offset after it.
+    pub(super) fn convert_parts_to_utc(&self, days: i64, micros: i64) -> SqlResult<Timestamp> {
+        let local = Timestamp(days.saturating_mul(MICROS_PER_DAY).saturating_add(micros));
         let offset = match &self.0 {
             Rules::Fixed { offset, .. } => *offset,
             Rules::Iana(zone) => {
@@ -225,7 +235,7 @@ impl TimeZone {
                 }
             }
         };
-        local.add_micros(-i128::from(offset) * i128::from(MICROS_PER_SECOND))
+        Timestamp::from_parts(days, micros.saturating_sub(offset * MICROS_PER_SECOND))
     }
 }
 

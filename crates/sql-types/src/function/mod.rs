@@ -4,6 +4,7 @@ pub(crate) mod marker;
 mod native;
 pub(crate) mod registry;
 pub(crate) mod resolve;
+mod unsupported;
 
 use crate::{AccumulatorFactory, Context, SqlError, SqlResult, Type, Value};
 
@@ -128,7 +129,9 @@ macro_rules! define_set_functions {
 
 /// Declares one variable per parameter, or returns `$null_result` for a null argument.
 macro_rules! bind_parameters {
-    ($arguments:ident, $null_result:expr; $($parameter:ident: $type:ident $(<$inner:ident>)?),*) => {
+    (
+        $arguments:ident, $null_result:expr; $($parameter:ident: $type:ident $(<$inner:ident>)?),*
+    ) => {
         let _remaining = &mut &*$arguments;
         $(let Some($parameter) = <marker::$type $(<marker::$inner>)?>::take_argument(_remaining)?
         else {

@@ -10,10 +10,6 @@ use crate::{
     json, numeric, text, uuid, vector,
 };
 
-/// Functions of PostgreSQL, one per line, that are missing here entirely or in some overloads.
-/// A call that does not resolve fails with 0A000 if it is listed, and with 42883 otherwise.
-const UNSUPPORTED_FUNCTIONS: &str = include_str!("unsupported_functions.txt");
-
 /// Collects definitions. `Function::name` holds the name and its aliases, separated by spaces.
 #[derive(Default)]
 pub(crate) struct Registry(Vec<Function>);
@@ -79,8 +75,4 @@ pub fn list_functions() -> &'static [Function] {
 /// Returns the overloads of the function or operator `name`.
 pub fn find_overloads(name: &str) -> &'static [&'static Function] {
     OVERLOADS.get(name).map_or(&[], Vec::as_slice)
-}
-
-pub(super) fn is_unsupported_function(name: &str) -> bool {
-    name.starts_with("pg_") || UNSUPPORTED_FUNCTIONS.lines().any(|line| line == name)
 }

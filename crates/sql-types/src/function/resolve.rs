@@ -1,6 +1,7 @@
 //! Overload resolution, by the rules of the chapter "Type Conversion" of PostgreSQL's manual.
 
-use super::registry::{find_overloads, is_unsupported_function};
+use super::registry::find_overloads;
+use super::unsupported::{find_unsupported_overloads, is_unsupported_name};
 use crate::cast::is_implicit_cast;
 use crate::{Category, Function, Implementation, SqlError, SqlResult, Type, select_common_type};
 
@@ -16,6 +17,7 @@ pub struct ResolvedCall {
 enum Failure {
     NoMatch,
     Ambiguous,
+    Unsupported,
 }
 
 /// Fails with 42883, 42725, or 0A000 for a PostgreSQL function that is not implemented.
@@ -26,9 +28,7 @@ pub fn resolve_function(name: &str, argument_types: &[Type]) -> SqlResult<Resolv
     };
     match select_function(name, argument_types) {
         Ok(function) => bind_call(function, argument_types),
-        Err(Failure::NoMatch) if is_unsupported_function(name) => {
-            Err(SqlError::unsupported(describe_call()))
-        }
+        Err(Failure::Unsupported) => Err(SqlError::unsupported(describe_call())),
         Err(Failure::NoMatch) => {
             Err(sql_error!(UNDEFINED_FUNCTION, "{} does not exist", describe_call())
                 .with_hint("You might need to add explicit type casts."))
@@ -54,7 +54,7 @@ pub fn resolve_operator(symbol: &str, operand_types: &[Type]) -> SqlResult<Resol
     };
     match select_function(symbol, operand_types) {
         Ok(function) => bind_call(function, operand_types),
-        Err(Failure::NoMatch) if is_unsupported_function(symbol) => {
+        Err(Failure::Unsupported) => {
             Err(SqlError::unsupported(format_args!("operator {}", describe_call())))
         }
         Err(Failure::NoMatch) => {
@@ -69,14 +69,19 @@ pub fn resolve_operator(symbol: &str, operand_types: &[Type]) -> SqlResult<Resol
 
 /// Returns the index of the best of `signatures`, for functions that are defined elsewhere.
 pub fn select_overload(signatures: &[&[Type]], argument_types: &[Type]) -> Option<usize> {
-    let candidates = signatures.iter().map(|types| Signature { types, is_variadic: false });
+    let candidates = signatures.iter().map(|types| Signature::from_types(types));
     select_signature(candidates, argument_types).ok()
 }
 
 fn select_function(name: &str, argument_types: &[Type]) -> Result<&'static Function, Failure> {
     let overloads = find_overloads(name);
+    if overloads.is_empty() && is_unsupported_name(name) {
+        return Err(Failure::Unsupported);
+    }
     let signatures = overloads.iter().map(|function| Signature::of(function));
-    select_signature(signatures, argument_types).map(|index| overloads[index])
+    let unsupported = find_unsupported_overloads(name).map(Signature::from_types);
+    let index = select_signature(signatures.chain(unsupported), argument_types)?;
+    overloads.get(index).copied().ok_or(Failure::Unsupported)
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +100,10 @@ struct PolymorphicTypes {
 impl<'a> Signature<'a> {
     fn of(function: &'a Function) -> Self {
         Self { types: function.parameter_types, is_variadic: function.is_variadic }
+    }
+
+    fn from_types(types: &'a [Type]) -> Self {
+        Self { types, is_variadic: false }
     }
 
     fn get_type(self, index: usize) -> Type {
@@ -226,8 +235,10 @@ fn bind_call(function: &'static Function, arguments: &[Type]) -> SqlResult<Resol
     };
     let argument_types =
         arguments.iter().enumerate().map(resolve_argument).collect::<SqlResult<Vec<_>>>()?;
-    if matches!(function.implementation, Implementation::Native)
+    let is_sorting = matches!(function.implementation, Implementation::Native)
         && function.name != "count"
+        || matches!(function.name, "mode" | "percentile_disc");
+    if is_sorting
         && let Some(data_type) = argument_types.iter().find(|type_| !type_.is_comparable())
     {
         return Err(sql_error!(

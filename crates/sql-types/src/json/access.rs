@@ -168,18 +168,21 @@ fn has_key(json: &Jsonb, key: &str) -> bool {
 pub(super) fn register_functions(registry: &mut Registry) {
     macro_rules! define_accessors {
         ($type:ident, $to_owned:path, [
-            $typeof:literal, $array_length:literal, $extract_path:literal, $extract_path_text:literal,
-            $elements:literal, $elements_text:literal, $each:literal, $each_text:literal, $keys:literal
+            $typeof:literal, $array_length:literal, $extract_path:literal,
+            $extract_path_text:literal, $elements:literal, $elements_text:literal, $each:literal,
+            $each_text:literal, $keys:literal
         ]) => {
             define_functions! { registry;
-                "->"(json: $type, key: Text) -> Nullable<$type> = json.get_member(key)?.map($to_owned);
+                "->"(json: $type, key: Text) -> Nullable<$type> =
+                    json.get_member(key)?.map($to_owned);
                 "->"(json: $type, index: Int4) -> Nullable<$type> =
                     json.get_element(index)?.map($to_owned);
                 "#>"(json: $type, path: TextArray) -> Nullable<$type> =
                     json.follow_path(path)?.map($to_owned);
                 $extract_path(json: $type, path: Variadic<Text>) -> Nullable<$type> =
                     json.follow_path(path)?.map($to_owned);
-                "->>"(json: $type, key: Text) -> Nullable<Text> = extract_text(json.get_member(key)?)?;
+                "->>"(json: $type, key: Text) -> Nullable<Text> =
+                    extract_text(json.get_member(key)?)?;
                 "->>"(json: $type, index: Int4) -> Nullable<Text> =
                     extract_text(json.get_element(index)?)?;
                 "#>>"(json: $type, path: TextArray) -> Nullable<Text> =

@@ -51,6 +51,9 @@ impl Template {
             }
             template.tokens.push(token);
         }
+        if template.has_point && template.fraction_positions.is_empty() {
+            return Err(SqlError::unsupported(format_args!("the trailing point in \"{text}\"")));
+        }
         Ok(template)
     }
 
@@ -201,16 +204,18 @@ pub(super) fn parse_number(input: &str, template_text: &str) -> SqlResult<Option
                 let digit = characters.next_if(|digit| matches!(digit, '0'..='9' | '.'));
                 number.push(digit.ok_or_else(create_refusal)?);
             }
-            Token::Pattern { name: "," | "G", .. } => drop(characters.next_if_eq(&',')),
+            Token::Pattern { name: "," | "G", .. } => {
+                _ = characters.next_if(|c| *c == ',' && !template.is_fill_mode)
+            }
             Token::Pattern { name: "L", .. } => {
-                drop(characters.next_if(|c| !"0123456789.,+-".contains(*c)))
+                _ = characters.next_if(|c| !"0123456789.,+-".contains(*c));
             }
             Token::Pattern { name: "FM", .. } => {}
             Token::Pattern { name: "S", .. } if template.sign_style == SignStyle::Leading => {}
             Token::Pattern { name: "S" | "MI", .. } if next == '-' => {
                 number.insert(0, characters.next().unwrap_or(next))
             }
-            Token::Literal(character) if character == next => drop(characters.next()),
+            Token::Literal(character) if character == next => _ = characters.next(),
             _ => return Err(create_refusal()),
         }
     }

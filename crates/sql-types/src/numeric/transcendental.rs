@@ -12,6 +12,8 @@ use super::{MAX_INTEGER_DIGITS, Numeric, create_overflow_error};
 use crate::{SqlError, SqlResult, Type, float};
 
 const GUARD_DIGITS: i32 = 30;
+/// The number of digits beyond the result scale that PostgreSQL computes reliably.
+const TIE_DIGITS: i32 = 7;
 /// PostgreSQL's limit on the argument of `exp`.
 const MAX_EXP_ARGUMENT: f64 = 6000.0;
 
@@ -95,7 +97,16 @@ impl Numeric {
     }
 
     pub(super) fn compute_power(&self, exponent: &Self) -> SqlResult<Self> {
+        if self.get_sign().is_lt() && exponent.as_decimal().is_some_and(|power| !power.is_integer())
+        {
+            return Err(create_complex_power_error());
+        }
         let (Finite(base), Finite(power)) = (&self.0, &exponent.0) else {
+            if !self.is_finite()
+                && exponent.as_decimal().is_some_and(|power| power.get_exponent() > 14)
+            {
+                return Err(SqlError::unsupported("a large power of infinity"));
+            }
             let estimate =
                 |number: &Self| number.as_decimal().map_or(number.to_sign_class(), estimate_value);
             return float::compute_power(estimate(self), estimate(exponent))
@@ -104,9 +115,7 @@ impl Numeric {
         if base.is_zero() && power.get_sign().is_lt() {
             return Err(create_zero_power_error());
         }
-        if base.get_sign().is_lt() && !power.is_integer() {
-            return Err(create_complex_power_error());
-        }
+
         let small_integer = exponent.to_integer(Type::Int4).ok().filter(|_| power.is_integer());
         let magnitude = compute_power(&base.abs(), power, small_integer)?;
         let is_odd = (&power.round(0, TowardZero).coefficient % &Small(2)) != Small(0);
@@ -150,13 +159,15 @@ fn compute_power(
     } else if exponent < f64::from(-MAX_RESULT_SCALE - 1) {
         return Ok(Decimal::new(Small(0), MAX_RESULT_SCALE));
     } else if exact_power.is_none() && exponent > MAX_EXP_ARGUMENT * LOG10_E {
-        return Err(create_overflow_error());
+        let refusal = SqlError::unsupported("an inexact power with thousands of digits");
+        return Err(if integer_power.is_some() { refusal } else { create_overflow_error() });
     }
     let scale = select_scale(exponent as i32, input_scale);
     let Some(power) = exact_power else {
         let working_scale =
             scale + (exponent as i32).max(0) + power.get_exponent().max(0) + GUARD_DIGITS;
-        return Ok(compute_exp(&compute_ln(base, working_scale).multiply(power), scale));
+        let logarithm = compute_ln(base, working_scale).multiply(power);
+        return round_unless_near_tie(&compute_exp(&logarithm, scale + TIE_DIGITS), scale);
     };
     let coefficient = base.coefficient.to_big().pow(power.unsigned_abs() as u32).into();
     let product = Decimal::new(coefficient, base.scale * power.abs() as i32);
@@ -165,6 +176,15 @@ fn compute_power(
     } else {
         product.round(scale, HalfAwayFromZero)
     })
+}
+
+/// PostgreSQL's own error decides how it rounds a power that is almost halfway between two results.
+fn round_unless_near_tie(value: &Decimal, scale: i32) -> SqlResult<Decimal> {
+    let unit = Coefficient::get_power_of_ten(TIE_DIGITS as u32);
+    if &value.coefficient % &unit == &unit / &Small(2) {
+        return Err(SqlError::unsupported("a power that is halfway between two results"));
+    }
+    Ok(value.round(scale, HalfAwayFromZero))
 }
 
 /// Returns the square root of a `value` that is not negative.

@@ -1,5 +1,6 @@
 //! The string functions. Positions and lengths count characters, from 1.
 
+use super::hash::hash_text;
 use super::{find_character_offset, get_substring_range, join_strings};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
@@ -143,6 +144,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
             overlay_text(text, replacement, start, length)?;
         "repeat"(text: Text, count: Int4) -> Text = repeat_text(text, count)?;
         "reverse"(text: Text) -> Text = text.chars().rev().collect::<String>();
+        "hashtext"(text: Text) -> Int4 = hash_text(text);
         "ascii"(text: Text) -> Int4 = text.chars().next().map_or(0, u32::from);
         "chr"(code: Int4) -> Text = convert_code_point(code)?;
         "string_to_array"(text: Text, delimiter: Nullable<Text>) -> TextArray =

@@ -2,6 +2,7 @@
 
 mod format;
 mod functions;
+mod hash;
 mod like;
 pub(crate) mod quote;
 mod regex;

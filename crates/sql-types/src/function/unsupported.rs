@@ -1,0 +1,80 @@
+//! What PostgreSQL has and this crate lacks, so that a valid call fails with 0A000 and only an
+//! invalid one with 42883.
+
+use crate::Type::{self, *};
+
+/// Functions and operators of which no overload is implemented here.
+const NAMES: &str = include_str!("unsupported_functions.txt");
+
+/// Stands for a type that has no [`Type`], such as a range. Only an unknown argument matches it.
+const OTHER: Type = Void;
+const FLOAT8_ARRAY: Type = Float8.get_array_type().unwrap();
+
+/// Missing overloads of implemented names. They take part in overload resolution.
+const OVERLOADS: &[(&str, &[Type])] = &[
+    ("@> <@ && ?| << >> & | # + - * / ~", &[OTHER, OTHER]),
+    ("<@", &[AnyElement, OTHER]),
+    ("<@", &[AnyNonArray, OTHER]),
+    ("@>", &[OTHER, AnyElement]),
+    ("@>", &[OTHER, AnyNonArray]),
+    ("age trunc unnest ~", &[OTHER]),
+    ("~~ !~~ like_escape btrim ltrim rtrim", &[Bytea, Bytea]),
+    ("reverse", &[Bytea]),
+    ("length", &[Bytea, Name]),
+    ("overlay", &[Bytea, Bytea, Int4]),
+    ("overlay", &[Bytea, Bytea, Int4, Int4]),
+    ("array_agg", &[AnyArray]),
+    ("array_to_json", &[AnyArray, Bool]),
+    ("row_to_json", &[Record, Bool]),
+    ("jsonb_strip_nulls", &[Jsonb, Bool]),
+    ("generate_subscripts", &[AnyArray, Int4, Bool]),
+    ("generate_series", &[Timestamptz, Timestamptz, Interval, Text]),
+    ("make_interval", &[]),
+    ("make_interval", &[Int4]),
+    ("make_interval", &[Int4, Int4]),
+    ("make_interval", &[Int4, Int4, Int4]),
+    ("make_interval", &[Int4, Int4, Int4, Int4]),
+    ("make_interval", &[Int4, Int4, Int4, Int4, Int4]),
+    ("make_interval", &[Int4, Int4, Int4, Int4, Int4, Int4]),
+    ("overlaps", &[Time, Time, Time, Interval]),
+    ("overlaps", &[Time, Interval, Time, Time]),
+    ("overlaps", &[Time, Interval, Time, Interval]),
+    ("overlaps", &[Timestamptz, Timestamptz, Timestamptz, Interval]),
+    ("overlaps", &[Timestamptz, Interval, Timestamptz, Timestamptz]),
+    ("overlaps", &[Timestamptz, Interval, Timestamptz, Interval]),
+    ("overlaps", &[Timestamp, Timestamp, Timestamp, Interval]),
+    ("overlaps", &[Timestamp, Interval, Timestamp, Timestamp]),
+    ("overlaps", &[Timestamp, Interval, Timestamp, Interval]),
+    ("timezone", &[Time]),
+    ("timezone", &[Text, Time]),
+    ("timezone", &[Interval, Time]),
+    ("percentile_cont", &[FLOAT8_ARRAY, Float8]),
+    ("percentile_cont", &[FLOAT8_ARRAY, Interval]),
+    ("percentile_disc", &[FLOAT8_ARRAY, AnyElement]),
+    ("rank dense_rank percent_rank cume_dist", &[Any]),
+    ("random", &[Numeric, Numeric]),
+    ("regexp_count regexp_substr", &[Text, Text, Int4]),
+    ("regexp_count", &[Text, Text, Int4, Text]),
+    ("regexp_substr", &[Text, Text, Int4, Int4]),
+    ("regexp_substr", &[Text, Text, Int4, Int4, Text]),
+    ("regexp_substr", &[Text, Text, Int4, Int4, Text, Int4]),
+    ("regexp_replace", &[Text, Text, Text, Int4]),
+    ("regexp_replace", &[Text, Text, Text, Int4, Int4]),
+    ("regexp_replace", &[Text, Text, Text, Int4, Int4, Text]),
+    ("substring", &[Text, Text, Text]),
+    ("uuidv7", &[Interval]),
+    ("width_bucket", &[AnyCompatible, AnyCompatibleArray]),
+];
+
+/// Returns whether PostgreSQL may know the function `name`, which has no overload here.
+pub(super) fn is_unsupported_name(name: &str) -> bool {
+    // Most types also have a conversion function of their name.
+    name.starts_with("pg_")
+        || Type::from_name(name).is_some()
+        || NAMES.split_whitespace().any(|candidate| candidate == name)
+}
+
+pub(super) fn find_unsupported_overloads(name: &str) -> impl Iterator<Item = &'static [Type]> {
+    let has_name = move |names: &str| names.split(' ').any(|candidate| candidate == name);
+    OVERLOADS.iter().filter(move |(names, _)| has_name(names)).map(|(_, types)| *types)
+}
