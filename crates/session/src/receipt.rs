@@ -8,7 +8,7 @@ use bytes::Bytes;
 use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus};
 use celldb_protocol::encoding;
 use celldb_protocol::session::{Progress, Retry};
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::attachment::{Attachment, create_unknown_outcome_error};
@@ -59,6 +59,11 @@ pub fn find_missing_reply(
         Ok(ReceiptStatus::Committed(result)) => result,
         Ok(ReceiptStatus::Unknown) => {
             return Err(create_unknown_outcome_error("Its receipt may have expired."));
+        }
+        // The epoch has ended, so the next owner answers.
+        Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
+            attachment.detach();
+            return Err(error);
         }
         Err(error) => {
             return Err(create_unknown_outcome_error(&format!(

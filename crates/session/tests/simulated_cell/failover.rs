@@ -1,0 +1,302 @@
+//! Scripted takeovers, link failures and handoffs.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::cell::{COMPUTE_NODES, GATEWAYS, GROUP, SimulatedCell, run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+
+pub async fn connect_with_table(cell: &SimulatedCell) -> Client {
+    let mut client = Client::connect(cell, 0).await;
+    let text = "CREATE TABLE items (id integer PRIMARY KEY, name text)";
+    client.check_queries(&[(text, "CREATE TABLE; idle")]).await;
+    client
+}
+
+/// Sends `messages`, and fails over while their commit is in the log's tail.
+async fn send_through_takeover(
+    cell: &SimulatedCell,
+    client: &mut Client,
+    messages: Messages,
+    should_adopt_tail: bool,
+) -> String {
+    cell.get_log().set_stalled(true);
+    client.submit(messages);
+    sleep_millis(50).await;
+    assert_eq!((cell.get_log().get_tail_length(), client.count_unread_replies()), (1, 0));
+    cell.fail_over(should_adopt_tail);
+    client.receive().await
+}
+
+#[test]
+fn a_request_in_flight_commits_once() {
+    for should_adopt_tail in [false, true] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            let messages = Messages::new()
+                .run("SET application_name = 'kept'")
+                .parse("insert", "INSERT INTO items VALUES ($1) RETURNING id");
+            let answer = send_through_takeover(
+                &cell,
+                &mut client,
+                messages.run_prepared("insert", &["1"]).sync(),
+                should_adopt_tail,
+            )
+            .await;
+            assert_eq!(answer, "parsed; bound; SET; parsed; bound; (1); INSERT 0 1; idle");
+            cell.fail_over(false);
+            assert_eq!(
+                client.send(Messages::new().run_prepared("insert", &["2"]).sync()).await,
+                "bound; (2); INSERT 0 1; idle"
+            );
+            let answer = client
+                .query("SELECT count(*), current_setting('application_name') AS name FROM items")
+                .await;
+            assert_eq!(answer, "<count,name>; (2,kept); SELECT 1; idle");
+        });
+    }
+}
+
+#[test]
+fn an_interactive_commit_gets_its_true_outcome() {
+    for (should_adopt_tail, outcome, count) in
+        [(true, "COMMIT; idle", 1), (false, "ERROR 40001; idle", 0)]
+    {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            client
+                .check_queries(&[(
+                    "BEGIN; INSERT INTO items VALUES (1)",
+                    "BEGIN; INSERT 0 1; open",
+                )])
+                .await;
+            assert_eq!(
+                send_through_takeover(
+                    &cell,
+                    &mut client,
+                    Messages::new().query("COMMIT"),
+                    should_adopt_tail
+                )
+                .await,
+                outcome
+            );
+            assert_eq!(
+                client.query("SELECT count(*) FROM items").await,
+                format!("<count>; ({count}); SELECT 1; idle")
+            );
+        });
+    }
+}
+
+#[test]
+fn a_lost_transaction_fails_until_rollback() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client
+            .query(
+                "BEGIN; SET application_name = 'lost'; INSERT INTO items VALUES (1); SAVEPOINT a",
+            )
+            .await;
+        cell.fail_over(true);
+        client
+            .check_queries(&[
+                ("INSERT INTO items VALUES (2)", "ERROR 40001; failed"),
+                ("ROLLBACK TO a", "ERROR 40001; failed"),
+                ("INSERT INTO items VALUES (3)", "ERROR 25P02; failed"),
+                ("COMMIT", "ROLLBACK; idle"),
+                ("SELECT count(*) FROM items", "<count>; (0); SELECT 1; idle"),
+                ("SHOW application_name", "<application_name>; (); SHOW; idle"),
+            ])
+            .await;
+    });
+}
+
+#[test]
+fn a_lost_implicit_transaction_fails_at_its_sync() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        assert_eq!(
+            client.send(Messages::new().run("INSERT INTO items VALUES (1)").flush()).await,
+            "parsed; bound; INSERT 0 1"
+        );
+        cell.fail_over(true);
+        assert_eq!(client.send(Messages::new().sync()).await, "ERROR 40001; idle");
+    });
+}
+
+#[test]
+fn begin_alone_needs_no_round_and_survives_a_takeover() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        sleep_millis(50).await;
+        let round = cell.get_log().get_sent_round();
+        client.check_queries(&[("BEGIN READ ONLY", "BEGIN; open")]).await;
+        assert_eq!(cell.get_log().get_sent_round(), round);
+        cell.fail_over(false);
+        client.check_queries(&[("DELETE FROM items", "ERROR 25006; failed")]).await;
+    });
+}
+
+#[test]
+fn an_error_waits_for_the_state_that_caused_it() {
+    run_scenario(async |cell| {
+        let (mut first, mut second) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        cell.get_log().set_stalled(true);
+        for client in [&first, &second] {
+            client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+            sleep_millis(50).await;
+        }
+        first.cancel();
+        sleep_millis(50).await;
+        assert_eq!((first.count_unread_replies(), second.count_unread_replies()), (0, 0));
+        cell.get_log().set_stalled(false);
+        assert_eq!(first.receive().await, "INSERT 0 1; idle");
+        assert_eq!(second.receive().await, "ERROR 23505; idle");
+    });
+}
+
+#[test]
+fn only_a_request_that_cannot_have_committed_ends_with_a_retryable_error() {
+    run_scenario(async |cell| {
+        let (mut writer, mut reader) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 0).await);
+        cell.get_log().set_stalled(true);
+        writer.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+        assert_eq!(reader.query("SELECT * FROM items").await, "FATAL 57P03");
+        assert_eq!(writer.receive().await, "FATAL 08007");
+    });
+    run_scenario(async |cell| {
+        let (mut sent, mut held) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 0).await);
+        GATEWAYS
+            .into_iter()
+            .for_each(|gateway| cell.network.set_cut(COMPUTE_NODES[0], gateway, true));
+        sent.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+        sleep_millis(1000).await;
+        assert_eq!(held.query("INSERT INTO items VALUES (2)").await, "FATAL 57P03");
+        assert_eq!(sent.receive().await, "FATAL 08007");
+    });
+}
+
+#[test]
+fn a_gateway_relays_around_a_cut_link() {
+    let (gateway, owner) = (GATEWAYS[0], COMPUTE_NODES[0]);
+    for (source, target) in [(gateway, owner), (owner, gateway)] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            cell.network.set_cut(source, target, true);
+            let start_time = Instant::now();
+            client.check_queries(&[("INSERT INTO items VALUES (1)", "INSERT 0 1; idle")]).await;
+            assert!(
+                start_time.elapsed() < Duration::from_secs(1),
+                "{:?} of virtual time",
+                start_time.elapsed()
+            );
+
+            // Once the link has healed, the gateway stops using the relay.
+            cell.network.set_cut(source, target, false);
+            sleep_millis(6000).await;
+            client
+                .check_queries(&[(
+                    "BEGIN; INSERT INTO items VALUES (2)",
+                    "BEGIN; INSERT 0 1; open",
+                )])
+                .await;
+            cell.network.set_cut(gateway, GATEWAYS[1], true);
+            sleep_millis(2000).await;
+            client.check_queries(&[("COMMIT", "COMMIT; idle")]).await;
+        });
+    }
+}
+
+#[test]
+fn a_silent_gateway_loses_its_locks() {
+    run_scenario(async |cell| {
+        let (mut silent, mut other) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        silent
+            .query("INSERT INTO items VALUES (1); COMMIT; BEGIN; SELECT * FROM items FOR UPDATE")
+            .await;
+        [GATEWAYS[1], COMPUTE_NODES[0]]
+            .into_iter()
+            .for_each(|peer| cell.network.set_cut(GATEWAYS[0], peer, true));
+        let start_time = Instant::now();
+        other.check_queries(&[("DELETE FROM items", "DELETE 1; idle")]).await;
+        assert!(
+            start_time.elapsed() < Duration::from_secs(1),
+            "{:?} of virtual time",
+            start_time.elapsed()
+        );
+    });
+}
+
+#[test]
+fn a_handoff_lets_open_transactions_finish_and_holds_new_ones() {
+    run_scenario(async |cell| {
+        let (mut open, mut held) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 0).await);
+        open.query("BEGIN; INSERT INTO items VALUES (1)").await;
+        held.query("BEGIN").await;
+        let server = &cell.get_owner().server;
+        server.hold_group(GROUP);
+        held.submit(Messages::new().query("SELECT id FROM items"));
+        sleep_millis(2000).await;
+        assert_eq!((server.count_open_transactions(GROUP), held.count_unread_replies()), (1, 0));
+        open.check_queries(&[("COMMIT", "COMMIT; idle")]).await;
+        assert_eq!(server.count_open_transactions(GROUP), 0);
+        cell.fail_over(false);
+        server.drop_group(GROUP);
+        assert_eq!(held.receive().await, "<id>; (1); SELECT 1; open");
+    });
+}
+
+#[test]
+fn a_session_with_advisory_locks_does_not_outlive_them() {
+    run_scenario(async |cell| {
+        let (mut holder, mut released) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 0).await);
+        holder.query("SELECT pg_advisory_lock(1)").await;
+        released.query("SELECT pg_advisory_lock(2)").await;
+        released.query("SELECT pg_advisory_unlock(2)").await;
+        cell.fail_over(false);
+        assert_eq!(holder.query("").await, "FATAL 08006");
+        assert_eq!(released.query("").await, "empty; idle");
+    });
+}
+
+#[test]
+fn a_slow_client_bounds_the_output_and_a_result_cut_short_ends_in_an_error() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.submit(
+            Messages::new().query("SELECT repeat('x', 70000) FROM generate_series(1, 1000)"),
+        );
+        sleep_millis(1000).await;
+        assert_eq!(client.count_unread_replies(), 9);
+        cell.fail_over(false);
+        assert_eq!(
+            client.receive().await,
+            format!("<repeat>; {}ERROR 40001; idle", "(70000 bytes); ".repeat(9))
+        );
+    });
+}
+
+#[test]
+fn a_restored_statement_notices_a_changed_result_type() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client
+            .query("PREPARE all_items AS SELECT * FROM items; PREPARE ids AS SELECT id FROM items")
+            .await;
+        client.query("ALTER TABLE items ADD COLUMN note text").await;
+        cell.fail_over(false);
+        client
+            .check_queries(&[
+                ("EXECUTE all_items", "ERROR 0A000; idle"),
+                ("EXECUTE ids", "<id>; SELECT 0; idle"),
+            ])
+            .await;
+    });
+}

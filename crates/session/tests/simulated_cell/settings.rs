@@ -1,0 +1,65 @@
+//! `SET`, `SHOW`, `RESET` and startup parameters.
+
+use crate::cell::run_scenario;
+use crate::client::{Client, Messages};
+
+#[test]
+fn changes_are_transactional_and_reported() {
+    run_scenario(async |cell| {
+        let mut client = Client::open(
+            &cell,
+            0,
+            &[("application_name", "startup"), ("client_encoding", "'utf-8'")],
+        );
+        assert_eq!(client.send(Messages::new().sync()).await, "idle");
+        assert_eq!(client.parameters[..2], ["application_name=startup", "client_encoding=UTF8"]);
+        client.parameters.clear();
+        for text in [
+            "BEGIN; SET application_name = 'session'; SET LOCAL application_name = 'local'",
+            "SAVEPOINT a; SELECT set_config('application_name', 'undone', false)",
+            "ROLLBACK TO a",
+            "COMMIT",
+            "SET application_name = 'failed'; SELECT 1 / 0",
+            "RESET ALL",
+        ] {
+            client.query(text).await;
+        }
+        let expected = ["local", "undone", "local", "session", "startup"]
+            .map(|value| format!("application_name={value}"));
+        assert_eq!(client.parameters, expected);
+    });
+}
+
+#[test]
+fn validates_and_normalizes_values() {
+    run_scenario(async |cell| {
+        assert_eq!(
+            Client::open(&cell, 0, &[("timezone", "Nowhere")]).send(Messages::new().sync()).await,
+            "FATAL 22023"
+        );
+        Client::connect(&cell, 0)
+            .await
+            .check_queries(&[
+                (
+                    "SET lock_timeout = 120000; SHOW lock_timeout",
+                    "SET; <lock_timeout>; (2min); SHOW; idle",
+                ),
+                (
+                    "SET datestyle = iso, mdy; SHOW datestyle",
+                    "SET; <DateStyle>; (ISO, MDY); SHOW; idle",
+                ),
+                (
+                    "SET app.tenant = 7; RESET app.tenant; SHOW app.tenant",
+                    "SET; RESET; <app.tenant>; (); SHOW; idle",
+                ),
+                ("SET LOCAL lock_timeout = 1", "WARNING 25P01; SET; idle"),
+                ("SET client_min_messages = error; COMMIT", "SET; COMMIT; idle"),
+                ("SHOW missing", "ERROR 42704; idle"),
+                ("SET lock_timeout = '-1'", "ERROR 22023; idle"),
+                ("SET server_version = 1", "ERROR 55P02; idle"),
+                ("SET datestyle = german", "ERROR 0A000; idle"),
+                ("SET standard_conforming_strings = off", "ERROR 0A000; idle"),
+            ])
+            .await;
+    });
+}

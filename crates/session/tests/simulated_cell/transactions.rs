@@ -1,0 +1,144 @@
+//! Transaction blocks, savepoints, conflicts, timeouts and cancellation.
+
+use crate::cell::{run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+use crate::failover::connect_with_table;
+
+#[test]
+fn a_failed_block_accepts_only_rollback() {
+    run_scenario(async |cell| {
+        connect_with_table(&cell)
+            .await
+            .check_queries(&[
+                ("SAVEPOINT a", "ERROR 25P01; idle"),
+                (
+                    "BEGIN; BEGIN; INSERT INTO items VALUES (1); SAVEPOINT a",
+                    "BEGIN; WARNING 25001; BEGIN; INSERT 0 1; SAVEPOINT; open",
+                ),
+                ("INSERT INTO items VALUES (2); SAVEPOINT b; SELEC", "ERROR 42601; failed"),
+                ("RELEASE a", "ERROR 25P02; failed"),
+                ("ROLLBACK TO b", "ERROR 3B001; failed"),
+                (
+                    "ROLLBACK TO a; INSERT INTO items VALUES (3); ROLLBACK TO a",
+                    "ROLLBACK; INSERT 0 1; ROLLBACK; open",
+                ),
+                (
+                    "INSERT INTO items VALUES (4); RELEASE a; COMMIT",
+                    "INSERT 0 1; RELEASE; COMMIT; idle",
+                ),
+                ("SELECT id FROM items ORDER BY id", "<id>; (1); (4); SELECT 2; idle"),
+            ])
+            .await;
+    });
+}
+
+#[test]
+fn modes_come_from_defaults_and_follow_a_chain() {
+    run_scenario(async |cell| {
+        let show = "SHOW transaction_isolation";
+        connect_with_table(&cell)
+            .await
+            .check_queries(&[
+                (show, "<transaction_isolation>; (serializable); SHOW; idle"),
+                (
+                    "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED",
+                    "SET; idle",
+                ),
+                ("BEGIN; SET TRANSACTION READ ONLY; COMMIT AND CHAIN", "BEGIN; SET; COMMIT; open"),
+                (show, "<transaction_isolation>; (read committed); SHOW; open"),
+                ("DELETE FROM items", "ERROR 25006; failed"),
+                ("ROLLBACK; BEGIN; DELETE FROM items", "ROLLBACK; BEGIN; DELETE 0; open"),
+                ("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "ERROR 25001; failed"),
+            ])
+            .await;
+    });
+}
+
+#[test]
+fn a_failed_commit_ends_the_block() {
+    run_scenario(async |cell| {
+        connect_with_table(&cell)
+            .await
+            .check_queries(&[
+                ("CREATE TABLE parts (id integer REFERENCES items DEFERRABLE INITIALLY DEFERRED)", "CREATE TABLE; idle"),
+                ("INSERT INTO parts VALUES (1)", "ERROR 23503; idle"),
+                ("BEGIN; SET application_name = 'a'; INSERT INTO parts VALUES (1)", "BEGIN; SET; INSERT 0 1; open"),
+                ("COMMIT", "ERROR 23503; idle"),
+                ("SHOW application_name", "<application_name>; (); SHOW; idle"),
+            ])
+            .await;
+    });
+}
+
+#[test]
+fn a_conflict_within_one_request_is_retried_unseen() {
+    run_scenario(async |cell| {
+        let (mut first, mut second) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        let messages = Messages::new()
+            .run("BEGIN")
+            .parse("count", "SELECT count(*) FROM items")
+            .run_prepared("count", &[]);
+        first.submit(
+            messages
+                .run("SELECT pg_sleep(0.2)")
+                .run("INSERT INTO items VALUES (1)")
+                .run("COMMIT")
+                .sync(),
+        );
+        sleep_millis(100).await;
+        second.check_queries(&[("INSERT INTO items VALUES (2)", "INSERT 0 1; idle")]).await;
+        let expected = "parsed; bound; BEGIN; parsed; bound; (1); SELECT 1; parsed; bound; (); SELECT 1; \
+            parsed; bound; INSERT 0 1; parsed; bound; COMMIT; idle";
+        assert_eq!(first.receive().await, expected);
+    });
+}
+
+#[test]
+fn timeouts_and_cancellation_end_a_statement() {
+    run_scenario(async |cell| {
+        let (mut holder, mut client) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        holder
+            .query("INSERT INTO items VALUES (1); COMMIT; BEGIN; SELECT * FROM items FOR UPDATE")
+            .await;
+        client.submit(Messages::new().query("DELETE FROM items"));
+        sleep_millis(100).await;
+        client.cancel();
+        assert_eq!(client.receive().await, "ERROR 57014; idle");
+        client.cancel();
+        client
+            .check_queries(&[
+                ("SET lock_timeout = 50; DELETE FROM items", "SET; ERROR 55P03; idle"),
+                ("SET statement_timeout = '1s'", "SET; idle"),
+                (
+                    "SELECT pg_sleep(0.7) AS a; SELECT pg_sleep(0.7) AS b",
+                    "<a>; (); SELECT 1; <b>; (); SELECT 1; idle",
+                ),
+                ("BEGIN; DELETE FROM items", "BEGIN; ERROR 57014; failed"),
+                ("SELECT 1", "ERROR 25P02; failed"),
+            ])
+            .await;
+    });
+}
+
+#[test]
+fn an_idle_or_closed_transaction_releases_its_locks() {
+    run_scenario(async |cell| {
+        let (mut idle, mut client) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        idle.query(
+            "SET idle_in_transaction_session_timeout = '1s'; BEGIN; INSERT INTO items VALUES (1)",
+        )
+        .await;
+        client
+            .check_queries(&[("BEGIN; INSERT INTO items VALUES (1)", "BEGIN; INSERT 0 1; open")])
+            .await;
+        assert_eq!(idle.receive().await, "FATAL 25P03");
+        drop(client);
+        Client::connect(&cell, 0)
+            .await
+            .check_queries(&[("INSERT INTO items VALUES (1)", "INSERT 0 1; idle")])
+            .await;
+    });
+}
