@@ -30,6 +30,10 @@ Deleting one acknowledged payment from PostgreSQL during a run fails the audit: 
 
 Rotating the whole ranking would resize about a thousand pools at once, and the run would measure PostgreSQL's `fork` and SCRAM. Only the top four ranks move, and their pools open one second ahead.
 
+## A stall that was too good
+
+The first demo reported a stall of 0.12 s, with a failure timeout of 0.6 s. Database `i` used gateway `i mod 3`, and the cell also assigned databases to owners in turn, so every orphaned database was behind the dark gateway and the measured clients saw no takeover. The gateway is now chosen by a hash.
+
 ## A delay between zones
 
 The test kernel has no `netem`. A TCP proxy would need different addresses in each system's configuration. Instead, policy routing sends packets between zones to a TUN device in a private network namespace, and a relay writes them back 0.5 ms later. The measured round trip is 1.19 ms. PostgreSQL's hot account then does 349 pipelined and 260 interactive payments per second (single 2 s runs on a busy machine).

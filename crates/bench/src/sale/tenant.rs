@@ -34,7 +34,6 @@ pub struct Tenant {
 }
 
 impl Tenant {
-    /// Creates tenant `index`, whose clients start on host `index` modulo the number of hosts.
     pub fn new(
         index: usize,
         url: &DatabaseUrl,
@@ -47,6 +46,9 @@ impl Tenant {
             history_count: options.history,
             has_single_merchant: options.hot_tenant,
         };
+        // Not `index` itself: a server that also places databases in turn would then pair each
+        // gateway with its own zone's databases, and no surviving gateway would see a takeover.
+        let host_index = (dataset.seed % url.addresses.len() as u64) as usize;
         let client_options = ClientOptions {
             connect_timeout: options.connect_timeout,
             response_timeout: options.response_timeout,
@@ -55,10 +57,10 @@ impl Tenant {
         };
         Self {
             name: url.database.clone(),
-            uses_dark_gateway: dark_gateways.contains(&url.addresses[index % url.addresses.len()]),
+            uses_dark_gateway: dark_gateways.contains(&url.addresses[host_index]),
             last_payment_offset: Cell::new(None),
             model: RefCell::new(TenantModel::new(dataset)),
-            prototype: Client::new(url, index, client_options),
+            prototype: Client::new(url, host_index, client_options),
             client_options,
             request_timeout: options.request_timeout,
             queue: RefCell::default(),
