@@ -1,0 +1,9 @@
+//! Tests of the command line and the regional processes, against real processes.
+
+mod databases;
+mod dev;
+mod harness;
+mod maintenance;
+mod offline;
+mod router;
+mod security;

@@ -1,0 +1,176 @@
+//! Drains, restarts, new machines and monitoring.
+
+use std::cell::Cell;
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use celldb_config::{Address, NodeConfig, PortReservation};
+use celldb_control::get_status;
+use celldb_protocol::NodeId;
+use celldb_protocol::map::Role;
+use futures_util::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::{
+    TestRegion, build_command, build_failure, connect, read_value, replace_hosts, run_with_config,
+    wait_until, write_value,
+};
+
+/// Increments the value of `url` until `is_done`, and checks that each increment counted once.
+async fn run_increments(url: String, is_done: &Cell<bool>) {
+    write_value(&url, 0).await;
+    let client = connect(&url).await.unwrap();
+    let mut expected = 0;
+    while !is_done.get() {
+        expected += 1;
+        let row = client.query_one("UPDATE item SET value = value + 1 RETURNING value", &[]).await;
+        assert_eq!(row.unwrap().get::<_, i32>(0), expected);
+    }
+}
+
+async fn count_owned_groups(config: &celldb_config::RegionConfig, name: &str) -> usize {
+    let nodes = get_status(config).await.unwrap().nodes;
+    nodes.iter().find(|node| node.name == name).unwrap().owned_group_count
+}
+
+async fn fetch_page(address: &Address, path: &str) -> String {
+    let mut socket = TcpStream::connect(address.as_tuple()).await.unwrap();
+    socket
+        .write_all(format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+#[tokio::test]
+async fn restarts_zone_by_zone_without_failed_write() {
+    let region = TestRegion::start(1).await;
+    let (config, urls) = (region.get_config(), region.create_database("a b c").await);
+    let is_done = Cell::new(false);
+    let restart_zones = async {
+        for zone in &config.zones {
+            let compute_name = format!("cell1-compute-{zone}1");
+            assert_eq!(
+                region.run(&format!("drain --zone {zone}")).await,
+                Ok(format!("{compute_name} is drained\n"))
+            );
+            assert_eq!(count_owned_groups(config, &compute_name).await, 0);
+            for node in config.cells[0]
+                .nodes
+                .iter()
+                .filter(|node| node.zone == *zone && node.role != Role::Gateway)
+            {
+                region.restart_node(&node.name);
+            }
+            region.wait_until_healthy().await;
+            region.run(&format!("undrain {compute_name}")).await.unwrap();
+        }
+        is_done.set(true);
+    };
+    tokio::join!(
+        join_all(urls.lines().map(|url| run_increments(url.to_owned(), &is_done))),
+        restart_zones
+    );
+}
+
+#[tokio::test]
+async fn drains_dark_zone_without_control() {
+    let region = TestRegion::start(1).await;
+    let config = region.get_config();
+    for process in config.list_processes().filter(|process| process.zone == "a") {
+        region.region.freeze_node(process.name).unwrap();
+    }
+    assert_eq!(region.run("drain --zone a").await.unwrap(), "cell1-compute-a1 is drained\n");
+    assert_eq!(
+        region.run("drain cell1-compute-b1 cell1-compute-c1").await,
+        build_failure("cell1: at least one compute node must stay undrained")
+    );
+    let zones = &get_status(config).await.unwrap().cells[0].zones;
+    let survivable: Vec<_> =
+        zones.iter().map(|zone| (zone.up_node_count, zone.is_loss_survivable)).collect();
+    assert_eq!(survivable, [(0, true), (5, false), (5, false)]);
+    assert_eq!(
+        region.run("config apply").await,
+        build_failure("stopped at cell1: the cell is degraded; see `celldb status`")
+    );
+}
+
+#[tokio::test]
+async fn adds_machines_to_running_cell() {
+    let region = TestRegion::start(1).await;
+    let urls = region.create_database("a b c d e f").await;
+    join_all(urls.lines().map(|url| write_value(url, 1))).await;
+
+    let (mut config, ports) = (region.get_config().clone(), PortReservation::reserve(4).unwrap());
+    let get_address = |offset: u16| Address::new("127.0.0.1", ports.get_base_port() + offset);
+    let new_nodes =
+        [(0, Role::Compute), (1, Role::Log), (2, Role::Gateway)].map(|(index, role)| NodeConfig {
+            id: NodeId(100 + u32::from(index)),
+            name: format!("new-{role}"),
+            role,
+            zone: "a".to_owned(),
+            address: get_address(index),
+            client_address: (role == Role::Gateway).then(|| get_address(3)),
+            data_dir: format!("new-{role}").into(),
+        });
+    config.cells[0].nodes.extend(new_nodes.clone());
+    let path = region.directory.path().join("launch.toml");
+    fs::write(&path, config.to_toml().unwrap()).unwrap();
+    for zone in &config.zones {
+        let nodes = region.get_config().list_processes().filter(|process| process.zone == zone);
+        nodes.for_each(|process| region.restart_node(process.name));
+        region.wait_until_healthy().await;
+    }
+    let _children = new_nodes.map(|node| {
+        build_command(["node", "--name", &node.name, "--config"])
+            .arg(&path)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
+    });
+    wait_until("the new nodes are up", async || get_status(&config).await.unwrap().is_healthy())
+        .await;
+
+    assert_eq!(
+        run_with_config(&path, "config apply").await.unwrap(),
+        "cell1: added new-compute, new-log, new-gateway\n"
+    );
+    wait_until("the new node owns a group", async || {
+        count_owned_groups(&config, "new-compute").await > 0
+    })
+    .await;
+    for url in urls.lines() {
+        assert_eq!(read_value(&replace_hosts(url, &get_address(3))).await, Ok(1));
+    }
+}
+
+#[tokio::test]
+async fn exports_health_and_every_metric_that_alerts_use() {
+    let region = TestRegion::start(1).await;
+    write_value(&region.create_database("shop").await, 1).await;
+    for process in region.get_config().list_processes() {
+        let response = fetch_page(process.address, "/health").await;
+        assert!(
+            response.starts_with("HTTP/1.1 200 OK\r\n") && response.ends_with("\r\n\r\nok\n"),
+            "{response}"
+        );
+    }
+    let rules =
+        fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/alerts.yml"))
+            .unwrap();
+    let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("celldb_")).collect();
+    wait_until(&format!("all of {names:?} are exported"), async || {
+        let pages = region
+            .get_config()
+            .list_processes()
+            .map(|process| fetch_page(process.address, "/metrics"));
+        let metrics = join_all(pages).await.concat();
+        names.iter().all(|name| metrics.contains(&format!("\n{name}{{")))
+    })
+    .await;
+}

@@ -1,0 +1,107 @@
+//! Commands that need no running region.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use celldb_config::{LocalLayout, PortReservation, RegionConfig};
+
+use crate::harness::{build_command, build_failure, run_command, run_with_config};
+
+fn write_config(directory: &Path) -> (RegionConfig, PathBuf, PortReservation) {
+    let layout = LocalLayout::default();
+    let ports = PortReservation::reserve(layout.get_port_count()).unwrap();
+    let config = layout.build_config(directory, ports.get_base_port());
+    let path = directory.join("region.toml");
+    fs::write(&path, config.to_toml().unwrap()).unwrap();
+    (config, path, ports)
+}
+
+#[tokio::test]
+async fn explains_missing_and_invalid_configuration() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_eq!(
+        run_command(build_command(["status"]).current_dir(&directory)).await,
+        build_failure(
+            "no configuration: pass --config FILE, set CELLDB_CONFIG, or run `celldb dev` in this directory"
+        )
+    );
+    let (config, path, _ports) = write_config(directory.path());
+    assert_eq!(
+        run_with_config(&path, "node --name nobody").await,
+        build_failure(r#"the configuration has no node named "nobody""#)
+    );
+    fs::write(&path, config.to_toml().unwrap().replace("group_count = 64", "group_count = 0"))
+        .unwrap();
+    assert_eq!(
+        run_command(build_command(["node", "--name", "control"]).env("CELLDB_CONFIG", &path)).await,
+        build_failure(format!(
+            "invalid configuration file {}: group_count of cell1 is 0, but must be from 2 to 1024",
+            path.display()
+        ))
+    );
+}
+
+#[tokio::test]
+async fn names_port_that_is_in_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, path, ports) = write_config(directory.path());
+    for name in ["cell1-gateway-a1", "cell1-compute-a1", "cell1-log-a1", "control"] {
+        let address = config.get_process(name).unwrap().address;
+        let _listener = TcpListener::bind(address.as_tuple()).unwrap();
+        let expected = format!("cannot listen on {address}: Address already in use (os error 98)");
+        let output = run_with_config(&path, &format!("node --name {name}")).await.unwrap_err();
+        assert_eq!(output.lines().last().unwrap(), format!("error: {expected}"));
+
+        let mut dev =
+            build_command(["dev", "--base-port", &ports.get_base_port().to_string(), "--data-dir"]);
+        assert_eq!(
+            run_command(dev.arg(directory.path())).await,
+            build_failure(format!("cannot start {name}: {expected}"))
+        );
+    }
+}
+
+#[tokio::test]
+async fn reports_region_that_is_down() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, path, _ports) = write_config(directory.path());
+    assert_eq!(
+        run_with_config(&path, "db create shop").await,
+        build_failure(format!(
+            "cannot reach control at {}: Connection refused (os error 111)",
+            config.control.address
+        ))
+    );
+    let status = run_with_config(&path, "status").await.unwrap();
+    assert!(status.contains("cell1 is unavailable; no log node serves the cell map"), "{status}");
+}
+
+#[tokio::test]
+async fn accepts_example_configuration() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/region.toml");
+    assert_eq!(
+        run_with_config(&path, "config check").await,
+        build_failure(r#"invalid configuration file PATH: the secret of cell1 must have at least 16 characters"#.replace("PATH", path.to_str().unwrap()))
+    );
+    let text = fs::read_to_string(&path).unwrap().replacen("CHANGE-ME", &"1".repeat(16), 1);
+    let config = RegionConfig::parse(&text.replace("CHANGE-ME", &"2".repeat(16)), &path).unwrap();
+    assert!(
+        celldb_control::compute_database_limit(&config, &config.cells[0]).database_count >= 4000
+    );
+}
+
+#[tokio::test]
+async fn plans_pool_for_workload() {
+    let arguments = "plan --databases 40000 --data-gib 200000 --requests-per-second 400000";
+    let output = run_command(&mut build_command(arguments.split(' '))).await.unwrap();
+    assert!(output.starts_with("Cells: 10, each with 4000 databases."), "{output}");
+    let log_row = output.lines().find(|line| line.starts_with("log")).unwrap();
+    assert_eq!(
+        Vec::from_iter(log_row.split_whitespace()),
+        ["log", "13", "39", "390", "log", "disk", "93%"]
+    );
+    assert!(output.ends_with(
+        "planned_requests_per_second = 10.0\nplanned_connections = 2.0\nplanned_size_mib = 5120.0\n"
+    ));
+}

@@ -1,0 +1,120 @@
+//! Authentication, TLS, and the independence of serving nodes from control.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use celldb_config::{RegionConfig, Secret};
+use celldb_control::{create_certificates, list_databases};
+use celldb_protocol::map::Role;
+use celldb_transport::bind_listener;
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use crate::harness::{TestRegion, read_value, replace_hosts, wait_until, write_value};
+
+fn enable_tls(config: &mut RegionConfig, directory: &Path) {
+    config.security.tls_dir = Some(directory.join("tls"));
+    create_certificates(config).unwrap();
+}
+
+/// Verifies the certificate and the host name, like `sslmode=verify-full`.
+fn build_connector(config: &RegionConfig) -> MakeRustlsConnect {
+    let path = config.security.get_tls_files("control").unwrap().ca_certificate;
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(path).unwrap()).unwrap();
+    let builder = ClientConfig::builder_with_provider(celldb_transport::create_provider());
+    let builder = builder.with_safe_default_protocol_versions().unwrap();
+    MakeRustlsConnect::new(builder.with_root_certificates(Arc::new(roots)).with_no_client_auth())
+}
+
+async fn get_refusal(config: &RegionConfig) -> String {
+    list_databases(config).await.unwrap_err().root_cause().to_string()
+}
+
+#[tokio::test]
+async fn requires_tls_and_secret() {
+    let region = TestRegion::start_with(1, enable_tls).await;
+    let (config, url) = (region.get_config(), region.create_database("shop").await);
+    let router = &config.routers[0];
+    for url in [
+        replace_hosts(&url, &router.client_address),
+        replace_hosts(&url, &router.cell_addresses["cell1"]),
+        url,
+    ] {
+        assert_eq!(read_value(&url).await, Err("28000".to_owned()));
+        let (client, connection) =
+            tokio_postgres::connect(&url, build_connector(config)).await.unwrap();
+        tokio::spawn(connection);
+        assert_eq!(client.query_one("SELECT 6 * 7", &[]).await.unwrap().get::<_, i32>(0), 42);
+    }
+    assert_eq!(region.run("certs create").await.unwrap(), "");
+
+    let mut wrong_config = config.clone();
+    wrong_config.control.secret = Secret::generate();
+    assert_eq!(get_refusal(&wrong_config).await, "the peer has a different secret");
+
+    // This caller has the secret and trusts the region, but its certificate is from another CA.
+    let mut wrong_config = config.clone();
+    let other_directory = region.directory.path().join("other");
+    enable_tls(&mut wrong_config, &other_directory);
+    fs::copy(region.directory.path().join("tls/ca.crt"), other_directory.join("tls/ca.crt"))
+        .unwrap();
+    assert!(list_databases(&wrong_config).await.is_err());
+
+    wrong_config.security.tls_dir = None;
+    assert_eq!(get_refusal(&wrong_config).await, "TLS is enabled on only one side");
+}
+
+#[tokio::test]
+async fn rotates_password_and_logs_no_secret() {
+    let region = TestRegion::start(1).await;
+    let old_url = region.create_database("shop").await;
+    write_value(&old_url, 1).await;
+    let new_url = region.run("db rotate-password shop").await.unwrap().trim_end().to_owned();
+    assert_eq!(read_value(&old_url).await, Err("28P01".to_owned()));
+    assert_eq!(read_value(&new_url).await, Ok(1));
+
+    let config = region.get_config();
+    let passwords = [&old_url, &new_url].map(|url| url.split([':', '@']).nth(2).unwrap());
+    let secrets = [&config.control.secret, &config.cells[0].secret]
+        .map(|secret| str::from_utf8(secret.as_bytes()).unwrap());
+    for process in config.list_processes() {
+        let log = fs::read_to_string(region.region.get_log_path(process.name)).unwrap();
+        assert!(
+            !passwords.iter().chain(&secrets).any(|secret| log.contains(secret)),
+            "{}",
+            process.name
+        );
+    }
+}
+
+#[tokio::test]
+async fn serving_nodes_never_dial_control() {
+    let region = TestRegion::start(1).await;
+    let (config, url) = (region.get_config(), region.create_database("shop").await);
+    let router_url = replace_hosts(&url, &config.routers[1].client_address);
+    write_value(&url, 1).await;
+    region.region.kill_node("control").unwrap();
+    let listener = bind_listener(&config.control.address).unwrap();
+
+    // A cold start, a look-up of an unknown name, and the loss of a zone.
+    let processes: Vec<_> =
+        config.list_processes().filter(|process| process.role != Role::Control).collect();
+    processes.iter().for_each(|process| region.region.kill_node(process.name).unwrap());
+    processes.iter().for_each(|process| region.region.start_node(process.name).unwrap());
+    region.wait_until_healthy().await;
+    wait_until("the router serves", async || read_value(&router_url).await == Ok(1)).await;
+    for url in [&url, &router_url] {
+        assert_eq!(read_value(&url.replace("/shop?", "/other?")).await, Err("3D000".to_owned()));
+    }
+    for process in processes.iter().filter(|process| process.zone == "a") {
+        region.region.kill_node(process.name).unwrap();
+    }
+    wait_until("the survivors serve", async || read_value(&router_url).await == Ok(1)).await;
+
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+}

@@ -1,0 +1,48 @@
+# Prometheus alert rules. They expect a job named "celldb" that scrapes the `address` of every
+# process. docs/runbook.md says what to do about each alert.
+groups:
+  - name: celldb
+    rules:
+      - alert: CellUnavailable
+        expr: celldb_cell_available == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cell }} has databases without an owner"
+      - alert: RequestsHeld
+        # Unlike the cell's metrics, this one does not depend on control.
+        expr: celldb_gateway_held_requests > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} holds requests that no compute node takes"
+      - alert: ZoneLossNotSurvivable
+        expr: celldb_cell_survives_zone_loss == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cell }} would stop if zone {{ $labels.lost_zone }} were lost now"
+      - alert: LogDiskFilling
+        expr: celldb_cell_log_usage_ratio > 0.7
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A log node of {{ $labels.cell }} refuses writes when its log reaches the limit"
+      - alert: NodeDown
+        expr: up{job="celldb"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: LowHeadroom
+        expr: celldb_cell_cpu_headroom_ratio < 0.2
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cell }} has little CPU to absorb zone {{ $labels.lost_zone }}"
+      - alert: CellAlmostFull
+        expr: celldb_cell_databases / celldb_cell_database_limit > 0.9
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cell }} will soon refuse new databases"
