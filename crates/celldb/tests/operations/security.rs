@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use celldb_config::{RegionConfig, Secret};
-use celldb_control::{create_certificates, list_databases};
+use celldb_control::{create_certificates, get_status, list_databases};
 use celldb_protocol::map::Role;
 use celldb_transport::bind_listener;
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -106,7 +106,13 @@ async fn serving_nodes_never_dial_control() {
         config.list_processes().filter(|process| process.role != Role::Control).collect();
     processes.iter().for_each(|process| region.region.kill_node(process.name).unwrap());
     processes.iter().for_each(|process| region.region.start_node(process.name).unwrap());
-    region.wait_until_healthy().await;
+    // The status query is an administrator's call, and would itself dial control.
+    let mut status_config = config.clone();
+    status_config.control.address = config.routers[0].address.clone();
+    wait_until("the cell is healthy", async || {
+        get_status(&status_config).await.unwrap().is_healthy()
+    })
+    .await;
     wait_until("the router serves", async || read_value(&router_url).await == Ok(1)).await;
     for url in [&url, &router_url] {
         assert_eq!(read_value(&url.replace("/shop?", "/other?")).await, Err("3D000".to_owned()));
