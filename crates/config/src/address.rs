@@ -1,10 +1,11 @@
 //! Network addresses of the form `host:port`.
 
-use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
+use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
 
 /// A host name or IP address, and a TCP port. Host names are resolved on each use.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,10 +30,26 @@ impl Address {
         (&self.host, self.port)
     }
 
+    /// Returns a socket that is bound to this address but does not listen yet. It fails if another
+    /// socket listens there, and keeps no other socket from doing so.
+    pub fn bind_socket(&self) -> io::Result<Socket> {
+        let address = pick_socket_address(self.as_tuple().to_socket_addrs()?)?;
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        Ok(socket)
+    }
+
     /// Returns whether the address is on the loopback interface, without a DNS lookup.
     pub fn is_loopback(&self) -> bool {
         self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }
+}
+
+/// Prefers IPv4, so that listeners and dialers agree on a host name that has both families.
+pub fn pick_socket_address(candidates: impl Iterator<Item = SocketAddr>) -> io::Result<SocketAddr> {
+    let address = candidates.min_by_key(SocketAddr::is_ipv6);
+    address.ok_or_else(|| io::Error::other("the host name has no address"))
 }
 
 impl FromStr for Address {

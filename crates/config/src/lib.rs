@@ -13,7 +13,7 @@ mod security;
 mod settings;
 mod validation;
 
-pub use address::{Address, AddressError};
+pub use address::{Address, AddressError, pick_socket_address};
 pub use file::write_private_file;
 pub use local::{LocalLayout, PortReservation};
 pub use process::Process;

@@ -191,7 +191,10 @@ impl PortReservation {
         let base_port = RESERVABLE_PORTS.start + get_block_count() + blocks.start * PORT_BLOCK_SIZE;
         let locks = blocks.map(|block| bind(RESERVABLE_PORTS.start + block));
         let locks = locks.collect::<io::Result<_>>()?;
-        (base_port..base_port + port_count).try_for_each(|port| bind(port).map(drop))?;
+        // A listening probe could live on in a child that another thread is forking right now.
+        for port in base_port..base_port + port_count {
+            Address::new(Ipv4Addr::UNSPECIFIED.to_string(), port).bind_socket()?;
+        }
         Ok(Self { base_port, _locks: locks })
     }
 }

@@ -18,7 +18,7 @@ const LOG_DIRECTORY_NAME: &str = "logs";
 /// A data directory, locked against other launchers.
 pub(crate) struct RegionDirectory {
     pub path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl RegionDirectory {
@@ -29,7 +29,7 @@ impl RegionDirectory {
         lock.try_lock()
             .ok()
             .with_context(|| format!("another region is running in {}", path.display()))?;
-        let directory = Self { path: path.canonicalize()?, _lock: lock };
+        let directory = Self { path: path.canonicalize()?, lock };
         match fs::remove_file(directory.path.join(NODE_LIST_FILE_NAME)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
             _ => Ok(directory),
@@ -69,5 +69,12 @@ impl RegionDirectory {
 
     pub fn get_log_path(&self, node_name: &str) -> PathBuf {
         self.path.join(LOG_DIRECTORY_NAME).join(format!("{node_name}.log"))
+    }
+}
+
+impl Drop for RegionDirectory {
+    /// Closing the file is not enough while another thread's forked child has a copy of it.
+    fn drop(&mut self) {
+        drop(self.lock.unlock());
     }
 }

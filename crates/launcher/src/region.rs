@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use celldb_config::{Address, LocalLayout, PortReservation, RegionConfig};
 use celldb_control::{get_status, wait_for_map_delivery};
 use celldb_protocol::map::Role;
-use celldb_transport::{Network, bind_listener, run_on_event_loop};
+use celldb_transport::{Network, run_on_event_loop};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
@@ -94,7 +94,9 @@ impl LocalRegion {
         edit_config(&mut config)?;
         config.validate()?;
         for (address, user) in config.list_addresses() {
-            bind_listener(address).with_context(|| format!("cannot start {user}"))?;
+            address
+                .bind_socket()
+                .with_context(|| format!("cannot start {user}: cannot listen on {address}"))?;
         }
         directory.write_config(&config, &directory.get_launch_config_path())?;
         let region = Self {

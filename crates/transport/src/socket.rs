@@ -1,12 +1,12 @@
 //! TCP sockets with the options that the transport needs.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_config::Address;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use celldb_config::{Address, pick_socket_address};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
@@ -33,11 +33,8 @@ pub struct ListenError {
 /// Returns a non-blocking listener on `address`, with a large backlog.
 pub fn bind_listener(address: &Address) -> Result<TcpListener, ListenError> {
     let bind = || {
-        let socket_address = pick_address(address.as_tuple().to_socket_addrs()?)?;
-        let socket = Socket::new(Domain::for_address(socket_address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
+        let socket = address.bind_socket()?;
         socket.set_nonblocking(true)?;
-        socket.bind(&socket_address.into())?;
         socket.listen(LISTEN_BACKLOG)?;
         Ok(socket.into())
     };
@@ -83,7 +80,7 @@ pub fn configure_client_socket(socket: &TcpStream) {
 
 /// Connects to `address`, from `source_ip` if that can reach it.
 pub(crate) async fn connect(address: &Address, source_ip: Option<IpAddr>) -> io::Result<TcpStream> {
-    let target = pick_address(lookup_host(address.as_tuple()).await?)?;
+    let target = pick_socket_address(lookup_host(address.as_tuple()).await?)?;
     let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let can_reach_target = |ip: &IpAddr| {
         ip.is_ipv4() == target.is_ipv4() && ip.is_loopback() == target.ip().is_loopback()
@@ -105,10 +102,4 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
     )?;
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))
-}
-
-/// Prefers IPv4, so that listeners and dialers agree on a host name that has both families.
-fn pick_address(candidates: impl Iterator<Item = SocketAddr>) -> io::Result<SocketAddr> {
-    let address = candidates.min_by_key(SocketAddr::is_ipv6);
-    address.ok_or_else(|| io::Error::other("the host name has no address"))
 }
