@@ -25,6 +25,13 @@ pub struct EnumLabel {
     pub rank: i64,
 }
 
+impl EnumLabel {
+    /// Returns `pg_enum.enumsortorder`, which PostgreSQL also assigns by halving gaps.
+    pub fn get_sort_order(&self) -> f32 {
+        (self.rank as f64 / RANK_GAP as f64 + 1.0) as f32
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum LabelPosition<'a> {
     Last,

@@ -88,6 +88,12 @@ impl Session {
         for (index, (value, &data_type)) in bind.list_values().zip(types).enumerate() {
             parameters.push(match (value, bind.parameter_formats.get_format(index)) {
                 (None, _) => Value::Null,
+                // A `regclass` or a similar name is resolved when the statement runs.
+                (Some(bytes), Format::Text)
+                    if data_type.is_object_id() && data_type != Type::Oid =>
+                {
+                    decode_utf8(bytes)?.into()
+                }
                 (Some(bytes), Format::Text) => {
                     parse_text(decode_utf8(bytes)?, data_type, &time_context)?
                 }

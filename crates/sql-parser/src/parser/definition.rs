@@ -1,6 +1,6 @@
 //! `CREATE` (except tables), `DROP`, `TRUNCATE`, `COMMENT`, `VACUUM` and `ANALYZE`.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
 use crate::ast::{
@@ -25,6 +25,17 @@ const UNSUPPORTED_OBJECT_KINDS: &[&str] = &[
     "owned", "policy", "procedural", "procedure", "publication", "role", "routine", "rule", "server",
     "statistics", "subscription", "system", "tablespace", "text", "transform", "trigger", "trusted",
     "user",
+];
+
+const STORAGE_PARAMETER_PREFIXES: [&str; 8] = [
+    "autovacuum_",
+    "deduplicate_items",
+    "fillfactor",
+    "log_autovacuum_",
+    "oids",
+    "parallel_workers",
+    "toast",
+    "vacuum_",
 ];
 
 impl Parser<'_> {
@@ -169,11 +180,21 @@ impl Parser<'_> {
     }
 
     pub(super) fn parse_storage_parameters(&mut self) -> SqlResult<()> {
-        self.parse_parenthesized_list(|parser| {
-            parser.parse_name_parts(Self::parse_label)?;
-            parser.parse_clause(&["="], Self::parse_option_value)
-        })?;
-        Ok(())
+        self.parse_parenthesized_list(Self::parse_storage_parameter).map(drop)
+    }
+
+    fn parse_storage_parameter(&mut self) -> SqlResult<()> {
+        let position = self.get_position();
+        let name = self.parse_name_parts(Self::parse_label)?.join(".");
+        let value = self.parse_clause(&["="], Self::parse_option_value)?;
+        let is_valid = match value {
+            Some(value) if name == "fillfactor" => matches!(value.parse(), Ok(10..=100u8)),
+            _ => STORAGE_PARAMETER_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
+        };
+        let error = || {
+            sql_error!(INVALID_PARAMETER_VALUE, "invalid storage parameter or value for \"{name}\"")
+        };
+        is_valid.then_some(()).ok_or_else(|| error().with_position(position.0))
     }
 
     pub(super) fn parse_sequence_options(&mut self) -> SqlResult<Vec<SequenceOption>> {

@@ -230,8 +230,12 @@ impl Parser<'_> {
         match (self.parse_deferral()?, &mut kind) {
             (Deferral::NotDeferrable, _) => {}
             (deferral, ConstraintKind::ForeignKey(key)) => key.deferral = deferral,
+            (_, ConstraintKind::Check(_)) => {
+                return Err(sql_error!(SYNTAX_ERROR, "misplaced DEFERRABLE clause")
+                    .with_position(position.0));
+            }
             _ => {
-                let feature = "DEFERRABLE on a constraint other than a foreign key";
+                let feature = "a DEFERRABLE primary key or unique constraint";
                 return Err(self.create_unsupported_error(feature).with_position(position.0));
             }
         }

@@ -11,7 +11,7 @@ use super::rewrite::create_function_item;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
 use super::{Binder, Clause, Locate};
 use crate::ResultColumn;
-use crate::catalog::{Relation, Table, View};
+use crate::catalog::{Oid, Relation, Sequence, Table, View};
 use crate::routine::{Callee, Routine, internal};
 use crate::system_catalog::{self, SystemRelation};
 use crate::tree::{Expr, ExprKind, Field, FromItem, Join, Query, Select, SourceId};
@@ -91,7 +91,13 @@ impl Binder<'_> {
             return Ok(reference);
         }
         if let Some(relation) = system_catalog::find_relation(name)? {
-            return Ok(self.bind_system_relation(relation));
+            let SystemRelation { oid, name, columns, .. } = *relation;
+            return Ok(self.bind_computed_relation(
+                Routine::SystemRelation(relation),
+                oid,
+                name,
+                columns,
+            ));
         }
         let relation = self.catalog.resolve_relation(name)?;
         self.findings.usage.object_ids.insert(relation.get_id());
@@ -110,7 +116,10 @@ impl Binder<'_> {
                 Ok((FromItem::Table { id, table_id: table.id }, range))
             }
             Relation::View(view) => self.bind_view(view),
-            Relation::Sequence(_) => Err(SqlError::unsupported("selecting from a sequence")),
+            Relation::Sequence(Sequence { id, name, .. }) => {
+                let routine = Routine::Builtin(&internal::SEQUENCE_STATE);
+                Ok(self.bind_computed_relation(routine, *id, name, Sequence::COLUMNS))
+            }
             Relation::Index(..) => Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index")),
         }
     }
@@ -122,24 +131,27 @@ impl Binder<'_> {
             .any(|index| index.predicate.is_some() || index.get_column_ids().is_none());
     }
 
-    fn bind_system_relation(&mut self, relation: &'static SystemRelation) -> (FromItem, Range) {
-        let columns: Vec<_> = relation
-            .columns
+    /// Binds the relation `oid`, whose rows `routine` computes.
+    fn bind_computed_relation(
+        &mut self,
+        routine: Routine,
+        oid: Oid,
+        name: &str,
+        columns: &[(&str, Type)],
+    ) -> (FromItem, Range) {
+        let columns: Vec<_> = columns
             .iter()
             .map(|&(name, data_type)| ResultColumn::from_type(name, data_type))
             .collect();
         let callee = Rc::new(Callee {
-            routine: Routine::SystemRelation(relation),
+            routine,
             argument_types: Vec::new(),
             result_types: columns.iter().map(|column| column.data_type).collect(),
-            options: vec![relation.oid.into()],
+            options: vec![oid.into()],
             volatility: Volatility::Stable,
         });
         let id = self.allocate_source_id();
-        (
-            FromItem::Computed { id, callee },
-            create_range(relation.name, id, RangeKind::Derived, &columns),
-        )
+        (FromItem::Computed { id, callee }, create_range(name, id, RangeKind::Derived, &columns))
     }
 
     fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {

@@ -2,6 +2,7 @@
 //! syntax tree.
 
 use celldb_sql_parser::ast::{Expr, ExprKind, Literal, Query};
+use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_parser::{parse_expression, parse_query, parse_relation_name};
 use celldb_sql_types::SqlError;
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,17 @@ impl From<StoredExpr> for String {
 pub struct StoredQuery {
     pub text: String,
     pub query: Box<Query>,
+}
+
+impl StoredQuery {
+    /// Returns false only if a column called `name` cannot change the meaning of the query.
+    pub(crate) fn may_resolve_name(&self, name: &str) -> bool {
+        Lexer::new(&self.text).flatten().any(|token| match token.kind {
+            TokenKind::Word(word) => word == name || word == "natural",
+            TokenKind::QuotedIdentifier(word) => word == name,
+            _ => false,
+        })
+    }
 }
 
 impl TryFrom<String> for StoredQuery {

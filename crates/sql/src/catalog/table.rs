@@ -32,6 +32,16 @@ pub struct Table {
 }
 
 impl Table {
+    /// The id, name and type OID of PostgreSQL's hidden columns, whose names are reserved.
+    pub const SYSTEM_COLUMNS: [(ColumnId, &str, Oid); 6] = [
+        (-1, "ctid", 27),
+        (-2, "xmin", 28),
+        (-3, "cmin", 29),
+        (-4, "xmax", 28),
+        (-5, "cmax", 29),
+        (-6, "tableoid", 26),
+    ];
+
     pub fn find_column(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
     }

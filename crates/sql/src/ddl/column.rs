@@ -4,12 +4,12 @@ use celldb_sql_parser::ast::{
     self, ColumnChange, ColumnDefinition, Expr, Identity, SequenceOption, TypeName,
 };
 use celldb_sql_parser::{quote_identifier, quote_literal};
-use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, sql_error};
 
 use super::SchemaEditor;
 use super::naming::{check_column_name, create_missing_column_error};
 use crate::catalog::{
-    Column, ColumnDefault, ColumnId, Oid, Sequence, SequenceOwner, StoredExpr, Table,
+    Column, ColumnDefault, ColumnId, Item, Oid, Sequence, SequenceOwner, StoredExpr, Table,
 };
 use crate::schema_support::bind_table_expression;
 
@@ -94,8 +94,8 @@ impl SchemaEditor<'_> {
         Ok(ColumnDefault::Identity { sequence_id, is_always: identity.is_always })
     }
 
-    /// Returns false if `if_not_exists` skips the column. Existing rows are written only if each
-    /// needs its own value.
+    /// Returns false if `if_not_exists` skips the column. Existing rows are read or written only
+    /// if each needs its own value.
     pub(super) fn add_column(
         &mut self,
         table_id: Oid,
@@ -107,24 +107,26 @@ impl SchemaEditor<'_> {
         }
         let (data_type, type_modifier) = self.resolve_column_type(&definition.type_name)?;
         self.catalog.update_table(table_id, |table| {
-            append_column(table, &definition.name, data_type, type_modifier).map(|_| ())
+            append_column(table, &definition.name, data_type, type_modifier)
         })?;
         let column_id = self.get_table(table_id)?.last_column_id;
         let is_not_null = self.define_column(table_id, column_id, definition)?;
         let table = self.get_table(table_id)?;
         let column = table.get_column(column_id)?;
-        match self.get_default_value(column)? {
+        let has_constant = match self.get_default_value(column)? {
             Some(value)
                 if bind_table_expression(&value, table, &self.catalog)?.is_row_dependent() =>
             {
                 self.add_sqlite_column(table, column, None)?;
                 self.fill_sqlite_column(table, column, &value)?;
+                false
             }
             value => self.add_sqlite_column(table, column, value.as_ref())?,
+        };
+        if is_not_null && !has_constant {
+            self.validate_not_null(table, column)?;
         }
-        if is_not_null {
-            self.set_not_null(table_id, column_id)?;
-        }
+        self.update_column(table_id, column_id, |column| column.is_not_null = is_not_null)?;
         Ok(true)
     }
 
@@ -162,8 +164,7 @@ impl SchemaEditor<'_> {
                 format!("column \"{name}\" of relation \"{}\" {problem}", table.name),
             )
         };
-        use celldb_sql_types::SqlState as State;
-        let prerequisite = State::OBJECT_NOT_IN_PREREQUISITE_STATE;
+        let prerequisite = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
         match (change, &column.default) {
             (ColumnChange::Rename(new_name), _) => {
                 self.rename_column(table_id, column_id, new_name)
@@ -174,9 +175,9 @@ impl SchemaEditor<'_> {
             (
                 ColumnChange::SetDefault(_) | ColumnChange::SetNotNull(false),
                 Some(ColumnDefault::Identity { .. }),
-            ) => Err(create_error(State::SYNTAX_ERROR, "is an identity column")),
+            ) => Err(create_error(SqlState::SYNTAX_ERROR, "is an identity column")),
             (ColumnChange::SetDefault(_), Some(ColumnDefault::Generated(_))) => {
-                Err(create_error(State::SYNTAX_ERROR, "is a generated column"))
+                Err(create_error(SqlState::SYNTAX_ERROR, "is a generated column"))
             }
             (ColumnChange::SetDefault(value), _) => {
                 let default = value.as_ref().map(|value| self.store_default(value, table, column));
@@ -185,7 +186,7 @@ impl SchemaEditor<'_> {
             }
             (ColumnChange::SetNotNull(true), _) => self.set_not_null(table_id, column_id),
             (ColumnChange::SetNotNull(false), _) if is_in_primary_key(table, column_id) => {
-                Err(create_error(State::INVALID_TABLE_DEFINITION, "is in a primary key"))
+                Err(create_error(SqlState::INVALID_TABLE_DEFINITION, "is in a primary key"))
             }
             (ColumnChange::SetNotNull(false), _) => {
                 self.update_column(table_id, column_id, |column| column.is_not_null = false)
@@ -213,7 +214,7 @@ impl SchemaEditor<'_> {
                 &Some(ColumnDefault::Identity { sequence_id, .. }),
             ) => {
                 self.update_column(table_id, column_id, |column| column.default = None)?;
-                self.drop_items(vec![crate::catalog::Item::Object(sequence_id)], false)
+                self.drop_items(vec![Item::Object(sequence_id)], false)
             }
             (ColumnChange::SetIdentity { .. } | ColumnChange::DropIdentity { .. }, _) => {
                 let if_exists = *change == ColumnChange::DropIdentity { if_exists: true };
@@ -239,13 +240,13 @@ impl SchemaEditor<'_> {
     }
 }
 
-/// Adds a nullable column without a default to `table`, and returns its id.
+/// Adds a nullable column without a default to `table`.
 pub(super) fn append_column(
     table: &mut Table,
     name: &str,
     data_type: Type,
     type_modifier: i32,
-) -> SqlResult<ColumnId> {
+) -> SqlResult<()> {
     check_column_name(table, name)?;
     check_column_type(name, data_type)?;
     if table.last_column_id == MAX_COLUMN_COUNT {
@@ -256,7 +257,7 @@ pub(super) fn append_column(
     }
     table.last_column_id += 1;
     table.columns.push(Column::new(table.last_column_id, name, data_type, type_modifier));
-    Ok(table.last_column_id)
+    Ok(())
 }
 
 pub(super) fn check_column_type(name: &str, data_type: Type) -> SqlResult<()> {

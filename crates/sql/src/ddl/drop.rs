@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::{SchemaEditor, create_missing_error, create_wrong_kind_error};
 use crate::catalog::{
@@ -37,9 +37,7 @@ impl SchemaEditor<'_> {
                 return Err(SqlError::unsupported("DROP SCHEMA"));
             }
             ObjectKind::Schema => None,
-            ObjectKind::Type => {
-                return Ok(self.find_enum(name).map(|found| Item::Object(found.id)));
-            }
+            ObjectKind::Type => return self.find_dropped_type(name),
             _ => self.find_relation(name)?,
         };
         let owner = match relation {
@@ -53,11 +51,18 @@ impl SchemaEditor<'_> {
             })) => "an identity column",
             _ => return Ok(relation.map(Item::from)),
         };
-        Err(sql_error!(
-            DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop {} {name} because {owner} requires it",
-            kind.get_name()
-        ))
+        Err(create_required_error(kind, name, owner))
+    }
+
+    fn find_dropped_type(&self, name: &QualifiedName) -> SqlResult<Option<Item>> {
+        let owner = match self.find_relation(name)? {
+            Some(Relation::Table(_) | Relation::View(_)) => "a relation",
+            _ if name.schema.is_none() && Type::from_name(&name.name).is_some() => {
+                "the database system"
+            }
+            _ => return Ok(self.find_enum(name).map(|found| Item::Object(found.id))),
+        };
+        Err(create_required_error(ObjectKind::Type, name, owner))
     }
 
     /// Drops `items` and what depends on them. Without `is_cascade`, a dependent item that is not
@@ -155,6 +160,14 @@ impl SchemaEditor<'_> {
         };
         description.unwrap_or_else(|| format!("{item:?}"))
     }
+}
+
+fn create_required_error(kind: ObjectKind, name: &QualifiedName, owner: &str) -> SqlError {
+    let noun = kind.get_name();
+    sql_error!(
+        DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot drop {noun} {name} because {owner} requires it"
+    )
 }
 
 /// Returns `items` and everything that reaches them through `dependencies`.

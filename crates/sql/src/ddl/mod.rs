@@ -137,6 +137,22 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
+    fn send_notice(&self, message: String) {
+        self.host.send_notice(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+    }
+
+    /// PostgreSQL refuses to change a table whose writes still wait for a deferred check.
+    fn check_no_deferred_checks(&self, table_id: Oid) -> SqlResult<()> {
+        if self.connection.has_deferred_checks(table_id) {
+            let name = &self.get_table(table_id)?.name;
+            return Err(sql_error!(
+                OBJECT_IN_USE,
+                "cannot change table \"{name}\" because it has pending trigger events"
+            ));
+        }
+        Ok(())
+    }
+
     fn find_relation(&self, name: &QualifiedName) -> SqlResult<Option<Relation<'_>>> {
         if system_catalog::find_relation(name)?.is_some() {
             return Err(sql_error!(

@@ -7,8 +7,6 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::SchemaEditor;
 use crate::catalog::{Relation, Table, check_schema_exists, is_in_user_schema};
 
-const SYSTEM_COLUMN_NAMES: [&str; 6] = ["tableoid", "cmax", "xmax", "cmin", "xmin", "ctid"];
-
 impl SchemaEditor<'_> {
     /// Returns false if the relation `name` exists and `if_not_exists` skips the statement.
     pub(super) fn should_create_relation(
@@ -97,7 +95,7 @@ pub(super) fn check_constraint_name(table: &Table, name: &str) -> SqlResult<()> 
 }
 
 pub(super) fn check_column_name(table: &Table, name: &str) -> SqlResult<()> {
-    if SYSTEM_COLUMN_NAMES.contains(&name) {
+    if Table::SYSTEM_COLUMNS.iter().any(|&(_, system_name, _)| system_name == name) {
         return Err(sql_error!(
             DUPLICATE_COLUMN,
             "column name \"{name}\" conflicts with a system column name"

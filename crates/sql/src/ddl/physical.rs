@@ -3,6 +3,7 @@
 use celldb_sql_parser::ast::Expr;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 use rusqlite::Connection;
+use rusqlite::types::Value;
 
 use super::SchemaEditor;
 use crate::catalog::{Column, ColumnId, Index, IndexKeyValue, Oid, Table};
@@ -80,27 +81,41 @@ impl SchemaEditor<'_> {
     }
 
     /// Adds `column` without writing any row: `value`, evaluated once, becomes the SQLite default
-    /// that the existing rows read.
+    /// that the existing rows read. Returns whether that is a value other than null.
     pub(super) fn add_sqlite_column(
         &self,
         table: &Table,
         column: &Column,
         value: Option<&Expr>,
-    ) -> SqlResult<()> {
+    ) -> SqlResult<bool> {
         let mut statement =
             format!("ALTER TABLE t{} ADD COLUMN {}", table.id, declare_column(column));
-        if let Some(value) = value {
-            let value = self.lower_column_value(value, table, column)?;
-            // Without the cast, SQLite reads the default 1.0 as an integer.
-            let query = format!(
-                "SELECT iif(typeof(v) = 'real', 'CAST(' || quote(v) || ' AS REAL)', quote(v)) \
-                 FROM (SELECT {value} AS v)"
-            );
-            let literal: String =
-                self.use_sqlite(|sqlite| sqlite.query_row(&query, [], |row| row.get(0)))?;
+        let literal =
+            value.map(|value| self.evaluate_literal(value, table, column)).transpose()?.flatten();
+        if let Some(literal) = &literal {
             statement += &format!(" DEFAULT ({literal})");
         }
-        self.run_sqlite(&statement)
+        self.run_sqlite(&statement).map(|()| literal.is_some())
+    }
+
+    /// Returns the stored form of `value` as a SQLite constant, or `None` if it is null.
+    fn evaluate_literal(
+        &self,
+        value: &Expr,
+        table: &Table,
+        column: &Column,
+    ) -> SqlResult<Option<String>> {
+        let value = self.lower_column_value(value, table, column)?;
+        let query = format!("SELECT v, quote(v) FROM (SELECT {value} AS v)");
+        let (value, literal): (_, String) =
+            self.use_sqlite(|sqlite| sqlite.query_row(&query, [], |row| row.try_into()))?;
+        Ok(match value {
+            Value::Null => None,
+            // Without the cast, SQLite reads the default 1.0 as an integer. `quote` drops the sign of 0.
+            Value::Real(real @ 0.0) => Some(format!("CAST('{real:?}' AS REAL)")),
+            Value::Real(_) => Some(format!("CAST({literal} AS REAL)")),
+            _ => Some(literal),
+        })
     }
 
     /// Sets `column` to `value` in every row.

@@ -2,7 +2,7 @@
 
 use celldb_sql_parser::ast::{ExprKind, Literal};
 use celldb_sql_parser::quote_identifier;
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult};
 
 use super::SchemaEditor;
 use super::constraint::resolve_constraint;
@@ -10,7 +10,9 @@ use super::naming::{
     check_column_name, check_constraint_name, create_duplicate_column_error,
     create_missing_column_error,
 };
-use crate::catalog::{ColumnId, Constraint, Object, Oid, Reference, Relation, View};
+use crate::catalog::{
+    ColumnId, Constraint, Object, Oid, Reference, Relation, Sequence, Table, View,
+};
 use crate::deparse::{Style, format_expression};
 
 impl SchemaEditor<'_> {
@@ -23,15 +25,13 @@ impl SchemaEditor<'_> {
         let object = match relation {
             Relation::Table(table) => {
                 self.check_type_name(new_name)?;
-                Object::Table(crate::catalog::Table { name, ..table.clone() })
+                Object::Table(Table { name, ..table.clone() })
             }
             Relation::View(view) => {
                 self.check_type_name(new_name)?;
                 Object::View(View { name, ..view.clone() })
             }
-            Relation::Sequence(sequence) => {
-                Object::Sequence(crate::catalog::Sequence { name, ..sequence.clone() })
-            }
+            Relation::Sequence(sequence) => Object::Sequence(Sequence { name, ..sequence.clone() }),
             Relation::Index(table, index) => {
                 if index.constraint.is_some() {
                     check_constraint_name(table, new_name)?;
@@ -62,8 +62,17 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let table = self.get_table(table_id)?;
         check_column_name(table, new_name)?;
-        // The new name could also capture a name in a view that does not use this column.
-        self.check_unused_by_views(table_id, None, "renaming a column of a table")?;
+        self.check_unused_by_views(table_id, Some(column_id), "renaming a column")?;
+        // The new name could capture a name in a view that does not use this column.
+        let is_affected = |view: &&View| {
+            view.object_ids.contains(&table_id) && view.query.may_resolve_name(new_name)
+        };
+        if let Some(view) = self.catalog.get_views().find(is_affected) {
+            return Err(SqlError::unsupported(format!(
+                "a new column name that view \"{}\" uses",
+                view.name
+            )));
+        }
         let reference = Reference::Column(table.get_column(column_id)?.name.clone());
         self.update_column(table_id, column_id, |column| new_name.clone_into(&mut column.name))?;
         self.rewrite_expressions(Some(table_id), &reference, |node| {
@@ -102,12 +111,10 @@ impl SchemaEditor<'_> {
         check_constraint_name(table, new_name)?;
         self.catalog.update_table(table_id, |table| {
             let check_names = table.checks.iter_mut().map(|check| &mut check.name);
-            let mut names =
-                check_names.chain(table.foreign_keys.iter_mut().map(|key| &mut key.name));
-            let stored_name = names.find(|stored_name| *stored_name == name);
-            *stored_name
-                .ok_or_else(|| sql_error!(INTERNAL_ERROR, "constraint \"{name}\" is missing"))? =
-                new_name.to_owned();
+            let names = check_names.chain(table.foreign_keys.iter_mut().map(|key| &mut key.name));
+            names
+                .filter(|stored_name| *stored_name == name)
+                .for_each(|stored_name| new_name.clone_into(stored_name));
             Ok(())
         })
     }

@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::{
     ConstraintDefinition, ConstraintKind, CreateTable, CreateTableAs, Insert, QualifiedName, Query,
     Statement,
 };
-use celldb_sql_types::{SqlResult, SqlState, sql_error};
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::SchemaEditor;
 use super::column::append_column;
@@ -20,21 +20,24 @@ impl SchemaEditor<'_> {
         }
         check_distinct_columns(columns.iter().map(|column| &column.name))?;
         let mut table = self.create_empty_table(&name.name)?;
-        let mut column_ids = Vec::new();
         for column in columns {
             let (data_type, type_modifier) = self.resolve_column_type(&column.type_name)?;
-            column_ids.push(append_column(&mut table, &column.name, data_type, type_modifier)?);
+            append_column(&mut table, &column.name, data_type, type_modifier)?;
         }
         let constraints = order_constraints(constraints, &table.name)?;
         table.rowid_column_id = constraints.iter().find_map(|c| find_rowid_column(&table, &c.kind));
         self.create_sqlite_table(&table)?;
         let table_id = table.id;
         self.catalog.put_object(Object::Table(table));
-        for (column, &column_id) in columns.iter().zip(&column_ids) {
-            if self.define_column(table_id, column_id, column)? {
-                self.set_not_null(table_id, column_id)?;
-            }
+        let mut not_null_flags = Vec::new();
+        for (column, column_id) in columns.iter().zip(1..) {
+            not_null_flags.push(self.define_column(table_id, column_id, column)?);
         }
+        self.catalog.update_table(table_id, |table| {
+            let columns = table.columns.iter_mut().zip(not_null_flags);
+            columns.for_each(|(column, is_not_null)| column.is_not_null = is_not_null);
+            Ok(())
+        })?;
         constraints.iter().try_for_each(|constraint| self.add_constraint(table_id, constraint))
     }
 
@@ -142,23 +145,6 @@ impl SchemaEditor<'_> {
             }
         }
         Ok(table_ids)
-    }
-
-    pub(super) fn send_notice(&self, message: String) {
-        self.host
-            .send_notice(celldb_sql_types::SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
-    }
-
-    /// A deferred foreign key check must find its table and constraint unchanged at commit.
-    pub(super) fn check_no_deferred_checks(&self, table_id: Oid) -> SqlResult<()> {
-        if self.connection.has_deferred_checks(table_id) {
-            let name = &self.get_table(table_id)?.name;
-            return Err(sql_error!(
-                OBJECT_IN_USE,
-                "cannot change table \"{name}\" because it has pending trigger events"
-            ));
-        }
-        Ok(())
     }
 }
 

@@ -7,8 +7,8 @@ use celldb_sql_parser::ast::{
     CaseBranch, Expr, ExprKind, FunctionCall, Literal, QualifiedName, Quantifier, TypeName,
 };
 use celldb_sql_types::{
-    Category, SqlResult, TimeContext, TimeZone, Type, format_text, parse_text, resolve_function,
-    resolve_operator, select_common_type, sql_error,
+    Category, ResolvedCall, SqlResult, TimeContext, TimeZone, Type, format_text, parse_text,
+    resolve_function, resolve_operator, select_common_type, sql_error,
 };
 
 use super::{Style, format_expression};
@@ -59,7 +59,7 @@ impl Canonicalizer<'_> {
     }
 
     fn rewrite(&self, expr: &mut Expr) -> SqlResult<()> {
-        self.distribute_array_cast(expr);
+        Self::distribute_array_cast(expr);
         expr.get_operands_mut().into_iter().try_for_each(|operand| self.rewrite(operand))?;
         match &mut expr.kind {
             ExprKind::Literal(literal @ (Literal::Integer(_) | Literal::Numeric(_))) => {
@@ -103,12 +103,11 @@ impl Canonicalizer<'_> {
         Ok(())
     }
 
-    /// The literals in `ARRAY['a']::status[]` have the element type, not `text`.
-    fn distribute_array_cast(&self, expr: &mut Expr) {
+    /// The cast in `ARRAY['a']::status[]` applies to each element.
+    fn distribute_array_cast(expr: &mut Expr) {
         if let ExprKind::Cast { operand, type_name } = &mut expr.kind
             && let ExprKind::Array(elements) = &mut operand.kind
             && type_name.is_array
-            && elements.iter().any(is_untyped)
         {
             for element in elements {
                 *element = create_cast(
@@ -246,9 +245,7 @@ impl Canonicalizer<'_> {
             "nextval" | "currval" | "setval" => vec![Type::Regclass],
             "current_setting" => vec![Type::Text],
             // The arguments of the binder's other functions stay as they are written.
-            _ => {
-                resolve_function(name, &sources).map(|call| call.argument_types).unwrap_or_default()
-            }
+            _ => resolve_function(name, &sources).map(get_stored_types).unwrap_or_default(),
         };
         self.coerce_all(arguments, &sources, &targets)
     }
@@ -267,6 +264,17 @@ impl Canonicalizer<'_> {
         let results = branches.iter_mut().map(|branch| &mut branch.result);
         self.unify([otherwise].into_iter().chain(results).collect())
     }
+}
+
+/// Returns the types to which the arguments of `call` are converted, where `"any"` means none.
+fn get_stored_types(call: ResolvedCall) -> Vec<Type> {
+    let parameter_types = call.function.parameter_types;
+    let get_type =
+        |(index, argument_type)| match parameter_types.get(index).or(parameter_types.last()) {
+            Some(Type::Any) => Type::Any,
+            _ => argument_type,
+        };
+    call.argument_types.into_iter().enumerate().map(get_type).collect()
 }
 
 /// Returns the types to which the operands of `operator` are converted. PostgreSQL has operators

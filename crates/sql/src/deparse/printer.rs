@@ -212,6 +212,10 @@ fn needs_parentheses(operand: &Expr, parent: Parent) -> bool {
         (ExprKind::And(_) | ExprKind::Not(_), _) => !matches!(parent, Parent::And | Parent::Or),
         (ExprKind::Or(_), _) => parent != Parent::Or,
         (ExprKind::QuantifiedArray { .. } | ExprKind::Collate(_), _) => true,
+        // A cast of text that a JSON operator extracts is a conversion through text, not a call.
+        (ExprKind::Cast { operand, .. }, _) => {
+            matches!(&operand.kind, ExprKind::Binary { operator, .. } if operator.ends_with(">>"))
+        }
         _ => false,
     }
 }

@@ -71,6 +71,9 @@ pub static LIKE_START: Builtin = define_strict("like_start", Immutable, get_like
 pub static LIKE_END: Builtin = define_strict("like_end", Immutable, get_like_end);
 /// Argument: a rowid. Options: see [`get_lock_options`]. Returns false for a row to skip.
 pub static LOCK_ROW: Builtin = define_strict("lock_row", Volatile, lock_row);
+/// The only row of a sequence. Options: its id.
+pub static SEQUENCE_STATE: Builtin =
+    Builtin { volatility: Stable, ..define_set("sequence_state", get_sequence_state) };
 /// Returns its argument if the session's days all have 24 hours.
 pub static REQUIRE_UTC: Builtin = define_scalar("require_utc", Stable, require_utc);
 
@@ -102,6 +105,7 @@ pub(super) static ALL: &[&Builtin] = &[
     &LIKE_END,
     &LOCK_ROW,
     &REQUIRE_UTC,
+    &SEQUENCE_STATE,
     &UNNEST_ARRAYS,
     &UNNEST_OPERAND,
     &UNNEST_RECORDS,
@@ -329,4 +333,20 @@ fn read_stored_rows(
     let rows = callee.options.first().and_then(|&index| stored_rows.get(index as usize));
     let rows = Rc::clone(rows.ok_or_else(|| callee.create_misuse_error())?);
     Ok(Box::new((0..rows.len()).map(move |index| Ok(rows[index].clone()))))
+}
+
+fn get_sequence_state(
+    callee: &Callee,
+    _: Vec<Value>,
+    environment: &Environment,
+) -> SqlResult<RowIterator> {
+    let sequence = environment.catalog.find_sequence(callee.options[0] as u32);
+    let (last_value, is_called) = environment
+        .host
+        .get_sequence_state(sequence.ok_or_else(|| callee.create_misuse_error())?)?;
+    Ok(Box::new(std::iter::once(Ok(vec![
+        Value::Int(last_value),
+        Value::Int(0),
+        Value::Bool(is_called),
+    ]))))
 }

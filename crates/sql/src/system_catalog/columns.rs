@@ -66,27 +66,36 @@ pub(super) fn get_index_columns(
 struct Attribute {
     relation_oid: Oid,
     column: Column,
-    is_dropped: bool,
+    /// 0 for a dropped column.
+    type_oid: Oid,
 }
 
 fn get_attributes(catalog: &Catalog) -> SqlResult<Vec<Attribute>> {
     let mut attributes = Vec::new();
     for class in Class::get_all(catalog) {
         let relation_oid = class.get_oid();
-        let columns = get_columns(class, catalog)?.into_iter();
-        attributes.extend(columns.map(|column| Attribute {
-            relation_oid,
-            column,
-            is_dropped: false,
-        }));
-        if let Class::User(Relation::Table(table)) = class {
-            let is_dropped =
-                |id: &ColumnId| table.columns.binary_search_by_key(id, |c| c.id).is_err();
-            attributes.extend((1..=table.last_column_id).filter(is_dropped).map(|id| {
-                let name = format!("........pg.dropped.{id}........");
-                let column = Column::new(id, &name, Type::Unknown, NO_TYPMOD);
-                Attribute { relation_oid, column, is_dropped: true }
-            }));
+        let mut add =
+            |type_oid, column| attributes.push(Attribute { relation_oid, column, type_oid });
+        for column in get_columns(class, catalog)? {
+            add(column.data_type.get_oid(), column);
+        }
+        let Class::User(Relation::Table(table)) = class else { continue };
+        for (id, name, type_oid) in Table::SYSTEM_COLUMNS {
+            add(
+                type_oid,
+                Column { is_not_null: true, ..Column::new(id, name, Type::Oid, NO_TYPMOD) },
+            );
+        }
+        for id in (1..=table.last_column_id).filter(|&id| table.get_column(id).is_err()) {
+            add(
+                0,
+                Column::new(
+                    id,
+                    &format!("........pg.dropped.{id}........"),
+                    Type::Unknown,
+                    NO_TYPMOD,
+                ),
+            );
         }
     }
     Ok(attributes)
@@ -103,10 +112,10 @@ fn get_defaults(catalog: &Catalog) -> impl Iterator<Item = (&Table, &Column, &St
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_attribute" 1249 |catalog, _|
-    for Attribute { relation_oid, column, is_dropped } in get_attributes(catalog)? => {
+    for Attribute { relation_oid, column, type_oid } in get_attributes(catalog)? => {
         attrelid: Oid = relation_oid,
         attname: Name = &column.name,
-        atttypid: Oid = if is_dropped { 0 } else { column.data_type.get_oid() },
+        atttypid: Oid = type_oid,
         attstattarget: Int4 = -1,
         attlen: Int2 = column.data_type.get_size(),
         attnum: Int2 = column.id,
@@ -126,7 +135,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             _ => "",
         },
         attgenerated: Char = if column.is_generated() { "s" } else { "" },
-        attisdropped: Bool = is_dropped,
+        attisdropped: Bool = type_oid == 0,
         attislocal: Bool = true,
         attinhcount: Int4 = 0,
         attcollation: Oid = get_collation_oid(column.data_type),

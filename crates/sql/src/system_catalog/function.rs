@@ -66,6 +66,16 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("to_regnamespace", &[Text], Regnamespace, |catalog, _, name| {
         find_oid(catalog, name, Regnamespace)
     }),
+    // The only role owns everything.
+    define("has_table_privilege", &[Text, Text], Bool, |catalog, _, arguments| {
+        parse_object_name(get_text(arguments, 0)?, Regclass, catalog).map(|_| Value::Bool(true))
+    }),
+    define("has_table_privilege", &[OidType, Text], Bool, |catalog, _, arguments| {
+        Ok(Class::find(catalog, get_oid(arguments)).map(|_| true).into_value())
+    }),
+    define("has_schema_privilege", &[Text, Text], Bool, |catalog, _, arguments| {
+        parse_object_name(get_text(arguments, 0)?, Regnamespace, catalog).map(|_| Value::Bool(true))
+    }),
     // These describe objects that cannot exist.
     define("shobj_description", &[OidType, Name], Text, get_null),
     define("pg_get_partkeydef", &[OidType], Text, get_null),
@@ -243,12 +253,13 @@ fn is_type_visible(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlR
 
 /// Returns null instead of an error if there is no object with the given name.
 fn find_oid(catalog: &Catalog, arguments: &[Value], data_type: Type) -> SqlResult<Value> {
-    use SqlState as State;
     match parse_object_name(get_text(arguments, 0)?, data_type, catalog) {
         Err(error)
             if matches!(
                 error.state,
-                State::UNDEFINED_TABLE | State::UNDEFINED_OBJECT | State::INVALID_SCHEMA_NAME
+                SqlState::UNDEFINED_TABLE
+                    | SqlState::UNDEFINED_OBJECT
+                    | SqlState::INVALID_SCHEMA_NAME
             ) =>
         {
             Ok(Value::Null)

@@ -108,16 +108,11 @@ fn get_function_oid(data_type: Type, suffix_index: usize) -> usize {
     FIRST_FUNCTION_OID as usize + type_index * FUNCTION_SUFFIXES.len() + suffix_index
 }
 
-/// Returns each label with the OID of its enum and its 1-based position.
-fn get_labels(catalog: &Catalog) -> impl Iterator<Item = (Oid, (&EnumLabel, u16))> {
-    catalog.get_enums().flat_map(|user_enum| {
-        user_enum
-            .definition
-            .get_labels()
-            .iter()
-            .zip(1..=u16::MAX)
-            .map(|label| (user_enum.id, label))
-    })
+/// Returns each label with the OID of its enum.
+fn get_labels(catalog: &Catalog) -> impl Iterator<Item = (Oid, &EnumLabel)> {
+    catalog
+        .get_enums()
+        .flat_map(|found| found.definition.get_labels().iter().map(|label| (found.id, label)))
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
@@ -144,7 +139,11 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typdelim: Char = ",",
         typrelid: Oid = relation_oid.unwrap_or(0),
         typsubscript: Regproc = 0,
-        typelem: Oid = data_type.get_element_type().map_or(0, Type::get_oid),
+        typelem: Oid = match data_type {
+            Type::Name => Type::Char.get_oid(),
+            _ => (data_type.get_element_type().or(data_type.get_vector_element_type()))
+                .map_or(0, Type::get_oid),
+        },
         typarray: Oid = data_type.get_array_type().filter(|_| relation_oid.is_none()).map_or(0, Type::get_oid),
         typinput: Regproc = get_function_oid(data_type, 0),
         typoutput: Regproc = get_function_oid(data_type, 1),
@@ -165,10 +164,10 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typacl: [Text],
     }),
     define_relation!(System "pg_enum" 3501 |catalog, _|
-    for (index, (enum_oid, (label, position))) in get_labels(catalog).enumerate() => {
+    for (index, (enum_oid, label)) in get_labels(catalog).enumerate() => {
         oid: Oid = get_row_oid(index),
         enumtypid: Oid = enum_oid,
-        enumsortorder: Float4 = f32::from(position),
+        enumsortorder: Float4 = label.get_sort_order(),
         enumlabel: Name = &label.text,
     }),
 ];
