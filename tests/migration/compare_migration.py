@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""Tests moving an application in: a pg_dump restore, SQLAlchemy and Django.
+
+Each scenario runs on a new PostgreSQL database and on a new celldb database, and the two outputs
+must be equal. The PostgreSQL URL must allow CREATE DATABASE.
+"""
+
+import argparse
+import difflib
+import subprocess
+import sys
+import uuid
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+DIRECTORY = Path(__file__).resolve().parent
+TIMEOUT_SECONDS = 300
+
+
+def run_command(*command: str | Path, input_text: str | None = None) -> str:
+    return subprocess.run(
+        command,
+        input=input_text,
+        stdout=subprocess.PIPE,
+        text=True,
+        check=True,
+        timeout=TIMEOUT_SECONDS,
+    ).stdout
+
+
+@dataclass(frozen=True)
+class Servers:
+    celldb: Path
+    config: Path
+    postgres_bin: Path
+    postgres_url: str
+
+    def run_psql(self, url: str, script: str) -> str:
+        psql = self.postgres_bin / "psql"
+        return run_command(psql, "-X", "-v", "ON_ERROR_STOP=1", url, input_text=script)
+
+    @contextmanager
+    def create_postgres_database(self) -> Iterator[str]:
+        name = f"migration_{uuid.uuid4().hex}"
+        options = "TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'"
+        self.run_psql(self.postgres_url, f"CREATE DATABASE {name} {options}")
+        try:
+            yield urlsplit(self.postgres_url)._replace(path=f"/{name}").geturl()
+        finally:
+            self.run_psql(self.postgres_url, f"DROP DATABASE {name}")
+
+    @contextmanager
+    def create_celldb_database(self) -> Iterator[str]:
+        name = f"migration_{uuid.uuid4().hex}"
+        try:
+            yield run_command(self.celldb, "db", "create", "--config", self.config, name).strip()
+        finally:
+            run_command(self.celldb, "db", "delete", "--config", self.config, name)
+
+
+def restore_dump(servers: Servers, url: str) -> str:
+    with servers.create_postgres_database() as source_url:
+        servers.run_psql(source_url, (DIRECTORY / "payments_schema.sql").read_text())
+        dump = run_command(servers.postgres_bin / "pg_dump", source_url)
+    restore_output = servers.run_psql(url, dump)
+    return restore_output + servers.run_psql(url, (DIRECTORY / "inspect_restore.sql").read_text())
+
+
+def run_sqlalchemy(_: Servers, url: str) -> str:
+    return run_command(sys.executable, DIRECTORY / "sqlalchemy_application.py", url)
+
+
+def run_django(_: Servers, url: str) -> str:
+    return run_command(sys.executable, DIRECTORY / "django_application.py", url)
+
+
+def compare_outputs(servers: Servers, scenario: Callable[[Servers, str], str]) -> bool:
+    with servers.create_postgres_database() as url:
+        expected = scenario(servers, url).splitlines()
+    with servers.create_celldb_database() as url:
+        actual = scenario(servers, url).splitlines()
+    for line in difflib.unified_diff(expected, actual, "PostgreSQL", "celldb", lineterm=""):
+        print(line)
+    print(f"{'ok' if actual == expected else 'FAILED'}: {scenario.__name__}, {len(actual)} lines")
+    return actual == expected
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--celldb", type=Path, required=True, help="the celldb executable")
+    parser.add_argument("--config", type=Path, required=True, help="of a running region")
+    parser.add_argument("--postgres-bin", type=Path, required=True, help="holds psql and pg_dump")
+    parser.add_argument("--postgres-url", required=True, help="of a running PostgreSQL server")
+    servers = Servers(**vars(parser.parse_args()))
+    scenarios = (restore_dump, run_sqlalchemy, run_django)
+    results = [compare_outputs(servers, scenario) for scenario in scenarios]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
