@@ -1,8 +1,8 @@
 //! Copies a group's pages from peers that keep applying.
 //!
 //! The copy takes a peer's list of databases at some LSN, then reads the pages that changed after
-//! its own `applied_lsn`, each at that LSN or later. This satisfies PAGE-1 for the list's LSN, so
-//! applying continues from there. A crash in between returns to the previous checkpoint, for which
+//! its own `applied_lsn`, normally at that LSN or later. This satisfies PAGE-1 for the lowest LSN,
+//! so applying continues from there. A crash in between returns to the previous checkpoint, for which
 //! the copied pages are merely newer content.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -22,12 +22,12 @@ const MAX_OUTSTANDING_REQUEST_COUNT: usize = 8;
 pub struct PageCopy {
     pub progress: CopyProgress,
     source: NodeId,
-    list_source: NodeId,
+
     /// Timeouts since the last reply.
     timeout_count: usize,
     /// `None` until the first request is sent to `source`.
     deadline_tick: Option<u64>,
-    /// The LSN of the list of databases, once it has arrived.
+    /// The lowest LSN of any reply; `None` until the list of databases has arrived.
     target_lsn: Option<Lsn>,
     /// One range per database, from which requests are cut.
     unrequested_ranges: VecDeque<RangeRequest>,
@@ -39,7 +39,7 @@ impl PageCopy {
         PageCopy {
             progress: CopyProgress::default(),
             source,
-            list_source: source,
+
             timeout_count: 0,
             deadline_tick: None,
             target_lsn: None,
@@ -97,7 +97,7 @@ impl GroupPages {
         self.copy = Some(copy);
     }
 
-    pub fn handle_databases(&mut self, from: NodeId, lsn: Lsn, databases: &[DatabaseListing]) {
+    pub fn handle_databases(&mut self, lsn: Lsn, databases: &[DatabaseListing]) {
         let min_lsn = self.state.applied_lsn.next();
         let Some(mut copy) = self.copy.take_if(|copy| copy.target_lsn.is_none() && lsn >= min_lsn)
         else {
@@ -122,8 +122,8 @@ impl GroupPages {
             }
         }
         deleted_databases.into_iter().for_each(|database| self.remove_database(database));
-        (copy.target_lsn, copy.list_source, copy.timeout_count) = (Some(lsn), from, 0);
-        // The layout is now that of `lsn`, even if the copy starts over from an older list.
+        (copy.target_lsn, copy.timeout_count) = (Some(lsn), 0);
+        // The layout is now that of `lsn`, even if applying continues from an older LSN.
         self.state.complete_lsn = self.state.complete_lsn.max(lsn);
         self.copy = Some(copy);
         self.finish_copy_if_complete();
@@ -151,6 +151,7 @@ impl GroupPages {
         }
         // The peer omits the pages that it has truncated since the list's LSN.
         self.state.complete_lsn = self.state.complete_lsn.max(lsn);
+        copy.target_lsn = copy.target_lsn.min(Some(lsn));
         copy.outstanding_requests.remove(index);
         copy.timeout_count = 0;
         copy.progress.copied_page_count += u64::from(request.page_count);
@@ -159,12 +160,13 @@ impl GroupPages {
         Ok(())
     }
 
-    /// If no peer can supply some page at the list's LSN, starts over with the next peer's list.
-    /// The only intact copy may be on a former member, whose pages no longer advance.
+    /// Once every peer has failed to supply a range, accepts it at an older LSN: the only intact
+    /// copy may be on a former member, whose pages no longer advance.
     fn switch_source(&self, copy: &mut PageCopy) {
         copy.timeout_count += 1;
-        if copy.target_lsn.is_some() && copy.timeout_count > self.peers.len() {
-            *copy = PageCopy::new(copy.list_source);
+        if copy.timeout_count > self.peers.len() {
+            let min_lsn = self.state.applied_lsn.next();
+            copy.outstanding_requests.iter_mut().for_each(|request| request.min_lsn = min_lsn);
         }
         copy.source = self.find_next_peer(Some(copy.source)).unwrap_or(copy.source);
     }

@@ -166,9 +166,7 @@ impl PageService {
                     let min_lsn = request.min_lsn;
                     pages.submit_request(context, Request::ReadRange { from, request }, min_lsn);
                 }
-                PageBody::Databases { lsn, databases } => {
-                    pages.handle_databases(from, lsn, &databases)
-                }
+                PageBody::Databases { lsn, databases } => pages.handle_databases(lsn, &databases),
                 PageBody::Range { request, lsn, pages: range } => {
                     pages.handle_repair_reply(request, &range);
                     pages.handle_copy_reply(context, request, lsn, &range)?;

@@ -348,3 +348,21 @@ fn halts_group_on_malformed_commit() {
     assert_eq!((replica.progress.applied_lsn, replica.progress.is_readable), (valid_lsn, false));
     assert_eq!(replica.fetch_page(DATABASE, 0), None);
 }
+
+#[test]
+fn finishes_copy_from_peer_that_no_longer_applies() {
+    for seed in 0..20 {
+        let history = History::generate(seed, 120);
+        let mut current = Replica::from_history(1, &history);
+        let mut stale = Replica::open(1, &SimulatedDisk::new()).unwrap();
+        stale.apply(&history, 60).unwrap();
+        let mut target = Replica::open(0, &SimulatedDisk::new()).unwrap();
+        target.handle(PageCommand::StartCopy { group: GROUP, source: current.node }).unwrap();
+        for tick in 0..1000 {
+            exchange_messages(&mut target, if tick < 3 { &mut current } else { &mut stale })
+                .unwrap();
+        }
+        assert_eq!(target.progress.applied_lsn, stale.progress.applied_lsn, "seed={seed}");
+        target.verify_replay(&history);
+    }
+}
