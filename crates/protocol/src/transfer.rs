@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::history::EpochHistory;
 use crate::page::FetchedPages;
 use crate::{BootId, DatabaseId, Epoch, GroupId, Lsn, PageNumber, Record};
 
@@ -19,6 +20,9 @@ pub enum TransferMessage {
         group: GroupId,
         first_lsn: Lsn,
         last_lsn: Lsn,
+        /// The sender's history, by which the recipient recognizes records that it holds without
+        /// knowing that they are committed.
+        history: EpochHistory,
     },
     /// Consecutive committed records from `first_lsn`; empty if the sender does not hold that one.
     Records {

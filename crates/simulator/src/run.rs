@@ -49,7 +49,8 @@ fn lose_zone_and_node(cell: &mut Cell, budget: &FaultBudget) -> Result<Vec<NodeI
     let lost_nodes = budget.list_nodes();
     let mut survivors = cell.list_nodes();
     survivors.retain(|node| !lost_nodes.contains(node));
-    cell.run_step()?;
+    // A failed flush may not have reached its node yet.
+    cell.run_for(SECOND / 4)?;
     cell.wait_for_recovery(&survivors)?;
     Ok(lost_nodes)
 }

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use celldb_protocol::history::EpochHistory;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_protocol::{GroupId, Lsn, NodeId};
 
@@ -36,6 +37,7 @@ impl Backfill {
         &mut self,
         group: GroupId,
         hole: RangeInclusive<Lsn>,
+        history: &EpochHistory,
         mut sources: impl Iterator<Item = NodeId>,
         environment: &mut Environment,
     ) -> BackfillStep {
@@ -47,9 +49,10 @@ impl Backfill {
             return BackfillStep::Exhausted;
         };
         let (first_lsn, last_lsn) = hole.into_inner();
-        environment
-            .outbox
-            .send_transfer(source, TransferMessage::ReadRecords { group, first_lsn, last_lsn });
+        environment.outbox.send_transfer(
+            source,
+            TransferMessage::ReadRecords { group, first_lsn, last_lsn, history: history.clone() },
+        );
         self.request = Some((source, first_lsn));
         self.next_request_at = environment.now + REQUEST_TIMEOUT_TICKS;
         BackfillStep::Requested

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use celldb_protocol::heartbeat::ReplicaReport;
+use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::ReplicaStatus;
@@ -198,9 +199,13 @@ impl HostedGroup {
         }
         let mut sources =
             self.peers.iter().copied().filter(|peer| health.get_heartbeat(*peer).is_some());
-        if let BackfillStep::Requested =
-            self.backfill.request_records(self.group, hole, sources.clone(), environment)
-        {
+        if let BackfillStep::Requested = self.backfill.request_records(
+            self.group,
+            hole,
+            &self.replica.get_metadata().history,
+            sources.clone(),
+            environment,
+        ) {
             return true;
         }
         let first_source = sources.clone().next();
@@ -215,20 +220,23 @@ impl HostedGroup {
         false
     }
 
-    /// Returns committed records only. Each LSN has one of those, so the requester need not
-    /// check their epochs.
+    /// Returns committed records only: those that this replica knows to be, and those in its tail
+    /// that are in `history`. A former member never learns that its last records committed, yet it
+    /// may hold their only copy.
     pub fn read_committed_records(
         &self,
         first_lsn: Lsn,
         last_lsn: Lsn,
+        history: &EpochHistory,
         environment: &mut Environment,
     ) -> Vec<Record> {
-        environment.read_records(
-            self.group,
-            first_lsn,
-            last_lsn.min(self.replica.get_commit_lsn()),
-            BACKFILL_BYTES,
-        )
+        let replica = &self.replica;
+        let common_lsn = replica.get_metadata().history.find_common_lsn(
+            history,
+            replica.get_commit_lsn(),
+            replica.get_last_lsn(),
+        );
+        environment.read_records(self.group, first_lsn, last_lsn.min(common_lsn), BACKFILL_BYTES)
     }
 
     pub fn store_backfill(

@@ -43,11 +43,10 @@ impl LogServer {
         let environment = &mut self.environment;
         match message {
             TransferMessage::Fetch(fetch) => self.start_fetch(sender, fetch),
-            TransferMessage::ReadRecords { group, first_lsn, last_lsn } => {
-                let records = self
-                    .groups
-                    .get(&group)
-                    .map(|group| group.read_committed_records(first_lsn, last_lsn, environment));
+            TransferMessage::ReadRecords { group, first_lsn, last_lsn, history } => {
+                let records = self.groups.get(&group).map(|group| {
+                    group.read_committed_records(first_lsn, last_lsn, &history, environment)
+                });
                 environment.outbox.send_transfer(
                     sender,
                     TransferMessage::Records {
