@@ -6,6 +6,8 @@ use std::fmt::Write;
 use celldb_sql_parser::lexer::{Lexer, Token, TokenKind};
 use celldb_sql_types::Type;
 
+use crate::bind::UNTYPED_LITERAL;
+
 /// A statement with more literals is a bulk statement, whose shape seldom repeats.
 const MAX_LITERAL_COUNT: usize = 2000;
 
@@ -78,7 +80,7 @@ pub(crate) fn normalize_literals(text: &str) -> Option<Normalized<'_>> {
             TokenKind::Number(digits) => {
                 classify_number(digits).map(|data_type| (Cow::Borrowed(*digits), data_type))
             }
-            TokenKind::String(value) => Some((value.clone(), Type::Unknown)),
+            TokenKind::String(value) => Some((value.clone(), UNTYPED_LITERAL)),
             _ => None,
         };
         if let Some((literal, data_type)) = literal {

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use celldb_protocol::Lsn;
-use celldb_sql::{Host, Plan, RowSink};
+use celldb_sql::{ConstraintTiming, Host, Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value};
 
 use super::TransactionContext;
@@ -31,8 +31,8 @@ pub(super) struct Workspace {
     /// Whether the overlay has exactly the effects of the transaction's history.
     pub is_valid: bool,
     pub inserted_rows: InsertedRows,
-    /// The length of `inserted_rows` at each open savepoint.
-    savepoints: Vec<usize>,
+    /// The length of `inserted_rows` and the constraint timing at each open savepoint.
+    savepoints: Vec<(usize, ConstraintTiming)>,
 }
 
 impl Workspace {
@@ -152,7 +152,8 @@ impl Workspace {
         self.connection.begin_writing()?;
         let sql = match command {
             SavepointCommand::Create { depth } => {
-                self.savepoints.push(self.inserted_rows.len());
+                let timing = self.connection.sql.get_constraint_timing();
+                self.savepoints.push((self.inserted_rows.len(), timing));
                 format!("SAVEPOINT s{depth}")
             }
             SavepointCommand::Release { depth } => {
@@ -161,7 +162,9 @@ impl Workspace {
             }
             SavepointCommand::RollBack { depth } => {
                 self.savepoints.truncate(depth + 1);
-                self.inserted_rows.truncate(self.savepoints[depth]);
+                let (inserted_count, timing) = &self.savepoints[depth];
+                self.inserted_rows.truncate(*inserted_count);
+                self.connection.sql.restore_constraint_timing(timing);
                 format!("ROLLBACK TO s{depth}")
             }
         };

@@ -23,15 +23,15 @@ pub fn decode_utf8(bytes: &[u8]) -> SqlResult<&str> {
     std::str::from_utf8(bytes).map_err(|error| create_error(bytes[error.valid_up_to()]))
 }
 
-/// Parses a non-null value. An enum label is validated later, when it is cast or stored.
+/// Parses a non-null value. An enum label is validated later, when it is cast or stored, and the
+/// name in a `regclass` or a similar type stays text for the caller to look up.
 pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlResult<Value> {
     use Type::*;
     Ok(match data_type {
         Bool => Value::Bool(boolean::parse(input)?),
         Int2 | Int4 | Int8 | Oid => Value::Int(integer::parse(input, data_type)?),
         Regclass | Regtype | Regproc | Regnamespace => {
-            let feature = format_args!("the name \"{input}\" as {data_type} here");
-            Value::Int(integer::parse(input, Oid).map_err(|_| SqlError::unsupported(feature))?)
+            integer::parse(input, Oid).map_or_else(|_| input.into(), Value::Int)
         }
         Numeric => Value::Numeric(self::Numeric::parse(input)?),
         Float4 => Value::Float4(float::parse(input)?),

@@ -44,7 +44,7 @@ impl Binder<'_> {
         arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
         check_call_clauses(call, &resolved)?;
-        let mut arguments = self.coerce_all(arguments, &resolved.argument_types)?;
+        let mut arguments = self.coerce_arguments(arguments, &resolved)?;
         let sort_keys = match (call.within_group.first(), arguments.last()) {
             (Some(key), Some(value)) => vec![create_sort_key(value.clone(), key)],
             _ => self.bind_sort_keys(&call.order_by)?,
@@ -67,11 +67,30 @@ impl Binder<'_> {
                 is_distinct: call.is_distinct,
             },
         };
-        self.finish_aggregate(
+        let expr = self.finish_aggregate(
             call,
             Aggregate { function, arguments, filter: None, window },
             result_type,
-        )
+        )?;
+        self.adapt_row_offset(expr)
+    }
+
+    /// SQLite's `lag` cannot look ahead, and a null offset gives the default instead of null.
+    fn adapt_row_offset(&mut self, mut expr: Expr) -> SqlResult<Expr> {
+        let ExprKind::Aggregate(call) = &mut expr.kind else { return Ok(expr) };
+        let (AggregateFunction::Native { name: name @ ("lag" | "lead"), .. }, [_, offset, ..]) =
+            (&mut call.function, &mut call.arguments[..])
+        else {
+            return Ok(expr);
+        };
+        if let Some(Value::Int(0..)) = offset.as_constant() {
+            return Ok(expr);
+        }
+        let is_missing = Expr::from_condition(ExprKind::IsNull(Box::new(offset.clone())));
+        if std::mem::replace(name, "lead") == "lag" {
+            *offset = self.apply_operator("-", vec![offset.take()])?;
+        }
+        Ok(expr.replace_with_null_if(is_missing))
     }
 
     /// Adds the filter, and checks the position and the operands of the call.
@@ -251,6 +270,12 @@ fn check_call_clauses(call: &ast::FunctionCall, resolved: &ResolvedCall) -> SqlR
         return Err(sql_error!(
             WRONG_OBJECT_TYPE,
             "WITHIN GROUP does not match the aggregate {name}"
+        ));
+    }
+    if !is_window_function && resolved.argument_types.is_empty() {
+        return Err(sql_error!(
+            WRONG_OBJECT_TYPE,
+            "{name}(*) must be used to call a parameterless aggregate function"
         ));
     }
     if is_window_function && call.over.is_none() {

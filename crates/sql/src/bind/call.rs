@@ -114,14 +114,14 @@ impl Binder<'_> {
     /// Binds the arguments, and moves the named ones to their positions.
     pub(super) fn bind_arguments(&mut self, call: &ast::FunctionCall) -> SqlResult<Vec<Expr>> {
         let mut arguments = self.bind_exprs(&call.arguments)?;
-        if call.named_arguments.is_empty() {
-            return Ok(arguments);
-        }
         let function_name = &call.name.name;
-        let (_, names) = NAMED_PARAMETERS
-            .iter()
-            .find(|(name, _)| name == function_name)
-            .ok_or_else(|| SqlError::unsupported(format!("a named argument of {function_name}")))?;
+        let Some((_, names)) = NAMED_PARAMETERS.iter().find(|(name, _)| name == function_name)
+        else {
+            if !call.named_arguments.is_empty() {
+                return Err(SqlError::unsupported(format!("a named argument of {function_name}")));
+            }
+            return Ok(arguments);
+        };
         let zero = ast::Expr {
             kind: ast::ExprKind::Literal(Literal::Integer(0)),
             position: call.name.position,
@@ -152,9 +152,15 @@ impl Binder<'_> {
         resolution: Resolution,
         mut arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
-        let callee = match resolution {
-            Resolution::Local(callee) => callee,
-            Resolution::Library(resolved) => Callee::from_resolved(Routine::Function, resolved),
+        let (callee, arguments) = match resolution {
+            Resolution::Local(callee) => {
+                let arguments = self.coerce_all(arguments, &callee.argument_types)?;
+                (callee, arguments)
+            }
+            Resolution::Library(resolved) => {
+                let arguments = self.coerce_arguments(arguments, &resolved)?;
+                (Callee::from_resolved(Routine::Function, resolved), arguments)
+            }
             Resolution::Cast(target) => {
                 return self.cast(
                     arguments.swap_remove(0),
@@ -165,13 +171,14 @@ impl Binder<'_> {
             }
         };
         let clause = self.get_scope().clause;
-        if callee.returns_set() && !matches!(clause, Clause::Projection | Clause::FromFunction) {
+        if callee.returns_set()
+            && !matches!(clause, Clause::Projection | Clause::GroupBy | Clause::FromFunction)
+        {
             return Err(SqlError::unsupported(format!(
                 "a set-returning function in {}",
                 clause.get_name()
             )));
         }
-        let arguments = self.coerce_all(arguments, &callee.argument_types)?;
         Ok(self.fold(Expr::from_call(callee, arguments)))
     }
 }

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use celldb_sql_types::{
-    Cast, CastContext, Category, NO_TYPMOD, SqlResult, Type, Value, Volatility, cast_value,
-    find_cast, select_common_type, sql_error,
+    Cast, CastContext, Category, NO_TYPMOD, ResolvedCall, SqlResult, Type, Value, Volatility,
+    cast_value, find_cast, select_common_type, sql_error,
 };
 
 use super::{Binder, Clause};
@@ -33,6 +33,10 @@ fn find_any_cast(source: Type, target: Type) -> Option<Cast> {
         }
         _ if is_string(source) && is_object_name(target) => create(CastContext::Explicit),
         _ if is_object_name(source) && is_string(target) => create(CastContext::Assignment),
+        // The stored form is the same, but values in memory differ.
+        (Type::Float4, Type::Float8) => {
+            find_cast(source, target).map(|cast| Cast { is_relabel: false, ..cast })
+        }
         _ => find_cast(source, target),
     }
 }
@@ -61,6 +65,24 @@ impl Binder<'_> {
         targets: &[Type],
     ) -> SqlResult<Vec<Expr>> {
         exprs.into_iter().zip(targets).map(|(expr, &target)| self.coerce(expr, target)).collect()
+    }
+
+    /// Casts the arguments of a function. One of type `"any"` gives a parameter no type.
+    pub(super) fn coerce_arguments(
+        &mut self,
+        arguments: Vec<Expr>,
+        resolved: &ResolvedCall,
+    ) -> SqlResult<Vec<Expr>> {
+        let declared_types = resolved.function.parameter_types;
+        for (index, argument) in arguments.iter().enumerate() {
+            if let (ExprKind::Parameter(parameter_index), Type::Unknown) =
+                (&argument.kind, argument.data_type)
+                && declared_types.get(index).or(declared_types.last()) == Some(&Type::Any)
+            {
+                self.parameters.require_literal(*parameter_index)?;
+            }
+        }
+        self.coerce_all(arguments, &resolved.argument_types)
     }
 
     /// Gives an untyped literal or parameter the type `text`.
@@ -164,6 +186,7 @@ impl Binder<'_> {
                 }
                 Value::Int(oid.into())
             }
+            ExprKind::Constant(_) if is_object_name(target) => return Ok(expr),
             ExprKind::Constant(text) => {
                 let context = CompileContext::new(self.catalog);
                 let value = cast_value(text.clone(), Type::Unknown, target, &context)?;
@@ -189,7 +212,7 @@ impl Binder<'_> {
         let is_input = |operand: &&Expr| {
             matches!(operand.skip_relabeling().kind, ExprKind::Constant(_) | ExprKind::Parameter(_))
         };
-        // Every value in VALUES is computed anyway.
+        // An insert computes these values first anyway.
         let may_be_skipped = self.scopes.last().is_some_and(|scope| scope.clause != Clause::Values);
         if may_be_skipped
             && self.conditional_depth == 0

@@ -30,6 +30,7 @@ enum State {
     /// The recursive term of the table's own definition is being bound.
     Recursive {
         id: SourceId,
+        subquery_depth: usize,
         is_referenced: bool,
     },
     Defined(SourceId),
@@ -168,7 +169,27 @@ impl Binder<'_> {
         for column in table.columns.iter_mut().filter(|column| column.data_type == Type::Unknown) {
             column.data_type = Type::Text;
         }
-        table.state = State::Recursive { id: recursion.id, is_referenced: false };
+        table.state = State::Recursive {
+            id: recursion.id,
+            subquery_depth: self.subquery_depth,
+            is_referenced: false,
+        };
+        Ok(())
+    }
+
+    /// Checks that `item`, which is inside `construct`, has no recursive reference.
+    pub(super) fn check_not_recursive(&self, item: &FromItem, construct: &str) -> SqlResult<()> {
+        let is_recursive = |leaf: &&FromItem| {
+            self.visible_tables.iter().any(|table| {
+                matches!((table.state, leaf), (State::Recursive { id, .. }, FromItem::CommonTable { common_table_id, .. }) if id == *common_table_id)
+            })
+        };
+        if item.get_leaves().iter().any(is_recursive) {
+            return Err(sql_error!(
+                INVALID_RECURSION,
+                "a recursive reference must not appear within {construct}"
+            ));
+        }
         Ok(())
     }
 
@@ -185,15 +206,18 @@ impl Binder<'_> {
             State::Declared => {
                 return Err(SqlError::unsupported("a forward reference in WITH RECURSIVE"));
             }
-            State::Incomplete | State::Recursive { is_referenced: true, .. } => {
+            State::Recursive { id: common_table_id, subquery_depth, is_referenced: false }
+                if subquery_depth == self.subquery_depth =>
+            {
+                table.state =
+                    State::Recursive { id: common_table_id, subquery_depth, is_referenced: true };
+                FromItem::CommonTable { id, common_table_id }
+            }
+            State::Incomplete | State::Recursive { .. } => {
                 return Err(sql_error!(
                     INVALID_RECURSION,
-                    "recursive reference to query \"{name}\" must appear once, in the second operand of UNION"
+                    "recursive reference to query \"{name}\" must appear once, in the FROM clause of the second operand of UNION"
                 ));
-            }
-            State::Recursive { id: common_table_id, .. } => {
-                table.state = State::Recursive { id: common_table_id, is_referenced: true };
-                FromItem::CommonTable { id, common_table_id }
             }
             State::Defined(common_table_id) => FromItem::CommonTable { id, common_table_id },
             State::Stored(_) if table.columns.is_empty() => {

@@ -16,9 +16,23 @@ fn is_native(resolved: &ResolvedCall) -> bool {
     matches!(resolved.function.implementation, Implementation::Native)
 }
 
+/// Resolves an operator so that the operands of a comparison have one type.
+fn resolve(symbol: &str, operand_types: &[Type]) -> SqlResult<ResolvedCall> {
+    let resolved = resolve_operator(symbol, operand_types)?;
+    let is_mixed = matches!(
+        resolved.argument_types[..],
+        [Type::Float4, Type::Float8] | [Type::Float8, Type::Float4]
+    );
+    if is_mixed && is_native(&resolved) {
+        resolve_operator(symbol, &[Type::Float8; 2])
+    } else {
+        Ok(resolved)
+    }
+}
+
 /// Returns the types that two operands must have for SQLite to apply the comparison `symbol`.
 fn resolve_comparison(symbol: &str, left: Type, right: Type) -> SqlResult<[Type; 2]> {
-    let resolved = resolve_operator(symbol, &[left, right])?;
+    let resolved = resolve(symbol, &[left, right])?;
     match resolved.argument_types[..] {
         [left, right] if is_native(&resolved) => Ok([left, right]),
         _ => Err(SqlError::unsupported(format!(
@@ -34,6 +48,10 @@ fn get_fields(expr: &ast::Expr) -> &[ast::Expr] {
 
 fn is_row(expr: &ast::Expr) -> bool {
     matches!(expr.kind, Syntax::Row(_))
+}
+
+fn are_rows(left: &ast::Expr, right: &ast::Expr) -> bool {
+    is_row(left) && matches!(right.kind, Syntax::Row(_) | Syntax::Subquery(_))
 }
 
 /// Returns whether `operator` and `quantifier` mean `IN` (false) or `NOT IN` (true).
@@ -55,17 +73,15 @@ fn connect(create_kind: fn(Vec<Expr>) -> ExprKind, mut conditions: Vec<Expr>) ->
 impl Binder<'_> {
     pub(super) fn apply_operator(&mut self, symbol: &str, operands: Vec<Expr>) -> SqlResult<Expr> {
         let types: Vec<_> = operands.iter().map(|operand| operand.data_type).collect();
-        let resolved = resolve_operator(symbol, &types)?;
+        let resolved = resolve(symbol, &types)?;
         let mut operands = self.coerce_all(operands, &resolved.argument_types)?;
-        Ok(match (Comparison::from_symbol(symbol), &mut operands[..]) {
-            (Some(comparison), [left, right]) if is_native(&resolved) => {
-                Expr::from_comparison(comparison, left.take(), right.take())
-            }
-            _ => self.fold(Expr::from_call(
-                Callee::from_resolved(Routine::Operator, resolved),
-                operands,
-            )),
-        })
+        if let (Some(comparison), [left, right]) =
+            (Comparison::from_symbol(symbol), &mut operands[..])
+            && is_native(&resolved)
+        {
+            return Ok(Expr::from_comparison(comparison, left.take(), right.take()));
+        }
+        Ok(self.fold(Expr::from_call(Callee::from_resolved(Routine::Operator, resolved), operands)))
     }
 
     pub(super) fn bind_binary(
@@ -74,10 +90,7 @@ impl Binder<'_> {
         left: &ast::Expr,
         right: &ast::Expr,
     ) -> SqlResult<Expr> {
-        if is_row(left) && matches!(right.kind, Syntax::Subquery(_)) {
-            return Err(SqlError::unsupported("comparing a row with a subquery"));
-        }
-        if is_row(left) && is_row(right) {
+        if are_rows(left, right) {
             return self.bind_row_comparison(symbol, left, right);
         }
         let operands = vec![self.bind_expr(left)?, self.bind_expr(right)?];
@@ -91,8 +104,13 @@ impl Binder<'_> {
         left: &ast::Expr,
         right: &ast::Expr,
     ) -> SqlResult<Vec<(Expr, Expr)>> {
-        let (left, right) = if is_row(left) && is_row(right) {
-            (self.bind_exprs(get_fields(left))?, self.bind_exprs(get_fields(right))?)
+        let (left, right) = if are_rows(left, right) {
+            let left = self.bind_exprs(get_fields(left))?;
+            let right = match &right.kind {
+                Syntax::Subquery(query) => self.bind_row_subquery(query, left.len())?,
+                _ => self.bind_exprs(get_fields(right))?,
+            };
+            (left, right)
         } else {
             (vec![self.bind_expr(left)?], vec![self.bind_expr(right)?])
         };
@@ -256,7 +274,7 @@ impl Binder<'_> {
                 sql_error!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
             })?,
         };
-        let mut resolved = resolve_operator(symbol, &[left.data_type, element_type])?;
+        let mut resolved = resolve(symbol, &[left.data_type, element_type])?;
         if resolved.result_type != Type::Bool {
             return Err(sql_error!(
                 WRONG_OBJECT_TYPE,

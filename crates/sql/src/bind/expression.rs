@@ -96,10 +96,19 @@ impl Binder<'_> {
         &mut self,
         bind: impl FnOnce(&mut Self) -> SqlResult<Expr>,
     ) -> SqlResult<Expr> {
-        self.conditional_depth += 1;
+        let outer_depth = self.conditional_depth;
         let result = bind(self);
-        self.conditional_depth -= 1;
+        self.conditional_depth = outer_depth;
         result
+    }
+
+    /// Notes that `guard` decides whether the operands after it are evaluated. PostgreSQL drops
+    /// them before it computes their constants if it knows the value of `guard` while planning.
+    fn add_guard(&mut self, guard: Expr) -> Expr {
+        self.conditional_depth += usize::from(
+            !guard.is_row_dependent() || matches!(guard.kind, ExprKind::And(_) | ExprKind::Or(_)),
+        );
+        guard
     }
 
     fn bind_literal(&mut self, literal: &Literal) -> SqlResult<Expr> {
@@ -129,7 +138,10 @@ impl Binder<'_> {
         operands: &[ast::Expr],
     ) -> SqlResult<Expr> {
         self.bind_conditionally(|binder| {
-            let operands = operands.iter().map(|operand| binder.bind_condition(operand, keyword));
+            let operands = operands.iter().map(|operand| {
+                let operand = binder.bind_condition(operand, keyword)?;
+                Ok(binder.add_guard(operand))
+            });
             Ok(Expr::from_condition(create_kind(operands.collect::<SqlResult<_>>()?)))
         })
     }
@@ -175,11 +187,16 @@ impl Binder<'_> {
                 clause.get_name()
             ));
         }
-        self.bind_typed_query(query)
+        self.subquery_depth += 1;
+        let result = self.bind_typed_query(query);
+        self.subquery_depth -= 1;
+        result
     }
 
     fn bind_exists(&mut self, query: &ast::Query) -> SqlResult<Expr> {
         self.bind_conditionally(|binder| {
+            // The outputs are never evaluated.
+            binder.conditional_depth += 1;
             Ok(Expr::from_condition(ExprKind::Exists(Box::new(binder.bind_subquery(query)?))))
         })
     }
@@ -353,10 +370,11 @@ impl Binder<'_> {
         let mut operand = operand.map(|operand| self.resolve_unknown(operand)).transpose()?;
         let (mut tests, mut results) = (Vec::new(), Vec::new());
         for ast::CaseBranch { condition, result } in branches {
-            tests.push(match operand {
+            let test = match operand {
                 Some(_) => self.bind_expr(condition)?,
                 None => self.bind_condition(condition, "CASE/WHEN")?,
-            });
+            };
+            tests.push(self.add_guard(test));
             results.push(self.bind_expr(result)?);
         }
         if let Some(operand) = &mut operand {
@@ -380,7 +398,8 @@ impl Binder<'_> {
     }
 
     fn bind_coalesce(&mut self, operands: &[ast::Expr]) -> SqlResult<Expr> {
-        let mut operands = self.bind_exprs(operands)?;
+        let bind_operand = |operand| self.bind_expr(operand).map(|operand| self.add_guard(operand));
+        let mut operands = operands.iter().map(bind_operand).collect::<SqlResult<Vec<_>>>()?;
         let (data_type, type_modifier) =
             self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), "COALESCE")?;
         check_no_set_call(operands.iter(), "COALESCE")?;

@@ -299,9 +299,11 @@ impl Binder<'_> {
             })?);
         }
         if matches!(join.kind, JoinKind::Right | JoinKind::Full) {
+            self.check_not_recursive(&left, "an outer join")?;
             left_names.mark_nullable();
         }
         if matches!(join.kind, JoinKind::Left | JoinKind::Full) {
+            self.check_not_recursive(&right, "an outer join")?;
             right_names.mark_nullable();
         }
         let mut columns = Vec::new();

@@ -4,7 +4,6 @@
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Binder;
-use super::expression::check_no_set_call;
 use super::scope::{Range, RangeKind};
 use crate::tree::{ColumnRef, Expr, Field, Grouping};
 
@@ -32,7 +31,6 @@ impl Binder<'_> {
                 return Err(SqlError::unsupported("a volatile function in GROUP BY"));
             }
         }
-        check_no_set_call(grouping.keys.iter(), "GROUP BY")?;
         projection
             .chain(&grouping.having)
             .try_for_each(|expr| self.check_grouped(expr, &grouping.keys))

@@ -24,7 +24,7 @@ use celldb_sql_parser::ast::{self, Position};
 use celldb_sql_types::{SqlResult, Type, sql_error};
 
 use common_table::VisibleTable;
-pub(crate) use parameters::Parameters;
+pub(crate) use parameters::{Parameters, UNTYPED_LITERAL};
 pub(crate) use scope::Clause;
 use scope::Scope;
 
@@ -50,8 +50,10 @@ pub(crate) struct Binder<'a> {
     node_count: usize,
     /// The last column of each table that the view being bound can see.
     last_column_ids: Vec<(Oid, ColumnId)>,
-    /// The number of enclosing expressions that may leave an operand unevaluated.
+    /// Nonzero inside an operand that a preceding constant may leave unevaluated.
     conditional_depth: usize,
+    /// The number of enclosing subqueries that are part of an expression.
+    subquery_depth: usize,
     pub findings: Findings,
 }
 
@@ -88,6 +90,7 @@ impl<'a> Binder<'a> {
             node_count: 0,
             last_column_ids: Vec::new(),
             conditional_depth: 0,
+            subquery_depth: 0,
             findings: Findings::default(),
         }
     }

@@ -159,7 +159,7 @@ impl<'a> Binder<'a> {
     }
 
     /// Binds the right side of `(a, b) = (query)` as one scalar subquery for each column.
-    fn bind_row_subquery(
+    pub(super) fn bind_row_subquery(
         &mut self,
         syntax: &ast::Query,
         column_count: usize,
@@ -173,7 +173,7 @@ impl<'a> Binder<'a> {
                 ));
             }
             if query.is_volatile() {
-                return Err(SqlError::unsupported("a volatile subquery that sets several columns"));
+                return Err(SqlError::unsupported("a volatile subquery that is used as a row"));
             }
             let mut select = Select::from_subquery(self.allocate_source_id(), query);
             select.outputs = vec![select.outputs.swap_remove(index)];

@@ -3,9 +3,12 @@
 //! As in PostgreSQL, an undeclared parameter takes the type that it is first cast to, and every
 //! later reference has that type from the start.
 
-use celldb_sql_types::{SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, sql_error};
 
 use crate::tree::{Expr, ExprKind};
+
+/// The declared type of a parameter that replaces a string literal.
+pub(crate) const UNTYPED_LITERAL: Type = Type::Any;
 
 /// The default value rejects every parameter.
 #[derive(Debug, Default)]
@@ -19,11 +22,14 @@ struct Entry {
     data_type: Type,
     /// The references that were bound before the type was known, and have not been cast.
     untyped_count: usize,
+    is_literal: bool,
 }
 
 impl Entry {
-    fn new(data_type: Type) -> Self {
-        Self { data_type, untyped_count: 0 }
+    fn new(declared_type: Type) -> Self {
+        let is_literal = declared_type == UNTYPED_LITERAL;
+        let data_type = if is_literal { Type::Unknown } else { declared_type };
+        Self { data_type, untyped_count: 0, is_literal }
     }
 }
 
@@ -56,24 +62,36 @@ impl Parameters {
             )
             .with_detail(format!("{} versus {data_type}", entry.data_type)));
         }
-        *entry = Entry { data_type, untyped_count: entry.untyped_count.saturating_sub(1) };
+        entry.data_type = data_type;
+        entry.untyped_count = entry.untyped_count.saturating_sub(1);
         Ok(Expr::new(ExprKind::Parameter(index), data_type))
+    }
+
+    /// Checks a reference in a position where an untyped literal becomes `text` but a parameter has
+    /// no type.
+    pub(super) fn require_literal(&self, index: usize) -> SqlResult<()> {
+        if self.entries[index].is_literal {
+            Ok(())
+        } else {
+            Err(create_untyped_error(SqlState::INDETERMINATE_DATATYPE, index))
+        }
     }
 
     /// Returns the types of all parameters, once the whole statement is bound.
     pub fn get_types(&self) -> SqlResult<Vec<Type>> {
-        let get_type = |(number, entry): (usize, &Entry)| {
-            let message = || format!("could not determine data type of parameter ${number}");
-            match entry {
-                Entry { data_type: Type::Unknown, .. } => {
-                    Err(sql_error!(INDETERMINATE_DATATYPE, "{}", message()))
-                }
-                Entry { untyped_count: 1.., .. } => {
-                    Err(sql_error!(AMBIGUOUS_PARAMETER, "{}", message()))
-                }
-                Entry { data_type, .. } => Ok(*data_type),
+        let get_type = |(index, entry): (usize, &Entry)| match entry {
+            Entry { data_type: Type::Unknown, .. } => {
+                Err(create_untyped_error(SqlState::INDETERMINATE_DATATYPE, index))
             }
+            Entry { untyped_count: 1.., .. } => {
+                Err(create_untyped_error(SqlState::AMBIGUOUS_PARAMETER, index))
+            }
+            Entry { data_type, .. } => Ok(*data_type),
         };
-        (1..).zip(&self.entries).map(get_type).collect()
+        self.entries.iter().enumerate().map(get_type).collect()
     }
+}
+
+fn create_untyped_error(state: SqlState, index: usize) -> SqlError {
+    SqlError::new(state, format!("could not determine data type of parameter ${}", index + 1))
 }

@@ -178,16 +178,44 @@ impl Binder<'_> {
         let mut split = self.split(select, |node| node.is_set_call() || is_volatile_call(node));
         (split.inner.is_barrier, split.inner.order_by) = (!order_by.is_empty(), order_by);
         let mut select = split.join();
-        // Each round expands the calls whose arguments contain no further call.
+        let mut projection: Vec<_> = select.get_projection_mut().collect();
+        let items = self.expand_set_calls(projection.len(), &mut projection)?;
+        select.from.extend(items);
+        Ok(select)
+    }
+
+    /// Joins the rows of the set-returning calls in group `keys` to `select`, ahead of grouping.
+    pub(super) fn expand_set_calls_in_keys(
+        &mut self,
+        select: &mut Select,
+        mut keys: Vec<Expr>,
+    ) -> SqlResult<Vec<Expr>> {
+        let key_count = keys.len();
+        let items = self.expand_set_calls(
+            key_count,
+            &mut keys.iter_mut().chain(select.get_projection_mut()).collect::<Vec<_>>(),
+        )?;
+        select.from.extend(items);
+        Ok(keys)
+    }
+
+    /// Returns `FROM` items for the set-returning calls in the first `count` of `exprs`, and replaces
+    /// those calls in all of `exprs`. Each item holds the calls of one level of nesting.
+    fn expand_set_calls(
+        &mut self,
+        count: usize,
+        exprs: &mut [&mut Expr],
+    ) -> SqlResult<Vec<FromItem>> {
+        let mut items = Vec::new();
         loop {
             let mut calls = Vec::new();
-            select.get_projection().for_each(|expr| find_innermost_set_calls(expr, &mut calls));
+            exprs[..count].iter().for_each(|expr| find_innermost_set_calls(expr, &mut calls));
             if calls.is_empty() {
-                return Ok(select);
+                return Ok(items);
             }
             let (item, results) = self.create_lockstep_item(&calls)?;
-            select.from.push(item);
-            select.get_projection_mut().for_each(|expr| replace_calls(expr, &calls, &results));
+            items.push(item);
+            exprs.iter_mut().for_each(|expr| replace_calls(expr, &calls, &results));
         }
     }
 

@@ -1,7 +1,7 @@
 //! The names that an expression can see, and their resolution.
 
 use celldb_sql_parser::ast::{self, QualifiedName};
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::Binder;
 use super::call::create_record;
@@ -217,10 +217,6 @@ impl Binder<'_> {
 
     fn resolve_range(&self, name: &QualifiedName) -> SqlResult<&Range> {
         self.find_range(name).ok_or_else(|| {
-            if self.get_scope().clause == Clause::Returning && ["old", "new"].contains(&&*name.name)
-            {
-                return SqlError::unsupported("OLD or NEW in RETURNING");
-            }
             sql_error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{}\"", name.name)
         })
     }
@@ -274,9 +270,7 @@ impl Binder<'_> {
             RangeKind::Table(_) => {
                 let is_missing =
                     Expr::from_condition(ExprKind::IsNull(Box::new(range.get_rowid())));
-                let branches = vec![(is_missing, Expr::from_constant(Value::Null, Type::Record))];
-                let otherwise = Box::new(create_record(fields));
-                Ok(Expr::new(ExprKind::Case { operand: None, branches, otherwise }, Type::Record))
+                Ok(create_record(fields).replace_with_null_if(is_missing))
             }
             _ => Err(SqlError::unsupported("a whole-row reference to an outer-joined subquery")),
         }

@@ -41,6 +41,13 @@ impl Binder<'_> {
             .chain(&distinct_keys)
             .any(|expr| expr.contains(&Expr::is_aggregate));
         if has_aggregate || !keys.is_empty() || having.is_some() {
+            if has_aggregate {
+                select
+                    .from
+                    .iter()
+                    .try_for_each(|item| self.check_not_recursive(item, "an aggregate query"))?;
+            }
+            let keys = self.expand_set_calls_in_keys(&mut select, keys)?;
             let grouping = Grouping { keys, having };
             self.check_grouping(&grouping, select.get_projection().chain(&distinct_keys))?;
             select.grouping = Some(grouping);
@@ -101,6 +108,15 @@ impl Binder<'_> {
         let (expr, origin) = match &syntax.kind {
             Syntax::Column { table, name } => {
                 let column = self.bind_column(table.as_ref(), name).locate(syntax.position)?;
+                let is_table_row = column.expr.data_type == Type::Record
+                    && self
+                        .find_range(&ast::QualifiedName::new(name))
+                        .is_some_and(|range| matches!(range.kind, RangeKind::Table(_)));
+                if is_table_row && self.scopes.len() == 1 {
+                    return Err(SqlError::unsupported(
+                        "a result column with the row type of a table",
+                    ));
+                }
                 (column.expr, column.origin)
             }
             _ => (self.bind_expr(syntax)?, None),

@@ -88,9 +88,7 @@ impl<'a> Executor<'a> {
             ExprKind::Constant(value) => Ok(Cow::Borrowed(value)),
             ExprKind::Parameter(index) => borrow(inputs.parameters.get(*index)),
             ExprKind::Column(column) => borrow(inputs.find_column(*column)),
-            ExprKind::Cast { operand, callee: None } => {
-                self.evaluate_relabeling(operand, expr, inputs)
-            }
+            ExprKind::Cast { operand, callee: None } => self.evaluate(operand, inputs),
             ExprKind::Cast { operand, callee: Some(callee) } => {
                 self.call(callee, std::slice::from_ref(operand), inputs).map(Cow::Owned)
             }
@@ -109,28 +107,6 @@ impl<'a> Executor<'a> {
             }
             _ => Ok(Cow::Owned(self.test(expr, inputs)?.map_or(Value::Null, Value::Bool))),
         }
-    }
-
-    /// A cast that keeps the stored form may still change the variant of the value.
-    fn evaluate_relabeling<'v>(
-        self,
-        operand: &'v Expr,
-        cast: &Expr,
-        inputs: &Inputs<'v>,
-    ) -> SqlResult<Cow<'v, Value>> {
-        let value = self.evaluate(operand, inputs)?;
-        if operand.data_type == cast.data_type
-            || matches!(*value, Value::Null | Value::Int(_) | Value::Text(_))
-        {
-            return Ok(value);
-        }
-        celldb_sql_types::cast_value(
-            value.into_owned(),
-            operand.data_type,
-            cast.data_type,
-            self.environment,
-        )
-        .map(Cow::Owned)
     }
 
     fn call(self, callee: &Callee, arguments: &[Expr], inputs: &Inputs) -> SqlResult<Value> {

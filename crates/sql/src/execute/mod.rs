@@ -14,6 +14,7 @@ use std::borrow::Cow;
 
 use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
+pub use foreign_key::ConstraintTiming;
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use program::Program;
 
@@ -89,9 +90,11 @@ fn check_parameters<'a>(
     for (index, (value, &data_type)) in values.iter().zip(types).enumerate() {
         if matches!(data_type.get_element_type().unwrap_or(data_type), Type::Enum(_)) {
             encode_storage(value, data_type, environment)?;
-        } else if is_object_name(data_type) && matches!(value, Value::Text(_)) {
+        } else if is_object_name(data_type) {
+            let source =
+                if matches!(value, Value::Array(_)) { Type::TEXT_ARRAY } else { Type::Text };
             checked_values.to_mut()[index] =
-                convert_value(value.clone(), Type::Text, data_type, environment)?;
+                convert_value(value.clone(), source, data_type, environment)?;
         }
     }
     Ok(checked_values)

@@ -147,10 +147,15 @@ pub fn convert_value(
             let convert = |element| convert_value(element, source, target, environment);
             elements.into_iter().map(convert).collect::<SqlResult<_>>().map(Value::Array)
         }
+        (Value::Text(text), _, Some(_)) if is_object_name(target) => {
+            let names = cast_value(Value::Text(text), source, Type::TEXT_ARRAY, environment)?;
+            convert_value(names, Type::TEXT_ARRAY, target, environment)
+        }
         (Value::Text(name), _, None) if is_object_name(target) => {
             let oid = system_catalog::parse_object_name(&name, target, environment.catalog)?;
             Ok(Value::Int(oid.into()))
         }
+        (oid @ Value::Int(_), ..) if is_string(source) => Ok(oid),
         (Value::Int(oid), ..) if is_object_name(source) && is_string(target) => {
             let name = system_catalog::format_object_name(oid as u32, source, environment.catalog);
             Ok(Value::Text(name))

@@ -139,6 +139,7 @@ fn convert_message(message: &str) -> SqlError {
         "no such column",
         "no query solution",
         "recursive",
+        "circular reference",
         "tables to its right",
     ]
     .into_iter()

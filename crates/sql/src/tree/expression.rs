@@ -286,6 +286,12 @@ impl Expr {
         if is_negated { Self::from_condition(ExprKind::Not(Box::new(self))) } else { self }
     }
 
+    pub fn replace_with_null_if(self, condition: Expr) -> Self {
+        let data_type = self.data_type;
+        let branches = vec![(condition, Self::from_constant(Value::Null, data_type))];
+        Self::new(ExprKind::Case { operand: None, branches, otherwise: Box::new(self) }, data_type)
+    }
+
     /// Moves the expression out, and leaves a null constant.
     pub fn take(&mut self) -> Self {
         std::mem::replace(self, Self::from_constant(Value::Null, Type::Unknown))

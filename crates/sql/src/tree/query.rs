@@ -210,14 +210,23 @@ impl FromItem {
         }
     }
 
-    pub fn get_source_ids(&self) -> Vec<SourceId> {
+    /// Returns the operands of all joins, from left to right.
+    pub fn get_leaves(&self) -> Vec<&FromItem> {
+        match self {
+            Self::Join(join) => [join.left.get_leaves(), join.right.get_leaves()].concat(),
+            _ => vec![self],
+        }
+    }
+
+    /// Returns `None` for a join.
+    pub fn get_id(&self) -> Option<SourceId> {
         match self {
             Self::Table { id, .. }
             | Self::CommonTable { id, .. }
             | Self::Subquery { id, .. }
             | Self::Function { id, .. }
-            | Self::Computed { id, .. } => vec![*id],
-            Self::Join(join) => [join.left.get_source_ids(), join.right.get_source_ids()].concat(),
+            | Self::Computed { id, .. } => Some(*id),
+            Self::Join(_) => None,
         }
     }
 }

@@ -62,17 +62,37 @@ pub(crate) struct ForeignKeyState {
     /// The transaction's deferred checks. Each holds only a key value and is true of a consistent
     /// database, so it stays valid through rollbacks to savepoints.
     deferred_events: RefCell<KeyEvents>,
+    timing: RefCell<ConstraintTiming>,
+    helpers: HelperCache,
+}
+
+/// The part of a transaction's constraint state that a rollback to a savepoint restores.
+#[derive(Clone, Default)]
+pub struct ConstraintTiming {
+    /// The transaction's `SET CONSTRAINTS` statements, oldest first. `None` is `ALL`.
+    overrides: Vec<(Option<Oid>, bool)>,
     /// The constraints with a deferred check that `SET CONSTRAINTS` has not run, each with the
     /// table whose write queued it.
-    unchecked_writes: RefCell<BTreeSet<(Oid, Oid)>>,
-    /// The transaction's `SET CONSTRAINTS` statements, oldest first. `None` is `ALL`.
-    deferral_overrides: RefCell<Vec<(Option<Oid>, bool)>>,
-    helpers: HelperCache,
+    unchecked_writes: BTreeSet<(Oid, Oid)>,
+}
+
+impl ConstraintTiming {
+    fn set_deferred(&mut self, constraint_ids: Option<&[Oid]>, is_deferred: bool) {
+        let is_affected = |id| constraint_ids.is_none_or(|ids| ids.contains(&id));
+        self.unchecked_writes.retain(|&(id, _)| is_deferred || !is_affected(id));
+        match constraint_ids {
+            None => self.overrides = vec![(None, is_deferred)],
+            Some(ids) => {
+                self.overrides.retain(|(id, _)| !id.is_some_and(is_affected));
+                self.overrides.extend(ids.iter().map(|&id| (Some(id), is_deferred)));
+            }
+        }
+    }
 }
 
 impl ForeignKeyState {
     fn is_deferred(&self, constraint: &ForeignKey) -> bool {
-        let overrides = self.deferral_overrides.borrow();
+        let overrides = &self.timing.borrow().overrides;
         let latest = overrides.iter().rfind(|(id, _)| id.is_none_or(|id| id == constraint.id));
         match constraint.deferral {
             Deferral::NotDeferrable => false,
@@ -99,13 +119,20 @@ impl SqlConnection {
     /// Forgets the deferred checks and the `SET CONSTRAINTS` statements of a finished transaction.
     pub fn reset_transaction_state(&self) {
         self.foreign_keys.deferred_events.take();
-        self.foreign_keys.deferral_overrides.take();
-        self.foreign_keys.unchecked_writes.take();
+        self.foreign_keys.timing.take();
+    }
+
+    pub fn get_constraint_timing(&self) -> ConstraintTiming {
+        self.foreign_keys.timing.borrow().clone()
+    }
+
+    pub fn restore_constraint_timing(&self, timing: &ConstraintTiming) {
+        self.foreign_keys.timing.borrow_mut().clone_from(timing);
     }
 
     /// Returns whether a write to the table `table_id` still waits for a deferred check.
     pub(crate) fn has_deferred_checks(&self, table_id: Oid) -> bool {
-        self.foreign_keys.unchecked_writes.borrow().iter().any(|&(_, id)| id == table_id)
+        self.foreign_keys.timing.borrow().unchecked_writes.iter().any(|&(_, id)| id == table_id)
     }
 }
 
@@ -116,18 +143,8 @@ pub(super) fn set_constraints(
     is_deferred: bool,
 ) -> SqlResult<()> {
     let state = &executor.connection.foreign_keys;
-    state.deferral_overrides.replace_with(|overrides| match constraint_ids {
-        None => vec![(None, is_deferred)],
-        Some(ids) => {
-            let retained =
-                overrides.drain(..).filter(|(id, _)| id.is_none_or(|id| !ids.contains(&id)));
-            retained.chain(ids.iter().map(|&id| (Some(id), is_deferred))).collect()
-        }
-    });
-    check_deferred(executor, |constraint| !state.is_deferred(constraint))?;
-    let is_affected = |id| constraint_ids.is_none_or(|ids| ids.contains(&id));
-    state.unchecked_writes.borrow_mut().retain(|&(id, _)| is_deferred || !is_affected(id));
-    Ok(())
+    state.timing.borrow_mut().set_deferred(constraint_ids, is_deferred);
+    check_deferred(executor, |constraint| !state.is_deferred(constraint))
 }
 
 fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> SqlResult<()> {
@@ -161,7 +178,11 @@ pub(super) fn process_events(executor: Executor, mut events: KeyEvents) -> SqlRe
         match action {
             ReferentialAction::NoAction if state.is_deferred(reference.constraint) => {
                 let (written_table, _) = reference.get_side(event.side);
-                state.unchecked_writes.borrow_mut().insert((event.constraint_id, written_table.id));
+                state
+                    .timing
+                    .borrow_mut()
+                    .unchecked_writes
+                    .insert((event.constraint_id, written_table.id));
                 state.deferred_events.borrow_mut().push(event)?;
             }
             ReferentialAction::NoAction => check_key(reference, &event)?,

@@ -132,7 +132,10 @@ impl WatchedKey {
         new_row: &[Value],
     ) -> SqlResult<bool> {
         for &(index, data_type) in &self.columns {
-            if is_distinct(&old_row[index], &new_row[index], data_type, executor.environment)? {
+            let (old, new) = (&old_row[index], &new_row[index]);
+            // A cascade must also carry a change from 1.0 to 1.00.
+            let is_rewritten = self.side == Side::Referenced && old != new;
+            if is_rewritten || is_distinct(old, new, data_type, executor.environment)? {
                 return Ok(true);
             }
         }

@@ -6,6 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::WriteRun;
 use super::update::RowUpdate;
 use crate::catalog::{Oid, Table};
+use crate::execute::Executor;
 use crate::execute::evaluate::{Inputs, RowExpr};
 use crate::execute::foreign_key::KeyWatcher;
 use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
@@ -20,12 +21,40 @@ pub(super) struct InsertPlan {
     /// Without a query, each of `rows` is inserted once. With one, there is one row, which is
     /// inserted for each row of the query.
     query: Option<SqliteQuery>,
-    rows: Vec<Vec<RowExpr>>,
+    rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
     /// Empty without `ON CONFLICT`.
     arbiter_ids: Vec<Oid>,
     conflict_update: Option<Box<ConflictUpdate>>,
+}
+
+/// PostgreSQL computes constant values while planning, so their errors consume no sequence value.
+#[derive(Debug)]
+struct RowTemplate {
+    /// For each column its value if that is constant in one execution, or else null.
+    constants: Vec<Expr>,
+    /// The other values, with their column indexes.
+    variables: Vec<(usize, RowExpr)>,
+}
+
+impl RowTemplate {
+    fn new(
+        mut values: Vec<Expr>,
+        create_expr: impl Fn(Expr) -> SqlResult<RowExpr>,
+    ) -> SqlResult<Self> {
+        let variables = values.iter_mut().enumerate().filter(|(_, value)| value.is_row_dependent());
+        let variables = variables.map(|(index, value)| Ok((index, create_expr(value.take())?)));
+        Ok(Self { variables: variables.collect::<SqlResult<_>>()?, constants: values })
+    }
+
+    fn compute_constants(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Vec<Value>> {
+        let mut row = Vec::with_capacity(self.constants.len());
+        for value in &self.constants {
+            row.push(executor.evaluate(value, inputs)?.into_owned());
+        }
+        Ok(row)
+    }
 }
 
 #[derive(Debug)]
@@ -68,7 +97,7 @@ impl InsertPlan {
         let create_expr = |expr| RowExpr::new(expr, &source_columns, lowering);
         let rows = rows
             .into_iter()
-            .map(|row| row.into_iter().map(create_expr).collect())
+            .map(|row| RowTemplate::new(row, create_expr))
             .collect::<SqlResult<_>>()?;
         let tree::OnConflict { arbiter_ids, update } = on_conflict.unwrap_or_default();
         let mut conflict_columns = ColumnSet::new();
@@ -97,7 +126,11 @@ impl InsertPlan {
         let reads_tables = |conflict: &ConflictUpdate| {
             conflict.update.reads_tables() || conflict.filter.iter().any(RowExpr::reads_tables)
         };
-        self.rows.iter().skip(1).flatten().any(RowExpr::reads_tables)
+        self.rows
+            .iter()
+            .skip(1)
+            .flat_map(|row| &row.variables)
+            .any(|(_, value)| value.reads_tables())
             || self.conflict_update.as_deref().is_some_and(reads_tables)
     }
 
@@ -109,21 +142,24 @@ impl InsertPlan {
 impl<'p> WriteRun<'_, 'p, '_> {
     pub(super) fn insert_rows(&mut self, insert: &'p InsertPlan, inputs: &Inputs) -> SqlResult<()> {
         let own_rows = &mut OwnRows::default();
+        let (executor, first_template) = (self.executor, &insert.rows[0]);
+        let first_row = first_template.compute_constants(executor, inputs)?;
         let Some(query) = &insert.query else {
+            let other_rows = insert.rows[1..]
+                .iter()
+                .map(|template| template.compute_constants(executor, inputs));
+            let rows = std::iter::once(first_row).chain(other_rows.collect::<SqlResult<Vec<_>>>()?);
             return insert
                 .rows
                 .iter()
+                .zip(rows)
                 .try_for_each(|row| self.insert_row(insert, row, inputs, own_rows));
         };
         let mut source_rows = RowBuffer::default();
-        self.executor.stream_query(query, inputs, &mut source_rows)?;
+        executor.stream_query(query, inputs, &mut source_rows)?;
         for joined in source_rows.into_rows() {
-            self.insert_row(
-                insert,
-                &insert.rows[0],
-                &Inputs { joined: &joined, ..*inputs },
-                own_rows,
-            )?;
+            let inputs = &Inputs { joined: &joined, ..*inputs };
+            self.insert_row(insert, (first_template, first_row.clone()), inputs, own_rows)?;
         }
         Ok(())
     }
@@ -131,15 +167,14 @@ impl<'p> WriteRun<'_, 'p, '_> {
     fn insert_row(
         &mut self,
         insert: &'p InsertPlan,
-        values: &[RowExpr],
+        (template, mut row): (&RowTemplate, Vec<Value>),
         inputs: &Inputs,
         own_rows: &mut OwnRows,
     ) -> SqlResult<()> {
         self.visit_row()?;
         let (executor, writer) = (self.executor, &insert.writer);
-        let mut row = Vec::with_capacity(values.len());
-        for value in values {
-            row.push(executor.compute(value, inputs)?);
+        for (index, value) in &template.variables {
+            row[*index] = executor.compute(value, inputs)?;
         }
         writer.compute_generated_columns(executor, &mut row)?;
         writer.check_row(executor, self.table, &row)?;

@@ -217,7 +217,8 @@ fn select_joined_values(
         columns.extend(reference.as_column());
         outputs.push(std::mem::replace(value, reference));
     }
-    let source_ids: Vec<_> = joined.iter().flat_map(FromItem::get_source_ids).collect();
+    let source_ids: Vec<_> =
+        joined.iter().flat_map(FromItem::get_leaves).filter_map(FromItem::get_id).collect();
     for expr in assignments.iter().map(|assignment| &assignment.value).chain(returning) {
         expr.visit(&mut |node| {
             if let Some(column) = node
