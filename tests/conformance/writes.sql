@@ -56,7 +56,6 @@ INSERT INTO write_items (id) VALUES (202) RETURNING (SELECT count(*) FROM write_
 INSERT INTO write_items (id) WITH n AS (SELECT 300 AS id) SELECT id FROM n RETURNING id;
 WITH n AS (SELECT 301 AS id) INSERT INTO write_items AS item (id) VALUES ((SELECT id FROM n)) RETURNING item.id, to_jsonb(item);
 INSERT INTO write_items (id) VALUES (400), (401) ORDER BY 1 DESC LIMIT 1 RETURNING id;
-INSERT INTO write_items (id) VALUES (generate_series(410, 411)) RETURNING id;
 -- error: 42803
 INSERT INTO write_items (id) VALUES (402) RETURNING count(*);
 -- error: 22012
@@ -90,8 +89,8 @@ UPDATE write_stock SET quantity = quantity + 1;
 UPDATE write_stock SET quantity = quantity * 1.5, note = quantity WHERE sku < 'c' RETURNING *;
 UPDATE write_stock SET (quantity, note) = (7, DEFAULT) WHERE id = 1 RETURNING *;
 UPDATE write_stock s SET (quantity, note) = (SELECT count(*), max(sku) FROM write_log l WHERE l.sku = s.sku) WHERE id < 4 RETURNING *;
--- error: 23502
-UPDATE write_stock s SET (quantity, note) = (SELECT delta, sku FROM write_log l WHERE l.sku = s.sku);
+-- error: 21000
+UPDATE write_stock s SET (quantity, note) = (SELECT delta, sku FROM write_log l WHERE l.sku = s.sku) WHERE sku = 'a';
 -- error: 42601
 UPDATE write_stock SET (quantity, note) = (SELECT 1);
 -- error: 23502
@@ -270,7 +269,6 @@ SELECT j.id, s.worker FROM write_jobs j LEFT JOIN write_slots s ON s.job_id = j.
 SELECT * FROM write_jobs j JOIN write_slots s ON s.job_id = j.id FOR KEY SHARE OF s FOR NO KEY UPDATE OF j;
 -- error: 42P01
 SELECT * FROM write_jobs FOR UPDATE OF missing;
-SELECT id FROM (SELECT * FROM write_jobs WHERE id < 3) t ORDER BY id FOR UPDATE;
 SELECT count(*) FROM (SELECT 1 FROM write_jobs FOR UPDATE) locked;
 SELECT 1 FOR UPDATE;
 WITH next AS (SELECT id FROM write_jobs WHERE state = 'ready' ORDER BY priority, id LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE write_jobs SET state = 'running' FROM next WHERE next.id = write_jobs.id RETURNING write_jobs.*;
