@@ -27,3 +27,4 @@ pub use normalize::is_data_statement;
 pub use plan::{CommandTag, Plan, ResultColumn, compile, compile_row_insert};
 pub use plan_cache::PlanCache;
 pub use sqlite::SqlConnection;
+pub use system_catalog::parse_object_name;

@@ -4,7 +4,7 @@ use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, Parse, Target};
 use celldb_protocol::session::{ByteRange, Phase, StateChange};
-use celldb_sql::CommandTag;
+use celldb_sql::{CommandTag, parse_object_name};
 use celldb_sql_types::{SqlResult, Type, Value, decode_utf8, parse_binary, parse_text, sql_error};
 
 use super::commit::{Completion, Position};
@@ -88,6 +88,12 @@ impl Session {
         for (index, (value, &data_type)) in bind.list_values().zip(types).enumerate() {
             parameters.push(match (value, bind.parameter_formats.get_format(index)) {
                 (None, _) => Value::Null,
+                (Some(bytes), Format::Text)
+                    if data_type.is_object_id() && data_type != Type::Oid =>
+                {
+                    let catalog = self.get_catalog()?;
+                    Value::Int(parse_object_name(decode_utf8(bytes)?, data_type, &catalog)?.into())
+                }
                 // A `regclass` or a similar name is resolved when the statement runs.
                 (Some(bytes), Format::Text)
                     if data_type.is_object_id() && data_type != Type::Oid =>

@@ -10,7 +10,7 @@ use super::{Schema, find_relation};
 use crate::catalog::{Catalog, Oid, check_schema_exists};
 
 /// Returns the OID of the object of the kind `data_type` that is called `text`.
-pub(crate) fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
+pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
     let oid = match (text, data_type) {
         ("-", _) => Ok(0),
         _ if let Ok(oid) = text.parse() => Ok(oid),
