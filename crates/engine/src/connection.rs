@@ -1,21 +1,13 @@
-//! SQLite connections, pooled by schema.
-//!
-//! What makes a connection expensive, its parsed schema and its prepared statements, depends only on
-//! the schema. One connection therefore serves all databases that have the same fingerprint, and a
-//! database that has just been opened finds its statements prepared.
+//! A SQLite connection and its private writes.
 
-use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use celldb_sql::SqlConnection;
-use celldb_sql::catalog::{Catalog, CatalogCache};
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql::catalog::Catalog;
+use celldb_sql_types::{SqlError, SqlResult};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::EngineOptions;
-use crate::interrupt::Interrupt;
 use crate::pages::{Overlay, Snapshot};
 use crate::vfs::{VfsHandle, View};
 
@@ -32,7 +24,7 @@ const CONNECTION_SETTINGS: &str = "
 
 /// A cryptographic hash of the catalog and of SQLite's schema, root pages included.
 /// The default belongs to a database in which nothing has been created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SchemaFingerprint([u8; 32]);
 
 pub(crate) struct Connection {
@@ -45,7 +37,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    fn open(view: Rc<View>) -> SqlResult<Self> {
+    pub fn open(view: Rc<View>) -> SqlResult<Self> {
         // SAFETY: the connection is dropped before the handle on every path, and `Self` is not Send.
         let opened = unsafe { VfsHandle::open_connection(view.clone()) };
         let convert_error =
@@ -90,12 +82,10 @@ impl Connection {
     /// Ends the SQLite transaction, and returns its pages together with the snapshot below them.
     pub fn finish_writing(&self) -> SqlResult<(Overlay, Rc<Snapshot>)> {
         let view = self.get_view();
-        let result = self.run_command("COMMIT");
-        view.set_cached_version(None);
-        result?;
-        let snapshot = view.get_snapshot()?;
+        self.run_command("COMMIT")?;
+        let result = (view.take_overlay(), view.get_snapshot()?);
         view.detach();
-        Ok((view.take_overlay(), snapshot))
+        Ok(result)
     }
 
     /// Discards all writes and releases the snapshot. It never blocks.
@@ -103,9 +93,7 @@ impl Connection {
         let view = self.get_view();
         view.detach();
         let result = if self.is_writing() { self.run_command("ROLLBACK") } else { Ok(()) };
-        if !view.take_overlay().pages.is_empty() {
-            view.set_cached_version(None);
-        }
+        view.take_overlay();
         result.or_else(|error| if self.is_writing() { Err(error) } else { Ok(()) })
     }
 
@@ -121,87 +109,5 @@ impl Connection {
             objects.try_for_each(|object| object.map(|object| hasher.update(object)))
         })?;
         Ok(SchemaFingerprint(hasher.finalize().into()))
-    }
-}
-
-pub(crate) struct ConnectionPool {
-    options: Rc<EngineOptions>,
-    catalogs: CatalogCache,
-    /// Least recently used first.
-    idle: RefCell<VecDeque<Box<Connection>>>,
-    active_count: Cell<usize>,
-}
-
-impl ConnectionPool {
-    pub fn new(options: Rc<EngineOptions>) -> Self {
-        Self {
-            options,
-            catalogs: CatalogCache::default(),
-            idle: RefCell::default(),
-            active_count: Cell::new(0),
-        }
-    }
-
-    pub fn get_active_count(&self) -> usize {
-        self.active_count.get()
-    }
-
-    pub fn get_idle_count(&self) -> usize {
-        self.idle.borrow().len()
-    }
-
-    /// Returns a connection that shows `snapshot`, whose fingerprint is `schema`.
-    pub fn acquire_connection(
-        &self,
-        snapshot: Rc<Snapshot>,
-        schema: SchemaFingerprint,
-        interrupt: Rc<Interrupt>,
-    ) -> SqlResult<Box<Connection>> {
-        let limit = self.options.max_active_connections;
-        if self.active_count.get() >= limit {
-            return Err(sql_error!(
-                TOO_MANY_CONNECTIONS,
-                "the node has reached its limit of {limit} open transactions"
-            ));
-        }
-        self.active_count.update(|count| count + 1);
-        if let Some(connection) = self.take_idle_connection(schema) {
-            connection.get_view().attach(snapshot, interrupt);
-            return Ok(connection);
-        }
-        let view = Rc::new(View::new(self.options.clone()));
-        view.attach(snapshot, interrupt);
-        Connection::open(view)
-            .and_then(|mut connection| {
-                self.load_catalog(&mut connection)?;
-                connection.schema = Some(schema);
-                Ok(Box::new(connection))
-            })
-            .inspect_err(|_| self.active_count.update(|count| count - 1))
-    }
-
-    fn take_idle_connection(&self, schema: SchemaFingerprint) -> Option<Box<Connection>> {
-        let mut idle = self.idle.borrow_mut();
-        let index = idle.iter().rposition(|connection| connection.schema == Some(schema))?;
-        idle.remove(index)
-    }
-
-    pub fn load_catalog(&self, connection: &mut Connection) -> SqlResult<()> {
-        connection.catalog =
-            connection.check_result(self.catalogs.load(connection.sql.get_sqlite()))?;
-        Ok(())
-    }
-
-    /// Rolls back and pools `connection`. It never blocks.
-    pub fn release_connection(&self, connection: Box<Connection>) {
-        self.active_count.update(|count| count - 1);
-        if connection.roll_back().is_ok() && connection.schema.is_some() {
-            connection.sql.reset_transaction_state();
-            let mut idle = self.idle.borrow_mut();
-            idle.push_back(connection);
-            if idle.len() > self.options.max_idle_connections {
-                idle.pop_front();
-            }
-        }
     }
 }

@@ -123,8 +123,11 @@ impl DatabaseState {
             interrupt.wait(self.load())??;
         }
         interrupt.wait_for_share()?;
-        let schema = self.header.borrow().schema;
-        self.engine.pool.acquire_connection(self.store.open_snapshot(), schema, interrupt)
+        let (pool, get_schema) = (&self.engine.pool, || self.header.borrow().schema);
+        if !pool.has_idle_connection(get_schema()) {
+            interrupt.wait(pool.wait_for_connection(get_schema()))?;
+        }
+        pool.acquire_connection(self.store.open_snapshot(), get_schema(), interrupt)
     }
 
     /// Appends the writes of `connection`, and leaves it without a snapshot. Returns `None` if that
@@ -160,13 +163,13 @@ impl DatabaseState {
         let header =
             new_schema.map(|schema| self.header.borrow().with_schema(schema, &connection.catalog));
         let encoded_header = header.as_ref().map(Header::encode);
-        let lsn = self.store.commit_overlay(overlay, &replaced, encoded_header.as_deref())?;
+        let lsn = self.store.commit_overlay(overlay, replaced, encoded_header.as_deref())?;
         if let Some(header) = header {
             self.header.replace(header);
         }
         self.last_lsn.set(lsn);
         self.engine.commit_count.update(|count| count + 1);
-        connection.get_view().set_cached_version(Some(self.store.get_head()));
+
         Ok(Some(lsn))
     }
 

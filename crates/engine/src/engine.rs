@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, PAGE_SIZE};
 
-use crate::connection::ConnectionPool;
 use crate::pages::PageCache;
+use crate::pool::ConnectionPool;
 use crate::scheduler::Scheduler;
 use crate::{Database, DatabaseLog};
 

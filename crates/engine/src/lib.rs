@@ -19,6 +19,7 @@ mod interrupt;
 mod locks;
 mod log;
 mod pages;
+mod pool;
 mod receipts;
 mod recent_commits;
 mod scheduler;

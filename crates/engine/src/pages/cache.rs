@@ -18,7 +18,7 @@ pub(crate) struct PageCache {
     /// One entry per cached page. The front is the hand of the clock.
     clock: RefCell<VecDeque<(Weak<PageStore>, PageNumber)>>,
     pub(super) store_count: Cell<usize>,
-    pub(super) next_store_id: Cell<u64>,
+
     pub(super) max_preserved_page_count: usize,
     /// The number of replaced pages that open snapshots reference.
     pub(super) preserved_page_count: Cell<usize>,
@@ -30,7 +30,7 @@ impl PageCache {
             capacity: capacity_bytes / PAGE_SIZE,
             clock: RefCell::default(),
             store_count: Cell::new(0),
-            next_store_id: Cell::new(0),
+
             max_preserved_page_count: snapshot_bytes / PAGE_SIZE,
             preserved_page_count: Cell::new(0),
         }

@@ -59,7 +59,7 @@ impl PageStore {
     pub fn commit_overlay(
         self: &Rc<Self>,
         mut overlay: Overlay,
-        replaced: &PageMap,
+        replaced: PageMap,
         header: Option<&[u8]>,
     ) -> SqlResult<Lsn> {
         let head = self.head.get();
@@ -70,14 +70,15 @@ impl PageStore {
         let page_count = head.page_count.max(overlay.page_count);
         let mut pages: Vec<_> = overlay.pages.into_iter().collect();
         pages.sort_unstable_by_key(|(page_number, _)| *page_number);
-        let lsn = self.append_pages(page_count, header, &mut pages, replaced)?;
+        let lsn = self.append_pages(page_count, header, &mut pages, &replaced)?;
 
-        self.preserve_pages(replaced);
+        self.preserve_pages(&replaced);
+        drop(replaced);
         for (page_number, page) in pages {
             self.fetches.borrow_mut().remove(&page_number);
             self.cache_page(page_number, page, lsn);
         }
-        self.head.set(Version { lsn, page_count, ..head });
+        self.head.set(Version { lsn, page_count });
         Ok(lsn)
     }
 

@@ -9,6 +9,7 @@
 //!
 //! The first [`HEADER_PAGE_COUNT`] pages hold the engine's header, and SQLite's pages follow.
 
+mod buffer;
 mod cache;
 mod commit;
 mod header;
@@ -22,6 +23,7 @@ use std::rc::Rc;
 use celldb_protocol::{Lsn, Page, PageNumber};
 use rustc_hash::FxHashMap;
 
+pub(crate) use buffer::copy_page;
 pub(crate) use cache::PageCache;
 pub(crate) use header::{HEADER_PAGE_COUNT, MAX_HEADER_SIZE};
 pub(crate) use snapshot::Snapshot;
@@ -32,8 +34,6 @@ pub(crate) type PageMap = FxHashMap<PageNumber, Rc<Page>>;
 /// Identifies the content of a database's SQLite pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Version {
-    /// Distinguishes the [`PageStore`]s of a node, also those of one database in two epochs.
-    pub store_id: u64,
     /// The last commit that changed a SQLite page, or zero if it belongs to an earlier epoch.
     pub lsn: Lsn,
     /// The size of the database, header pages included.
@@ -45,9 +45,4 @@ pub(crate) struct Version {
 pub(crate) struct Overlay {
     pub pages: PageMap,
     pub page_count: u32,
-}
-
-/// Copies `bytes` to a shared page, or returns `None` if its length is not the page size.
-pub(crate) fn copy_page(bytes: &[u8]) -> Option<Rc<Page>> {
-    Rc::<[u8]>::from(bytes).try_into().ok()
 }

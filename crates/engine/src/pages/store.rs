@@ -8,6 +8,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
 
+use super::buffer::{prefetch_page, recycle_page};
 use super::header::join_header;
 use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, Version, copy_page};
 use crate::log::DatabaseLog;
@@ -44,12 +45,12 @@ pub(crate) struct PageStore {
 impl PageStore {
     pub fn new(database: DatabaseId, log: Rc<dyn DatabaseLog>, cache: Rc<PageCache>) -> Rc<Self> {
         cache.store_count.update(|count| count + 1);
-        let store_id = cache.next_store_id.replace(cache.next_store_id.get() + 1);
+
         Rc::new(Self {
             database,
             log,
             cache,
-            head: Cell::new(Version { store_id, lsn: Lsn::ZERO, page_count: HEADER_PAGE_COUNT }),
+            head: Cell::new(Version { lsn: Lsn::ZERO, page_count: HEADER_PAGE_COUNT }),
             has_header: Cell::new(false),
             pages: RefCell::default(),
             fetches: RefCell::default(),
@@ -107,6 +108,7 @@ impl PageStore {
 
     pub(super) fn get_cached_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {
         self.pages.borrow().get(&page_number).map(|cached| {
+            prefetch_page(&cached.page);
             cached.is_referenced.set(true);
             cached.page.clone()
         })
@@ -114,8 +116,10 @@ impl PageStore {
 
     pub(super) fn cache_page(self: &Rc<Self>, page_number: PageNumber, page: Rc<Page>, lsn: Lsn) {
         let cached = CachedPage { page, lsn, is_referenced: Cell::new(lsn != Lsn::ZERO) };
-        if self.pages.borrow_mut().insert(page_number, cached).is_none() {
-            self.cache.add_page(Rc::downgrade(self), page_number);
+        let previous = self.pages.borrow_mut().insert(page_number, cached);
+        match previous {
+            Some(previous) => recycle_page(previous.page),
+            None => self.cache.add_page(Rc::downgrade(self), page_number),
         }
     }
 

@@ -52,7 +52,7 @@ impl Fixture {
         let snapshot = self.store.open_snapshot();
         let replaced = snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
         drop(snapshot);
-        self.store.commit_overlay(overlay, &replaced, Some(b"header")).unwrap();
+        self.store.commit_overlay(overlay, replaced, Some(b"header")).unwrap();
     }
 
     /// Evicts everything that can be evicted.

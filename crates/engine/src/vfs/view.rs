@@ -4,16 +4,20 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
+use celldb_protocol::page::PAGE_CONTENT_SIZE;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
-use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, Version, copy_page};
+use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, copy_page};
 
 /// At the start of each transaction, SQLite reads these bytes of the file and drops its page cache
 /// if they differ from its copy.
 const FILE_VERSION_BYTES: Range<u64> = 24..40;
+/// SQLite's first page without the two copies of its change counter, which every commit increments
+/// and nothing here needs. Most commits change nothing else in it.
+const FIRST_PAGE_CONTENT: [Range<usize>; 3] = [0..24, 28..92, 96..PAGE_CONTENT_SIZE];
 /// A miss continues a scan if it is at most this many pages past the previous fetch. The pages of a
 /// table are interleaved with those of its indexes and of other tables.
 const MAX_SCAN_GAP: u32 = 16;
@@ -30,8 +34,6 @@ pub(crate) struct View {
     pub(super) options: Rc<EngineOptions>,
     attachment: RefCell<Option<Attachment>>,
     overlay: RefCell<Overlay>,
-    /// The version whose pages SQLite's own cache holds, if that is known.
-    cached_version: Cell<Option<Version>>,
     /// The first page and the read-ahead of the last fetch.
     last_fetch: Cell<Option<(PageNumber, u32)>>,
     read_count: Cell<u32>,
@@ -46,7 +48,7 @@ impl View {
             options,
             attachment: RefCell::default(),
             overlay: RefCell::default(),
-            cached_version: Cell::new(None),
+
             last_fetch: Cell::new(None),
             read_count: Cell::new(0),
             temporary_bytes: Cell::new(0),
@@ -82,11 +84,16 @@ impl View {
 
     /// Removes the pages that SQLite has written.
     pub fn take_overlay(&self) -> Overlay {
-        self.overlay.take()
-    }
-
-    pub fn set_cached_version(&self, version: Option<Version>) {
-        self.cached_version.set(version);
+        let mut overlay = self.overlay.take();
+        let first_page = get_page_number(0);
+        if let Some(after) = overlay.pages.get(&first_page)
+            && let Ok(Some(before)) =
+                self.use_attachment(|attachment| attachment.snapshot.find_page(first_page))
+            && FIRST_PAGE_CONTENT.into_iter().all(|range| before[range.clone()] == after[range])
+        {
+            overlay.pages.remove(&first_page);
+        }
+        overlay
     }
 
     pub fn take_failure(&self) -> Option<SqlError> {
@@ -109,13 +116,10 @@ impl View {
     /// Fills `buffer`, which lies within one page. Returns `false` if that is past the end.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64) -> SqlResult<bool> {
         if (offset..offset + buffer.len() as u64) == FILE_VERSION_BYTES {
-            // SQLite's change counter cannot tell two databases apart, nor an abandoned commit from
-            // the one that took its LSN. A page count and a free page count of 2^32 - 1 never match.
-            let version = self.use_attachment(|attachment| Ok(attachment.snapshot.version))?;
-            if self.cached_version.replace(Some(version)) != Some(version) {
-                buffer.fill(0xFF);
-                return Ok(true);
-            }
+            // Its change counter cannot tell two databases apart, nor an abandoned commit from the
+            // one that overtook it. A page count and a free page count of 2^32 - 1 never match.
+            buffer.fill(0xFF);
+            return Ok(true);
         }
         let written = self.overlay.borrow().pages.get(&get_page_number(offset)).cloned();
         let page = match written {

@@ -1,0 +1,52 @@
+//! Page buffers. With thousands of databases, a request's time is mostly CPU cache misses on them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use celldb_protocol::Page;
+
+/// Enough for the pages of a few commits.
+const MAX_SPARE_PAGES: usize = 64;
+
+thread_local! {
+    /// Replaced versions, which their commit has just read and which are still in the CPU cache.
+    static SPARE_PAGES: RefCell<Vec<Rc<Page>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Copies `bytes` to a shared page, or returns `None` if its length is not the page size.
+pub(crate) fn copy_page(bytes: &[u8]) -> Option<Rc<Page>> {
+    let content = <&Page>::try_from(bytes).ok()?;
+    match SPARE_PAGES.with_borrow_mut(Vec::pop) {
+        Some(mut page) => {
+            Rc::make_mut(&mut page).copy_from_slice(content);
+            Some(page)
+        }
+        None => Rc::<[u8]>::from(bytes).try_into().ok(),
+    }
+}
+
+/// Keeps `page` for [`copy_page`], unless it is still in use.
+pub(super) fn recycle_page(page: Rc<Page>) {
+    SPARE_PAGES.with_borrow_mut(|pages| {
+        if Rc::strong_count(&page) == 1 && pages.len() < MAX_SPARE_PAGES {
+            pages.push(page);
+        }
+    });
+}
+
+/// Starts loading all of `page` into the CPU cache. A binary search would otherwise wait for memory
+/// once per step.
+pub(super) fn prefetch_page(page: &Page) {
+    const CACHE_LINE_SIZE: usize = 64;
+    for line in page.as_chunks::<CACHE_LINE_SIZE>().0 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch has no effect on the program, and x86-64 always has SSE.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
+                line.as_ptr().cast(),
+            );
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        std::hint::black_box(line[0]);
+    }
+}

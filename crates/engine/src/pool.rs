@@ -1,0 +1,130 @@
+//! SQLite connections, pooled by schema.
+//!
+//! What makes a connection expensive, its parsed schema and its prepared statements, depends only on
+//! the schema. One connection therefore serves all databases that have the same fingerprint, and a
+//! database that has just been opened finds its statements prepared.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::{Rc, Weak};
+
+use celldb_sql::catalog::CatalogCache;
+use celldb_sql_types::{SqlResult, sql_error};
+use rustc_hash::FxHashMap;
+use tokio::sync::Mutex;
+
+use crate::EngineOptions;
+use crate::connection::{Connection, SchemaFingerprint};
+use crate::interrupt::Interrupt;
+use crate::pages::Snapshot;
+use crate::vfs::View;
+
+pub(crate) struct ConnectionPool {
+    options: Rc<EngineOptions>,
+    catalogs: CatalogCache,
+    /// Least recently used first.
+    idle: RefCell<VecDeque<Box<Connection>>>,
+    active_count: Cell<usize>,
+    /// The transactions that have found no idle connection.
+    wait_queues: RefCell<FxHashMap<SchemaFingerprint, Weak<Mutex<()>>>>,
+}
+
+impl ConnectionPool {
+    pub fn new(options: Rc<EngineOptions>) -> Self {
+        Self {
+            options,
+            catalogs: CatalogCache::default(),
+            idle: RefCell::default(),
+            active_count: Cell::new(0),
+            wait_queues: RefCell::default(),
+        }
+    }
+
+    pub fn get_active_count(&self) -> usize {
+        self.active_count.get()
+    }
+
+    pub fn get_idle_count(&self) -> usize {
+        self.idle.borrow().len()
+    }
+
+    pub fn has_idle_connection(&self, schema: SchemaFingerprint) -> bool {
+        self.find_idle_connection(schema).is_some()
+    }
+
+    /// Waits until a connection for `schema` is idle or may be opened, which one may per turn of the
+    /// event loop. In a takeover, thousands of transactions start at once and wait for pages. They
+    /// now reuse each other's connections, and more are opened only as fast as the thread has time.
+    pub async fn wait_for_connection(&self, schema: SchemaFingerprint) {
+        let queue = self.get_wait_queue(schema);
+        let _turn = queue.lock().await;
+        if !self.has_idle_connection(schema) {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn get_wait_queue(&self, schema: SchemaFingerprint) -> Rc<Mutex<()>> {
+        let mut queues = self.wait_queues.borrow_mut();
+        queues.get(&schema).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Rc::default();
+            queues.retain(|_, queue| queue.strong_count() > 0);
+            queues.insert(schema, Rc::downgrade(&queue));
+            queue
+        })
+    }
+
+    /// Returns a connection that shows `snapshot`, whose fingerprint is `schema`.
+    pub fn acquire_connection(
+        &self,
+        snapshot: Rc<Snapshot>,
+        schema: SchemaFingerprint,
+        interrupt: Rc<Interrupt>,
+    ) -> SqlResult<Box<Connection>> {
+        let limit = self.options.max_active_connections;
+        if self.active_count.get() >= limit {
+            return Err(sql_error!(
+                TOO_MANY_CONNECTIONS,
+                "the node has reached its limit of {limit} open transactions"
+            ));
+        }
+        self.active_count.update(|count| count + 1);
+        if let Some(connection) =
+            self.find_idle_connection(schema).and_then(|index| self.idle.borrow_mut().remove(index))
+        {
+            connection.get_view().attach(snapshot, interrupt);
+            return Ok(connection);
+        }
+        let view = Rc::new(View::new(self.options.clone()));
+        view.attach(snapshot, interrupt);
+        Connection::open(view)
+            .and_then(|mut connection| {
+                self.load_catalog(&mut connection)?;
+                connection.schema = Some(schema);
+                Ok(Box::new(connection))
+            })
+            .inspect_err(|_| self.active_count.update(|count| count - 1))
+    }
+
+    fn find_idle_connection(&self, schema: SchemaFingerprint) -> Option<usize> {
+        self.idle.borrow().iter().rposition(|connection| connection.schema == Some(schema))
+    }
+
+    pub fn load_catalog(&self, connection: &mut Connection) -> SqlResult<()> {
+        connection.catalog =
+            connection.check_result(self.catalogs.load(connection.sql.get_sqlite()))?;
+        Ok(())
+    }
+
+    /// Rolls back and pools `connection`. It never blocks.
+    pub fn release_connection(&self, connection: Box<Connection>) {
+        self.active_count.update(|count| count - 1);
+        if connection.roll_back().is_ok() && connection.schema.is_some() {
+            connection.sql.reset_transaction_state();
+            let mut idle = self.idle.borrow_mut();
+            idle.push_back(connection);
+            if idle.len() > self.options.max_idle_connections {
+                idle.pop_front();
+            }
+        }
+    }
+}
