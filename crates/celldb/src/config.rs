@@ -28,20 +28,18 @@ enum ConfigCommand {
 pub async fn run(arguments: ConfigArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     for cell in &config.cells {
-        let summary = match arguments.command {
-            ConfigCommand::Check => {
-                format!("{} nodes, {}", cell.nodes.len(), compute_database_limit(&config, cell))
-            }
-            ConfigCommand::Apply => apply_to_cell(&config, cell)
+        if let ConfigCommand::Apply = arguments.command {
+            apply_to_cell(&config, cell)
                 .await
-                .with_context(|| format!("stopped at {}", cell.name))?,
-        };
-        writeln!(stdout(), "{}: {summary}", cell.name)?;
+                .with_context(|| format!("stopped at {}", cell.name))?;
+        }
+        let limit = compute_database_limit(&config, cell);
+        writeln!(stdout(), "{}: {} nodes, {limit}", cell.name, cell.nodes.len())?;
     }
     Ok(())
 }
 
-async fn apply_to_cell(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<String> {
+async fn apply_to_cell(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<()> {
     let status = get_status(config).await?;
     let status = status.get_cell(&cell.name)?;
     ensure!(status.health == Health::Healthy, "the cell is {}; see `celldb status`", status.health);
@@ -50,10 +48,5 @@ async fn apply_to_cell(config: &RegionConfig, cell: &CellConfig) -> anyhow::Resu
         database_count <= limit.database_count,
         "the cell has {database_count} databases, but this configuration has {limit}"
     );
-    let names = add_configured_nodes(config, cell).await?;
-    Ok(if names.is_empty() {
-        "no new nodes".to_owned()
-    } else {
-        format!("added {}", names.join(", "))
-    })
+    add_configured_nodes(config, cell).await
 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::identity;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,11 +86,9 @@ impl Databases {
     }
 
     pub async fn delete(&self, names: &[String]) -> anyhow::Result<()> {
-        let locations = self.locate(names)?.into_iter();
-        self.change_maps(
-            locations.map(|location| (location.cell_index, MapChange::DeleteDatabase(location.id))),
-        )
-        .await
+        let ids =
+            self.locate(names)?.into_iter().map(|location| (location.cell_index, location.id));
+        self.change_maps(ids, |ids| vec![MapChange::DeleteDatabases(ids)]).await
     }
 
     pub async fn rotate_passwords(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
@@ -101,7 +100,7 @@ impl Databases {
                 MapChange::SetVerifier { database: location.id, previous_salt, verifier },
             )
         });
-        self.change_maps(changes).await?;
+        self.change_maps(changes, identity).await?;
         self.build_urls(names)
     }
 
@@ -175,26 +174,27 @@ impl Databases {
         cell_indexes: &[usize],
     ) -> anyhow::Result<()> {
         let verifiers = self.generate_verifiers(names.len()).await?;
-        let mut batches = BTreeMap::<usize, Vec<NewDatabase>>::new();
-        for ((name, verifier), &cell_index) in names.iter().zip(verifiers).zip(cell_indexes) {
-            let database = NewDatabase { name: name.clone(), user: name.clone(), verifier };
-            batches.entry(cell_index).or_default().push(database);
-        }
-        self.change_maps(
-            batches.into_iter().map(|(index, batch)| (index, MapChange::CreateDatabases(batch))),
-        )
-        .await
+        let databases = names.iter().zip(verifiers).map(|(name, verifier)| NewDatabase {
+            name: name.clone(),
+            user: name.clone(),
+            verifier,
+        });
+        let databases = cell_indexes.iter().copied().zip(databases);
+        self.change_maps(databases, |batch| vec![MapChange::CreateDatabases(batch)]).await
     }
 
-    /// Applies each change to the cell with its index. A failing cell does not stop the others.
-    async fn change_maps(
+    /// Groups `items` by their cell index, and commits in each cell the changes that `build_changes`
+    /// makes of its items. A failing cell does not stop the others.
+    async fn change_maps<T>(
         &self,
-        changes: impl Iterator<Item = (usize, MapChange)>,
+        items: impl Iterator<Item = (usize, T)>,
+        build_changes: impl Fn(Vec<T>) -> Vec<MapChange>,
     ) -> anyhow::Result<()> {
-        let mut batches = BTreeMap::<usize, Vec<MapChange>>::new();
-        changes
-            .for_each(|(cell_index, change)| batches.entry(cell_index).or_default().push(change));
-        let commits = batches.into_iter().map(|(index, batch)| self.cells[index].change_map(batch));
+        let mut batches = BTreeMap::<usize, Vec<T>>::new();
+        items.for_each(|(cell_index, item)| batches.entry(cell_index).or_default().push(item));
+        let commits = batches
+            .into_iter()
+            .map(|(index, batch)| self.cells[index].change_map(build_changes(batch)));
         join_all(commits).await.into_iter().collect()
     }
 

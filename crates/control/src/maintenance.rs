@@ -21,14 +21,10 @@ pub async fn set_drained(
     Ok(())
 }
 
-/// Adds the configured nodes that the cell map lacks, and returns their names.
-pub async fn add_configured_nodes(
-    config: &RegionConfig,
-    cell: &CellConfig,
-) -> anyhow::Result<Vec<String>> {
+/// Adds the configured nodes that the cell map lacks.
+pub async fn add_configured_nodes(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<()> {
     let mut client = MapClient::new(&Network::connect(config, &cell.name)?);
-    let map = client.read_map(MAP_TIMEOUT).await?;
-    client.change_map(MapChange::AddNodes(config.build_node_entries(cell)), MAP_TIMEOUT).await?;
-    let new_nodes = cell.nodes.iter().filter(|node| !map.nodes.contains_key(&node.id));
-    Ok(new_nodes.map(|node| node.name.clone()).collect())
+    let change = MapChange::AddNodes(config.build_node_entries(cell));
+    client.change_map(change, MAP_TIMEOUT).await?;
+    Ok(())
 }

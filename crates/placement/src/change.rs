@@ -24,9 +24,11 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
     match change {
         MapChange::ReadVersion => {}
         MapChange::CreateDatabases(databases) => create_databases(&mut next, map, databases)?,
-        MapChange::DeleteDatabase(database) => {
-            if let Some(entry) = next.databases.remove(database) {
-                next.deleted_databases.insert(*database, entry.group);
+        MapChange::DeleteDatabases(databases) => {
+            for database in databases {
+                if let Some(entry) = next.databases.remove(database) {
+                    next.deleted_databases.insert(*database, entry.group);
+                }
             }
         }
         MapChange::PurgeDatabases(databases) => {

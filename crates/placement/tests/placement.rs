@@ -160,7 +160,7 @@ fn creates_idempotently_and_never_reuses_identifier() {
         Err(MapChangeError::Invalid { .. })
     ));
 
-    let map = apply_change(&map, &MapChange::DeleteDatabase(DatabaseId(2))).unwrap();
+    let map = apply_change(&map, &MapChange::DeleteDatabases(vec![DatabaseId(2)])).unwrap();
     assert_eq!(map.deleted_databases, [(DatabaseId(2), GroupId(2))].into());
     let map = apply_change(&map, &build_creation(&["b"], 2)).unwrap();
     let actual: Vec<_> = map

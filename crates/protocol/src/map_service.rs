@@ -50,8 +50,8 @@ pub enum MapChange {
     /// Changes nothing, not even the version. Its reply is a linearizable read of the version.
     ReadVersion,
     CreateDatabases(Vec<NewDatabase>),
-    /// Moves the database to `CellMap::deleted_databases`.
-    DeleteDatabase(DatabaseId),
+    /// Moves the databases to `CellMap::deleted_databases`.
+    DeleteDatabases(Vec<DatabaseId>),
     /// Removes entries of `CellMap::deleted_databases` whose pages are gone.
     PurgeDatabases(Vec<DatabaseId>),
     /// If the group has `generation`: sets or replaces its target and increments the generation.

@@ -1,12 +1,11 @@
 //! The client of the map service.
 
-use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapChangeError, MapMessage};
-use celldb_protocol::{CellMap, NodeId};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::{Channel, Event, Network, Receiver, Sender};
 
@@ -24,14 +23,13 @@ pub enum MapClientError {
     Timeout(Duration),
 }
 
-/// Reads and changes the cell map, one request at a time, on connections of its own.
+/// Changes the cell map, one request at a time, on connections of its own.
 pub struct MapClient {
     sender: Sender<MapMessage>,
     receiver: Receiver<MapMessage>,
     log_nodes: Vec<NodeId>,
     /// Index in `log_nodes` of the presumed owner of the map.
     target_index: usize,
-    cached_map: Option<Arc<CellMap>>,
 }
 
 impl MapClient {
@@ -39,7 +37,7 @@ impl MapClient {
     pub fn new(network: &Network) -> Self {
         let (sender, receiver) = network.open_client_channel(Channel::Map);
         let log_nodes = network.list_peers(Role::Log);
-        Self { sender, receiver, log_nodes, target_index: 0, cached_map: None }
+        Self { sender, receiver, log_nodes, target_index: 0 }
     }
 
     /// Commits `change`, and returns the version of a map that contains it.
@@ -52,77 +50,39 @@ impl MapClient {
         Ok(result.map_err(|_| MapClientError::Timeout(time_limit))??)
     }
 
-    /// Returns a map that contains every change that was committed before the call.
-    pub async fn read_map(&mut self, time_limit: Duration) -> Result<Arc<CellMap>, MapClientError> {
-        let read = async {
-            let version = self.commit_change(MapChange::ReadVersion).await?;
-            Ok(self.fetch_map(version).await)
-        };
-        timeout(time_limit, read).await.map_err(|_| MapClientError::Timeout(time_limit))?
-    }
-
     async fn commit_change(&mut self, change: MapChange) -> Result<u64, MapChangeError> {
-        let expected_id = rand::random();
-        let request = MapMessage::Change { request_id: expected_id, change };
+        let request_id = rand::random();
+        let request = MapMessage::Change { request_id, change };
         loop {
-            let reply = self.attempt_request(&request, |message| match message {
-                MapMessage::ChangeReply { request_id, outcome } if request_id == expected_id => {
-                    Some(outcome)
-                }
-                _ => None,
-            });
-            match reply.await {
-                Some(ChangeOutcome::Applied { version }) => return Ok(version),
-                Some(ChangeOutcome::Rejected(error)) => return Err(error),
-                Some(ChangeOutcome::NotOwner { owner }) => self.switch_target(owner).await,
-                None => self.switch_target(None).await,
-            }
+            let target = self.log_nodes[self.target_index];
+            self.sender.send(target, &request);
+            let owner =
+                match timeout(ATTEMPT_TIMEOUT, self.receive_outcome(target, request_id)).await {
+                    Ok(Some(ChangeOutcome::Applied { version })) => return Ok(version),
+                    Ok(Some(ChangeOutcome::Rejected(error))) => return Err(error),
+                    Ok(Some(ChangeOutcome::NotOwner { owner })) => owner,
+                    Ok(None) | Err(_) => None,
+                };
+            let owner_index = self.log_nodes.iter().position(|&node| Some(node) == owner);
+            self.target_index =
+                owner_index.unwrap_or((self.target_index + 1) % self.log_nodes.len());
+            sleep(RETRY_INTERVAL).await;
         }
     }
 
-    async fn fetch_map(&mut self, min_version: u64) -> Arc<CellMap> {
-        let request = MapMessage::GetMap { known_version: min_version.saturating_sub(1) };
+    /// Returns the first reply from any node, since an earlier attempt may only have been slow.
+    /// Returns `None` if `target` disconnects.
+    async fn receive_outcome(&mut self, target: NodeId, expected_id: u64) -> Option<ChangeOutcome> {
         loop {
-            if let Some(map) = self.cached_map.clone().filter(|map| map.version >= min_version) {
-                return map;
-            }
-            let reply = self.attempt_request(&request, |message| match message {
-                MapMessage::Map(map) if map.version >= min_version => Some(map),
-                _ => None,
-            });
-            match reply.await {
-                Some(map) => self.cached_map = Some(map),
-                None => self.switch_target(None).await,
-            }
-        }
-    }
-
-    /// Sends `request` to the target, and returns the first reply, from any node, that
-    /// `parse_reply` accepts. Returns `None` if the target disconnects or stays silent.
-    async fn attempt_request<T>(
-        &mut self,
-        request: &MapMessage,
-        parse_reply: impl Fn(MapMessage) -> Option<T>,
-    ) -> Option<T> {
-        let target = self.log_nodes[self.target_index];
-        let deadline = Instant::now() + ATTEMPT_TIMEOUT;
-        self.sender.send(target, request);
-        loop {
-            match timeout_at(deadline, self.receiver.recv()).await.ok()? {
-                Event::Message(_, message) => {
-                    if let Some(reply) = parse_reply(message) {
-                        return Some(reply);
-                    }
+            match self.receiver.recv().await {
+                Event::Message(_, MapMessage::ChangeReply { request_id, outcome })
+                    if request_id == expected_id =>
+                {
+                    return Some(outcome);
                 }
                 Event::Disconnected(peer) if peer == target => return None,
-                Event::Disconnected(_) => {}
+                _ => {}
             }
         }
-    }
-
-    async fn switch_target(&mut self, owner: Option<NodeId>) {
-        let owner_index = self.log_nodes.iter().position(|&node| Some(node) == owner);
-        self.target_index = owner_index.unwrap_or((self.target_index + 1) % self.log_nodes.len());
-        sleep(RETRY_INTERVAL).await;
     }
 }

@@ -135,10 +135,8 @@ async fn adds_machines_to_running_cell() {
     wait_until("the new nodes are up", async || get_status(&config).await.unwrap().is_healthy())
         .await;
 
-    assert_eq!(
-        run_with_config(&path, "config apply").await.unwrap(),
-        "cell1: added new-compute, new-log, new-gateway\n"
-    );
+    let output = run_with_config(&path, "config apply").await.unwrap();
+    assert!(output.starts_with("cell1: 18 nodes, room for "), "{output}");
     wait_until("the new node owns a group", async || {
         count_owned_groups(&config, "new-compute").await > 0
     })
