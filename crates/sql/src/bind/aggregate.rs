@@ -10,6 +10,7 @@ use celldb_sql_types::{
 use super::call::create_internal_call;
 use super::coercion::check_comparable;
 use super::expression::check_no_set_call;
+use super::limits::check_list_length;
 use super::{Binder, Clause, Locate};
 use crate::routine::{AggregateMode, Callee, Routine, SortDirection, internal};
 use crate::tree::{
@@ -46,7 +47,7 @@ impl Binder<'_> {
         check_call_clauses(call, &resolved)?;
         let mut arguments = self.coerce_arguments(arguments, &resolved)?;
         let sort_keys = match (call.within_group.first(), arguments.last()) {
-            (Some(key), Some(value)) => vec![create_sort_key(value.clone(), key)],
+            (Some(key), Some(value)) => vec![create_sort_key(self.copy_expr(value)?, key)],
             _ => self.bind_sort_keys(&call.order_by)?,
         };
         if call.is_distinct {
@@ -86,7 +87,7 @@ impl Binder<'_> {
         if let Some(Value::Int(0..)) = offset.as_constant() {
             return Ok(expr);
         }
-        let is_missing = Expr::from_condition(ExprKind::IsNull(Box::new(offset.clone())));
+        let is_missing = Expr::from_condition(ExprKind::IsNull(Box::new(self.copy_expr(offset)?)));
         if std::mem::replace(name, "lead") == "lag" {
             *offset = self.apply_operator("-", vec![offset.take()])?;
         }
@@ -171,6 +172,7 @@ impl Binder<'_> {
         &mut self,
         definitions: &[(String, ast::Window)],
     ) -> SqlResult<()> {
+        check_list_length(definitions.len(), "WINDOW")?;
         let windows = &mut self.get_scope_mut().windows;
         for (name, window) in definitions {
             if find_window(windows, name).is_ok() {

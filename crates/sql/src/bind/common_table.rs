@@ -6,6 +6,7 @@ use celldb_sql_parser::ast::{self, QualifiedName, SetOperator};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::from::{create_range, rename_columns};
+use super::limits::{SubtreeSize, check_list_length};
 use super::rewrite::check_function_width;
 use super::scope::{Range, RangeKind};
 use super::{Binder, Locate, get_with_clause};
@@ -18,6 +19,7 @@ pub(super) struct VisibleTable {
     /// The names from the `WITH` clause, which replace the first names of the columns.
     aliases: Vec<String>,
     columns: Vec<ResultColumn>,
+    size: SubtreeSize,
     state: State,
 }
 
@@ -48,7 +50,13 @@ pub(super) struct Recursion {
 impl VisibleTable {
     fn new(table: &ast::CommonTable) -> Self {
         let (name, aliases) = (table.name.clone(), table.column_names.clone());
-        Self { name, aliases, columns: Vec::new(), state: State::Declared }
+        Self {
+            name,
+            aliases,
+            columns: Vec::new(),
+            size: SubtreeSize::default(),
+            state: State::Declared,
+        }
     }
 
     fn set_columns(&mut self, columns: &[ResultColumn]) -> SqlResult<()> {
@@ -79,6 +87,7 @@ impl Binder<'_> {
         with: &ast::With,
         should_store: impl Fn(&Step) -> bool,
     ) -> SqlResult<Vec<CommonTable>> {
+        check_list_length(with.tables.len(), "WITH")?;
         let first_index = self.visible_tables.len();
         if with.is_recursive {
             self.visible_tables.extend(with.tables.iter().map(VisibleTable::new));
@@ -96,11 +105,13 @@ impl Binder<'_> {
             }
             let id = self.allocate_source_id();
             let recursion = with.is_recursive.then_some(Recursion { index, id });
-            let step =
-                self.bind_common_table(&table.statement, recursion).locate(table.position)?;
+            let (step, size) = self
+                .measure(|binder| binder.bind_common_table(&table.statement, recursion))
+                .locate(table.position)?;
             if !with.is_recursive {
                 self.visible_tables.push(VisibleTable::new(table));
             }
+            self.visible_tables[index].size = size;
             self.visible_tables[index].set_columns(step.get_columns())?;
             self.visible_tables[index].state = match step {
                 Step::Query(query) if !should_store(&step) || self.is_self_referencing(index) => {
@@ -201,6 +212,7 @@ impl Binder<'_> {
         let index = self.visible_tables.iter().rposition(|table| table.name == name.name);
         let Some(index) = index.filter(|_| name.schema.is_none()) else { return Ok(None) };
         let id = self.allocate_source_id();
+        self.count_subtree(self.visible_tables[index].size)?;
         let table = &mut self.visible_tables[index];
         let item = match table.state {
             State::Declared => {

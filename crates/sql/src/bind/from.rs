@@ -7,6 +7,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Volatility, resolve_function, 
 
 use super::call::{check_plain_call, create_internal_call, get_types};
 use super::expression::{check_no_set_call, get_declared_columns};
+use super::limits::check_list_length;
 use super::rewrite::create_function_item;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
 use super::{Binder, Clause, Locate};
@@ -52,6 +53,7 @@ pub(super) fn rename_columns<'a>(
 impl Binder<'_> {
     /// Binds `items`, and makes their names visible in the current scope.
     pub(super) fn bind_from(&mut self, items: &[ast::FromItem]) -> SqlResult<Vec<FromItem>> {
+        check_list_length(items.len(), "FROM")?;
         let bind_item = |item| {
             let (item, namespace) = self.bind_from_item(item)?;
             self.add_namespace(namespace)?;

@@ -207,7 +207,6 @@ impl<'a> RowBuilder<'a> {
         binder: &mut Binder,
         values: Vec<Option<Expr>>,
     ) -> SqlResult<Vec<Expr>> {
-        binder.count_nodes(self.table.columns.len())?;
         let mut row = vec![None; self.table.columns.len()];
         for (value, &index) in values.into_iter().zip(&self.column_indexes) {
             let Some(value) = value else { continue };
@@ -230,7 +229,7 @@ impl<'a> RowBuilder<'a> {
             value, &default,
         ) {
             (Some(value), _) => Ok(value),
-            (None, Some(default)) => Ok(default.clone()),
+            (None, Some(default)) => binder.copy_expr(default),
             (None, None) => Ok(default.insert(binder.bind_default(column)?).clone()),
         };
         row.into_iter().zip(&mut self.defaults).zip(&self.table.columns).map(fill).collect()

@@ -9,6 +9,7 @@ mod expression;
 mod from;
 mod grouping;
 mod insert;
+mod limits;
 mod modification;
 mod naming;
 mod parameters;
@@ -21,21 +22,16 @@ mod table;
 use std::collections::BTreeSet;
 
 use celldb_sql_parser::ast::{self, Position};
-use celldb_sql_types::{SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlResult, Type};
 
 use common_table::VisibleTable;
+use limits::TreeSize;
 pub(crate) use parameters::{Parameters, UNTYPED_LITERAL};
 pub(crate) use scope::Clause;
 use scope::Scope;
 
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::tree::{Expr, SourceId, Statement, Step, StoredTable};
-
-/// Bounds the stack of every pass over the tree, SQLite's included. It exceeds the parser's limit
-/// because views add to the depth.
-const MAX_DEPTH: usize = 500;
-/// Bounds time and memory when views or `BETWEEN` repeat subtrees exponentially often.
-const MAX_NODE_COUNT: usize = 2_000_000;
 
 pub(crate) struct Binder<'a> {
     catalog: &'a Catalog,
@@ -46,8 +42,7 @@ pub(crate) struct Binder<'a> {
     visible_tables: Vec<VisibleTable>,
     stored_tables: Vec<StoredTable>,
     next_source_id: SourceId,
-    depth: usize,
-    node_count: usize,
+    size: TreeSize,
     /// The last column of each table that the view being bound can see.
     last_column_ids: Vec<(Oid, ColumnId)>,
     /// Nonzero inside an operand that a preceding constant may leave unevaluated.
@@ -86,8 +81,7 @@ impl<'a> Binder<'a> {
             visible_tables: Vec::new(),
             stored_tables: Vec::new(),
             next_source_id: SourceId::FIRST_ALLOCATED,
-            depth: 0,
-            node_count: 0,
+            size: TreeSize::default(),
             last_column_ids: Vec::new(),
             conditional_depth: 0,
             subquery_depth: 0,
@@ -121,32 +115,6 @@ impl<'a> Binder<'a> {
         let id = self.next_source_id;
         self.next_source_id = SourceId(id.0 + 1);
         id
-    }
-
-    /// Runs `bind` one level deeper in the tree.
-    fn descend<T>(&mut self, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
-        if self.depth == MAX_DEPTH {
-            return Err(sql_error!(
-                STATEMENT_TOO_COMPLEX,
-                "the statement and its views are nested more than {MAX_DEPTH} levels deep"
-            ));
-        }
-        self.count_nodes(1)?;
-        self.depth += 1;
-        let result = bind(self);
-        self.depth -= 1;
-        result
-    }
-
-    fn count_nodes(&mut self, node_count: usize) -> SqlResult<()> {
-        self.node_count += node_count;
-        if self.node_count > MAX_NODE_COUNT {
-            return Err(sql_error!(
-                STATEMENT_TOO_COMPLEX,
-                "the statement and its views have more than {MAX_NODE_COUNT} elements"
-            ));
-        }
-        Ok(())
     }
 
     /// Runs `bind` on a definition from the catalog, which sees no name of the statement. The

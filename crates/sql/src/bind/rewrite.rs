@@ -10,6 +10,7 @@ use super::call::{create_internal_call, create_record, get_types};
 use super::expression::{
     check_no_set_call, create_scalar_subquery, get_array_type, get_declared_columns,
 };
+use super::limits::MAX_LIST_LENGTH;
 use crate::routine::{Callee, Routine, internal};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
 use crate::tree::{
@@ -82,8 +83,11 @@ impl Split {
         } else if expr.is_row_dependent() {
             let (data_type, type_modifier, is_nullable) =
                 (expr.data_type, expr.type_modifier, expr.is_nullable());
-            let index =
-                inner_outputs.iter().position(|output| output == expr).unwrap_or_else(|| {
+            let index = inner_outputs
+                .iter()
+                .take(MAX_LIST_LENGTH)
+                .position(|output| output == expr)
+                .unwrap_or_else(|| {
                     inner_outputs.push(expr.take());
                     inner_outputs.len() - 1
                 });
@@ -317,7 +321,7 @@ fn find_innermost_set_calls(expr: &Expr, calls: &mut Vec<Expr>) {
     let operands = expr.get_operands();
     if !expr.is_set_call() || operands.iter().any(|operand| operand.contains(&Expr::is_set_call)) {
         operands.into_iter().for_each(|operand| find_innermost_set_calls(operand, calls));
-    } else if !calls.contains(expr) {
+    } else if !calls.iter().take(MAX_LIST_LENGTH).any(|call| call == expr) {
         calls.push(expr.clone());
     }
 }

@@ -8,15 +8,13 @@ use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::aggregate::create_sort_key;
 use super::coercion::check_comparable;
+use super::limits::check_list_length;
 use super::naming::get_column_name;
 use super::scope::{NamedColumn, Range, RangeKind, find_column};
 use super::{Binder, Clause, Locate};
 use crate::routine::{Callee, internal};
 use crate::tree::{Expr, ExprKind, Grouping, Query, Select, SortKey};
 use crate::{LockMode, ResultColumn};
-
-/// PostgreSQL's limit, which is below SQLite's.
-const MAX_OUTPUT_COUNT: usize = 1664;
 
 impl Binder<'_> {
     /// Binds `syntax` with the trailing clauses of `query`, in a scope that the caller has entered.
@@ -88,12 +86,7 @@ impl Binder<'_> {
                     outputs.push(self.bind_output(expr, alias.as_deref())?)
                 }
             }
-        }
-        if outputs.len() > MAX_OUTPUT_COUNT {
-            return Err(sql_error!(
-                TOO_MANY_COLUMNS,
-                "target lists can have at most {MAX_OUTPUT_COUNT} entries"
-            ));
+            check_list_length(outputs.len(), "a target list")?;
         }
         let describe = |NamedColumn { name, expr, origin }| {
             let (table_oid, column_number) = origin.unwrap_or_default();
@@ -137,6 +130,7 @@ impl Binder<'_> {
         outputs: &mut [Expr],
         columns: &[ResultColumn],
     ) -> SqlResult<Vec<SortKey>> {
+        check_list_length(keys.len(), "ORDER BY")?;
         let bind_key = |key: &ast::OrderKey| {
             Ok(create_sort_key(
                 self.bind_output_key(&key.expr, Clause::Projection, outputs, columns)?,
@@ -153,6 +147,7 @@ impl Binder<'_> {
         outputs: &mut [Expr],
         columns: &[ResultColumn],
     ) -> SqlResult<Vec<Expr>> {
+        check_list_length(keys.len(), "a list of keys")?;
         keys.iter().map(|key| self.bind_output_key(key, clause, outputs, columns)).collect()
     }
 
@@ -168,7 +163,7 @@ impl Binder<'_> {
         let key = match self.find_output(syntax, outputs, columns).locate(syntax.position)? {
             Some(index) => {
                 outputs[index] = self.resolve_unknown(outputs[index].take())?;
-                outputs[index].clone()
+                self.copy_expr(&outputs[index])?
             }
             None => {
                 let key = self.bind_expr(syntax)?;

@@ -33,10 +33,7 @@ impl Writer<'_> {
                 self.write_comparison(left, operator.get_symbol(), right)
             }
             ExprKind::CompareRows { operator, left, right } => {
-                self.write_list("((", left, Self::write_key)?;
-                write!(self, ") {} ", operator.get_symbol())?;
-                self.write_list("(", right, Self::write_expr)?;
-                self.push("))")
+                self.write_row_comparison(left, operator.get_symbol(), right)
             }
             ExprKind::IsDistinct { left, right } => self.write_comparison(left, "IS NOT", right),
             ExprKind::And(operands) => self.write_connective_value(expr, operands, false),
@@ -97,6 +94,22 @@ impl Writer<'_> {
         self.write_between("(", |writer| writer.write_key(left), " ")?;
         self.push(symbol)?;
         self.write_wrapped(" ", right, ")")
+    }
+
+    /// SQLite uses no index for a column of a row that has `COLLATE`, so the right side has it.
+    fn write_row_comparison(
+        &mut self,
+        left: &[Expr],
+        symbol: &str,
+        right: &[Expr],
+    ) -> SqlResult<()> {
+        self.write_list("((", left, |writer, field| match field.skip_relabeling().kind {
+            ExprKind::Column(_) => writer.write_expr(field),
+            _ => writer.write_key(field),
+        })?;
+        write!(self, ") {symbol} ")?;
+        self.write_list("(", right, Self::write_key)?;
+        self.push("))")
     }
 
     fn write_negation(&mut self, operand: &Expr) -> SqlResult<()> {

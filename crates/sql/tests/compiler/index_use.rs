@@ -1,0 +1,196 @@
+//! SQLite's plans for lowered statements.
+
+use crate::database::Database;
+
+const SCHEMA: &str = "
+    CREATE TYPE status AS ENUM ('pending', 'done');
+    CREATE TABLE accounts (id bigint PRIMARY KEY, email varchar(80), code char(3), is_open boolean, token uuid);
+    CREATE UNIQUE INDEX by_email ON accounts (lower(email));
+    CREATE INDEX by_plain_email ON accounts (email varchar_pattern_ops);
+    CREATE INDEX by_code ON accounts (code) WHERE is_open;
+    CREATE INDEX by_token ON accounts (token);
+    CREATE TABLE payments (key text PRIMARY KEY, account_id integer NOT NULL REFERENCES accounts, amount numeric(12, 2),
+        created_at timestamptz NOT NULL, settled_at timestamptz, state status, kind varchar(8), details jsonb);
+    CREATE INDEX by_account ON payments (account_id, created_at);
+    CREATE INDEX by_amount ON payments (amount);
+    CREATE INDEX by_settlement ON payments (kind, settled_at DESC);
+    CREATE INDEX by_pending ON payments (created_at) WHERE state = 'pending' AND kind IN ('card', 'bank');
+    CREATE INDEX by_order ON payments ((details ->> 'order'));
+    CREATE VIEW large_payments AS SELECT * FROM payments WHERE amount IS NOT NULL";
+
+/// Returns the table accesses and sorts of the plan, with the names of the catalog.
+fn explain(database: &Database, sql: &str) -> String {
+    let plan = database.compile(sql).unwrap();
+    let mut steps = Vec::new();
+    for text in plan.get_sqlite_queries() {
+        let mut statement = database
+            .connection
+            .get_sqlite()
+            .prepare(&format!("EXPLAIN QUERY PLAN {text}"))
+            .unwrap();
+        let mut rows = statement.raw_query();
+        while let Some(row) = rows.next().unwrap() {
+            steps.extend(summarize_step(database, text, &row.get::<_, String>(3).unwrap()));
+        }
+    }
+    steps.join(", ")
+}
+
+fn summarize_step(database: &Database, sqlite_text: &str, step: &str) -> Option<String> {
+    if step.starts_with("USE TEMP B-TREE") {
+        return Some("sort".to_owned());
+    }
+    let words: Vec<_> = step.split(' ').collect();
+    let [access @ ("SCAN" | "SEARCH"), alias, ..] = words[..] else { return None };
+    let is_scanned = |table: &&celldb_sql::catalog::Table| {
+        sqlite_text.contains(&format!("t{} AS {alias}", table.id))
+    };
+    let table = database.catalog.get_tables().find(is_scanned)?;
+    let index = table.indexes.iter().find(|index| {
+        words.contains(&&*format!("i{}", index.id))
+            || (table.is_rowid_index(index) && step.contains("PRIMARY KEY"))
+    });
+    let access = if step.contains("AUTOMATIC") { "scan".to_owned() } else { access.to_lowercase() };
+    Some(format!("{access} {}", index.map_or(&table.name, |index| &index.name)))
+}
+
+fn assert_plans(cases: &[(&str, &str)]) {
+    let database = Database::new(SCHEMA);
+    let actual: Vec<_> = cases.iter().map(|&(sql, _)| (sql, explain(&database, sql))).collect();
+    let expected: Vec<_> = cases.iter().map(|&(sql, plan)| (sql, plan.to_owned())).collect();
+    let differences: Vec<_> = actual.iter().filter(|case| !expected.contains(case)).collect();
+    assert!(differences.is_empty(), "unexpected plans: {differences:#?}");
+}
+
+#[test]
+fn searches_by_key() {
+    assert_plans(&[
+        ("SELECT * FROM accounts WHERE id = $1", "search accounts_pkey"),
+        ("SELECT * FROM accounts WHERE id = $1::smallint FOR UPDATE", "search accounts_pkey"),
+        ("SELECT * FROM accounts WHERE id = ANY ($1)", "search accounts_pkey"),
+        (
+            "SELECT * FROM accounts WHERE id = ANY (ARRAY(SELECT account_id FROM payments WHERE key = $1))",
+            "search accounts_pkey, search payments_pkey",
+        ),
+        ("SELECT * FROM accounts WHERE token = $1", "search by_token"),
+        ("SELECT * FROM accounts WHERE email = $1::text", "search by_plain_email"),
+        ("SELECT * FROM payments WHERE $1 = key", "search payments_pkey"),
+        ("SELECT * FROM payments WHERE key IN ('a', $1)", "search payments_pkey"),
+        ("SELECT * FROM payments WHERE key = ANY ($1)", "search payments_pkey"),
+        ("SELECT * FROM payments WHERE account_id = $1::bigint", "search by_account"),
+        ("SELECT * FROM payments WHERE amount = 5", "search by_amount"),
+        ("SELECT * FROM payments WHERE amount IS NULL", "search by_amount"),
+        (
+            "SELECT * FROM payments WHERE key = $1 OR amount = $2",
+            "search payments_pkey, search by_amount",
+        ),
+        ("SELECT * FROM large_payments WHERE key = $1", "search payments_pkey"),
+    ]);
+}
+
+#[test]
+fn searches_ranges() {
+    assert_plans(&[
+        ("SELECT * FROM payments WHERE amount BETWEEN 1 AND $1", "search by_amount"),
+        ("SELECT * FROM payments WHERE key LIKE 'ab%'", "search payments_pkey"),
+        ("SELECT * FROM accounts WHERE email::text LIKE $1", "search by_plain_email"),
+        ("SELECT * FROM payments WHERE key LIKE '%b'", "scan payments"),
+        ("SELECT max(amount) FROM payments", "search by_amount"),
+        ("SELECT min(created_at) FROM payments WHERE account_id = 1", "search by_account"),
+    ]);
+}
+
+#[test]
+fn reads_in_index_order() {
+    assert_plans(&[
+        (
+            "SELECT * FROM payments WHERE account_id = $1 ORDER BY created_at DESC LIMIT 20",
+            "search by_account",
+        ),
+        (
+            "SELECT * FROM payments WHERE account_id = $1 AND created_at > now() - interval '1 day' ORDER BY created_at",
+            "search by_account",
+        ),
+        (
+            "SELECT * FROM payments WHERE (account_id, created_at) > ($1, $2) ORDER BY account_id, created_at LIMIT $3",
+            "search by_account",
+        ),
+        ("SELECT * FROM payments WHERE (kind, settled_at) < ($1, $2)", "search by_settlement"),
+        (
+            "SELECT * FROM payments WHERE kind = $1 ORDER BY settled_at DESC LIMIT 5",
+            "search by_settlement",
+        ),
+        (
+            "SELECT * FROM payments WHERE kind > 'a' AND settled_at IS NOT NULL ORDER BY kind, settled_at DESC",
+            "search by_settlement",
+        ),
+        ("SELECT key FROM payments ORDER BY amount LIMIT 5", "scan by_amount"),
+        (
+            "SELECT * FROM payments ORDER BY key DESC LIMIT 1 FOR UPDATE SKIP LOCKED",
+            "scan payments_pkey",
+        ),
+        ("SELECT account_id, count(*) FROM payments GROUP BY 1 ORDER BY 1", "scan by_account"),
+        ("SELECT DISTINCT amount FROM payments", "scan by_amount"),
+    ]);
+}
+
+#[test]
+fn matches_partial_and_expression_indexes() {
+    assert_plans(&[
+        ("SELECT * FROM accounts WHERE lower(email) = lower($1)", "search by_email"),
+        ("SELECT * FROM accounts WHERE code = $1 AND is_open", "search by_code"),
+        ("SELECT * FROM accounts WHERE code = $1 AND is_open = true", "search by_code"),
+        ("SELECT * FROM accounts WHERE code = $1", "scan accounts"),
+        ("SELECT * FROM payments WHERE details ->> 'order' = $1", "search by_order"),
+        (
+            "SELECT * FROM payments WHERE kind IN ('card', 'bank') AND state = 'pending' AND created_at = $1",
+            "search by_pending",
+        ),
+    ]);
+}
+
+#[test]
+fn joins_through_indexes() {
+    assert_plans(&[
+        (
+            "SELECT * FROM accounts JOIN payments ON account_id = id WHERE key = $1",
+            "search payments_pkey, search accounts_pkey",
+        ),
+        (
+            "SELECT * FROM accounts LEFT JOIN payments ON account_id = id WHERE id = $1",
+            "search accounts_pkey, search by_account",
+        ),
+        (
+            "SELECT * FROM payments JOIN unnest($1::text[]) AS keys (key) USING (key)",
+            "search payments_pkey",
+        ),
+        (
+            "SELECT (SELECT sum(amount) FROM payments WHERE account_id = id) FROM accounts",
+            "scan by_token, search by_account",
+        ),
+        (
+            "SELECT (SELECT email FROM accounts WHERE id = account_id) FROM payments WHERE key = $1",
+            "search payments_pkey, search accounts_pkey",
+        ),
+    ]);
+}
+
+#[test]
+fn finds_rows_to_modify_through_indexes() {
+    assert_plans(&[
+        ("UPDATE payments SET amount = amount + 1 WHERE key = $1", "search payments_pkey"),
+        ("DELETE FROM payments WHERE account_id = $1", "search by_account"),
+        (
+            "UPDATE accounts SET code = new.code FROM (VALUES (1, 'a'), (2, 'b')) new (id, code) WHERE new.id = accounts.id",
+            "search accounts_pkey",
+        ),
+        (
+            "UPDATE payments SET state = 'done' WHERE key = (SELECT key FROM payments WHERE account_id = 1 ORDER BY created_at LIMIT 1 FOR UPDATE SKIP LOCKED)",
+            "search payments_pkey, search by_account",
+        ),
+        (
+            "WITH next AS (SELECT key FROM payments WHERE account_id = 1 LIMIT 9 FOR UPDATE) DELETE FROM payments USING next WHERE next.key = payments.key",
+            "search by_account, search payments_pkey",
+        ),
+    ]);
+}

@@ -1,0 +1,8 @@
+//! Tests of what the conformance corpus cannot see from a client: index use, lock requests, limits
+//! and the sharing of plans.
+
+mod database;
+mod index_use;
+mod limits;
+mod locks;
+mod plan_cache;

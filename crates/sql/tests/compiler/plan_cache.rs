@@ -1,0 +1,93 @@
+//! The sharing of plans between statements and between databases.
+
+use std::rc::Rc;
+
+use celldb_sql::{Plan, PlanCache, is_data_statement};
+use celldb_sql_types::{FixedTimeContext, TimeZone, Timestamp, Type, Value};
+
+use crate::database::Database;
+
+const SCHEMA: &str = "
+    CREATE TABLE t (id integer PRIMARY KEY, name varchar(9), amount numeric(6, 2));
+    CREATE TABLE jobs (state text);
+    CREATE INDEX ON jobs (state) WHERE state = 'ready';
+    INSERT INTO t VALUES (1, 'b', 2), (2, 'a', 1)";
+
+fn prepare_with_literals(
+    cache: &PlanCache,
+    database: &Database,
+    sql: &str,
+) -> Option<(Rc<Plan>, Vec<Value>)> {
+    let context =
+        FixedTimeContext { time_zone: TimeZone::default(), transaction_time: Timestamp(0) };
+    cache.prepare_with_literals(sql, &database.catalog, &context)
+}
+
+#[test]
+fn shares_plans_only_between_equal_schemas_and_types() {
+    let cache = PlanCache::new(1 << 20);
+    let prepare = |schema, types: &[Type]| {
+        cache
+            .prepare("SELECT * FROM t WHERE id = $1", types, &Database::new(schema).catalog)
+            .unwrap()
+    };
+    let plan = prepare(SCHEMA, &[]);
+    assert!(Rc::ptr_eq(&plan, &prepare(SCHEMA, &[])));
+    assert!(!Rc::ptr_eq(&plan, &prepare(SCHEMA, &[Type::Int2])));
+    assert!(!Rc::ptr_eq(&plan, &prepare("CREATE TABLE t (id text)", &[])));
+}
+
+#[test]
+fn evicts_only_unused_plans() {
+    let (cache, database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
+    let prepare =
+        |number| cache.prepare(&format!("SELECT {number}"), &[], &database.catalog).unwrap();
+    let (used_plan, unused_plan) = (prepare(0), Rc::downgrade(&prepare(1)));
+    for number in 2..1000 {
+        prepare(number);
+        assert!(Rc::ptr_eq(&used_plan, &prepare(0)));
+    }
+    assert!(unused_plan.upgrade().is_none());
+}
+
+#[test]
+fn statements_that_differ_in_literals_share_a_plan() {
+    let (cache, database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
+    let template = "SELECT name, (amount * @.5)::numeric(5, 1), concat('@', id) FROM t WHERE id >= @ AND name <> 'x@' ORDER BY 2, 1 LIMIT 1";
+    let [first, second] = ["1", "2"].map(|digit| {
+        prepare_with_literals(&cache, &database, &template.replace('@', digit)).unwrap()
+    });
+    assert!(Rc::ptr_eq(&first.0, &second.0));
+    assert_eq!(database.execute(&first.0, &first.1).unwrap(), ["a,1.5,12"]);
+    assert_eq!(database.execute(&second.0, &second.1).unwrap(), ["a,2.5,22"]);
+}
+
+#[test]
+fn declines_if_literals_matter() {
+    let (cache, database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
+    for sql in [
+        "SELECT * FROM jobs WHERE state = 'ready'",
+        "SELECT id + 1 FROM t GROUP BY id + 1",
+        "SELECT * FROM t WHERE id = 'x'",
+        "SELECT * FROM t WHERE id = $1",
+        "SELECT 't'::regclass",
+        "SELECT 1; SELECT 2",
+        "CREATE TABLE u (n integer DEFAULT (1))",
+    ] {
+        assert!(prepare_with_literals(&cache, &database, sql).is_none(), "{sql}");
+    }
+}
+
+#[test]
+fn recognizes_single_data_statements() {
+    for (sql, is_expected) in [
+        ("/* a */ SELECT ';' ;; ", true),
+        ("with a as (select 1) delete from t", true),
+        ("SELECT 1; SELECT 2", false),
+        ("SELECT 1; -- comment", true),
+        ("BEGIN", false),
+        ("", false),
+    ] {
+        assert_eq!(is_data_statement(sql), is_expected, "{sql}");
+    }
+}
