@@ -21,6 +21,6 @@ pub use capacity::{compute_database_limit, get_node_resources};
 pub use cell::wait_for_map_delivery;
 pub use certificates::create_certificates;
 pub use client::{apply_operation, create_databases, list_databases};
-pub use maintenance::{add_configured_nodes, set_drained};
+pub use maintenance::{apply_config, set_drained, wait_for_handoff};
 pub use server::run;
 pub use status::get_status;

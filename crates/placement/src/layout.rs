@@ -44,13 +44,15 @@ pub(crate) fn assign_successions(map: &mut CellMap) {
 }
 
 /// Sorts the groups by owner and cuts that sequence into one run per log node of a zone. An owner's
-/// groups therefore share one or two replica sets, which keeps its batches large.
-fn assign_members(map: &mut CellMap) {
+/// groups therefore share one or two replica sets, which keeps its batches large. Each zone's
+/// full replica precedes its tail replica.
+pub(crate) fn assign_members(map: &mut CellMap) {
     let log_nodes = list_nodes_by_zone(map, Role::Log);
     let mut placements: Vec<_> = map.groups.values_mut().collect();
     placements.sort_by_key(|placement| placement.succession.first().copied());
     let group_count = placements.len();
     for (rank, placement) in placements.into_iter().enumerate() {
+        placement.members.clear();
         for (&zone, nodes) in &log_nodes {
             let first_index = rank * nodes.len() / group_count;
             placement.members.extend((0..MEMBERS_PER_ZONE).map(|offset| Member {

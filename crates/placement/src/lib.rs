@@ -5,10 +5,12 @@
 pub mod capacity;
 mod change;
 mod layout;
+mod rebalance;
 mod repair;
 
 pub use change::{apply_change, validate_database_name};
 pub use layout::create_map;
+pub use rebalance::plan_rebalance;
 pub use repair::plan_repair;
 
 /// Log replicas of a data group in each of the three zones.

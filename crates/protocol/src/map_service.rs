@@ -85,7 +85,7 @@ pub enum MapChange {
         is_drained: bool,
     },
     /// Adds nodes, and spreads ownership over the compute nodes again. New log nodes are spares
-    /// until a repair enlists them.
+    /// until a repair or a rebalance enlists them.
     AddNodes(BTreeMap<NodeId, NodeEntry>),
 }
 

@@ -135,7 +135,24 @@ async fn adds_machines_to_running_cell() {
     wait_until("the new nodes are up", async || get_status(&config).await.unwrap().is_healthy())
         .await;
 
-    let output = run_with_config(&path, "config apply").await.unwrap();
+    let (busy_urls, is_done) = (region.create_database("g h i j k l").await, Cell::new(false));
+    let apply_config = async {
+        let output = run_with_config(&path, "config apply").await;
+        is_done.set(true);
+        output.unwrap()
+    };
+    let increments =
+        join_all(busy_urls.lines().map(|url| run_increments(url.to_owned(), &is_done)));
+    let (output, _) = tokio::join!(apply_config, increments);
+    let groups = get_status(&config).await.unwrap().cells.remove(0).groups;
+    assert_eq!(
+        groups
+            .iter()
+            .filter(|group| group.caught_up_replicas.contains(&"new-log".to_owned()))
+            .count(),
+        3,
+        "four log nodes share the zone's twelve replicas"
+    );
     assert!(output.starts_with("cell1: 18 nodes, room for "), "{output}");
     wait_until("the new node owns a group", async || {
         count_owned_groups(&config, "new-compute").await > 0

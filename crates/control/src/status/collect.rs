@@ -12,8 +12,8 @@ use celldb_protocol::{CellMap, NodeId};
 use celldb_transport::{Channel, Network, SOLE_NODE_ID, run_on_event_loop};
 use futures_util::future::{join_all, try_join_all};
 
-use super::RegionStatus;
 use super::summarize::{add_cell, summarize_process};
+use super::{CellStatus, RegionStatus};
 
 /// A node that takes longer to answer is reported as down.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +33,16 @@ pub(super) struct CellReport {
 pub async fn get_status(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
     let config = config.clone();
     run_on_event_loop(async move || collect_region(&config).await).await?
+}
+
+/// Returns the state of one cell. It must run on a `LocalSet`.
+pub(crate) async fn get_cell_status(
+    config: &RegionConfig,
+    cell: &CellConfig,
+) -> anyhow::Result<CellStatus> {
+    let mut status = RegionStatus::default();
+    add_cell(&mut status, config, cell, &collect_cell(config, cell).await?);
+    Ok(status.cells.remove(0))
 }
 
 async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {

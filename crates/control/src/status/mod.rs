@@ -7,8 +7,8 @@ mod summarize;
 
 use std::fmt;
 
-use celldb_config::ConfigError;
 use celldb_protocol::map::Role;
+pub(crate) use collect::get_cell_status;
 pub use collect::get_status;
 use serde::Serialize;
 
@@ -113,11 +113,6 @@ impl RegionStatus {
     /// Returns whether every cell is [`Health::Healthy`].
     pub fn is_healthy(&self) -> bool {
         self.cells.iter().all(|cell| cell.health == Health::Healthy)
-    }
-
-    pub fn get_cell(&self, name: &str) -> Result<&CellStatus, ConfigError> {
-        let cell = self.cells.iter().find(|cell| cell.name == name);
-        cell.ok_or_else(|| ConfigError::UnknownCell(name.to_owned()))
     }
 
     pub fn find_database(&self, name: &str) -> Option<&DatabaseStatus> {
