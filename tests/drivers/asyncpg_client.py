@@ -25,9 +25,7 @@ async def check_features(connection: Any) -> None:
 
     records = [("asyncpg", index) for index in range(20_000)]
     await connection.copy_records_to_table("imports", records=records[:19_000])
-    await connection.executemany(
-        "INSERT INTO imports VALUES ($1, $2)", records[19_000:]
-    )
+    await connection.executemany("INSERT INTO imports VALUES ($1, $2)", records[19_000:])
     async with connection.transaction():
         cursor = connection.cursor(
             "SELECT * FROM imports WHERE driver = $1 ORDER BY id",
@@ -44,9 +42,7 @@ async def check_features(connection: Any) -> None:
 
 async def make_payment(connection: Any, number: int) -> None:
     if number % 2 == 0:
-        assert await connection.fetchval(INSERT, number, Decimal("9.99")) == Decimal(
-            "9.99"
-        )
+        assert await connection.fetchval(INSERT, number, Decimal("9.99")) == Decimal("9.99")
     else:
         async with connection.transaction():
             await connection.execute(INSERT, number, Decimal("9.99"))

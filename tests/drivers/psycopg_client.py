@@ -32,9 +32,7 @@ def check_features(connection: Connection) -> None:
         for index in range(20_000):
             copy.write_row(("psycopg", index))
     with connection.transaction(), connection.cursor(name="imported") as cursor:
-        cursor.execute(
-            "SELECT id FROM imports WHERE driver = %s ORDER BY id", ["psycopg"]
-        )
+        cursor.execute("SELECT id FROM imports WHERE driver = %s ORDER BY id", ["psycopg"])
         assert list(cursor) == [(index,) for index in range(20_000)]
 
     threading.Timer(1, connection.cancel_safe).start()

@@ -58,9 +58,7 @@ def check_equal(actual: object, expected: object, description: str) -> None:
 
 
 @contextmanager
-def start_process(
-    command: Command, output_path: Path
-) -> Iterator["subprocess.Popen[bytes]"]:
+def start_process(command: Command, output_path: Path) -> Iterator["subprocess.Popen[bytes]"]:
     with (
         output_path.open("wb") as output,
         subprocess.Popen(command, stdout=output) as process,
@@ -78,9 +76,7 @@ class Cell:
     postgres_bin: Path
 
     def run_celldb(self, *arguments: str) -> str:
-        return run_command(
-            self.executable, *arguments, "--config", self.directory / "region.toml"
-        )
+        return run_command(self.executable, *arguments, "--config", self.directory / "region.toml")
 
     def run_psql(self, url: str, command: str, input_text: str | None = None) -> str:
         psql = self.postgres_bin / "psql"
@@ -88,9 +84,7 @@ class Cell:
 
     def find_owner_pid(self, database_name: str) -> int:
         databases = json.loads(self.run_celldb("status", "--json"))["databases"]
-        owner = next(
-            entry["owner"] for entry in databases if entry["name"] == database_name
-        )
+        owner = next(entry["owner"] for entry in databases if entry["name"] == database_name)
         nodes = json.loads((self.directory / "nodes.json").read_text())
         return int(next(node["pid"] for node in nodes if node["name"] == owner))
 
@@ -124,9 +118,7 @@ def check_psql(cell: Cell, url: str) -> None:
             "-Xw",
             url.replace(old_text, new_text),
         ]
-        result = subprocess.run(
-            command_line, capture_output=True, text=True, check=False
-        )
+        result = subprocess.run(command_line, capture_output=True, text=True, check=False)
         check_equal(message in result.stderr, True, f"psql reports: {message}")
 
 
@@ -137,9 +129,7 @@ def check_pgbench(cell: Cell, url: str) -> None:
     for mode in PGBENCH_MODES:
         for script in ("tpcb-like", "simple-update", "select-only"):
             report = run_command(pgbench, "-c16", "-t50", "-M", mode, "-b", script, url)
-            check_equal(
-                "processed: 800/800" in report, True, f"pgbench {script}, {mode}"
-            )
+            check_equal("processed: 800/800" in report, True, f"pgbench {script}, {mode}")
     count_query = "SELECT count(*) FROM pgbench_history"
     for mode in PGBENCH_MODES:
         run_command(pgbench, "--initialize", "--quiet", url)
@@ -195,9 +185,7 @@ def check_drivers(cell: Cell, url: str, clients: dict[str, Command]) -> None:
     cell.run_psql(url, SCHEMA)
     with ExitStack() as stack:
         processes = {
-            name: stack.enter_context(
-                start_process([*command, url], cell.directory / name)
-            )
+            name: stack.enter_context(start_process([*command, url], cell.directory / name))
             for name, command in clients.items()
         }
 
@@ -209,10 +197,7 @@ def check_drivers(cell: Cell, url: str, clients: dict[str, Command]) -> None:
             wait_until(
                 lambda: (
                     any(process.poll() is not None for process in processes.values())
-                    or all(
-                        count_payments(name) >= count
-                        for name, count in target_counts.items()
-                    )
+                    or all(count_payments(name) >= count for name, count in target_counts.items())
                 ),
                 f"payments {situation}",
             )
@@ -228,12 +213,8 @@ def check_drivers(cell: Cell, url: str, clients: dict[str, Command]) -> None:
         cell.run_psql(url, "DELETE FROM control")
         for name, process in processes.items():
             check_equal(process.wait(TIMEOUT_SECONDS), 0, f"{name} exits")
-            query = (
-                f"SELECT number FROM payments WHERE driver = '{name}' ORDER BY number"
-            )
-            is_exact = (
-                cell.run_psql(url, query) == (cell.directory / name).read_text().strip()
-            )
+            query = f"SELECT number FROM payments WHERE driver = '{name}' ORDER BY number"
+            is_exact = cell.run_psql(url, query) == (cell.directory / name).read_text().strip()
             check_equal(
                 is_exact,
                 True,
@@ -243,15 +224,9 @@ def check_drivers(cell: Cell, url: str, clients: dict[str, Command]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--celldb", type=Path, required=True, help="the celldb executable"
-    )
-    parser.add_argument(
-        "--postgres-bin", type=Path, required=True, help="holds psql and pgbench"
-    )
-    parser.add_argument(
-        "--jdbc-jar", type=Path, default=Path("/usr/share/java/postgresql.jar")
-    )
+    parser.add_argument("--celldb", type=Path, required=True, help="the celldb executable")
+    parser.add_argument("--postgres-bin", type=Path, required=True, help="holds psql and pgbench")
+    parser.add_argument("--jdbc-jar", type=Path, default=Path("/usr/share/java/postgresql.jar"))
     parser.add_argument("--base-port", type=int, default=25400)
     arguments = parser.parse_args()
     clients = build_clients(arguments.jdbc_jar)
@@ -261,9 +236,7 @@ def main() -> None:
         with start_process(
             [*command, f"--base-port={arguments.base_port}"], Path(directory, "dev")
         ):
-            wait_until(
-                (cell.directory / "nodes.json").exists, "nodes.json from celldb dev"
-            )
+            wait_until((cell.directory / "nodes.json").exists, "nodes.json from celldb dev")
             psql_url, pgbench_url, drivers_url = cell.run_celldb(
                 "db", "create", "psql", "pgbench", "drivers"
             ).split()

@@ -163,10 +163,9 @@ impl Destination {
         columns: Option<&'a [ResultColumn]>,
         time_zone: TimeZone,
     ) -> ClientSink<'a> {
-        if let Some(columns) = columns.filter(|_| self.is_simple) {
-            write_description(&mut output.buffer, columns, &self.formats);
-        }
-        ClientSink { destination: self, output, columns: columns.unwrap_or_default(), time_zone }
+        let needs_description = self.is_simple && columns.is_some();
+        let columns = columns.unwrap_or_default();
+        ClientSink { destination: self, output, columns, time_zone, needs_description }
     }
 }
 
@@ -175,10 +174,22 @@ pub struct ClientSink<'a> {
     output: &'a mut Output,
     columns: &'a [ResultColumn],
     time_zone: TimeZone,
+    needs_description: bool,
+}
+
+impl ClientSink<'_> {
+    /// Call this after a statement has succeeded, because it may have had no rows. A statement that
+    /// fails before its first row sends no description.
+    pub fn write_pending_description(&mut self) {
+        if std::mem::take(&mut self.needs_description) {
+            write_description(&mut self.output.buffer, self.columns, &self.destination.formats);
+        }
+    }
 }
 
 impl RowSink for ClientSink<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.write_pending_description();
         let Some(remaining_count) = self.destination.remaining_count.checked_sub(1) else {
             return match &mut self.destination.overflow {
                 Overflow::Spool(spool) => spool.write_row(row, self.columns),

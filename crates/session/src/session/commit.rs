@@ -113,8 +113,11 @@ impl Session {
         } else if !self.block.has_statements() {
             self.block.begin_explicit(modes, &mut self.output.gate);
         }
+        if modes != self.block.get_modes() {
+            self.block.set_modes(modes)?;
+        }
         self.block.status = Status::Explicit;
-        if modes == self.block.get_modes() { Ok(()) } else { self.block.set_modes(modes) }
+        Ok(())
     }
 
     fn check_block_end(&self, command: &str, is_chained: bool) -> SqlResult<()> {
@@ -137,7 +140,7 @@ impl Session {
         }
     }
 
-    /// Returns whether the statement is in a transaction block, or in a Query with other statements.
+    /// Returns whether the statement is in a transaction block, or shares an implicit one.
     pub(super) fn is_in_block(&self) -> bool {
         self.block.status != Status::Implicit || self.is_multi_statement
     }

@@ -7,7 +7,7 @@ use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::EmptyMessage;
 use celldb_sql::catalog::Catalog;
 use celldb_sql::{CommandTag, Plan, RowSink};
-use celldb_sql_parser::ast::{SessionStatement, Statement, TransactionStatement};
+use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{FixedTimeContext, SqlResult, Type, Value, sql_error};
 
 use super::Session;
@@ -16,7 +16,7 @@ use super::portals::PortalState;
 use super::statements::{Command, PreparedStatement};
 use super::utility::get_show_columns;
 use crate::attachment::StatementTimer;
-use crate::rows::{Columns, Destination, Formats, Overflow, hash_description};
+use crate::rows::{ClientSink, Columns, Destination, Formats, Overflow, hash_description};
 use crate::spool::SpoolWriter;
 
 impl Session {
@@ -27,8 +27,7 @@ impl Session {
     ) -> SqlResult<Option<StatementTimer>> {
         self.check_command(command)?;
         self.block.begin_implicit();
-        if !matches!(command, Command::Utility(statement) if matches!(**statement, Statement::Transaction(TransactionStatement::Begin { .. })))
-        {
+        if !command.is_neutral() {
             self.block.record_statement();
         }
         self.record_progress();
@@ -41,7 +40,8 @@ impl Session {
     }
 
     pub(super) fn check_command(&self, command: &Command) -> SqlResult<()> {
-        if command.can_end_failure() { Ok(()) } else { self.block.check_usable() }
+        let is_always_allowed = matches!(command, Command::Empty) || command.can_end_failure();
+        if is_always_allowed { Ok(()) } else { self.block.check_usable() }
     }
 
     pub(super) fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {
@@ -188,7 +188,9 @@ impl Session {
         let columns = plan.returns_rows().then(|| plan.get_columns());
         let mut sink =
             destination.open_sink(&mut self.output, columns, self.context.get_time_zone());
-        transaction.execute(plan, parameters, &mut sink)
+        transaction
+            .execute(plan, parameters, &mut sink)
+            .inspect(|_| sink.write_pending_description())
     }
 
     /// Returns a destination that sends `row_limit` rows to the client and spools the rest.
@@ -221,6 +223,7 @@ impl Session {
         let (columns, time_zone) = (columns.as_slice(), self.context.get_time_zone());
         let mut sink = destination
             .map(|destination| destination.open_sink(&mut self.output, Some(columns), time_zone));
+        sink.iter_mut().for_each(ClientSink::write_pending_description);
         let mut row_count = 0;
         while Some(row_count) != row_limit
             && let Some(spool) = rows

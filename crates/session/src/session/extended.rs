@@ -5,6 +5,7 @@ use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, Parse, Target};
 use celldb_protocol::session::{ByteRange, Phase, StateChange};
 use celldb_sql::{CommandTag, parse_object_name};
+use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlResult, Type, Value, decode_utf8, parse_binary, parse_text, sql_error};
 
 use super::commit::{Completion, Position};
@@ -12,7 +13,7 @@ use super::portals::{Lifetime, PortalState};
 use super::statements::{Command, PreparedStatement, find_parameter_type};
 use super::transaction::Status;
 use super::{MessageSpan, Session};
-use crate::rows::{Columns, Destination, Formats, Overflow, write_description};
+use crate::rows::{Columns, Destination, Formats, Overflow, hash_description, write_description};
 
 /// The tag and the length of a message.
 const HEADER_BYTES: u32 = 5;
@@ -65,7 +66,9 @@ impl Session {
                 bind.statement
             ));
         }
-        self.check_command(&statement.command)?;
+        if !statement.command.can_end_failure() {
+            self.block.check_usable()?;
+        }
         self.block.begin_implicit();
         let columns = self.describe_statement(&statement)?;
         let parameters = self.decode_parameters(bind, &statement.parameter_types)?;
@@ -113,8 +116,11 @@ impl Session {
         let (columns, formats) = match target {
             Target::Statement(name) => {
                 let statement = self.statements.get_statement(name)?;
-                self.check_command(&statement.command)?;
-                let columns = self.describe_statement(&statement)?;
+                let columns = match self.block.check_usable() {
+                    Ok(()) => self.describe_statement(&statement)?,
+                    Err(_) if self.is_known_rowless(&statement) => None,
+                    Err(error) => return Err(error),
+                };
                 backend::write_parameter_description(
                     &mut self.output.buffer,
                     statement.list_parameter_oids(),
@@ -130,6 +136,19 @@ impl Session {
             None => backend::write_empty(&mut self.output.buffer, EmptyMessage::NoData),
         }
         Ok(())
+    }
+
+    /// Returns whether the statement returns no rows, without consulting the catalog.
+    fn is_known_rowless(&mut self, statement: &PreparedStatement) -> bool {
+        match &statement.command {
+            Command::Data => statement.description_hash == hash_description(&[]),
+            Command::Utility(utility)
+                if matches!(**utility, Statement::Session(SessionStatement::Execute { .. })) =>
+            {
+                false
+            }
+            _ => matches!(self.describe_statement(statement), Ok(None)),
+        }
     }
 
     fn describe_portal(&mut self, name: &str) -> SqlResult<(Option<Columns>, Formats)> {
@@ -148,7 +167,7 @@ impl Session {
         row_limit: Option<u64>,
         span: MessageSpan,
     ) -> SqlResult<()> {
-        self.is_multi_statement = false;
+        self.is_multi_statement = self.block.has_statements();
         let (columns, formats) = self.describe_portal(name)?;
         let row_limit = row_limit.filter(|_| columns.is_some());
         let is_last = span.is_before_sync
@@ -177,6 +196,7 @@ impl Session {
                 Some(&mut Destination::new(formats, false)),
             )? {
                 (_, row_count) if Some(row_count) == row_limit => SUSPENDED,
+                ("SHOW", _) => Completion::from_command("SHOW"),
                 (command, row_count) => {
                     Completion::Command(CommandTag { command, row_count: Some(row_count) })
                 }
@@ -209,11 +229,13 @@ impl Session {
             return Ok(SUSPENDED);
         }
         let (completion, rows) = (result?, destination.overflow.finish_spool()?);
-        if let Completion::Command(CommandTag { command, .. }) = completion
-            && let Some(portal) =
-                self.portals.find_portal(name).filter(|portal| portal.columns.is_some())
-        {
-            portal.state = PortalState::Open { command, rows };
+        if let Some(portal) = self.portals.find_portal(name) {
+            portal.state = match (completion, &portal.columns) {
+                (Completion::Command(tag), Some(_)) => {
+                    PortalState::Open { command: tag.command, rows }
+                }
+                _ => PortalState::Finished,
+            };
         }
         // Like PostgreSQL, suspend at the limit even if no row follows.
         Ok(if destination.remaining_count == 0 { SUSPENDED } else { completion })

@@ -84,7 +84,7 @@ pub struct Session {
     portals: PortalTable,
     copy: Option<Box<CopyIn>>,
     restart_point: Option<RestartPoint>,
-    /// Whether the running statement shares its Query message with others.
+    /// Whether the running statement shares its implicit transaction with others.
     is_multi_statement: bool,
     /// The value that the gateway has.
     has_session_locks: bool,

@@ -25,8 +25,10 @@ pub enum PortalState {
     Bound { statement: Rc<PreparedStatement>, parameters: Vec<Value> },
     /// The statement has run. `command` begins its tag, and `rows` have not been fetched.
     Open { command: &'static str, rows: Option<Box<SpoolReader>> },
-    /// The statement is running, has failed, or returns no rows and has finished.
-    Unusable,
+    /// The statement is running, or has failed.
+    Running,
+    /// The statement has run, and returns no rows.
+    Finished,
 }
 
 impl Portal {
@@ -36,7 +38,7 @@ impl Portal {
 
     /// Returns the statement and its parameters if it has not run, and marks it as running.
     pub fn take_binding(&mut self) -> Option<(Rc<PreparedStatement>, Vec<Value>)> {
-        match std::mem::replace(&mut self.state, PortalState::Unusable) {
+        match std::mem::replace(&mut self.state, PortalState::Running) {
             PortalState::Bound { statement, parameters } => Some((statement, parameters)),
             state => {
                 self.state = state;
@@ -123,6 +125,11 @@ impl PortalTable {
 
     pub fn remove(&mut self, name: &str) {
         self.portals.retain(|portal| *portal.name != *name);
+    }
+
+    /// Implements `CLOSE ALL`, which spares the portal that runs it.
+    pub fn remove_all(&mut self) {
+        self.portals.retain(|portal| matches!(portal.state, PortalState::Running));
     }
 
     pub fn remove_after(&mut self, last_id: u64) {

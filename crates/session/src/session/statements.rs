@@ -52,17 +52,27 @@ impl Command {
         }
     }
 
-    /// Returns whether the command is allowed in a failed transaction block.
+    /// Returns whether the command can end the failed state of a transaction block.
     pub fn can_end_failure(&self) -> bool {
         use TransactionStatement::{Commit, Rollback, RollbackTo};
         match self {
-            Self::Empty => true,
-            Self::Data => false,
+            Self::Empty | Self::Data => false,
             Self::Utility(statement) => {
                 matches!(
                     **statement,
                     Statement::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_))
                 )
+            }
+        }
+    }
+
+    /// Returns whether a transaction that has run only such commands has done nothing yet.
+    pub fn is_neutral(&self) -> bool {
+        match self {
+            Self::Empty => true,
+            Self::Data => false,
+            Self::Utility(statement) => {
+                matches!(**statement, Statement::Transaction(TransactionStatement::Begin { .. }))
             }
         }
     }

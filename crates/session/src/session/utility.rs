@@ -367,7 +367,7 @@ impl Session {
         // A restart could not open them again.
         self.restart_point = None;
         let Some(name) = name else {
-            self.portals.remove_after(0);
+            self.portals.remove_all();
             return Ok("CLOSE CURSOR ALL");
         };
         self.portals.get_portal("cursor", name)?;
