@@ -152,6 +152,13 @@ fn replace_elements(array: &[Value], old: Option<&Value>, new: Option<&Value>) -
     array.iter().map(|element| if is_same(element, old) { new } else { element }).cloned().collect()
 }
 
+fn trim_elements(array: &[Value], count: i64) -> SqlResult<&[Value]> {
+    let length = usize::try_from(count).ok().and_then(|count| array.len().checked_sub(count));
+    length.map(|length| &array[..length]).ok_or_else(|| {
+        sql_error!(ARRAY_SUBSCRIPT_ERROR, "cannot trim {count} of {} elements", array.len())
+    })
+}
+
 fn join_elements(
     array: &[Value],
     separator: &str,
@@ -199,8 +206,7 @@ pub(crate) fn register_functions(registry: &mut Registry) {
         "array_replace"(
             array: AnyCompatibleArray, old: Nullable<AnyCompatible>, new: Nullable<AnyCompatible>
         ) -> AnyCompatibleArray = replace_elements(array, old, new);
-        "array_reverse"(array: AnyArray) -> AnyArray =
-            array.iter().rev().cloned().collect::<Vec<_>>();
+        "trim_array"(array: AnyArray, count: Int4) -> AnyArray = trim_elements(array, count)?;
         #[Stable] "array_to_string"(array: AnyArray, separator: Text) -> Text =
             join_elements(array, separator, None, context)?;
         #[Stable] "array_to_string"(array: AnyArray, separator: Text, null_text: Nullable<Text>)

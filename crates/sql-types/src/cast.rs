@@ -4,7 +4,7 @@ use crate::context::get_enum;
 use crate::datetime::MICROS_PER_DAY;
 use crate::{
     Category, Context, Interval, Jsonb, Numeric, SqlError, SqlResult, Type, Value, Volatility,
-    float, format_text, integer, parse_binary, parse_text, vector, write_binary,
+    float, format_text, integer, parse_text, vector,
 };
 
 /// Ordered from the context that allows the fewest casts to the one that allows all.
@@ -63,7 +63,7 @@ fn find_cast_context(source: Type, target: Type) -> Option<CastContext> {
         (Timestamp | Timestamptz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
         (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Int4, Bool) | (Bool, Int4) => Explicit,
-        (Int2 | Int4 | Int8, Bytea) | (Bytea, Int2 | Int4 | Int8) => Explicit,
+
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8) => Explicit,
         _ if is_string(target) => Assignment,
         _ if is_string(source) => Explicit,
@@ -118,10 +118,6 @@ pub fn cast_value(
             let numbers = vector::parse_elements(&text, element.get_type())?;
             Ok(Value::Array(numbers.into_iter().map(Value::Int).collect()))
         }
-        (value @ Value::Int(_), _, Type::Bytea) => {
-            let mut bytes = Vec::new();
-            write_binary(&value, source, &mut bytes).map(|()| Value::Bytea(bytes))
-        }
         (Value::Text(text), Type::Bpchar, _) if is_string(target) => {
             parse_text(text.trim_end_matches(' '), target, context)
         }
@@ -168,12 +164,6 @@ fn convert_value(value: Value, target: Type, context: &dyn Context) -> SqlResult
         (V::Int(integer), Type::Float4) => V::Float4(integer as f32),
         (V::Int(integer), Type::Float8) => V::Float8(integer as f64),
         (V::Int(integer), _) => V::Int(integer::check_range(integer, target)?),
-        (V::Bytea(bytes), _) => {
-            let padding = (target.get_size() as usize)
-                .checked_sub(bytes.len())
-                .ok_or_else(|| integer::create_range_error(target))?;
-            return parse_binary(&[vec![0; padding], bytes].concat(), target);
-        }
         (V::Numeric(number), Type::Numeric) => V::Numeric(number),
         (V::Numeric(number), Type::Float4) => V::Float4(float::parse(&number.to_string())?),
         (V::Numeric(number), Type::Float8) => V::Float8(number.to_float8()?),
@@ -208,7 +198,7 @@ fn convert_value(value: Value, target: Type, context: &dyn Context) -> SqlResult
 fn convert_jsonb(json: Jsonb, target: Type, context: &dyn Context) -> SqlResult<Value> {
     match (json, target) {
         (json, Type::Json) => Ok(Value::Json(json.to_string())),
-        (Jsonb::Null, _) => Ok(Value::Null),
+
         (Jsonb::Bool(boolean), Type::Bool) => Ok(Value::Bool(boolean)),
         (Jsonb::Number(number), _) if target != Type::Bool => {
             convert_value(Value::Numeric(number), target, context)

@@ -1,12 +1,14 @@
 //! The integer types. Arithmetic is done in `i128`, and the result type checks the range.
 
+use std::num::IntErrorKind::{NegOverflow, PosOverflow};
+
 use num_integer::Integer;
 
-use crate::codec::text::{split_sign, trim_spaces};
-use crate::context::generate_random_bytes;
+use crate::codec::text::trim_spaces;
+
 use crate::function::into_rows;
 use crate::function::registry::Registry;
-use crate::{Context, SqlError, SqlResult, Type, Value};
+use crate::{SqlError, SqlResult, Type, Value};
 
 /// Returns `value` if `data_type` can represent it. A negative `int4` wraps around as an OID.
 pub(crate) fn check_range(value: impl TryInto<i64>, data_type: Type) -> SqlResult<i64> {
@@ -19,49 +21,21 @@ pub(crate) fn check_range(value: impl TryInto<i64>, data_type: Type) -> SqlResul
             .ok()
             .map(i64::from),
     });
-    checked.ok_or_else(|| create_range_error(data_type))
-}
-
-pub(crate) fn create_range_error(data_type: Type) -> SqlError {
-    sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "{data_type} out of range")
+    checked.ok_or_else(|| sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "{data_type} out of range"))
 }
 
 pub(crate) fn parse(input: &str, data_type: Type) -> SqlResult<i64> {
-    let (is_negative, text) = split_sign(trim_spaces(input));
-    let (radix, digits) = split_radix(text);
-    if !is_digit_sequence(digits, radix) {
-        return Err(SqlError::invalid_input(data_type, input));
-    }
-    let magnitude = digits
-        .chars()
-        .filter_map(|digit| digit.to_digit(radix))
-        .try_fold(0u64, |sum, digit| sum.checked_mul(radix.into())?.checked_add(digit.into()));
-    let value = magnitude.map(|value| i128::from(value) * if is_negative { -1 } else { 1 });
-    value.and_then(|value| check_range(value, data_type).ok()).ok_or_else(|| {
+    let value = match trim_spaces(input).parse::<i64>() {
+        Ok(value) => check_range(value, data_type).ok(),
+        Err(error) if matches!(error.kind(), PosOverflow | NegOverflow) => None,
+        Err(_) => return Err(SqlError::invalid_input(data_type, input)),
+    };
+    value.ok_or_else(|| {
         sql_error!(
             NUMERIC_VALUE_OUT_OF_RANGE,
             "value \"{input}\" is out of range for type {data_type}"
         )
     })
-}
-
-/// Removes a prefix `0x`, `0o` or `0b`, and returns the radix.
-pub(crate) fn split_radix(text: &str) -> (u32, &str) {
-    let radix = match text.as_bytes() {
-        [b'0', b'x' | b'X', ..] => 16,
-        [b'0', b'o' | b'O', ..] => 8,
-        [b'0', b'b' | b'B', ..] => 2,
-        _ => return (10, text),
-    };
-    (radix, text[2..].strip_prefix('_').unwrap_or(&text[2..]))
-}
-
-/// Returns whether `text` consists of digits, with single underscores between them.
-pub(crate) fn is_digit_sequence(text: &str, radix: u32) -> bool {
-    let is_group = |group: &[u8]| {
-        !group.is_empty() && group.iter().all(|byte| char::from(*byte).is_digit(radix))
-    };
-    text.as_bytes().split(|byte| *byte == b'_').all(is_group)
 }
 
 fn widen(value: i64) -> i128 {
@@ -85,17 +59,6 @@ pub(crate) fn create_zero_step_error() -> SqlError {
     sql_error!(INVALID_PARAMETER_VALUE, "step size cannot equal zero")
 }
 
-fn generate_random(min: i64, max: i64, context: &dyn Context) -> SqlResult<i128> {
-    if min > max {
-        return Err(sql_error!(
-            INVALID_PARAMETER_VALUE,
-            "lower bound must be less than or equal to upper bound"
-        ));
-    }
-    let random = i128::from_le_bytes(generate_random_bytes(context));
-    Ok(widen(min) + random.rem_euclid(widen(max) - widen(min) + 1))
-}
-
 pub(crate) fn register_functions(registry: &mut Registry) {
     macro_rules! define_arithmetic {
         ($($type:ident),+) => {$(define_functions! { registry;
@@ -117,11 +80,9 @@ pub(crate) fn register_functions(registry: &mut Registry) {
 
     macro_rules! define_wide_functions {
         ($($type:ident),+) => {$(
-            define_functions! { registry, context;
+            define_functions! { registry;
                 "gcd"(left: $type, right: $type) -> $type = widen(left).gcd(&widen(right));
                 "lcm"(left: $type, right: $type) -> $type = widen(left).lcm(&widen(right));
-                #[Volatile] "random"(min: $type, max: $type) -> $type =
-                    generate_random(min, max, context)?;
             }
             define_set_functions! { registry, context;
                 "generate_series"(start: $type, stop: $type) -> $type =

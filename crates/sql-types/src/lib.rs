@@ -1,6 +1,6 @@
 //! PostgreSQL's data types: codecs, casts, operators and functions.
 //!
-//! Every operation gives the result or the SQLSTATE of PostgreSQL 18 under the C locale, or fails
+//! Every operation gives the result or the SQLSTATE of PostgreSQL 15 under the C locale, or fails
 //! with 0A000. The crate performs no I/O: the time, the time zone, randomness and enum definitions
 //! come from a [`Context`].
 //!

@@ -3,7 +3,7 @@
 use crate::bytea::write_hex;
 use crate::context::generate_random_bytes;
 use crate::function::registry::Registry;
-use crate::{Context, SqlError, SqlResult, Timestamp, Type};
+use crate::{Context, SqlError, SqlResult, Type};
 
 /// Accepts optional braces, and a hyphen after any group of four digits.
 pub(crate) fn parse(input: &str) -> SqlResult<[u8; 16]> {
@@ -33,48 +33,16 @@ pub(crate) fn write(bytes: &[u8; 16], output: &mut Vec<u8>) {
     }
 }
 
-/// Sets the version and variant fields of RFC 9562.
-fn set_version(mut bytes: [u8; 16], version: u8) -> [u8; 16] {
-    bytes[6] = bytes[6] & 0x0f | version << 4;
+/// Returns a random UUID, with the version and variant fields of RFC 9562.
+fn generate_version_4(context: &dyn Context) -> [u8; 16] {
+    let mut bytes: [u8; 16] = generate_random_bytes(context);
+    bytes[6] = bytes[6] & 0x0f | 0x40;
     bytes[8] = bytes[8] & 0x3f | 0x80;
     bytes
 }
 
-/// Returns a UUID that starts with the time in milliseconds and a 12-bit fraction.
-fn generate_version_7(context: &dyn Context) -> [u8; 16] {
-    let micros = context.get_clock_time().to_unix_micros() as u64;
-    let time_fields = ((micros / 1000) << 16) | (micros % 1000 * 4096 / 1000);
-    let mut bytes: [u8; 16] = generate_random_bytes(context);
-    bytes[..8].copy_from_slice(&time_fields.to_be_bytes());
-    set_version(bytes, 7)
-}
-
-/// Returns the creation time of a UUID of version 1 or 7.
-fn extract_timestamp(bytes: [u8; 16]) -> Option<Timestamp> {
-    /// Version 1 counts from 1582-10-15.
-    const GREGORIAN_TO_UNIX_MICROS: i64 = 12_219_292_800_000_000;
-    let fields = (u128::from_be_bytes(bytes) >> 64) as u64;
-    let unix_micros = match get_version(bytes)? {
-        1 => {
-            let ticks = (fields & 0xfff) << 48 | (fields >> 16 & 0xffff) << 32 | fields >> 32;
-            ticks as i64 / 10 - GREGORIAN_TO_UNIX_MICROS
-        }
-        7 => (fields >> 16) as i64 * 1000,
-        _ => return None,
-    };
-    Some(Timestamp::from_unix_micros(unix_micros))
-}
-
-fn get_version(bytes: [u8; 16]) -> Option<u8> {
-    (bytes[8] >> 6 == 2).then_some(bytes[6] >> 4)
-}
-
 pub(crate) fn register_functions(registry: &mut Registry) {
     define_functions! { registry, context;
-        #[Volatile] "gen_random_uuid uuidv4"() -> Uuid =
-            set_version(generate_random_bytes(context), 4);
-        #[Volatile] "uuidv7"() -> Uuid = generate_version_7(context);
-        "uuid_extract_version"(uuid: Uuid) -> Nullable<Int2> = get_version(uuid);
-        "uuid_extract_timestamp"(uuid: Uuid) -> Nullable<Timestamptz> = extract_timestamp(uuid);
+        #[Volatile] "gen_random_uuid"() -> Uuid = generate_version_4(context);
     }
 }

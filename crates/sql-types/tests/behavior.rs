@@ -60,7 +60,7 @@ fn unresolved_calls_distinguish_invalid_from_unsupported() {
     assert_eq!(evaluate("+", &[("2024-01-01", Date), ("1", Unknown)]), "42725");
     assert_eq!(evaluate("ifnull", &[("1", Int4), ("1", Int4)]), "42883");
     assert_eq!(evaluate("to_tsvector", &[("a", Text)]), "0A000");
-    assert_eq!(evaluate("reverse", &[("a", Bytea)]), "0A000");
+    assert_eq!(evaluate("btrim", &[("a", Bytea), ("a", Bytea)]), "0A000");
     assert_eq!(evaluate("substring", &[("ab", Text), ("a|ab", Text)]), "0A000");
 }
 
@@ -86,10 +86,8 @@ fn time_arithmetic_follows_the_local_calendar() {
 }
 
 #[test]
-fn generated_uuids_have_their_version_and_variant() {
+fn generated_uuid_has_its_version_and_variant() {
     assert_eq!(evaluate("gen_random_uuid", &[]), "ffffffff-ffff-4fff-bfff-ffffffffffff");
-    let uuid = evaluate("uuidv7", &[]);
-    assert_eq!(evaluate("uuid_extract_timestamp", &[(&uuid, Uuid)]), "2024-03-10 01:30:00-05");
 }
 
 #[test]

@@ -125,7 +125,4 @@ pub(super) fn register_functions(registry: &mut Registry) {
             }))
         });
     }
-    registry.add_aggregate("any_value", &[AnyElement], AnyElement, || {
-        Box::new(Reduction::new(|first, _| Ok(first.clone())))
-    });
 }

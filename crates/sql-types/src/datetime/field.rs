@@ -191,9 +191,9 @@ pub(super) fn extract_from_interval(name: &str, interval: Interval) -> SqlResult
     apply_field(Field::find(name), name, Type::Interval, |field| {
         Some(Numeric::from(match field {
             Day => days,
-            Week => days / 7,
+
             Month => months % 12,
-            Quarter => (months.abs() % 12 / 3 + 1) * if months < 0 { -1 } else { 1 },
+            Quarter => months % 12 / 3 + 1,
             Year | Decade | Century | Millennium => months / 12 / field.count_years(),
             Epoch => {
                 // A year has 365.25 days.
@@ -207,6 +207,9 @@ pub(super) fn extract_from_interval(name: &str, interval: Interval) -> SqlResult
 }
 
 pub(super) fn truncate_timestamp(name: &str, local: Timestamp) -> SqlResult<Timestamp> {
+    if !local.is_finite() {
+        return Ok(local);
+    }
     let (days, micros) = apply_field(Field::find_unit(name), name, Type::Timestamp, |field| {
         if let Some(unit) = field.count_micros() {
             return Some((local.get_days(), local.get_time() / unit * unit));
@@ -225,7 +228,7 @@ pub(super) fn truncate_timestamp(name: &str, local: Timestamp) -> SqlResult<Time
         };
         Some((CivilDate { year, month, day: 1 }.to_days(), 0))
     })?;
-    if local.is_finite() { Timestamp::from_parts(days, micros) } else { Ok(local) }
+    Timestamp::from_parts(days, micros)
 }
 
 /// Units shorter than a day keep the offset of `instant`, even in a repeated hour.

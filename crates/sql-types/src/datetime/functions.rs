@@ -53,16 +53,12 @@ fn register_operators(registry: &mut Registry) {
             add_interval(time, span.negate()?, UTC)?;
         "-"(left: Timestamp, right: Timestamp) -> Interval = subtract_timestamps(left, right)?;
 
-        #[Stable] "+ date_add"(time: Timestamptz, span: Interval) -> Timestamptz =
+        #[Stable] "+"(time: Timestamptz, span: Interval) -> Timestamptz =
             add_interval(time, span, &context.get_time_zone())?;
         #[Stable] "+"(span: Interval, time: Timestamptz) -> Timestamptz =
             add_interval(time, span, &context.get_time_zone())?;
-        #[Stable] "- date_subtract"(time: Timestamptz, span: Interval) -> Timestamptz =
+        #[Stable] "-"(time: Timestamptz, span: Interval) -> Timestamptz =
             add_interval(time, span.negate()?, &context.get_time_zone())?;
-        "date_add"(time: Timestamptz, span: Interval, zone: Text) -> Timestamptz =
-            add_interval(time, span, &parse_zone(zone, context)?)?;
-        "date_subtract"(time: Timestamptz, span: Interval, zone: Text) -> Timestamptz =
-            add_interval(time, span.negate()?, &parse_zone(zone, context)?)?;
         "-"(left: Timestamptz, right: Timestamptz) -> Interval = subtract_timestamps(left, right)?;
 
         "+"(left: Interval, right: Interval) -> Interval = left.add(right)?;
@@ -166,10 +162,6 @@ fn register_conversions(registry: &mut Registry) {
             map_finite(time, || TimeZone::from_interval(offset)?.convert_to_local(time))?;
         "timezone"(offset: Interval, time: Timestamp) -> Timestamptz =
             map_finite(time, || TimeZone::from_interval(offset)?.convert_to_utc(time))?;
-        #[Stable] "timezone"(time: Timestamptz) -> Timestamp =
-            context.get_time_zone().convert_to_local(time)?;
-        #[Stable] "timezone"(time: Timestamp) -> Timestamptz =
-            context.get_time_zone().convert_to_utc(time)?;
 
         "date"(time: Timestamp) -> Date = time.get_date();
         #[Stable] "date"(time: Timestamptz) -> Date =

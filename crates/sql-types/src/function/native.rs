@@ -15,7 +15,6 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Float8,
         Text,
         Bpchar,
-        Bytea,
         Date,
         Time,
         Timestamp,
@@ -24,12 +23,12 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Oid,
         AnyArray,
         AnyEnum,
-        Record,
     ];
     for data_type in ordered_types {
         registry.add("min max", &[data_type], data_type, Native);
     }
-    for data_type in ordered_types.into_iter().chain([Bool, Char, Name, Uuid, Jsonb]) {
+    for data_type in ordered_types.into_iter().chain([Bool, Bytea, Char, Name, Uuid, Jsonb, Record])
+    {
         registry.add(COMPARISONS, &[data_type, data_type], Bool, Native);
     }
     // These make a comparison of float4 with an integer or a numeric use float8.

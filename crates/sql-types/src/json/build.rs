@@ -5,7 +5,7 @@ use super::output::Quoted;
 use crate::datetime::LocalTime;
 use crate::function::registry::Registry;
 use crate::text::join_strings;
-use crate::{Context, SqlResult, TimeZone, Value, format_text};
+use crate::{SqlResult, TimeZone, Value, format_text};
 
 pub(crate) fn format_json(value: &Value, time_zone: &TimeZone) -> SqlResult<String> {
     let quote = |text: String| Quoted(&text).to_string();
@@ -65,19 +65,32 @@ pub(crate) fn check_key(key: &Value, is_jsonb: bool) -> SqlResult<()> {
     }
 }
 
-fn build_object(arguments: &[Value], is_jsonb: bool, context: &dyn Context) -> SqlResult<String> {
+fn build_object(arguments: &[Value], is_jsonb: bool, time_zone: &TimeZone) -> SqlResult<String> {
     let (pairs, []) = arguments.as_chunks() else {
         return Err(sql_error!(
             INVALID_PARAMETER_VALUE,
             "argument list must have even number of elements"
         ));
     };
-    let time_zone = context.get_time_zone();
     let format_pair = |[key, value]: &[Value; 2]| {
         check_key(key, is_jsonb)?;
-        format_member(key, value, &time_zone)
+        format_member(key, value, time_zone)
     };
     Ok(format!("{{{}}}", join_results(pairs.iter().map(format_pair), ", ")?))
+}
+
+/// Builds an object from an array of alternating keys and values, or from one array of each.
+fn zip_object(keys: &[Value], values: Option<&[Value]>) -> SqlResult<String> {
+    let arguments = match values {
+        None if keys.len().is_multiple_of(2) => keys.to_vec(),
+        Some(values) if values.len() == keys.len() => {
+            keys.iter().zip(values).flat_map(|(key, value)| [key, value]).cloned().collect()
+        }
+        _ => {
+            return Err(sql_error!(ARRAY_SUBSCRIPT_ERROR, "the numbers of keys and values differ"));
+        }
+    };
+    build_object(&arguments, false, &TimeZone::default())
 }
 
 pub(super) fn register_functions(registry: &mut Registry) {
@@ -95,11 +108,16 @@ pub(super) fn register_functions(registry: &mut Registry) {
             format_array(values, ", ", &context.get_time_zone())?;
         #[Stable] "jsonb_build_array"(values: Variadic<Any>) -> Jsonb =
             Jsonb::parse(&format_array(values, ",", &context.get_time_zone())?)?;
+        "json_object"(pairs: TextArray) -> Json = zip_object(pairs, None)?;
+        "jsonb_object"(pairs: TextArray) -> Jsonb = Jsonb::parse(&zip_object(pairs, None)?)?;
+        "json_object"(keys: TextArray, values: TextArray) -> Json = zip_object(keys, Some(values))?;
+        "jsonb_object"(keys: TextArray, values: TextArray) -> Jsonb =
+            Jsonb::parse(&zip_object(keys, Some(values))?)?;
         #[Stable] "json_build_object"() -> Json = "{}";
         #[Stable] "jsonb_build_object"() -> Jsonb = Jsonb::Object(Vec::new());
         #[Stable] "json_build_object"(arguments: Variadic<Any>) -> Json =
-            build_object(arguments, false, context)?;
+            build_object(arguments, false, &context.get_time_zone())?;
         #[Stable] "jsonb_build_object"(arguments: Variadic<Any>) -> Jsonb =
-            Jsonb::parse(&build_object(arguments, true, context)?)?;
+            Jsonb::parse(&build_object(arguments, true, &context.get_time_zone())?)?;
     }
 }

@@ -1,5 +1,7 @@
-//! The operators and functions that return a changed copy of a `jsonb` value.
+//! The operators and functions that return a changed copy of a JSON value.
 
+use super::output::Quoted;
+use super::parser::{split_children, trim_whitespace};
 use super::{Jsonb, create_kind_error, find_member, parse_index, resolve_index};
 use crate::function::registry::Registry;
 use crate::{SqlResult, Value};
@@ -49,6 +51,28 @@ fn strip_nulls(json: &Jsonb) -> Jsonb {
         }
         _ => json.clone(),
     }
+}
+
+/// Removes the null members of `json` text, and its whitespace.
+fn strip_nulls_from_text(text: &str) -> SqlResult<String> {
+    let text = trim_whitespace(text);
+    let (opening, closing) = match text.bytes().next() {
+        Some(b'{') => ('{', '}'),
+        Some(b'[') => ('[', ']'),
+        Some(b'"') => return Ok(Jsonb::parse(text)?.to_string()),
+        _ => return Ok(text.to_owned()),
+    };
+    let mut children = Vec::new();
+    for (key, value) in split_children(text)? {
+        match key {
+            Some(_) if value == "null" => {}
+            Some(key) => {
+                children.push(format!("{}:{}", Quoted(&key), strip_nulls_from_text(value)?))
+            }
+            None => children.push(strip_nulls_from_text(value)?),
+        }
+    }
+    Ok(format!("{opening}{}{closing}", children.join(",")))
 }
 
 /// What happens at the end of a path.
@@ -144,6 +168,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
             edit_path(json, path, Edit::Insert { value, is_after: false })?;
         "jsonb_insert"(json: Jsonb, path: TextArray, value: Jsonb, is_after: Bool) -> Jsonb =
             edit_path(json, path, Edit::Insert { value, is_after })?;
+        "json_strip_nulls"(json: Json) -> Json = strip_nulls_from_text(json)?;
         "jsonb_strip_nulls"(json: Jsonb) -> Jsonb = strip_nulls(json);
     }
 }

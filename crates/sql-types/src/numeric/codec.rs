@@ -9,7 +9,7 @@ use super::decimal::{DIGITS_PER_GROUP, Decimal, Rounding};
 use super::{MAX_INTEGER_DIGITS, MAX_SCALE, Numeric, create_overflow_error};
 use crate::codec::binary::{Reader, create_format_error};
 use crate::codec::text::{split_sign, trim_spaces};
-use crate::integer::{is_digit_sequence, split_radix};
+
 use crate::{SqlError, SqlResult, Type};
 
 const SIGN_POSITIVE: u16 = 0x0000;
@@ -145,9 +145,8 @@ fn parse_short_decimal(text: &str) -> Option<Decimal> {
     Some(Decimal { coefficient: Coefficient::Small(coefficient.into()), scale: scale.unwrap_or(0) })
 }
 
-/// The parts of an unsigned number. Digits may be separated by underscores.
+/// The parts of an unsigned number in scientific notation.
 struct DecimalLiteral<'a> {
-    radix: u32,
     integer: &'a str,
     fraction: &'a str,
     exponent: i64,
@@ -155,41 +154,31 @@ struct DecimalLiteral<'a> {
 
 impl<'a> DecimalLiteral<'a> {
     fn split(text: &'a str) -> Option<Self> {
-        let (radix, text) = split_radix(text);
-        if radix != 10 {
-            let literal = Self { radix, integer: text, fraction: "", exponent: 0 };
-            return is_digit_sequence(text, radix).then_some(literal);
-        }
         let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
         let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
         let (is_negative, exponent) = split_sign(exponent);
-        let is_valid =
-            [integer, fraction].iter().all(|part| part.is_empty() || is_digit_sequence(part, 10))
-                && integer.len() + fraction.len() > 0
-                && is_digit_sequence(exponent, 10);
-        let magnitude = i64::from(exponent.replace('_', "").parse().unwrap_or(i32::MAX));
+        let is_valid = [integer, fraction, exponent]
+            .iter()
+            .all(|part| part.bytes().all(|byte| byte.is_ascii_digit()))
+            && integer.len() + fraction.len() > 0
+            && !exponent.is_empty();
+        let magnitude = i64::from(exponent.parse().unwrap_or(i32::MAX));
         let exponent = if is_negative { -magnitude } else { magnitude };
-        is_valid.then_some(Self { radix, integer, fraction, exponent })
+        is_valid.then_some(Self { integer, fraction, exponent })
     }
 
     fn evaluate(&self) -> SqlResult<Numeric> {
-        let get_digits = |text: &'a str| {
-            text.chars().filter_map(|digit| digit.to_digit(self.radix)).map(|digit| digit as u8)
-        };
-        let scale = get_digits(self.fraction).count() as i64 - self.exponent;
-        let digits = get_digits(self.integer).chain(get_digits(self.fraction));
-        let digits = digits.skip_while(|digit| *digit == 0);
-        let digit_count = digits.clone().count() as i64;
+        let scale = self.fraction.len() as i64 - self.exponent;
+        let digits = [self.integer, self.fraction].concat();
+        let digits = digits.trim_start_matches('0');
         // Checked before the conversion, whose cost is quadratic in the number of digits.
-        let is_too_large = digit_count > 0 && digit_count - scale > MAX_INTEGER_DIGITS.into();
+        let is_too_large =
+            !digits.is_empty() && digits.len() as i64 - scale > MAX_INTEGER_DIGITS.into();
         if is_too_large || scale > MAX_SCALE.into() || self.exponent > i64::from(i32::MAX / 2) {
             return Err(create_overflow_error());
         }
-        let scale = if digit_count == 0 { scale.max(0) } else { scale };
-        Numeric::from_decimal(Decimal::new(
-            Coefficient::from_digits(digits, self.radix),
-            scale as i32,
-        ))
+        let scale = if digits.is_empty() { scale.max(0) } else { scale };
+        Numeric::from_decimal(Decimal::new(Coefficient::from_digits(digits), scale as i32))
     }
 }
 

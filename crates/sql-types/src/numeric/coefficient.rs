@@ -39,16 +39,9 @@ impl Coefficient {
         }
     }
 
-    /// Converts digit values, most significant first. Each must be less than `radix`.
-    pub fn from_digits(digits: impl Iterator<Item = u8> + Clone, radix: u32) -> Self {
-        let append_digit =
-            |sum: u64, digit: u8| sum.checked_mul(radix.into())?.checked_add(digit.into());
-        match digits.clone().try_fold(0, append_digit) {
-            Some(value) => Small(value.into()),
-            None => BigInt::from_radix_be(Sign::Plus, &digits.collect::<Vec<_>>(), radix)
-                .expect("digits are less than the radix")
-                .into(),
-        }
+    /// Converts decimal digits. An empty string is zero.
+    pub fn from_digits(digits: &str) -> Self {
+        digits.parse().map_or_else(|_| digits.parse::<BigInt>().unwrap_or_default().into(), Small)
     }
 
     pub fn to_big(&self) -> Cow<'_, BigInt> {

@@ -133,7 +133,8 @@ fn compute_power(
     power: &Decimal,
     integer_power: Option<i64>,
 ) -> SqlResult<Decimal> {
-    let input_scale = base.scale.max(power.scale);
+    let input_scale =
+        if integer_power.is_some() { base.scale } else { base.scale.max(power.scale) };
     if base.is_zero() {
         let scale = if integer_power.is_some() {
             select_scale(0, input_scale)
@@ -157,12 +158,14 @@ fn compute_power(
     if exponent > f64::from(MAX_INTEGER_DIGITS) {
         return Err(create_overflow_error());
     } else if exponent < f64::from(-MAX_RESULT_SCALE - 1) {
-        return Ok(Decimal::new(Small(0), MAX_RESULT_SCALE));
+        let scale = integer_power.map_or(MAX_RESULT_SCALE, |_| select_scale(0, input_scale));
+        return Ok(Decimal::new(Small(0), scale));
     } else if exact_power.is_none() && exponent > MAX_EXP_ARGUMENT * LOG10_E {
         let refusal = SqlError::unsupported("an inexact power with thousands of digits");
         return Err(if integer_power.is_some() { refusal } else { create_overflow_error() });
     }
-    let scale = select_scale(exponent as i32, input_scale);
+    let scale =
+        select_scale(if integer_power.is_some() { 0 } else { exponent as i32 }, input_scale);
     let Some(power) = exact_power else {
         let working_scale =
             scale + (exponent as i32).max(0) + power.get_exponent().max(0) + GUARD_DIGITS;

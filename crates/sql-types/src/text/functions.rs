@@ -111,7 +111,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
         "octet_length"(text: Text) -> Int4 = text.len();
         "octet_length"(text: Bpchar) -> Int4 = text.len();
         "bit_length"(text: Text) -> Int4 = text.len() * 8;
-        "lower casefold"(text: Text) -> Text = text.to_ascii_lowercase();
+        "lower"(text: Text) -> Text = text.to_ascii_lowercase();
         "upper"(text: Text) -> Text = text.to_ascii_uppercase();
         "initcap"(text: Text) -> Text = capitalize_words(text);
         "substr substring"(text: Text, start: Int4) -> Text = get_substring(text, start, None)?;
