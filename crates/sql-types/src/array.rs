@@ -32,13 +32,14 @@ pub(crate) fn parse(
     let mut characters = body.chars().peekable();
     let mut has_element = !body.is_empty();
     while has_element {
-        elements.push(match read_element(&mut characters).ok_or_else(create_error)? {
-            Element::Null => Value::Null,
-            Element::Text(text) => parse_text(&text, element_type, context)?,
-        });
+        elements.push(read_element(&mut characters).ok_or_else(create_error)?);
         has_element = characters.next().is_some();
     }
-    Ok(elements)
+    let parse_element = |element| match element {
+        Element::Null => Ok(Value::Null),
+        Element::Text(text) => parse_text(&text, element_type, context),
+    };
+    elements.into_iter().map(parse_element).collect()
 }
 
 enum Element {

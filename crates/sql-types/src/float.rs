@@ -164,8 +164,7 @@ fn compute_bucket(value: f64, low: f64, high: f64, bucket_count: i64) -> SqlResu
     } else if value == high || (value > high) == is_ascending {
         bucket_count + 1
     } else {
-        let fraction = (value / 2.0 - low / 2.0) / (high / 2.0 - low / 2.0);
-        ((bucket_count as f64 * fraction) as i64).min(bucket_count - 1) + 1
+        (bucket_count as f64 * (value - low) / (high - low) + 1.0) as i64
     })
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Accumulator, get_arguments};
 use crate::function::registry::Registry;
-use crate::json::build::{check_key, format_json, format_member};
+use crate::json::build::{format_json, format_member};
 use crate::value::check_value_size;
 use crate::{Context, Jsonb, SqlResult, Type, Value};
 
@@ -67,7 +67,7 @@ impl Accumulator for JsonAggregate {
         let time_zone = context.get_time_zone();
         let (separator, item) = if self.is_object {
             let [key, value] = get_arguments(arguments)?;
-            check_key(key, self.is_jsonb)?;
+
             (", ", format_member(key, value, &time_zone)?)
         } else {
             let [value] = get_arguments(arguments)?;

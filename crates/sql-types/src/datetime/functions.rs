@@ -138,7 +138,7 @@ fn register_fields(registry: &mut Registry) {
         #[Stable] "date_trunc"(unit: Text, time: Timestamptz) -> Timestamptz =
             truncate_timestamptz(unit, time, &context.get_time_zone())?;
         "date_trunc"(unit: Text, time: Timestamptz, zone: Text) -> Timestamptz =
-            truncate_timestamptz(unit, time, &parse_zone(zone, context)?)?;
+            truncate_timestamptz(unit, time, &TimeZone::parse_argument(zone)?)?;
         "date_trunc"(unit: Text, span: Interval) -> Interval = truncate_interval(unit, span)?;
         "date_bin"(stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp =
             find_bin(stride, time, origin)?;
@@ -155,9 +155,9 @@ fn register_fields(registry: &mut Registry) {
 fn register_conversions(registry: &mut Registry) {
     define_functions! { registry, context;
         "timezone"(zone: Text, time: Timestamptz) -> Timestamp =
-            map_finite(time, || parse_zone(zone, context)?.convert_to_local(time))?;
+            map_finite(time, || TimeZone::parse_argument(zone)?.convert_to_local(time))?;
         "timezone"(zone: Text, time: Timestamp) -> Timestamptz =
-            map_finite(time, || parse_zone(zone, context)?.convert_to_utc(time))?;
+            map_finite(time, || TimeZone::parse_argument(zone)?.convert_to_utc(time))?;
         "timezone"(offset: Interval, time: Timestamptz) -> Timestamp =
             map_finite(time, || TimeZone::from_interval(offset)?.convert_to_local(time))?;
         "timezone"(offset: Interval, time: Timestamp) -> Timestamptz =
@@ -211,16 +211,12 @@ fn map_finite(
     if time.is_finite() { convert() } else { Ok(time) }
 }
 
-fn parse_zone(name: &str, context: &dyn Context) -> SqlResult<TimeZone> {
-    TimeZone::parse_argument(name, &context.get_time_zone())
-}
-
-/// Unlike [`parse_zone`], counts a bare offset eastward, as timestamp input does.
+/// Unlike `AT TIME ZONE`, counts a bare offset eastward, as timestamp input does.
 fn parse_iso_zone(name: &str, context: &dyn Context) -> SqlResult<TimeZone> {
     if name.starts_with(|c: char| c.is_ascii_digit()) {
         return Err(sql_error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" needs a sign"));
     } else if !name.starts_with(['+', '-']) {
-        return parse_zone(name, context);
+        return TimeZone::parse_argument(name);
     }
     let local_epoch = super::parse_timestamptz(&format!("2000-01-01 00:00{name}"), context)
         .map_err(|error| sql_error!(INVALID_PARAMETER_VALUE, "{}", error.message))?;

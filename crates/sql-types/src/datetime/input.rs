@@ -275,11 +275,7 @@ impl<'a> Fields<'a> {
         if find_month(word).is_some() {
             return self.read_date(field).map(|()| rest);
         }
-        let time_zone = match field {
-            "Z" | "UTC" => Some(TimeZone::default()),
-            _ => TimeZone::find(field, &self.context.get_time_zone())?,
-        };
-        match time_zone {
+        match TimeZone::find(field)? {
             _ if field.contains('/')
                 && self.data_type != Type::Time
                 && self.month.and(self.day).or(self.day_of_year).is_none()

@@ -120,8 +120,8 @@ impl TimeZone {
     }
 
     /// Parses the zone of `AT TIME ZONE`.
-    pub(super) fn parse_argument(text: &str, session_zone: &Self) -> SqlResult<Self> {
-        Self::find(text, session_zone)?.ok_or_else(|| {
+    pub(super) fn parse_argument(text: &str) -> SqlResult<Self> {
+        Self::find(text)?.ok_or_else(|| {
             sql_error!(INVALID_PARAMETER_VALUE, "time zone \"{text}\" not recognized")
         })
     }
@@ -136,17 +136,10 @@ impl TimeZone {
         Ok(Self::from_offset(interval.micros / MICROS_PER_SECOND))
     }
 
-    /// Looks `text` up as an abbreviation, first among those of `session_zone`, then as a name.
-    pub(super) fn find(text: &str, session_zone: &Self) -> SqlResult<Option<Self>> {
+    /// Looks `text` up as an abbreviation, then as a name.
+    pub(super) fn find(text: &str) -> SqlResult<Option<Self>> {
         let is_listed = |list: &str| list.split(' ').any(|word| word.eq_ignore_ascii_case(text));
-        let winter_and_summer = [9_146, 9_327].map(|day| Timestamp(day * MICROS_PER_DAY));
-        let is_session_abbreviation = |instant: &Timestamp| {
-            matches!(session_zone.0, Rules::Iana(_))
-                && is_listed(&session_zone.get_abbreviation(*instant))
-        };
-        if let Some(instant) = winter_and_summer.into_iter().find(is_session_abbreviation) {
-            Ok(Some(Self::from_offset(session_zone.get_offset(instant))))
-        } else if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, list)| is_listed(list)) {
+        if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, list)| is_listed(list)) {
             Ok(Some(Self::from_offset(minutes * 60)))
         } else if let Some((_, name)) =
             HISTORICAL_ABBREVIATIONS.iter().find(|(word, _)| is_listed(word))

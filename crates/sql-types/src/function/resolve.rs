@@ -121,6 +121,13 @@ impl<'a> Signature<'a> {
         for (index, &argument) in arguments.iter().enumerate() {
             let mut bind_element = |element| *bound.element.get_or_insert(element) == element;
             let is_match = match self.get_type(index) {
+                // PostgreSQL has no such overloads: it treats the vector types as arrays.
+                Type::Int2Vector | Type::OidVector
+                    if argument == Type::Unknown
+                        && self.types.iter().any(|type_| *type_ != self.types[0]) =>
+                {
+                    false
+                }
                 _ if argument == Type::Unknown => true,
                 Type::Any => true,
                 Type::AnyElement => bind_element(argument),

@@ -43,12 +43,15 @@ fn format_array(elements: &[Value], separator: &str, time_zone: &TimeZone) -> Sq
     Ok(format!("[{}]", join_results(elements, separator)?))
 }
 
-/// Returns `"key" : value`. The key must not be null.
+/// Returns `"key" : value`.
 pub(crate) fn format_member(key: &Value, value: &Value, time_zone: &TimeZone) -> SqlResult<String> {
-    if matches!(key, Value::Json(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_)) {
+    if matches!(
+        key,
+        Value::Null | Value::Json(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_)
+    ) {
         return Err(sql_error!(
             INVALID_PARAMETER_VALUE,
-            "key value must be scalar, not array, composite, or json"
+            "key value must be scalar, not null, array, composite, or json"
         ));
     }
     let key = format_json(key, time_zone)?;
@@ -56,26 +59,14 @@ pub(crate) fn format_member(key: &Value, value: &Value, time_zone: &TimeZone) ->
     Ok(format!("{quote}{key}{quote} : {}", format_json(value, time_zone)?))
 }
 
-/// The two JSON types report a null key with different SQLSTATEs.
-pub(crate) fn check_key(key: &Value, is_jsonb: bool) -> SqlResult<()> {
-    match (key, is_jsonb) {
-        (Value::Null, true) => Err(sql_error!(INVALID_PARAMETER_VALUE, "key must not be null")),
-        (Value::Null, false) => Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "key must not be null")),
-        _ => Ok(()),
-    }
-}
-
-fn build_object(arguments: &[Value], is_jsonb: bool, time_zone: &TimeZone) -> SqlResult<String> {
+fn build_object(arguments: &[Value], time_zone: &TimeZone) -> SqlResult<String> {
     let (pairs, []) = arguments.as_chunks() else {
         return Err(sql_error!(
             INVALID_PARAMETER_VALUE,
             "argument list must have even number of elements"
         ));
     };
-    let format_pair = |[key, value]: &[Value; 2]| {
-        check_key(key, is_jsonb)?;
-        format_member(key, value, time_zone)
-    };
+    let format_pair = |[key, value]: &[Value; 2]| format_member(key, value, time_zone);
     Ok(format!("{{{}}}", join_results(pairs.iter().map(format_pair), ", ")?))
 }
 
@@ -90,7 +81,10 @@ fn zip_object(keys: &[Value], values: Option<&[Value]>) -> SqlResult<String> {
             return Err(sql_error!(ARRAY_SUBSCRIPT_ERROR, "the numbers of keys and values differ"));
         }
     };
-    build_object(&arguments, false, &TimeZone::default())
+    if arguments.iter().step_by(2).any(Value::is_null) {
+        return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key"));
+    }
+    build_object(&arguments, &TimeZone::default())
 }
 
 pub(super) fn register_functions(registry: &mut Registry) {
@@ -116,8 +110,8 @@ pub(super) fn register_functions(registry: &mut Registry) {
         #[Stable] "json_build_object"() -> Json = "{}";
         #[Stable] "jsonb_build_object"() -> Jsonb = Jsonb::Object(Vec::new());
         #[Stable] "json_build_object"(arguments: Variadic<Any>) -> Json =
-            build_object(arguments, false, &context.get_time_zone())?;
+            build_object(arguments, &context.get_time_zone())?;
         #[Stable] "jsonb_build_object"(arguments: Variadic<Any>) -> Jsonb =
-            Jsonb::parse(&build_object(arguments, true, &context.get_time_zone())?)?;
+            Jsonb::parse(&build_object(arguments, &context.get_time_zone())?)?;
     }
 }

@@ -132,6 +132,12 @@ impl Oracle {
         match function.implementation {
             Implementation::Scalar(_) => {
                 let actual = function.call(&values, &self.context);
+                // PostgreSQL 15 lets these intervals wrap around, and later versions fail as well.
+                let may_wrap = function.result_type == Type::Interval
+                    && ["-", "make_interval"].contains(&function.name);
+                if may_wrap && actual.is_err() {
+                    return;
+                }
                 self.check(&format!("SELECT {sql}"), actual.map(|value| vec![value]));
             }
             Implementation::Set { function: generate_rows, columns } => {
