@@ -1,6 +1,6 @@
 //! Prefix, infix and postfix operators, by precedence climbing.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
 use super::call::create_system_call;
@@ -208,8 +208,11 @@ impl Parser<'_> {
     }
 
     fn parse_predicate(&mut self, operand: Box<Expr>) -> SqlResult<ExprKind> {
-        self.refuse(&["overlaps"], "OVERLAPS")?;
         let position = self.get_position();
+        if self.accept("overlaps") {
+            let right = self.parse_right_operand(Precedence::Predicate, Grammar::Full)?;
+            return create_overlaps(*operand, right, position);
+        }
         let is_negated = self.accept("not");
         if self.accept("in") {
             return self.parse_in(operand, is_negated, position);
@@ -299,5 +302,14 @@ fn negate_number(text: &str) -> ExprKind {
     match text.strip_prefix('-') {
         Some(magnitude) => create_number(magnitude),
         None => create_number(&format!("-{text}")),
+    }
+}
+
+fn create_overlaps(left: Expr, right: Expr, position: Position) -> SqlResult<ExprKind> {
+    match (left.kind, right.kind) {
+        (ExprKind::Row(left), ExprKind::Row(right)) if left.len() == 2 && right.len() == 2 => {
+            Ok(create_system_call("overlaps", left.into_iter().chain(right).collect(), position))
+        }
+        _ => Err(sql_error!(SYNTAX_ERROR, "each side of OVERLAPS must be a row of two values")),
     }
 }

@@ -39,11 +39,7 @@ pub(super) fn add_to_time(micros: i64, interval_micros: i128) -> i64 {
 }
 
 fn require_finite(left: Timestamp, right: Timestamp) -> SqlResult<()> {
-    match left.is_finite() && right.is_finite() {
-        true => Ok(()),
-        false if left == right => Err(create_range_error("interval")),
-        false => Err(create_infinity_error()),
-    }
+    if left.is_finite() && right.is_finite() { Ok(()) } else { Err(create_infinity_error()) }
 }
 
 pub(super) fn subtract_timestamps(left: Timestamp, right: Timestamp) -> SqlResult<Interval> {

@@ -138,7 +138,7 @@ fn register_fields(registry: &mut Registry) {
         #[Stable] "date_trunc"(unit: Text, time: Timestamptz) -> Timestamptz =
             truncate_timestamptz(unit, time, &context.get_time_zone())?;
         "date_trunc"(unit: Text, time: Timestamptz, zone: Text) -> Timestamptz =
-            truncate_timestamptz(unit, time, &TimeZone::parse_argument(zone)?)?;
+            map_finite(time, || truncate_timestamptz(unit, time, &TimeZone::parse_argument(zone)?))?;
         "date_trunc"(unit: Text, span: Interval) -> Interval = truncate_interval(unit, span)?;
         "date_bin"(stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp =
             find_bin(stride, time, origin)?;

@@ -62,7 +62,7 @@ fn compute_bucket(value: &Numeric, low: &Numeric, high: &Numeric, count: i64) ->
         Ok(count + 1)
     } else {
         let scaled_offset = value.subtract(low)?.multiply(&count.into())?;
-        Ok(divide_truncated(&scaled_offset, &high.subtract(low)?)?.to_integer(Type::Int4)? + 1)
+        Ok(scaled_offset.divide(&high.subtract(low)?)?.round(0, Floor)?.to_integer(Type::Int4)? + 1)
     }
 }
 

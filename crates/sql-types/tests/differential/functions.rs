@@ -193,7 +193,10 @@ impl Oracle {
 fn list_testable_functions() -> impl Iterator<Item = &'static Function> {
     list_functions().iter().filter(|function| {
         !CLOCK_FUNCTIONS.contains(&function.name)
-            && !function.parameter_types.contains(&Type::Record)
+            && !function
+                .parameter_types
+                .iter()
+                .any(|t| matches!(t, Type::Record | Type::Int2Vector | Type::OidVector))
     })
 }
 

@@ -8,6 +8,7 @@ use celldb_sql_types::{
 
 use super::{Binder, Clause};
 use crate::catalog::{USER_SCHEMA, check_schema_exists};
+use crate::routine::enumeration::resolve_enum_function;
 use crate::routine::{Builtin, Callee, Routine, SESSION_FUNCTIONS, internal};
 use crate::system_catalog;
 use crate::tree::Expr;
@@ -46,6 +47,9 @@ enum Resolution {
 }
 
 fn resolve(name: &str, types: &[Type]) -> SqlResult<Resolution> {
+    if let Some(callee) = resolve_enum_function(name, types) {
+        return Ok(Resolution::Local(callee));
+    }
     let session_functions =
         SESSION_FUNCTIONS.iter().filter(|function| function.builtin.name == name);
     let session_callees = session_functions.flat_map(|function| {

@@ -9,7 +9,7 @@ use celldb_sql_types::{
     compare_values, sql_error,
 };
 
-use super::{Body, Builtin, Callee, ScalarBody, is_distinct, is_null};
+use super::{Body, Builtin, Callee, ScalarBody, enumeration, is_distinct, is_null};
 use crate::environment::Environment;
 use crate::{LockMode, RowId, WaitPolicy, system_catalog};
 
@@ -106,6 +106,9 @@ pub(super) static ALL: &[&Builtin] = &[
     &LOCK_ROW,
     &REQUIRE_UTC,
     &SEQUENCE_STATE,
+    &enumeration::FIRST,
+    &enumeration::LAST,
+    &enumeration::RANGE,
     &UNNEST_ARRAYS,
     &UNNEST_OPERAND,
     &UNNEST_RECORDS,

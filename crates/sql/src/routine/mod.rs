@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod descriptor;
+pub(crate) mod enumeration;
 pub(crate) mod internal;
 mod session;
 
