@@ -1,0 +1,158 @@
+#!/usr/bin/env python3
+"""Sends seeded random queries and writes to celldb and to PostgreSQL 15, and compares the answers.
+
+An answer is the rows in the text format, the column names and types, the inferred parameter types,
+the command tag or the SQLSTATE with its constraint, and the transaction status. A refusal (0A000) is
+counted, and PostgreSQL then skips the statement.
+
+Both URLs must name databases with the C locale that hold no tables of value: the test drops and
+creates tables.
+"""
+
+import argparse
+import sys
+from collections import Counter
+from dataclasses import dataclass, field
+from random import Random
+
+from psycopg import pq
+from psycopg.pq.abc import PGconn, PGresult
+from statements import SCHEMA, TABLES, Statement, StatementGenerator
+
+FIRST_USER_OID = 16384
+REFUSAL_STATE = "0A000"
+MAX_REFUSAL_RATIO = 0.02
+STATEMENTS_PER_DATA_SET = 500
+TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
+Answer = dict[str, object]
+
+
+def decode_text(value: bytes | None) -> str | None:
+    return None if value is None else value.decode()
+
+
+def describe_result(result: PGresult, statement: Statement) -> Answer:
+    if result.status == pq.ExecStatus.FATAL_ERROR:
+        state = decode_text(result.error_field(pq.DiagnosticField.SQLSTATE))
+        if state is None:
+            raise ConnectionError(f"{result.error_message!r} in {statement.sql}")
+        if statement.has_unordered_errors and state[:2] in ("22", "23"):
+            return {"error": "invalid row"}
+        constraint = decode_text(result.error_field(pq.DiagnosticField.CONSTRAINT_NAME))
+        return {"error": state, "constraint": constraint}
+    columns = range(result.nfields)
+    rows = [
+        [decode_text(result.get_value(row, i)) for i in columns] for row in range(result.ntuples)
+    ]
+    return {
+        "tag": decode_text(result.command_status),
+        "columns": [
+            (decode_text(result.fname(i)), min(result.ftype(i), FIRST_USER_OID)) for i in columns
+        ],
+        "rows": rows if statement.is_ordered else sorted(rows, key=repr),
+    }
+
+
+def execute_statement(connection: PGconn, statement: Statement) -> tuple[Answer, str]:
+    """Returns the answer, and the error message, which is not compared."""
+    answer: Answer = {}
+    if statement.parameters is None:
+        result = connection.exec_(statement.sql.encode())
+    elif (
+        result := connection.prepare(b"", statement.sql.encode())
+    ).status == pq.ExecStatus.COMMAND_OK:
+        description = connection.describe_prepared(b"")
+        oids = map(description.param_type, range(description.nparams))
+        answer["parameters"] = [min(oid, FIRST_USER_OID) for oid in oids]
+        values = [None if value is None else value.encode() for value in statement.parameters]
+        # The annotation omits None, which libpq accepts as SQL NULL.
+        result = connection.exec_prepared(b"", values)  # type: ignore[arg-type]
+    answer |= describe_result(result, statement)
+    answer["status"] = pq.TransactionStatus(connection.transaction_status).name
+    return answer, decode_text(result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)) or ""
+
+
+@dataclass
+class Comparison:
+    celldb: PGconn
+    postgres: PGconn
+    counts: Counter[str] = field(default_factory=Counter)
+
+    def compare(self, statement: Statement, *, may_refuse: bool = False) -> bool:
+        """Returns whether the answers are the same."""
+        actual, message = execute_statement(self.celldb, statement)
+        if may_refuse and actual.get("error") == REFUSAL_STATE:
+            self.counts["refused"] += 1
+            print(f"refused: {message}")
+            # An error aborts an open transaction.
+            self.postgres.exec_(b"SELECT 1 / 0")
+            return True
+        expected, expected_message = execute_statement(self.postgres, statement)
+        self.counts["same" if actual == expected else "different"] += 1
+        if actual != expected:
+            print(f"different: {statement.sql} {statement.parameters or ''}")
+            for name, answer, other, text in (
+                ("expected", expected, actual, expected_message),
+                ("actual", actual, expected, message),
+            ):
+                changes = {key: value for key, value in answer.items() if other.get(key) != value}
+                print(f"  {name}: {str(changes):.400} {text}")
+        return actual == expected
+
+    def run_data_set(self, seed: int) -> None:
+        """Runs random statements on new tables, until the tables differ."""
+        random = Random(seed)
+        for sql in (
+            "ROLLBACK",
+            f"SET TIME ZONE '{random.choice(TIME_ZONES)}'",
+            f"DROP TABLE IF EXISTS {', '.join(TABLES)}; DROP TYPE IF EXISTS status",
+            SCHEMA,
+        ):
+            self.compare(Statement(sql))
+        for index in range(STATEMENTS_PER_DATA_SET):
+            generator = StatementGenerator(random, has_parameters=random.random() < 0.3)
+            is_loading = index < STATEMENTS_PER_DATA_SET // 2 and index % 5 > 0
+            statement = (
+                generator.generate_insert() if is_loading else generator.generate_statement()
+            )
+            is_same = self.compare(statement, may_refuse=True)
+            if self.postgres.transaction_status == pq.TransactionStatus.INERROR:
+                self.compare(Statement(random.choice(["ROLLBACK TO retry", "COMMIT"])))
+            if not is_same:
+                print(f"  in statement {index} of --seed {seed}")
+                self.compare(Statement("ROLLBACK"))
+            if (not is_same or index % 50 == 49) and not self.compare_tables():
+                return
+
+    def compare_tables(self) -> bool:
+        return all(self.compare(Statement(f"TABLE {table}")) for table in TABLES)
+
+
+def open_connection(url: str) -> PGconn:
+    connection = pq.PGconn.connect(url.encode())
+    if connection.status != pq.ConnStatus.OK:
+        raise ConnectionError(connection.error_message.decode())
+    connection.notice_handler = lambda _: None
+    connection.exec_(b"SET TIME ZONE 'UTC'")
+    return connection
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("celldb_url")
+    parser.add_argument("postgres_url")
+    parser.add_argument("--seed", type=int, default=1, help="the seed of the first data set")
+    parser.add_argument("--data-sets", type=int, default=10, help="each has 500 statements")
+    arguments = parser.parse_args()
+    comparison = Comparison(
+        open_connection(arguments.celldb_url), open_connection(arguments.postgres_url)
+    )
+    for seed in range(arguments.seed, arguments.seed + arguments.data_sets):
+        comparison.run_data_set(seed)
+    counts = comparison.counts
+    print(f"same={counts['same']} refused={counts['refused']} different={counts['different']}")
+    return int(counts["different"] > 0 or counts["refused"] > MAX_REFUSAL_RATIO * counts["same"])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
