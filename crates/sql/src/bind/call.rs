@@ -89,9 +89,8 @@ impl Binder<'_> {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
         }
         check_schema_exists(&call.name)?;
-        if let ("pg_typeof", [argument]) = (name, &arguments[..]) {
-            let oid = argument.data_type.get_oid();
-            return Ok(Expr::from_constant(Value::Int(oid.into()), Type::Regtype));
+        if name == "pg_typeof" && arguments.len() == 1 {
+            return Ok(create_internal_call(&internal::TYPE_OF, arguments, Type::Regtype));
         }
         for key in &call.within_group {
             arguments.push(self.bind_expr(&key.expr)?);

@@ -20,6 +20,7 @@ pub(super) struct VisibleTable {
     aliases: Vec<String>,
     columns: Vec<ResultColumn>,
     size: SubtreeSize,
+    is_counted: bool,
     state: State,
 }
 
@@ -55,6 +56,7 @@ impl VisibleTable {
             aliases,
             columns: Vec::new(),
             size: SubtreeSize::default(),
+            is_counted: false,
             state: State::Declared,
         }
     }
@@ -212,7 +214,9 @@ impl Binder<'_> {
         let index = self.visible_tables.iter().rposition(|table| table.name == name.name);
         let Some(index) = index.filter(|_| name.schema.is_none()) else { return Ok(None) };
         let id = self.allocate_source_id();
-        self.count_subtree(self.visible_tables[index].size)?;
+        let VisibleTable { size, is_counted, .. } = &mut self.visible_tables[index];
+        let size = if std::mem::replace(is_counted, true) { *size } else { size.without_nodes() };
+        self.count_subtree(size)?;
         let table = &mut self.visible_tables[index];
         let item = match table.state {
             State::Declared => {

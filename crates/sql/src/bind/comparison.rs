@@ -6,9 +6,9 @@ use celldb_sql_types::{
     select_common_type, sql_error,
 };
 
-use super::Binder;
 use super::call::create_internal_call;
 use super::expression::get_array_type;
+use super::{Binder, Clause};
 use crate::routine::{Callee, Routine, internal};
 use crate::tree::{Comparison, Expr, ExprKind, Query};
 
@@ -296,8 +296,7 @@ impl Binder<'_> {
         Ok(Expr::from_call(Callee::from_resolved(create_routine, resolved), operands))
     }
 
-    /// Rewrites `left = ANY (array)` as `IN`, which can use an index, if `array` is the same for
-    /// every row.
+    /// Rewrites `left = ANY (array)` as `IN`, which can use an index.
     fn create_membership_test(
         &mut self,
         left: &mut Expr,
@@ -310,9 +309,7 @@ impl Binder<'_> {
                     values.iter().cloned().map(|value| Expr::from_constant(value, element_type));
                 ExprKind::InList { operand: Box::new(left.take()), list: list.collect() }
             }
-            _ if array.is_row_dependent() || self.get_scope().clause.is_in_definition() => {
-                return Ok(None);
-            }
+            _ if !self.may_search_index(left, array) => return Ok(None),
             _ => {
                 let callee = Callee::from_builtin(
                     &internal::UNNEST_OPERAND,
@@ -324,6 +321,17 @@ impl Binder<'_> {
             }
         };
         Ok(Some(Expr::from_condition(kind)))
+    }
+
+    /// Returns whether it pays to turn `array` into a subquery: in a condition, if the array is the
+    /// same for every row or if `left` may have an index.
+    fn may_search_index(&self, left: &Expr, array: &Expr) -> bool {
+        let scope = self.get_scope();
+        let is_invariant = !array
+            .references(|column| scope.get_ranges().any(|range| range.source == column.source));
+        matches!(scope.clause, Clause::Where | Clause::JoinCondition)
+            && (is_invariant || left.skip_relabeling().as_column().is_some())
+            && !array.is_volatile()
     }
 
     pub(super) fn bind_quantified_query(

@@ -7,13 +7,31 @@ use celldb_sql_types::{
 
 use super::call::create_internal_call;
 use super::coercion::check_comparable;
-use super::{Binder, Locate};
+use super::{Binder, Clause, Locate};
 use crate::routine::{Builtin, Callee, Routine, internal};
 use crate::tree::{Expr, ExprKind, Query};
 
 impl Binder<'_> {
     pub(super) fn bind_expr(&mut self, expr: &ast::Expr) -> SqlResult<Expr> {
-        self.descend(|binder| binder.bind_syntax(&expr.kind)).locate(expr.position)
+        let is_subquery = matches!(
+            expr.kind,
+            Syntax::Subquery(_)
+                | Syntax::ArrayQuery(_)
+                | Syntax::Exists(_)
+                | Syntax::QuantifiedQuery { .. }
+        );
+        let is_comparable = is_subquery
+            && matches!(
+                self.get_scope().clause,
+                Clause::Projection | Clause::GroupBy | Clause::Having
+            );
+        let unused_id = self.next_source_id;
+        if is_comparable {
+            self.next_source_id = *self.get_scope_mut().first_subquery_id.get_or_insert(unused_id);
+        }
+        let result = self.descend(|binder| binder.bind_syntax(&expr.kind));
+        self.next_source_id = self.next_source_id.max(unused_id);
+        result.locate(expr.position)
     }
 
     pub(super) fn bind_exprs(&mut self, exprs: &[ast::Expr]) -> SqlResult<Vec<Expr>> {
@@ -286,7 +304,11 @@ impl Binder<'_> {
     }
 
     fn bind_subscript(&mut self, operand: &ast::Expr, index: &ast::Expr) -> SqlResult<Expr> {
-        let (mut array, mut index) = (self.bind_expr(operand)?, self.bind_array_index(index)?);
+        let mut array = self.bind_expr(operand)?;
+        if array.data_type == Type::Jsonb {
+            return self.bind_json_subscript(array, index);
+        }
+        let mut index = self.bind_array_index(index)?;
         if array.data_type.get_vector_element_type().is_some() {
             array = self.convert_vector(array)?;
             index = self
@@ -296,6 +318,21 @@ impl Binder<'_> {
         let type_modifier = array.type_modifier;
         let element = create_internal_call(&internal::SUBSCRIPT, vec![array, index], element_type);
         Ok(element.with_type_modifier(type_modifier))
+    }
+
+    fn bind_json_subscript(&mut self, document: Expr, key: &ast::Expr) -> SqlResult<Expr> {
+        let key = self.bind_expr(key)?;
+        if !matches!(key.data_type, Type::Int2 | Type::Int4 | Type::Unknown)
+            && key.data_type.get_category() != Category::String
+        {
+            return Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "subscript type {} is not supported",
+                key.data_type
+            ));
+        }
+        let key = self.coerce(key, Type::Text)?;
+        self.apply_function("jsonb_extract_path", vec![document, key])
     }
 
     fn bind_slice(

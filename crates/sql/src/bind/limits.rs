@@ -29,6 +29,13 @@ pub(super) struct SubtreeSize {
     node_count: usize,
 }
 
+impl SubtreeSize {
+    /// Returns what the first reference adds, given that the definition has been counted.
+    pub fn without_nodes(self) -> Self {
+        Self { node_count: 0, ..self }
+    }
+}
+
 impl Binder<'_> {
     /// Runs `bind` one level deeper in the tree.
     pub(super) fn descend<T>(

@@ -57,7 +57,9 @@ impl Binder<'_> {
                 self.enter_scope(Clause::Values, |binder| binder.bind_values(rows))?
             }
             ast::QueryBody::SetOperation { operator, is_all, left, right } => {
-                self.bind_set_operation(*operator, *is_all, [left, right], recursion)?
+                let combined =
+                    self.bind_set_operation(*operator, *is_all, [left, right], recursion)?;
+                if recursion.is_some() { combined } else { self.keep_first_duplicates(combined) }
             }
         };
         if query.order_by.is_empty() && query.limit.is_none() && query.offset.is_none() {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::SetOperator;
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_function};
+use celldb_sql_types::{Collation, SqlError, SqlResult, Type, Value, Volatility, resolve_function};
 
 use super::Binder;
 use super::call::{create_internal_call, create_record, get_types};
@@ -284,6 +284,27 @@ impl Binder<'_> {
         let empty_array = Expr::from_constant(Value::Array(Vec::new()), array_type);
         let operands = vec![create_scalar_subquery(Query::from_select(select)), empty_array];
         Ok(Expr::new(ExprKind::Coalesce(operands), array_type))
+    }
+
+    /// Of rows that are equal but print differently, such as 1 and 1.0, PostgreSQL's `UNION` keeps
+    /// the first and SQLite's the last. SQLite's `DISTINCT` keeps the first.
+    pub(super) fn keep_first_duplicates(&mut self, mut query: Query) -> Query {
+        let has_variants = query
+            .columns
+            .iter()
+            .any(|column| column.data_type.get_collation() != Collation::Binary);
+        match &mut query.body {
+            QueryBody::SetOperation {
+                operator: SetOperator::Union,
+                is_all: is_all @ false,
+                ..
+            } if has_variants => *is_all = true,
+            _ => return query,
+        }
+        let columns = query.columns.clone();
+        let select =
+            Select { is_distinct: true, ..Select::from_subquery(self.allocate_source_id(), query) };
+        Query { columns, ..Query::from_select(select) }
     }
 
     /// Implements `INTERSECT ALL` and `EXCEPT ALL`: numbering equal rows makes them distinct.

@@ -63,6 +63,9 @@ pub(super) struct Scope {
     pub source_ids: Vec<SourceId>,
     pub clause: Clause,
     pub windows: Vec<(String, ast::Window)>,
+    /// Subqueries in outputs and keys all number their sources from here, so that equal subqueries
+    /// give equal trees.
+    pub first_subquery_id: Option<SourceId>,
 }
 
 /// The names that one `FROM` item, which may be a join, provides.
@@ -169,7 +172,13 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
         let (namespaces, source_ids, windows) = Default::default();
-        self.scopes.push(Scope { namespaces, source_ids, clause, windows });
+        self.scopes.push(Scope {
+            namespaces,
+            source_ids,
+            clause,
+            windows,
+            first_subquery_id: None,
+        });
         let result = bind(self);
         self.scopes.pop();
         result

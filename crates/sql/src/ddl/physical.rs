@@ -176,8 +176,11 @@ fn declare_columns(table: &Table) -> String {
     if declarations.is_empty() { "c0".to_owned() } else { declarations.join(", ") }
 }
 
+/// An integer column has the affinity of a rowid, or SQLite could not use its index for a
+/// comparison with one. No other column has an affinity, so SQLite converts no value.
 fn declare_column(column: &Column) -> String {
-    format!("c{} COLLATE {}", column.id, column.data_type.get_collation().get_name())
+    let affinity = if column.data_type.is_integer() { " INT" } else { "" };
+    format!("c{}{affinity} COLLATE {}", column.id, column.data_type.get_collation().get_name())
 }
 
 fn describe_duplicates(error: SqlError, table: &Table, index: &Index) -> SqlError {

@@ -65,9 +65,17 @@ impl Writer<'_> {
             let callee = Callee::from_builtin(builtin, vec![Type::Text], vec![Type::Text]);
             writer.write_call(&callee, std::slice::from_ref(pattern))
         };
-        self.write_between("(", |writer| writer.write_key(column), " >= ")?;
+        self.write_between(
+            "(",
+            |writer| writer.write_left_operand(column, std::slice::from_ref(pattern)),
+            " >= ",
+        )?;
         write_bound(self, &internal::LIKE_START)?;
-        self.write_between(" AND ", |writer| writer.write_key(column), " < coalesce(")?;
+        self.write_between(
+            " AND ",
+            |writer| writer.write_left_operand(column, std::slice::from_ref(pattern)),
+            " < coalesce(",
+        )?;
         write_bound(self, &internal::LIKE_END)?;
         // Every blob sorts after every string.
         self.write_wrapped(", x'') AND ", like, ")")

@@ -1,6 +1,8 @@
 //! Lowering of expressions whose value is needed.
 
-use celldb_sql_types::{SqlResult, StoredValue, Type, Value, Volatility, encode_storage};
+use celldb_sql_types::{
+    Collation, SqlResult, StoredValue, Type, Value, Volatility, encode_storage,
+};
 
 use super::Writer;
 use crate::environment::CompileContext;
@@ -16,6 +18,16 @@ fn needs_collation(data_type: Type) -> bool {
             data_type,
             Bool | Float4 | Float8 | Bytea | Uuid | Date | Time | Timestamp | Timestamptz | Enum(_)
         ))
+}
+
+/// The collation that SQLite derives from an operand that has no `COLLATE` around it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Inferred {
+    Nothing,
+    /// That of a table's column.
+    Declared(Collation),
+    /// One from inside the operand, or from a subquery, may apply.
+    Unknown,
 }
 
 impl Writer<'_> {
@@ -44,7 +56,11 @@ impl Writer<'_> {
                 self.write_wrapped("(", operand, if *value { " IS 1)" } else { " IS 0)" })
             }
             ExprKind::InList { operand, list } => {
-                self.write_between("(", |writer| writer.write_key(operand), " IN (")?;
+                self.write_between(
+                    "(",
+                    |writer| writer.write_left_operand(operand, list),
+                    " IN (",
+                )?;
                 self.write_list("", list, Self::write_expr)?;
                 self.push("))")
             }
@@ -91,9 +107,56 @@ impl Writer<'_> {
     }
 
     fn write_comparison(&mut self, left: &Expr, symbol: &str, right: &Expr) -> SqlResult<()> {
-        self.write_between("(", |writer| writer.write_key(left), " ")?;
+        self.write_between(
+            "(",
+            |writer| writer.write_left_operand(left, std::slice::from_ref(right)),
+            " ",
+        )?;
         self.push(symbol)?;
         self.write_wrapped(" ", right, ")")
+    }
+
+    /// Writes an operand that is compared with each of `others`. SQLite uses no index for an `OR`
+    /// that contains `COLLATE`, so that is left out where SQLite is known to infer the same.
+    pub(super) fn write_left_operand(&mut self, left: &Expr, others: &[Expr]) -> SqlResult<()> {
+        let inferred = match (self.infer_collation(left), others) {
+            (Inferred::Nothing, [right]) => self.infer_collation(right),
+            _ if others.iter().any(|other| self.infer_collation(other) == Inferred::Unknown) => {
+                Inferred::Unknown
+            }
+            (Inferred::Nothing, _)
+                if others.iter().any(|other| self.infer_collation(other) != Inferred::Nothing) =>
+            {
+                Inferred::Unknown
+            }
+            (inferred, _) => inferred,
+        };
+        match (inferred, left.data_type.get_collation()) {
+            (Inferred::Nothing, Collation::Binary) => self.write_expr(left),
+            (Inferred::Declared(declared), required) if declared == required => {
+                self.write_expr(left)
+            }
+            _ => self.write_key(left),
+        }
+    }
+
+    fn infer_collation(&self, operand: &Expr) -> Inferred {
+        let operand = operand.skip_relabeling();
+        let is_plain = |node: &Expr| match node.kind {
+            ExprKind::Column(column) => matches!(column.field, Field::Table { .. }),
+            ExprKind::Constant(_)
+            | ExprKind::Parameter(_)
+            | ExprKind::Call { .. }
+            | ExprKind::Cast { .. } => true,
+            _ => false,
+        };
+        match operand.as_column() {
+            _ if operand.contains(&|node| !is_plain(node)) => Inferred::Unknown,
+            Some(column) if !(self.is_input)(column) => {
+                Inferred::Declared(operand.data_type.get_collation())
+            }
+            _ => Inferred::Nothing,
+        }
     }
 
     /// SQLite uses no index for a column of a row that has `COLLATE`, so the right side has it.

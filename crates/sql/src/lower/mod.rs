@@ -1,8 +1,8 @@
 //! Lowering of typed trees to SQLite text.
 //!
 //! The text holds only generated names (`t12`, `c3`, `s4`, `column1`), so no identifier of the
-//! client reaches SQLite. Every operator is parenthesized, every comparison of text names its
-//! collation, and everything whose semantics differ in SQLite is a call of a [`Callee`].
+//! client reaches SQLite. Every operator is parenthesized, every comparison of text has the
+//! collation of its type, and everything whose semantics differ in SQLite is a call of a [`Callee`].
 //!
 //! [`Callee`]: crate::routine::Callee
 
@@ -16,6 +16,7 @@ use std::fmt::{self, Write};
 use celldb_sql_types::{SqlResult, Type, sql_error};
 use rustc_hash::FxHashMap;
 
+use self::query::Role;
 use crate::catalog::Catalog;
 use crate::sqlite::StatementText;
 use crate::tree::{ColumnRef, CommonTable, Expr, Query};
@@ -51,7 +52,7 @@ impl Lowering<'_> {
     ) -> SqlResult<SqliteQuery> {
         let mut writer = Writer::new(self.catalog, is_input);
         writer.write_common_tables(self.common_tables.iter().chain(&query.common_tables))?;
-        writer.write_body(query, false)?;
+        writer.write_body(query, Role::Result)?;
         let Writer { text, bindings, .. } = writer;
         Ok(SqliteQuery {
             text: StatementText::new(text),

@@ -9,10 +9,24 @@ use crate::tree::{
     SourceId,
 };
 
+/// What happens to the rows of a query.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Result,
+    /// They may be joined, for which SQLite can index only integers that have an affinity.
+    Joined,
+    /// A set operation compares them, so the outputs need collations.
+    Compared,
+}
+
 impl Writer<'_> {
     pub(super) fn write_query(&mut self, query: &Query) -> SqlResult<()> {
+        self.write_query_as(query, Role::Result)
+    }
+
+    fn write_query_as(&mut self, query: &Query, role: Role) -> SqlResult<()> {
         self.write_common_tables(&query.common_tables)?;
-        self.write_body(query, false)
+        self.write_body(query, role)
     }
 
     /// SQLite recognizes recursion without the keyword.
@@ -27,14 +41,13 @@ impl Writer<'_> {
                 None => "",
             };
             write!(writer, "w{} AS {hint}", id.0)?;
-            writer.write_between("(", |writer| writer.write_query(query), ") ")
+            writer.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ") ")
         })
     }
 
-    /// With `is_compared`, a set operation compares the rows, so the outputs need collations.
-    pub(super) fn write_body(&mut self, query: &Query, is_compared: bool) -> SqlResult<()> {
+    pub(super) fn write_body(&mut self, query: &Query, role: Role) -> SqlResult<()> {
         match &query.body {
-            QueryBody::Select(select) => self.write_select(select, is_compared),
+            QueryBody::Select(select) => self.write_select(select, role),
             QueryBody::Values(rows) => self.write_list("VALUES ", rows, |writer, row| {
                 writer.write_list("(", row, Self::write_expr)?;
                 writer.push(")")
@@ -48,7 +61,7 @@ impl Writer<'_> {
                 };
                 for (index, operand) in operands.iter().enumerate() {
                     self.push(if index == 0 { "" } else { keyword })?;
-                    self.write_set_operand(operand, !is_all)?;
+                    self.write_set_operand(operand, if *is_all { role } else { Role::Compared })?;
                 }
                 Ok(())
             }
@@ -56,11 +69,11 @@ impl Writer<'_> {
     }
 
     /// SQLite has no parentheses around operands, so all but a plain `SELECT` become subqueries.
-    fn write_set_operand(&mut self, operand: &Query, is_compared: bool) -> SqlResult<()> {
+    fn write_set_operand(&mut self, operand: &Query, role: Role) -> SqlResult<()> {
         let is_plain =
             matches!(&operand.body, QueryBody::Select(select) if !select.has_trailing_clause());
         if is_plain && operand.common_tables.is_empty() {
-            return self.write_body(operand, is_compared);
+            return self.write_body(operand, role);
         }
         self.write_list("SELECT ", (1..).zip(&operand.columns), |writer, (number, column)| {
             write!(writer, "column{number}")?;
@@ -71,9 +84,9 @@ impl Writer<'_> {
         self.write_between(" FROM (", |writer| writer.write_query(operand), ")")
     }
 
-    fn write_select(&mut self, select: &Select, is_compared: bool) -> SqlResult<()> {
+    fn write_select(&mut self, select: &Select, role: Role) -> SqlResult<()> {
         self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
-        self.write_outputs(select, is_compared || select.is_distinct)?;
+        self.write_outputs(select, role)?;
         for (index, item) in select.from.iter().enumerate() {
             self.push(match item {
                 _ if index == 0 => " FROM ",
@@ -95,7 +108,7 @@ impl Writer<'_> {
         self.write_limits(select)
     }
 
-    fn write_outputs(&mut self, select: &Select, needs_collations: bool) -> SqlResult<()> {
+    fn write_outputs(&mut self, select: &Select, role: Role) -> SqlResult<()> {
         // Without GROUP BY, SQLite aggregates only if an output has an aggregate.
         let lacks_aggregate =
             select.grouping.as_ref().is_some_and(|grouping| grouping.keys.is_empty())
@@ -106,10 +119,12 @@ impl Writer<'_> {
         self.write_list("", (1..).zip(&select.outputs), |writer, (number, output)| {
             if number == 1 && lacks_aggregate {
                 writer.write_wrapped("(CASE WHEN count(*) >= 0 THEN ", output, " END)")?;
+            } else if role == Role::Joined && lacks_integer_affinity(output) {
+                writer.write_wrapped("CAST(", output, " AS INT)")?;
             } else {
                 writer.write_expr(output)?;
             }
-            if needs_collations {
+            if role == Role::Compared || select.is_distinct {
                 writer.write_collation(output.data_type)?;
             }
             write!(writer, " AS column{number}")
@@ -169,9 +184,11 @@ impl Writer<'_> {
                     matches!(&query.body, QueryBody::Select(select) if select.is_barrier);
                 // Flattening would evaluate a volatile output once for each reference to it.
                 if !is_barrier && query.is_volatile() {
-                    return self.write_materialized(*id, |writer| writer.write_query(query));
+                    return self.write_materialized(*id, |writer| {
+                        writer.write_query_as(query, Role::Joined)
+                    });
                 }
-                self.write_between("(", |writer| writer.write_query(query), ")")?;
+                self.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ")")?;
                 write!(self, " AS s{}", id.0)
             }
             FromItem::Function { id, call } => {
@@ -180,10 +197,16 @@ impl Writer<'_> {
                 write!(self, " AS s{}", id.0)
             }
             FromItem::Computed { id, callee } => self.write_materialized(*id, |writer| {
-                let numbers = 1..=callee.result_types.len();
-                writer.write_list("SELECT ", numbers, |writer, number| {
-                    write!(writer, "column{number}")
-                })?;
+                writer.write_list(
+                    "SELECT ",
+                    (1..).zip(&callee.result_types),
+                    |writer, (number, data_type)| {
+                        if data_type.is_integer() {
+                            write!(writer, "CAST(column{number} AS INT) AS ")?;
+                        }
+                        write!(writer, "column{number}")
+                    },
+                )?;
                 write!(writer, " FROM call_rows('{callee}', '')")
             }),
             FromItem::Join(join) if encloses_join => {
@@ -214,6 +237,10 @@ impl Writer<'_> {
         self.write_from_item(&join.right, true)?;
         self.write_list(" ON ", &join.condition, Self::write_condition)
     }
+}
+
+fn lacks_integer_affinity(output: &Expr) -> bool {
+    output.data_type.is_integer() && output.skip_relabeling().as_column().is_none()
 }
 
 fn has_right_join(item: &FromItem) -> bool {

@@ -45,6 +45,9 @@ pub static SLICE: Builtin = define_strict("slice", Immutable, get_slice);
 pub static ROW: Builtin = define_scalar("row", Immutable, create_row);
 /// Arguments: the name and the value of each field.
 pub static RECORD: Builtin = define_scalar("record", Immutable, create_record);
+pub static TYPE_OF: Builtin = define_scalar("pg_typeof", Stable, |callee, _, _| {
+    Ok(Value::Int(callee.argument_types[0].get_oid().into()))
+});
 /// Argument: the bits of a `float8`.
 pub static FLOAT_FROM_BITS: Builtin =
     define_strict("float_from_bits", Immutable, |callee, arguments, _| {
@@ -97,6 +100,7 @@ pub(super) static ALL: &[&Builtin] = &[
     &ROW,
     &RECORD,
     &FIELD,
+    &TYPE_OF,
     &FLOAT_FROM_BITS,
     &LIMIT,
     &OFFSET,

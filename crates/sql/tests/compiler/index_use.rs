@@ -153,6 +153,18 @@ fn matches_partial_and_expression_indexes() {
 fn joins_through_indexes() {
     assert_plans(&[
         (
+            "SELECT * FROM payments WHERE account_id = (SELECT id FROM accounts WHERE token = $1)",
+            "search by_account, search by_token",
+        ),
+        (
+            "SELECT * FROM payments WHERE account_id IN (SELECT id FROM accounts WHERE token = $1)",
+            "search by_account, search by_token",
+        ),
+        (
+            "SELECT * FROM accounts a JOIN payments p ON p.key = a.email WHERE id = 1",
+            "search accounts_pkey, search payments_pkey",
+        ),
+        (
             "SELECT * FROM accounts JOIN payments ON account_id = id WHERE key = $1",
             "search payments_pkey, search accounts_pkey",
         ),
