@@ -135,17 +135,25 @@ impl RepairCoordinator {
         if !has_write_quorum(members, &failed_nodes) {
             return plan_replacement(group, map, &failed_nodes);
         }
-        if placement.target.is_some()
-            || now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS
-        {
+        if placement.target.is_some() {
+            return None;
+        }
+        // A promotion does not interrupt the owner, and the log grows until it is done.
+        if let Some(nodes) = plan_promotion(members, health, &failed_nodes) {
+            return Some(MapChange::SetFullReplicas {
+                group,
+                generation: placement.generation,
+                nodes,
+            });
+        }
+        if now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
             return None;
         }
         let expired_nodes = self.list_failed_nodes(self.replace_delay, now);
         let has_expired_member = members.iter().any(|member| expired_nodes.contains(&member.node));
         let replacement =
             has_expired_member.then(|| plan_replacement(group, map, &failed_nodes)).flatten();
-        let change =
-            replacement.or_else(|| plan_full_replicas(group, placement, health, &failed_nodes))?;
+        let change = replacement.or_else(|| plan_demotion(group, placement, health))?;
         self.voluntary_change_at = now;
         Some(change)
     }
@@ -183,45 +191,39 @@ fn plan_replacement(
 }
 
 /// While a zone has no full replica, the log can be truncated only if four others keep pages.
-/// Promotes every live member once the log is long, and returns to one full replica per zone
-/// when each zone has current pages again.
-fn plan_full_replicas(
+/// Returns the new full replicas, which include every live member, once the log is long.
+fn plan_promotion(
+    members: &[Member],
+    health: &HealthView,
+    failed_nodes: &BTreeSet<NodeId>,
+) -> Option<Vec<NodeId>> {
+    let is_live = |member: &Member| !failed_nodes.contains(&member.node);
+    let has_full_replica = |zone| {
+        members.iter().any(|member| member.zone == zone && member.is_full && is_live(member))
+    };
+    let mut heartbeats = members.iter().filter_map(|member| health.get_heartbeat(member.node));
+    let is_due = members.iter().any(|member| !has_full_replica(member.zone))
+        && members.iter().any(|member| !member.is_full && is_live(member))
+        && heartbeats.any(|heartbeat| heartbeat.is_log_long);
+    let full_replicas = members.iter().filter(|member| member.is_full || is_live(member));
+    is_due.then(|| full_replicas.map(|member| member.node).collect())
+}
+
+/// Returns to one full replica per zone once every zone has current pages again.
+fn plan_demotion(
     group: GroupId,
     placement: &GroupPlacement,
     health: &HealthView,
-    failed_nodes: &BTreeSet<NodeId>,
 ) -> Option<MapChange> {
-    let members = &placement.members;
-    let is_live = |member: &Member| !failed_nodes.contains(&member.node);
+    let full_replicas = placement.members.iter().filter(|member| member.is_full);
     let mut current_replicas = BTreeMap::new();
-    for member in members.iter().filter(|member| member.is_full) {
+    for member in full_replicas.clone() {
         if health.get_report(member.node, group).is_some_and(|report| report.has_current_pages) {
             current_replicas.entry(member.zone).or_insert(member.node);
         }
     }
-    let is_log_long = members
-        .iter()
-        .filter_map(|member| health.get_heartbeat(member.node))
-        .any(|heartbeat| heartbeat.is_log_long);
-    let is_zone_missing = members.iter().any(|member| {
-        !members.iter().any(|peer| peer.zone == member.zone && peer.is_full && is_live(peer))
-    });
-    let nodes: Vec<_> = if members.iter().all(|member| current_replicas.contains_key(&member.zone))
-    {
-        current_replicas.into_values().collect()
-    } else if is_zone_missing && is_log_long {
-        members
-            .iter()
-            .filter(|member| member.is_full || is_live(member))
-            .map(|member| member.node)
-            .collect()
-    } else {
-        return None;
-    };
-    let is_change = members.iter().any(|member| member.is_full != nodes.contains(&member.node));
-    is_change.then_some(MapChange::SetFullReplicas {
-        group,
-        generation: placement.generation,
-        nodes,
-    })
+    let is_due = placement.members.iter().all(|member| current_replicas.contains_key(&member.zone))
+        && full_replicas.count() > current_replicas.len();
+    let nodes = current_replicas.into_values().collect();
+    is_due.then_some(MapChange::SetFullReplicas { group, generation: placement.generation, nodes })
 }
