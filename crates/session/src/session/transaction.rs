@@ -148,6 +148,13 @@ impl TransactionBlock {
 
     /// Implements `SET TRANSACTION`, and the modes of a `BEGIN` inside a block.
     pub fn set_modes(&mut self, modes: TransactionModes) -> SqlResult<()> {
+        let has_query = self.has_statements && self.has_snapshot;
+        if has_query && modes.isolation_level != self.get_modes().isolation_level {
+            return Err(sql_error!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+            ));
+        }
         let options = self.create_options(modes);
         match &mut self.transaction {
             Some(transaction) if self.has_statements || !self.has_snapshot => {

@@ -48,7 +48,7 @@ fn modes_come_from_defaults_and_follow_a_chain() {
                 (show, "<transaction_isolation>; (read committed); SHOW; open"),
                 ("DELETE FROM items", "ERROR 25006; failed"),
                 ("ROLLBACK; BEGIN; DELETE FROM items", "ROLLBACK; BEGIN; DELETE 0; open"),
-                ("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "ERROR 25001; failed"),
+                ("SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED", "ERROR 25001; failed"),
             ])
             .await;
     });
