@@ -87,9 +87,30 @@ impl ObjectKind {
 pub struct CreateTable {
     pub name: QualifiedName,
     pub if_not_exists: bool,
-    pub columns: Vec<ColumnDefinition>,
+    pub elements: Vec<TableElement>,
     /// Column constraints and table constraints, in source order.
     pub constraints: Vec<ConstraintDefinition>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TableElement {
+    Column(ColumnDefinition),
+    /// `LIKE source`, which stands for the columns of another table.
+    Like {
+        source: QualifiedName,
+        properties: Vec<LikeProperty>,
+    },
+}
+
+/// What `LIKE ... INCLUDING` copies besides names, types and `NOT NULL`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LikeProperty {
+    Comments,
+    Constraints,
+    Defaults,
+    Generated,
+    Identity,
+    Indexes,
 }
 
 #[derive(Clone, Debug, PartialEq)]

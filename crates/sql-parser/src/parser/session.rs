@@ -53,7 +53,11 @@ impl Parser<'_> {
         if !matches!(self.peek_symbol(1), "." | "=" | "to")
             && let Some(name) = self.accept_choice(KEYWORD_ASSIGNMENTS)
         {
-            self.refuse(&["interval"], "a time zone that is given as an interval")?;
+            if self.accept("interval") {
+                let offset = crate::quote_literal(&self.parse_string()?);
+                self.accept_sequence(&["hour", "to", "minute"]);
+                return Ok((name.to_owned(), vec![format!("interval {offset}")]));
+            }
             let is_default = self.accept_any(&["default", "local"]);
             let values = if is_default { Vec::new() } else { vec![self.parse_option_value()?] };
             return Ok((name.to_owned(), values));

@@ -5,8 +5,8 @@ use celldb_sql_types::{SqlResult, sql_error};
 use super::Parser;
 use crate::ast::{
     ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
-    CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, QualifiedName,
-    ReferentialAction,
+    CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, LikeProperty,
+    QualifiedName, ReferentialAction, TableElement,
 };
 
 const REFERENTIAL_ACTIONS: &[(&[&str], ReferentialAction)] = &[
@@ -27,21 +27,47 @@ impl Parser<'_> {
         if !self.is_at("(") || has_only_names {
             return self.parse_create_table_as(name, if_not_exists).map(Definition::CreateTableAs);
         }
-        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        let (mut elements, mut constraints) = (Vec::new(), Vec::new());
         self.expect("(")?;
         self.parse_list_until(")", |parser| {
-            parser.refuse(&["like"], "CREATE TABLE ... LIKE")?;
-            if parser.is_at_table_constraint() {
+            if parser.accept("like") {
+                elements.push(parser.parse_like_clause()?);
+            } else if parser.is_at_table_constraint() {
                 constraints.push(parser.parse_table_constraint()?);
             } else {
-                columns.push(parser.parse_column_definition(&mut constraints)?);
+                elements
+                    .push(TableElement::Column(parser.parse_column_definition(&mut constraints)?));
             }
             Ok(())
         })?;
         self.refuse_keywords("CREATE TABLE ...", &["inherits", "partition", "using"])?;
         self.accept_sequence(&["without", "oids"]);
         self.parse_storage_options()?;
-        Ok(Definition::CreateTable(CreateTable { name, if_not_exists, columns, constraints }))
+        Ok(Definition::CreateTable(CreateTable { name, if_not_exists, elements, constraints }))
+    }
+
+    fn parse_like_clause(&mut self) -> SqlResult<TableElement> {
+        use LikeProperty::*;
+        let (source, mut properties) = (self.parse_name()?, Vec::new());
+        while let Some(is_included) =
+            self.accept_choice(&[(&["including"], true), (&["excluding"], false)])
+        {
+            let named_properties: &[LikeProperty] = self.expect_choice(&[
+                (&["all"], &[Comments, Constraints, Defaults, Generated, Identity, Indexes][..]),
+                (&["comments"], &[Comments]),
+                (&["constraints"], &[Constraints]),
+                (&["defaults"], &[Defaults]),
+                (&["generated"], &[Generated]),
+                (&["identity"], &[Identity]),
+                (&["indexes"], &[Indexes]),
+                (&["compression"], &[]),
+                (&["statistics"], &[]),
+                (&["storage"], &[]),
+            ])?;
+            properties.retain(|property| !named_properties.contains(property));
+            properties.extend(named_properties.iter().filter(|_| is_included));
+        }
+        Ok(TableElement::Like { source, properties })
     }
 
     fn parse_create_table_as(

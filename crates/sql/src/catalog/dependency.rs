@@ -125,13 +125,8 @@ impl GraphBuilder<'_> {
     fn add_indexes(&mut self, table: &Table) {
         for index in &table.indexes {
             let item = Item::Index(table.id, index.id);
-            let mut column_ids = index.included_column_ids.clone();
-            column_ids.extend(index.keys.iter().filter_map(|key| key.get_column_id()));
-            for expression in index.get_expressions() {
-                column_ids.extend(table.get_used_column_ids(expression));
-                self.add_expression(item, expression);
-            }
-            self.add_member(item, table, &column_ids);
+            self.add_member(item, table, &table.get_index_column_ids(index));
+            index.get_expressions().for_each(|expression| self.add_expression(item, expression));
         }
     }
 

@@ -19,6 +19,7 @@ use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult,
 pub(crate) use dependency::{Dependency, Item};
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 pub use storage::CatalogCache;
+use storage::Entry;
 pub use stored_text::{Reference, StoredExpr, StoredQuery};
 pub use table::{Check, Column, ColumnDefault, ForeignKey, Index, IndexKey, IndexKeyValue};
 pub use table::{Constraint, KeyConstraint, Table};
@@ -33,7 +34,7 @@ pub const USER_SCHEMA: &str = "public";
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
-    objects: BTreeMap<Oid, Rc<Object>>,
+    objects: BTreeMap<Oid, Rc<Entry>>,
     /// The object that is, or has an index, called by each name.
     relation_owners: HashMap<String, Oid>,
     next_id: Oid,
@@ -56,11 +57,11 @@ impl Catalog {
 
     /// Returns all objects in creation order, as do the other `get_` iterators.
     pub fn get_objects(&self) -> impl Iterator<Item = &Object> {
-        self.objects.values().map(Rc::as_ref)
+        self.objects.values().map(|entry| &entry.object)
     }
 
     pub fn get_object(&self, id: Oid) -> Option<&Object> {
-        self.objects.get(&id).map(Rc::as_ref)
+        self.objects.get(&id).map(|entry| &entry.object)
     }
 
     pub fn get_tables(&self) -> impl Iterator<Item = &Table> {
@@ -203,12 +204,16 @@ impl Catalog {
 
     /// Adds `object`, or replaces the object with the same id.
     pub(crate) fn put_object(&mut self, object: Object) {
-        let id = object.get_id();
+        self.put_entry(Rc::new(object.into()));
+    }
+
+    fn put_entry(&mut self, entry: Rc<Entry>) {
+        let id = entry.object.get_id();
         self.remove_object(id);
-        for relation in object.get_relations() {
+        for relation in entry.object.get_relations() {
             self.relation_owners.insert(relation.get_name().to_owned(), id);
         }
-        self.objects.insert(id, Rc::new(object));
+        self.objects.insert(id, entry);
     }
 
     /// Applies `change` to a copy of the table `id`, which then replaces the table.
@@ -225,8 +230,8 @@ impl Catalog {
     }
 
     pub(crate) fn remove_object(&mut self, id: Oid) {
-        if let Some(object) = self.objects.remove(&id) {
-            for relation in object.get_relations() {
+        if let Some(entry) = self.objects.remove(&id) {
+            for relation in entry.object.get_relations() {
                 self.relation_owners.remove(relation.get_name());
             }
         }

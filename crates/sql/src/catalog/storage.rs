@@ -18,7 +18,7 @@ use super::{Catalog, Object, Oid};
 const FORMAT_VERSION: u8 = 1;
 const HEADER_ID: Oid = 0;
 
-/// Bounds the memory of a catalog, and the time of a DDL statement, which hashes all of it.
+/// Bounds the memory of a catalog, and the time of a DDL statement, which reloads it.
 const MAX_CATALOG_BYTES: usize = 16 << 20;
 
 /// Follows the byte [`FORMAT_VERSION`] in row 0.
@@ -28,33 +28,81 @@ struct Header {
     next_id: Oid,
 }
 
-/// The catalogs that are in use on a node. It holds no catalog that nothing else refers to.
+/// An object of a catalog. Catalogs that differ in other objects share it.
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub object: Object,
+    /// The hash and the size of the object's row. `None` if the running statement has changed it.
+    fingerprint: Option<(u128, usize)>,
+}
+
+impl From<Object> for Entry {
+    fn from(object: Object) -> Self {
+        Self { object, fingerprint: None }
+    }
+}
+
+/// Values by the hash of their content. It holds no value that nothing else refers to.
+struct WeakCache<T>(RefCell<HashMap<u128, Weak<T>>>);
+
+impl<T> Default for WeakCache<T> {
+    fn default() -> Self {
+        Self(RefCell::default())
+    }
+}
+
+impl<T> WeakCache<T> {
+    fn find(&self, hash: u128) -> Option<Rc<T>> {
+        self.0.borrow().get(&hash)?.upgrade()
+    }
+
+    /// `create` may suspend the caller, and another may add the value meanwhile.
+    fn find_or_create(
+        &self,
+        hash: u128,
+        create: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<Rc<T>> {
+        if let Some(value) = self.find(hash) {
+            return Ok(value);
+        }
+        let created_value = create()?;
+        let value = self.find(hash).unwrap_or_else(|| Rc::new(created_value));
+        let mut values = self.0.borrow_mut();
+        if values.len() == values.capacity() {
+            values.retain(|_, value| value.strong_count() > 0);
+        }
+        values.insert(hash, Rc::downgrade(&value));
+        Ok(value)
+    }
+}
+
+/// The catalogs and the objects that are in use on a node.
 #[derive(Default)]
 pub struct CatalogCache {
-    catalogs: RefCell<HashMap<u128, Weak<Catalog>>>,
+    catalogs: WeakCache<Catalog>,
+    entries: WeakCache<Entry>,
 }
 
 impl CatalogCache {
-    /// Returns the catalog in the current snapshot of `connection`. Reads only the header if a
-    /// database with an equal schema has been loaded.
+    /// Returns the catalog in the current snapshot of `connection`. It reads only the header if an
+    /// equal catalog is in use, and decodes only the objects that no catalog in use has.
     pub fn load(&self, connection: &Connection) -> SqlResult<Rc<Catalog>> {
-        let header = read_header(connection)?;
-        let hash = header.as_ref().map_or(0, |header| header.hash);
-        if let Some(catalog) = self.catalogs.borrow().get(&hash).and_then(Weak::upgrade) {
-            return Ok(catalog);
-        }
-        // Reading may suspend the caller, so the map is not borrowed meanwhile.
-        let catalog = Rc::new(match header {
-            Some(header) => read_catalog(connection, header)?,
-            None => Catalog::default(),
-        });
-        let mut catalogs = self.catalogs.borrow_mut();
-        if catalogs.len() == catalogs.capacity() {
-            catalogs.retain(|_, catalog| catalog.strong_count() > 0);
-        }
-        let shared_catalog = catalogs.get(&hash).and_then(Weak::upgrade).unwrap_or(catalog);
-        catalogs.insert(hash, Rc::downgrade(&shared_catalog));
-        Ok(shared_catalog)
+        let Some(Header { hash, next_id }) = read_header(connection)? else {
+            return self.catalogs.find_or_create(0, || Ok(Catalog::default()));
+        };
+        self.catalogs.find_or_create(hash, || {
+            let mut catalog = Catalog { hash, next_id, ..Catalog::default() };
+            for (id, bytes) in read_object_rows(connection).map_err(convert_error)? {
+                let hash = compute_hash(&bytes);
+                catalog.put_entry(self.entries.find_or_create(hash, || {
+                    Ok(Entry {
+                        object: decode(&bytes, id)?,
+                        fingerprint: Some((hash, bytes.len())),
+                    })
+                })?);
+            }
+            Ok(catalog)
+        })
     }
 }
 
@@ -76,14 +124,6 @@ fn read_header(connection: &Connection) -> SqlResult<Option<Header>> {
     }
 }
 
-fn read_catalog(connection: &Connection, Header { hash, next_id }: Header) -> SqlResult<Catalog> {
-    let mut catalog = Catalog { hash, next_id, ..Catalog::default() };
-    for (id, bytes) in read_object_rows(connection).map_err(convert_error)? {
-        catalog.put_object(decode::<Object>(&bytes, id)?);
-    }
-    Ok(catalog)
-}
-
 fn read_object_rows(connection: &Connection) -> rusqlite::Result<Vec<(Oid, Vec<u8>)>> {
     let mut statement = connection.prepare("SELECT id, definition FROM catalog WHERE id > ?1")?;
     statement.query_map([HEADER_ID], |row| row.try_into())?.collect()
@@ -92,22 +132,23 @@ fn read_object_rows(connection: &Connection) -> rusqlite::Result<Vec<(Oid, Vec<u
 impl Catalog {
     /// Writes the difference between `self` and `previous`, the catalog that is stored.
     pub(crate) fn save(&self, previous: &Catalog, connection: &Connection) -> SqlResult<()> {
-        let is_unchanged = |(id, object)| {
-            previous.objects.get(id).is_some_and(|stored| Rc::ptr_eq(stored, object))
-        };
-        if self.objects.len() == previous.objects.len() && self.objects.iter().all(is_unchanged) {
-            return Ok(());
+        let (mut changed_rows, mut total_size) = (Vec::new(), 0);
+        let mut content = self.next_id.to_le_bytes().to_vec();
+        for (&id, entry) in &self.objects {
+            let (hash, size) = match entry.fingerprint {
+                Some(fingerprint) => fingerprint,
+                None => {
+                    let bytes = encode(&entry.object)?;
+                    let fingerprint = (compute_hash(&bytes), bytes.len());
+                    changed_rows.push((id, bytes));
+                    fingerprint
+                }
+            };
+            content.extend(hash.to_le_bytes());
+            total_size += size;
         }
-        let mut changed_rows = Vec::new();
-        let mut hasher = Sha256::new_with_prefix(self.next_id.to_le_bytes());
-        let mut total_size = 0;
-        for (id, object) in &self.objects {
-            let bytes = encode(object.as_ref())?;
-            total_size += bytes.len();
-            hasher.update(&bytes);
-            if !is_unchanged((id, object)) {
-                changed_rows.push((*id, bytes));
-            }
+        if changed_rows.is_empty() && self.objects.len() == previous.objects.len() {
+            return Ok(());
         }
         if total_size > MAX_CATALOG_BYTES {
             return Err(sql_error!(
@@ -115,9 +156,7 @@ impl Catalog {
                 "the schema has {total_size} bytes, and the limit is {MAX_CATALOG_BYTES}"
             ));
         }
-        let hash =
-            hasher.finalize()[..16].iter().fold(0, |hash, &byte| hash << 8 | u128::from(byte));
-        let header = Header { hash, next_id: self.next_id };
+        let header = Header { hash: compute_hash(&content), next_id: self.next_id };
         changed_rows.push((HEADER_ID, encode(&(FORMAT_VERSION, header))?));
         let removed_ids = previous.objects.keys().filter(|id| !self.objects.contains_key(id));
         write_rows(connection, removed_ids.copied(), changed_rows).map_err(convert_error)
@@ -143,6 +182,11 @@ fn write_rows(
 
 fn convert_error(error: rusqlite::Error) -> SqlError {
     sql_error!(IO_ERROR, "could not access the catalog: {error}")
+}
+
+/// Returns the first half of the SHA-256 of `bytes`.
+fn compute_hash(bytes: &[u8]) -> u128 {
+    Sha256::digest(bytes)[..16].iter().fold(0, |hash, &byte| hash << 8 | u128::from(byte))
 }
 
 fn encode(value: &impl Serialize) -> SqlResult<Vec<u8>> {

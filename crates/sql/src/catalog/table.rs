@@ -75,6 +75,14 @@ impl Table {
         expression.references.iter().filter_map(find_column).collect()
     }
 
+    /// Returns the columns that `index` uses in any way.
+    pub fn get_index_column_ids(&self, index: &Index) -> Vec<ColumnId> {
+        let operand_ids =
+            index.get_expressions().flat_map(|stored| self.get_used_column_ids(stored));
+        let key_ids = index.keys.iter().filter_map(IndexKey::get_column_id);
+        key_ids.chain(index.included_column_ids.iter().copied()).chain(operand_ids).collect()
+    }
+
     /// Returns the key constraints, the checks and the foreign keys.
     pub fn get_constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
         let keys = self.indexes.iter();

@@ -32,6 +32,13 @@ impl SchemaEditor<'_> {
         let keeps_values = using.is_none() && accepts_all_values(old_column, &column);
         let mut table = old_table.clone();
         *table.get_column_mut(column_id)? = column;
+        // PostgreSQL creates these indexes anew, which changes the violation that it reports.
+        table.indexes.sort_by_key(|index| {
+            old_table
+                .get_index_column_ids(index)
+                .contains(&column_id)
+                .then_some(index.constraint.is_none())
+        });
         if keeps_values {
             self.catalog.put_object(Object::Table(table));
             return Ok(());

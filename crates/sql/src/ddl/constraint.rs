@@ -72,6 +72,7 @@ impl SchemaEditor<'_> {
         if let Some(column) = find_duplicate(columns) {
             return Err(sql_error!(DUPLICATE_COLUMN, "column \"{column}\" appears twice in a key"));
         }
+        let column_ids = resolve_column_ids(self.get_table(table_id)?, columns)?;
         let id = self.catalog.allocate_id()?;
         let constraint = self.create_key_constraint(table_id, is_primary)?;
         let table = self.get_table(table_id)?;
@@ -81,7 +82,7 @@ impl SchemaEditor<'_> {
             is_nulls_first: false,
             operator_class: None,
         };
-        let keys = resolve_column_ids(table, columns)?.into_iter().map(create_key).collect();
+        let keys = column_ids.into_iter().map(create_key).collect();
         let column_names: Vec<_> =
             columns.iter().chain(included_columns).map(String::as_str).collect();
         name.map(|name| self.check_relation_name(name)).transpose()?;

@@ -1,7 +1,7 @@
 //! Checks the expressions of a table definition, and converts them to their stored form.
 
 use celldb_sql_parser::ast::{Expr, ExprKind, Literal};
-use celldb_sql_types::{SqlError, SqlResult, Type, Volatility, sql_error};
+use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, Volatility, sql_error};
 
 use super::SchemaEditor;
 use crate::catalog::{Column, ColumnDefault, StoredExpr, Table};
@@ -28,7 +28,7 @@ impl SchemaEditor<'_> {
         self.store_expression(expr, table, Type::Bool)
     }
 
-    /// Returns `None` for `DEFAULT NULL`.
+    /// Returns `None` for `DEFAULT NULL`, which PostgreSQL stores only with a type modifier.
     pub(super) fn store_default(
         &self,
         expr: &Expr,
@@ -41,7 +41,7 @@ impl SchemaEditor<'_> {
         if has_column {
             return Err(SqlError::unsupported("a column reference in a DEFAULT expression"));
         }
-        if expr.kind == ExprKind::Literal(Literal::Null) {
+        if expr.kind == ExprKind::Literal(Literal::Null) && column.type_modifier == NO_TYPMOD {
             return Ok(None);
         }
         Ok(Some(ColumnDefault::Expression(self.store_column_value(expr, table, column)?)))

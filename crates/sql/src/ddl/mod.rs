@@ -13,6 +13,7 @@ mod enum_type;
 mod expression;
 mod foreign_key;
 mod index;
+mod like;
 mod naming;
 mod physical;
 mod rename;

@@ -2,7 +2,7 @@
 
 use celldb_sql_parser::ast::{
     ConstraintDefinition, ConstraintKind, CreateTable, CreateTableAs, Insert, QualifiedName, Query,
-    Statement,
+    Statement, TableElement,
 };
 use celldb_sql_types::{SqlResult, sql_error};
 
@@ -14,13 +14,22 @@ use crate::schema_support::{QueryDescription, describe_query};
 
 impl SchemaEditor<'_> {
     pub(super) fn create_table(&mut self, definition: &CreateTable) -> SqlResult<()> {
-        let CreateTable { name, if_not_exists, columns, constraints } = definition;
+        let CreateTable { name, if_not_exists, elements, constraints } = definition;
         if !self.should_create_relation(name, *if_not_exists)? {
             return Ok(());
         }
+        let mut columns = Vec::new();
+        for element in elements {
+            match element {
+                TableElement::Column(column) => columns.push(column.clone()),
+                TableElement::Like { source, properties } => {
+                    columns.extend(self.copy_columns(source, properties)?)
+                }
+            }
+        }
         check_distinct_columns(columns.iter().map(|column| &column.name))?;
         let mut table = self.create_empty_table(&name.name)?;
-        for column in columns {
+        for column in &columns {
             let (data_type, type_modifier) = self.resolve_column_type(&column.type_name)?;
             append_column(&mut table, &column.name, data_type, type_modifier)?;
         }
@@ -38,6 +47,11 @@ impl SchemaEditor<'_> {
             columns.for_each(|(column, is_not_null)| column.is_not_null = is_not_null);
             Ok(())
         })?;
+        for element in elements {
+            if let TableElement::Like { source, properties } = element {
+                self.copy_table_members(table_id, source, properties)?;
+            }
+        }
         constraints.iter().try_for_each(|constraint| self.add_constraint(table_id, constraint))
     }
 

@@ -9,10 +9,10 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, sql_error};
 use super::database::UTF8_ENCODING;
 use super::definition::IntoValue;
 use super::object_name::{format_type, parse_object_name};
-use super::relations::{Class, PG_CLASS_OID, get_descriptions};
+use super::relations::{Class, Description, get_descriptions};
 use super::{OWNER_OID, Schema};
 use crate::Host;
-use crate::catalog::{Catalog, Object, Oid, Relation, USER_SCHEMA};
+use crate::catalog::{Catalog, Object, Oid, Relation, Table, USER_SCHEMA};
 use crate::deparse::{Style, format_constraint, format_expression, format_index, format_index_key};
 
 type Implementation = fn(&Catalog, &dyn Host, &[Value]) -> SqlResult<Value>;
@@ -223,11 +223,11 @@ fn get_object_description(
         (Some(Value::Text(name)), Some(class)) => class.name == name,
         _ => true,
     };
-    let description = get_descriptions(catalog).into_iter().find(|description| {
-        (description.object_oid, description.column_number) == (get_oid(arguments), 0)
-            && is_in_class(description.class_oid)
-    });
-    Ok(description.map(|description| description.text).into_value())
+    let description = find_description(catalog, get_oid(arguments), 0);
+    Ok(description
+        .filter(|found| is_in_class(found.class_oid))
+        .map(|found| found.text)
+        .into_value())
 }
 
 fn get_column_description(
@@ -235,11 +235,23 @@ fn get_column_description(
     _: &dyn Host,
     arguments: &[Value],
 ) -> SqlResult<Value> {
-    let description = get_descriptions(catalog).into_iter().find(|description| {
-        (description.object_oid, description.class_oid) == (get_oid(arguments), PG_CLASS_OID)
-            && get_integer(arguments, 1) == Some(description.column_number.into())
-    });
-    Ok(description.map(|description| description.text).into_value())
+    let column_number = get_integer(arguments, 1).unwrap_or_default();
+    Ok(find_description(catalog, get_oid(arguments), column_number)
+        .map(|found| found.text)
+        .into_value())
+}
+
+fn find_description(catalog: &Catalog, oid: Oid, column_number: i64) -> Option<Description<'_>> {
+    let is_member = |table: &&Table| {
+        table.indexes.iter().any(|index| index.id == oid)
+            || table.get_constraints().any(|found| found.get_id() == oid)
+    };
+    let object = catalog
+        .get_object(oid)
+        .or_else(|| catalog.get_object(catalog.get_tables().find(is_member)?.id))?;
+    let mut descriptions = get_descriptions(object).into_iter();
+    descriptions
+        .find(|found| found.object_oid == oid && i64::from(found.column_number) == column_number)
 }
 
 fn is_relation_visible(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {

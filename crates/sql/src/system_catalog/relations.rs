@@ -5,7 +5,7 @@ use celldb_sql_types::SqlResult;
 use super::definition::define_relation;
 use super::{OWNER_OID, Schema, SystemRelation, get_system_relations};
 use crate::Host;
-use crate::catalog::{Catalog, Constraint, Oid, Relation, Sequence, Table, USER_SCHEMA};
+use crate::catalog::{Catalog, Constraint, Object, Oid, Relation, Sequence, Table, USER_SCHEMA};
 use crate::deparse::{Style, format_index};
 
 pub(super) const PG_CLASS_OID: Oid = 1259;
@@ -106,9 +106,10 @@ pub(super) struct Description<'a> {
     pub text: &'a str,
 }
 
-pub(super) fn get_descriptions(catalog: &Catalog) -> Vec<Description<'_>> {
+/// Returns the comments on `object` and on its columns, indexes and constraints.
+pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
     let mut comments = Vec::new();
-    for relation in catalog.get_relations() {
+    for relation in object.get_relations() {
         let oid = relation.get_id();
         let comment = match relation {
             Relation::Table(table) => {
@@ -136,7 +137,7 @@ pub(super) fn get_descriptions(catalog: &Catalog) -> Vec<Description<'_>> {
         };
         comments.push((oid, PG_CLASS_OID, 0, comment));
     }
-    comments.extend(catalog.get_enums().map(|found| (found.id, PG_TYPE_OID, 0, &found.comment)));
+    comments.extend(object.as_enum().map(|found| (found.id, PG_TYPE_OID, 0, &found.comment)));
     let describe = |(object_oid, class_oid, column_number, comment)| {
         Some(Description { object_oid, class_oid, column_number, text: Option::as_deref(comment)? })
     };
@@ -184,7 +185,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         reloptions: [Text],
         relpartbound: Text,
     }),
-    define_relation!(System "pg_description" 2609 |catalog, _| for description in get_descriptions(catalog) => {
+    define_relation!(System "pg_description" 2609 |catalog, _|
+    for description in catalog.get_objects().flat_map(get_descriptions) => {
         objoid: Oid = description.object_oid,
         classoid: Oid = description.class_oid,
         objsubid: Int4 = description.column_number,
