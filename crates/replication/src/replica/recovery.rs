@@ -99,7 +99,7 @@ impl Replica {
         let reply = RecoverReply {
             request,
             status: self.get_state(),
-            promised: self.metadata.promised,
+            promised: self.get_min_epoch(),
             incarnations: self.metadata.incarnations.clone(),
             disk_clocks: context.disk_clocks.clone(),
             log: self.summarize_log(),
@@ -119,7 +119,11 @@ impl Replica {
             last_lsn: self.get_last_lsn(),
         });
         let Mode::Recovering(recovery) = &mut self.mode else { return };
+        // A peer that has not closed the earlier generations may still let them commit a record that
+        // its reply lacks, and that this replica had acknowledged to a repair.
+        let is_log_final = reply.promised.generation >= self.generation;
         if reply.request != self.last_request
+            || (recovery.incarnation.is_some() && !is_log_final)
             || !are_records_valid(self.group, reply.log.commit_lsn.next(), &reply.log.tail)
         {
             return;
