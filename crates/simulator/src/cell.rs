@@ -7,6 +7,7 @@ use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
 use celldb_protocol::map_service::{LogNodeStatus, MapChange};
 use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
 use celldb_replication::{LogServerError, Message, Tick};
+use celldb_storage::SimulatedDisk;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -196,6 +197,10 @@ impl Cell {
             Process::Log(process) => Some(process.server.build_status()),
             _ => None,
         }
+    }
+
+    pub fn get_log_disk(&self, node: NodeId) -> &SimulatedDisk {
+        &self.nodes[node.0 as usize].machine.disks[0]
     }
 
     pub fn submit_request(&mut self, node: NodeId, database: DatabaseId, access: Access) -> Ticket {

@@ -56,6 +56,10 @@ impl LogChecker {
         Ok(())
     }
 
+    pub fn get_committed_checksum(&self, lsn: Lsn) -> Option<u64> {
+        self.committed_records.get(&lsn).copied()
+    }
+
     /// Returns false if another record is committed at `lsn`.
     pub fn commit_record(&mut self, lsn: Lsn, checksum: u64) -> bool {
         *self.committed_records.entry(lsn).or_insert(checksum) == checksum
@@ -98,7 +102,7 @@ impl Checker {
                 if let Some(record) =
                     records.iter().find(|it| !log.commit_record(it.lsn, it.checksum))
                 {
-                    return Err(Violation::WrongBackfill {
+                    return Err(Violation::WrongRecord {
                         node: sender,
                         group: *group,
                         lsn: record.lsn,

@@ -2,14 +2,18 @@
 
 use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber};
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Violation {
     #[error("epoch {epoch} of group {group} sent two different records with LSN {lsn}")]
     ReusedLsn { group: GroupId, epoch: Epoch, lsn: Lsn },
     #[error("epoch {epoch} of group {group} committed a second record with LSN {lsn}")]
     ConflictingCommit { group: GroupId, epoch: Epoch, lsn: Lsn },
-    #[error("node {node} supplied a record {lsn} of group {group} that is not the committed one")]
-    WrongBackfill { node: NodeId, group: GroupId, lsn: Lsn },
+    #[error("node {node} takes another record {lsn} of group {group} for the committed one")]
+    WrongRecord { node: NodeId, group: GroupId, lsn: Lsn },
+    #[error(
+        "epoch {epoch} of group {group} confirmed a round sent after a later epoch had committed"
+    )]
+    StaleRound { group: GroupId, epoch: Epoch },
     #[error("database {database} returned a state that lacks a write seen before the request")]
     StaleResult { database: DatabaseId },
     #[error("database {database} returned two states of which neither follows the other")]

@@ -1,0 +1,94 @@
+//! The real [`Replica`] on a disk whose writes are durable at once.
+
+use std::collections::BTreeMap;
+
+use celldb_protocol::log::DiskClocks;
+use celldb_protocol::map::GroupPlacement;
+use celldb_protocol::{BootId, GroupId, Lsn, NodeId, Record};
+use celldb_replication::{Outbox, Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
+use celldb_storage::LogPosition;
+
+use super::GROUP;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct MemoryLog {
+    metadata: ReplicaMetadata,
+    commit_lsn: Lsn,
+    records: BTreeMap<Lsn, Record>,
+}
+
+impl MemoryLog {
+    pub fn list_committed_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.range(..=self.commit_lsn).map(|(_, record)| record)
+    }
+}
+
+impl ReplicaLog for MemoryLog {
+    fn put_metadata(&mut self, _: GroupId, metadata: &ReplicaMetadata) {
+        self.metadata = metadata.clone();
+    }
+
+    fn append_records(&mut self, _: GroupId, records: &[Record], commit_lsn: Lsn) {
+        self.records.extend(records.iter().map(|record| (record.lsn, record.clone())));
+        self.commit_lsn = self.commit_lsn.max(commit_lsn);
+    }
+
+    fn remove_suffix(&mut self, _: GroupId, after: Lsn) {
+        self.records.split_off(&after.next());
+    }
+
+    fn get_write_position(&self) -> LogPosition {
+        LogPosition(0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Node {
+    id: NodeId,
+    boot: BootId,
+    pub replica: Replica,
+    pub log: MemoryLog,
+    /// The generation of the placement that the node knows.
+    pub generation: u32,
+}
+
+impl Node {
+    pub fn new(id: NodeId) -> Node {
+        let (boot, log) = (BootId(0), MemoryLog::default());
+        Node { id, boot, replica: Replica::create(id, boot, GROUP), log, generation: 0 }
+    }
+
+    /// Starts a new process on `log`. It reads `placement` by quorum.
+    pub fn restart(&mut self, log: MemoryLog, placement: &GroupPlacement) -> Outbox {
+        self.boot.0 += 1;
+        let tail = log.records.range(log.commit_lsn.next()..).map(|(_, it)| it.clone()).collect();
+        self.replica =
+            Replica::open(self.id, self.boot, GROUP, log.metadata.clone(), log.commit_lsn, tail);
+        self.log = log;
+        self.update_placement(placement)
+    }
+
+    pub fn update_placement(&mut self, placement: &GroupPlacement) -> Outbox {
+        self.generation = placement.generation;
+        self.drive_replica(|replica, context| replica.update_placement(placement, context))
+    }
+
+    /// There are no disk clocks, so every rollback goes undetected.
+    pub fn drive_replica(
+        &mut self,
+        action: impl FnOnce(&mut Replica, &mut ReplicaContext),
+    ) -> Outbox {
+        let mut outbox = Outbox::default();
+        let mut context = ReplicaContext {
+            log: &mut self.log,
+            outbox: &mut outbox,
+            disk_clocks: &DiskClocks::default(),
+            is_disk_full: false,
+            checkpoint_lsn: Lsn::ZERO,
+            has_current_pages: false,
+        };
+        action(&mut self.replica, &mut context);
+        self.replica.release_replies(LogPosition(0), &mut outbox);
+        outbox
+    }
+}

@@ -1,0 +1,29 @@
+//! The model check, with bounds that take seconds. `docs/simulation.md` lists the larger runs.
+
+use celldb_simulator::model::{Bounds, GroupModel};
+
+fn check_model(member_count: u32, bounds: Bounds) {
+    if let Err(description) = (GroupModel { member_count, bounds }).check(2) {
+        panic!("{description}");
+    }
+}
+
+#[test]
+fn checks_takeover_and_stale_read_on_six_replicas() {
+    check_model(6, Bounds { takeovers: 1, reads: 1, ..Bounds::default() });
+}
+
+#[test]
+fn checks_competing_takeovers() {
+    check_model(4, Bounds { takeovers: 2, ..Bounds::default() });
+}
+
+#[test]
+fn checks_takeover_with_repair() {
+    check_model(4, Bounds { takeovers: 1, repair_attempts: 1, ..Bounds::default() });
+}
+
+#[test]
+fn checks_takeover_with_disk_loss() {
+    check_model(4, Bounds { takeovers: 1, disk_losses: 1, ..Bounds::default() });
+}

@@ -1,0 +1,7 @@
+//! Named fault scenarios. Besides their own assertions, all run under the simulator's safety checks.
+
+mod harness;
+mod incidents;
+mod known_mistakes;
+mod outages;
+mod safety_rules;

@@ -1,0 +1,42 @@
+//! The simulator on fixed seeds. Replay one with `cargo run -p celldb-simulator --example simulate SEED`.
+
+use celldb_simulator::{Statistics, run_seed};
+
+fn check_seeds(seeds: std::ops::Range<u64>) {
+    let mut totals = Statistics::new();
+    for seed in seeds {
+        let statistics =
+            run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        statistics.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+    }
+    let expected_events = [
+        "backfill replies",
+        "damaged logs",
+        "fetches",
+        "generations",
+        "page copies",
+        "page removals",
+        "stops after a disk error",
+        "takeovers",
+    ];
+    for name in expected_events {
+        assert!(totals.get(name).is_some_and(|count| *count > 0), "the seeds caused no {name}");
+    }
+}
+
+#[test]
+fn passes_seeds_0_to_99() {
+    check_seeds(0..100);
+}
+
+#[test]
+fn passes_seeds_100_to_199() {
+    check_seeds(100..200);
+}
+
+#[test]
+fn repeats_run_from_its_seed() {
+    for seed in 0..5 {
+        assert_eq!(run_seed(seed), run_seed(seed));
+    }
+}
