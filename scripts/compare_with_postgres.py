@@ -31,7 +31,7 @@ Bench = Callable[..., Report]
 
 SYSTEMS = ["postgres", "celldb"]
 # Each system is measured with whichever pool size suits it best.
-SALE_POOL_SIZES = [8, 32]
+SALE_POOL_SIZES = [16, 64]
 HOT_TENANT_POOL_SIZES = [4, 16, 64, 256]
 MIN_RATE = 250.0
 BISECTION_COUNT = 3

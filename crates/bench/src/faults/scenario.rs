@@ -68,14 +68,18 @@ pub async fn run_fault(
     })
 }
 
-/// Returns, for each group, how far its epoch counter has advanced between the two statuses.
+/// Returns, for each group, the number of takeovers or new generations between the two statuses.
 pub fn count_new_epochs<'a>(
     before: &'a RegionStatus,
     after: &'a RegionStatus,
 ) -> impl Iterator<Item = u64> {
     let [before, after] =
         [before, after].map(|status| status.cells.iter().flat_map(|cell| &cell.groups));
-    before
-        .zip(after)
-        .map(|(before, after)| after.epoch_counter.saturating_sub(before.epoch_counter))
+    // A repair starts new generations, whose counters are unrelated to the earlier ones.
+    before.zip(after).map(|(before, after)| {
+        match after.generation.saturating_sub(before.generation) {
+            0 => after.epoch_counter.saturating_sub(before.epoch_counter),
+            generation_count => generation_count.into(),
+        }
+    })
 }

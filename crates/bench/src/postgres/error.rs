@@ -16,6 +16,8 @@ pub enum QueryError {
     Io(#[from] io::Error),
     #[error("the server did not respond within the timeout")]
     Timeout,
+    #[error("the request timeout passed while the request waited for a connection")]
+    Expired,
     /// TLS or authentication cannot be negotiated.
     #[error("{0}")]
     Setup(String),
@@ -62,7 +64,7 @@ impl QueryError {
                     || matches!(sqlstate.as_str(), "55P03" | "25P03")
             }
             Self::Io(_) | Self::Timeout => true,
-            Self::Setup(_) | Self::WrongAnswer(_) => false,
+            Self::Expired | Self::Setup(_) | Self::WrongAnswer(_) => false,
         }
     }
 
@@ -71,7 +73,7 @@ impl QueryError {
         match self {
             Self::Server { sqlstate, .. } => sqlstate,
             Self::Io(_) => "disconnect",
-            Self::Timeout => "timeout",
+            Self::Timeout | Self::Expired => "timeout",
             Self::Setup(_) => "setup",
             Self::WrongAnswer(_) => "wrong answer",
         }

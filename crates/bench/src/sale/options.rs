@@ -35,7 +35,7 @@ pub struct SaleOptions {
     #[arg(long)]
     pub hot_tenant: bool,
     /// Connections of the busiest database; the database of rank r has this many divided by
-    /// sqrt(r), and at least one [default: derived from the rate]
+    /// r^0.7, and at least one [default: derived from the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub pool_size: Option<u16>,
     /// Seconds until other databases become the busiest

@@ -122,7 +122,9 @@ impl Tenant {
     async fn serve_queue(self: Rc<Self>, mut client: Client, recorder: Rc<Recorder>) {
         // A failure here is repeated, and counted, by the first request.
         let _ = client.connect().await;
-        while self.pool_size.get() <= self.target_pool_size.get() {
+        // A pool shrinks only once its backlog is gone.
+        while self.pool_size.get() <= self.target_pool_size.get() || !self.queue.borrow().is_empty()
+        {
             let Some(request) = self.queue.borrow_mut().pop_front() else {
                 self.queue_changed.notified().await;
                 continue;
@@ -138,8 +140,6 @@ impl Tenant {
             recorder.finish_request(&self, request, result);
         }
         self.pool_size.update(|size| size - 1);
-        // This client may have consumed the notification for a request that it leaves queued.
-        self.queue_changed.notify_one();
     }
 
     async fn run_request(
@@ -150,7 +150,7 @@ impl Tenant {
     ) -> Result<(), QueryError> {
         let deadline = recorder.get_start() + request.offset + self.request_timeout;
         if Instant::now() >= deadline {
-            return Err(QueryError::Timeout);
+            return Err(QueryError::Expired);
         }
         let Request { operation, selector, .. } = request;
         let model = &self.model;
