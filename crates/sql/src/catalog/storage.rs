@@ -5,7 +5,7 @@
 //! the header and the objects that it changed.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
@@ -17,6 +17,7 @@ use super::{Catalog, Object, Oid};
 
 const FORMAT_VERSION: u8 = 1;
 const HEADER_ID: Oid = 0;
+const RECENT_CATALOG_COUNT: usize = 8;
 
 /// Bounds the memory of a catalog, and the time of a DDL statement, which reloads it.
 const MAX_CATALOG_BYTES: usize = 16 << 20;
@@ -81,6 +82,8 @@ impl<T> WeakCache<T> {
 pub struct CatalogCache {
     catalogs: WeakCache<Catalog>,
     entries: WeakCache<Entry>,
+    /// Keeps a catalog and its objects alive between the statements of a migration.
+    recent_catalogs: RefCell<VecDeque<Rc<Catalog>>>,
 }
 
 impl CatalogCache {
@@ -90,7 +93,10 @@ impl CatalogCache {
         let Some(Header { hash, next_id }) = read_header(connection)? else {
             return self.catalogs.find_or_create(0, || Ok(Catalog::default()));
         };
-        self.catalogs.find_or_create(hash, || {
+        if let Some(catalog) = self.catalogs.find(hash) {
+            return Ok(catalog);
+        }
+        let catalog = self.catalogs.find_or_create(hash, || {
             let mut catalog = Catalog { hash, next_id, ..Catalog::default() };
             for (id, bytes) in read_object_rows(connection).map_err(convert_error)? {
                 let hash = compute_hash(&bytes);
@@ -102,7 +108,11 @@ impl CatalogCache {
                 })?);
             }
             Ok(catalog)
-        })
+        })?;
+        let mut recent_catalogs = self.recent_catalogs.borrow_mut();
+        recent_catalogs.push_front(Rc::clone(&catalog));
+        recent_catalogs.truncate(RECENT_CATALOG_COUNT);
+        Ok(catalog)
     }
 }
 
