@@ -126,11 +126,11 @@ fn read_header(connection: &Connection) -> SqlResult<Option<Header>> {
         connection.query_row(query, [HEADER_ID], |row| row.get(0)).map_err(convert_error)?;
     match bytes.as_slice() {
         [FORMAT_VERSION, header @ ..] => decode(header, HEADER_ID).map(Some),
-        other => Err(sql_error!(
+        [version, ..] => Err(sql_error!(
             DATA_CORRUPTED,
-            "the catalog has format version {:?}, expected {FORMAT_VERSION}",
-            other.first()
+            "the catalog has format version {version}, expected {FORMAT_VERSION}"
         )),
+        [] => Err(sql_error!(DATA_CORRUPTED, "the catalog's header is empty")),
     }
 }
 

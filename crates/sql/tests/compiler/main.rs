@@ -6,3 +6,4 @@ mod index_use;
 mod limits;
 mod locks;
 mod plan_cache;
+mod schema;
