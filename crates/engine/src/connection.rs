@@ -13,9 +13,12 @@ use crate::vfs::{VfsHandle, View};
 
 /// Reads use the node's page cache directly (`mmap_size`), so SQLite's own cache holds only the
 /// pages being written. Its size is also that of the sort buffer.
+///
+/// There is no journal. SQLite's `ROLLBACK` then only drops its cache, and the [`Overlay`] undoes
+/// what has reached the file. A failed statement leaves partial writes until that is done.
 const CONNECTION_SETTINGS: &str = "
     PRAGMA page_size = 4096;
-    PRAGMA journal_mode = MEMORY;
+    PRAGMA journal_mode = OFF;
     PRAGMA synchronous = OFF;
     PRAGMA foreign_keys = OFF;
     PRAGMA temp_store = FILE;
@@ -65,12 +68,11 @@ impl Connection {
         )
     }
 
-    pub fn run_command(&self, command: &str) -> SqlResult<()> {
+    fn run_command(&self, command: &str) -> SqlResult<()> {
         self.use_sqlite(|sqlite| sqlite.prepare_cached(command)?.raw_execute().map(drop))
     }
 
-    /// Returns whether a SQLite transaction is open. An interrupt or an I/O error rolls it back.
-    pub fn is_writing(&self) -> bool {
+    fn is_writing(&self) -> bool {
         !self.sql.get_sqlite().is_autocommit()
     }
 
@@ -79,10 +81,21 @@ impl Connection {
         if self.is_writing() { Ok(()) } else { self.run_command("BEGIN") }
     }
 
-    /// Ends the SQLite transaction, and returns its pages together with the snapshot below them.
+    /// Moves the pages that SQLite has changed to the overlay.
+    fn flush_writes(&self) -> SqlResult<()> {
+        if self.is_writing() { self.run_command("COMMIT") } else { Ok(()) }
+    }
+
+    /// Drops the changes that have not reached the overlay.
+    fn drop_writes(&self) -> SqlResult<()> {
+        let result = if self.is_writing() { self.run_command("ROLLBACK") } else { Ok(()) };
+        result.or_else(|error| if self.is_writing() { Err(error) } else { Ok(()) })
+    }
+
+    /// Returns all writes, together with the snapshot below them, and releases both.
     pub fn finish_writing(&self) -> SqlResult<(Overlay, Rc<Snapshot>)> {
+        self.flush_writes()?;
         let view = self.get_view();
-        self.run_command("COMMIT")?;
         let result = (view.take_overlay(), view.get_snapshot()?);
         view.detach();
         Ok(result)
@@ -90,11 +103,21 @@ impl Connection {
 
     /// Discards all writes and releases the snapshot. It never blocks.
     pub fn roll_back(&self) -> SqlResult<()> {
-        let view = self.get_view();
-        view.detach();
-        let result = if self.is_writing() { self.run_command("ROLLBACK") } else { Ok(()) };
-        view.take_overlay();
-        result.or_else(|error| if self.is_writing() { Err(error) } else { Ok(()) })
+        self.get_view().detach();
+        self.drop_writes()
+    }
+
+    pub fn create_savepoint(&self) -> SqlResult<()> {
+        self.flush_writes().map(|()| self.get_view().overlay.borrow_mut().create_savepoint())
+    }
+
+    pub fn release_savepoints(&self, savepoint_count: usize) {
+        self.get_view().overlay.borrow_mut().release_savepoints(savepoint_count);
+    }
+
+    pub fn roll_back_to_savepoint(&self, index: usize) -> SqlResult<()> {
+        self.drop_writes()
+            .map(|()| self.get_view().overlay.borrow_mut().roll_back_to_savepoint(index))
     }
 
     pub fn compute_fingerprint(&self) -> SqlResult<SchemaFingerprint> {

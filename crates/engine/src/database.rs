@@ -101,7 +101,7 @@ impl Database {
             false => connection
                 .use_sqlite(|sqlite| receipts::find_receipt(sqlite, session, sequence, sent_after)),
         };
-        self.0.engine.pool.release_connection(connection);
+        self.0.release_connection(connection);
         status
     }
 }
@@ -128,6 +128,14 @@ impl DatabaseState {
             interrupt.wait(pool.wait_for_connection(get_schema()))?;
         }
         pool.acquire_connection(self.store.open_snapshot(), get_schema(), interrupt)
+    }
+
+    /// Rolls back and pools `connection`. It never blocks.
+    pub fn release_connection(&self, connection: Box<Connection>) {
+        self.engine.pool.release_connection(connection);
+        if self.store.get_oldest_snapshot_lsn().is_none() {
+            self.recent_commits.borrow_mut().forget_commits(self.store.get_head().lsn);
+        }
     }
 
     /// Appends the writes of `connection`, and leaves it without a snapshot. Returns `None` if that

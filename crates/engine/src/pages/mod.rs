@@ -13,6 +13,7 @@ mod buffer;
 mod cache;
 mod commit;
 mod header;
+mod overlay;
 mod snapshot;
 mod store;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use buffer::copy_page;
 pub(crate) use cache::PageCache;
 pub(crate) use header::{HEADER_PAGE_COUNT, MAX_HEADER_SIZE};
+pub(crate) use overlay::Overlay;
 pub(crate) use snapshot::Snapshot;
 pub(crate) use store::PageStore;
 
@@ -37,12 +39,5 @@ pub(crate) struct Version {
     /// The last commit that changed a SQLite page, or zero if it belongs to an earlier epoch.
     pub lsn: Lsn,
     /// The size of the database, header pages included.
-    pub page_count: u32,
-}
-
-/// The private changes of a transaction.
-#[derive(Default)]
-pub(crate) struct Overlay {
-    pub pages: PageMap,
     pub page_count: u32,
 }

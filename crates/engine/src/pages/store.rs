@@ -103,7 +103,12 @@ impl PageStore {
 
     /// Returns the LSN of the oldest open snapshot.
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
-        self.snapshots.borrow().iter().find_map(Weak::upgrade).map(|oldest| oldest.version.lsn)
+        let mut snapshots = self.snapshots.borrow_mut();
+        let oldest = snapshots.iter().find_map(Weak::upgrade);
+        if oldest.is_none() {
+            snapshots.clear();
+        }
+        oldest.map(|oldest| oldest.version.lsn)
     }
 
     pub(super) fn get_cached_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {

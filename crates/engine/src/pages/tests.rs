@@ -47,8 +47,10 @@ impl Fixture {
 
     /// Fills the pages with `byte` without reading them, as SQLite does with a free page.
     fn write_pages(&self, page_numbers: impl IntoIterator<Item = PageNumber>, byte: u8) {
-        let pages = page_numbers.into_iter().map(|number| (number, Rc::new([byte; PAGE_SIZE])));
-        let overlay = Overlay { pages: pages.collect(), page_count: PAGES.end };
+        let mut overlay = Overlay::new(PAGES.end);
+        for page_number in page_numbers {
+            overlay.write_page(page_number, Rc::new([byte; PAGE_SIZE]));
+        }
         let snapshot = self.store.open_snapshot();
         let replaced = snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
         drop(snapshot);

@@ -3,18 +3,17 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use celldb_sql::{CommandTag, Plan, RowSink};
+use celldb_sql::{CommandTag, ConstraintTiming, Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value};
 
 use super::inputs::Inputs;
 use super::row_changes::RowChange;
 
 /// A savepoint is identified by the number of savepoints that enclose it.
-#[derive(Clone, Copy, Debug)]
 pub(super) enum SavepointCommand {
-    Create { depth: usize },
+    Create,
     Release { depth: usize },
-    RollBack { depth: usize },
+    RollBack { depth: usize, timing: ConstraintTiming },
 }
 
 /// Everything that the client has learned from a statement.

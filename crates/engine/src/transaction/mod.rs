@@ -193,7 +193,7 @@ impl Drop for Transaction {
     fn drop(&mut self) {
         if let Some(workspace) = self.workspace.take() {
             let database = &self.context.session.database;
-            database.engine.pool.release_connection(workspace.connection);
+            database.release_connection(workspace.connection);
             database.tenant.charge_running_time();
         }
     }

@@ -6,7 +6,7 @@ use celldb_sql::Plan;
 use celldb_sql::catalog::Catalog;
 use celldb_sql_types::{SqlResult, sql_error};
 
-use super::history::{RecordedStatement, Step};
+use super::history::{RecordedStatement, SavepointCommand, Step};
 use super::host::RunMode;
 use super::workspace::Workspace;
 use super::{Isolation, Transaction, TransactionContext, create_serialization_error, is_transient};
@@ -63,9 +63,7 @@ impl Transaction {
                 SERIALIZATION_FAILURE,
                 "the transaction cannot be moved to a new snapshot"
             )
-            .with_detail(
-                "It is too large to replay, or an interrupted statement has discarded its writes.",
-            ));
+            .with_detail("It is too large to replay."));
         }
         let mut attempt_count = 0;
         while !self.replay_history()? {
@@ -90,7 +88,9 @@ impl Transaction {
         if self.replayed_bytes > ESCALATION_REPLAY_BYTES {
             context.locks.request_exclusive_access();
         }
-        if context.options.isolation == Isolation::Serializable {
+        // Replayed statements rebuild the state of deferred constraints, and row changes do not.
+        let is_serializable = context.options.isolation == Isolation::Serializable;
+        if is_serializable {
             workspace.connection.sql.reset_transaction_state();
         }
         for step in &mut history.steps {
@@ -101,7 +101,12 @@ impl Transaction {
                     }
                 }
                 Step::RowChanges(changes) => workspace.apply_changes(context, changes)?,
-                Step::Savepoint(command) => workspace.apply_savepoint_command(*command)?,
+                Step::Savepoint(command) => {
+                    workspace.apply_savepoint_command(command)?;
+                    if is_serializable && let SavepointCommand::RollBack { timing, .. } = command {
+                        workspace.connection.sql.restore_constraint_timing(timing);
+                    }
+                }
             }
         }
         Ok(true)

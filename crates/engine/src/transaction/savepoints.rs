@@ -1,5 +1,6 @@
-//! Savepoints. Each is a SQLite savepoint, a position in the history and a number of locks.
+//! Savepoints. Each is a state of the overlay, a position in the history and a number of locks.
 
+use celldb_sql::ConstraintTiming;
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Transaction;
@@ -13,8 +14,9 @@ pub struct Savepoint {
     depth: usize,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct SavepointMark {
+    timing: ConstraintTiming,
     step_count: usize,
     lock_count: usize,
 }
@@ -30,9 +32,18 @@ impl Transaction {
             ));
         }
         self.limit_history()?;
-        self.run_savepoint_command(SavepointCommand::Create { depth });
+        self.run_savepoint_command(SavepointCommand::Create)?;
         let lock_count = self.context.locks.get_lock_count();
-        self.savepoints.push(SavepointMark { step_count: self.history.steps.len(), lock_count });
+        let timing = self
+            .workspace
+            .as_ref()
+            .map(|workspace| workspace.connection.sql.get_constraint_timing())
+            .unwrap_or_default();
+        self.savepoints.push(SavepointMark {
+            timing,
+            step_count: self.history.steps.len(),
+            lock_count,
+        });
         Ok(Savepoint { depth })
     }
 
@@ -41,18 +52,22 @@ impl Transaction {
         self.check_not_failed()?;
         self.find_mark(savepoint)?;
         self.savepoints.truncate(savepoint.depth);
-        self.run_savepoint_command(SavepointCommand::Release { depth: savepoint.depth });
-        Ok(())
+        self.run_savepoint_command(SavepointCommand::Release { depth: savepoint.depth })
     }
 
     /// Undoes the writes since `savepoint` and releases their row locks. `savepoint` stays valid.
     pub fn rollback_to_savepoint(&mut self, savepoint: Savepoint) -> SqlResult<()> {
         let mark = self.find_mark(savepoint)?;
+        self.is_failed = true;
         self.savepoints.truncate(savepoint.depth + 1);
         self.history.mark_rolled_back(mark.step_count);
         self.context.locks.release_later_locks(mark.lock_count);
-        self.run_savepoint_command(SavepointCommand::RollBack { depth: savepoint.depth });
+        self.run_savepoint_command(SavepointCommand::RollBack {
+            depth: savepoint.depth,
+            timing: mark.timing.clone(),
+        })?;
         if let Some(workspace) = &mut self.workspace {
+            workspace.connection.sql.restore_constraint_timing(&mark.timing);
             // A replay may have taken some of the released locks for an earlier statement.
             workspace.is_valid &= !self.has_replayed || self.history.is_discarded();
             if workspace.is_valid && workspace.connection.schema.is_none() {
@@ -69,15 +84,16 @@ impl Transaction {
     }
 
     fn find_mark(&self, savepoint: Savepoint) -> SqlResult<SavepointMark> {
-        let mark = self.savepoints.get(savepoint.depth).copied();
+        let mark = self.savepoints.get(savepoint.depth).cloned();
         mark.ok_or_else(|| sql_error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint does not exist"))
     }
 
-    /// If the command cannot be applied now, the next rebase applies it.
-    fn run_savepoint_command(&mut self, command: SavepointCommand) {
-        self.history.add_step(Step::Savepoint(command));
+    /// If there is no valid overlay, the next rebase applies the command.
+    fn run_savepoint_command(&mut self, command: SavepointCommand) -> SqlResult<()> {
         if let Some(workspace) = self.workspace.as_mut().filter(|workspace| workspace.is_valid) {
-            workspace.is_valid = workspace.apply_savepoint_command(command).is_ok();
+            workspace.apply_savepoint_command(&command).inspect_err(|_| self.is_failed = true)?;
         }
+        self.history.add_step(Step::Savepoint(command));
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use celldb_protocol::Lsn;
-use celldb_sql::{ConstraintTiming, Host, Plan, RowSink};
+use celldb_sql::{Host, Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value};
 
 use super::TransactionContext;
@@ -31,8 +31,8 @@ pub(super) struct Workspace {
     /// Whether the overlay has exactly the effects of the transaction's history.
     pub is_valid: bool,
     pub inserted_rows: InsertedRows,
-    /// The length of `inserted_rows` and the constraint timing at each open savepoint.
-    savepoints: Vec<(usize, ConstraintTiming)>,
+    /// The length of `inserted_rows` at each open savepoint.
+    savepoints: Vec<usize>,
 }
 
 impl Workspace {
@@ -110,7 +110,7 @@ impl Workspace {
                 connection.vfs.start_recording();
             }
         }
-        let was_writing = connection.is_writing();
+
         let change_count = connection.sql.get_sqlite().total_changes();
         let mut sink = HashingSink::new(output);
         let (result, is_stale) = self.use_host(transaction, mode, inputs, |host| {
@@ -118,7 +118,7 @@ impl Workspace {
         });
         self.has_changes |=
             plan.is_ddl() || connection.sql.get_sqlite().total_changes() != change_count;
-        self.is_valid &= connection.is_writing() == was_writing;
+
         let outcome = Outcome { result, row_hash: sink.get_row_hash() };
         Ok(Run { outcome, writes: connection.vfs.stop_recording(), is_stale })
     }
@@ -148,26 +148,22 @@ impl Workspace {
         result
     }
 
-    pub fn apply_savepoint_command(&mut self, command: SavepointCommand) -> SqlResult<()> {
-        self.connection.begin_writing()?;
-        let sql = match command {
-            SavepointCommand::Create { depth } => {
-                let timing = self.connection.sql.get_constraint_timing();
-                self.savepoints.push((self.inserted_rows.len(), timing));
-                format!("SAVEPOINT s{depth}")
+    pub fn apply_savepoint_command(&mut self, command: &SavepointCommand) -> SqlResult<()> {
+        match *command {
+            SavepointCommand::Create => {
+                self.connection.create_savepoint()?;
+                self.savepoints.push(self.inserted_rows.len());
             }
             SavepointCommand::Release { depth } => {
+                self.connection.release_savepoints(depth);
                 self.savepoints.truncate(depth);
-                format!("RELEASE s{depth}")
             }
-            SavepointCommand::RollBack { depth } => {
+            SavepointCommand::RollBack { depth, .. } => {
+                self.connection.roll_back_to_savepoint(depth)?;
                 self.savepoints.truncate(depth + 1);
-                let (inserted_count, timing) = &self.savepoints[depth];
-                self.inserted_rows.truncate(*inserted_count);
-                self.connection.sql.restore_constraint_timing(timing);
-                format!("ROLLBACK TO s{depth}")
+                self.inserted_rows.truncate(self.savepoints[depth]);
             }
-        };
-        self.connection.run_command(&sql)
+        }
+        Ok(())
     }
 }

@@ -136,10 +136,8 @@ unsafe extern "C" fn write_file(
 unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int {
     // SAFETY: see the module.
     let handle = unsafe { &mut *file.cast::<FileHandle>() };
-    let Some(temporary) = &mut handle.temporary else {
-        handle.view.truncate(size as u64);
-        return ffi::SQLITE_OK;
-    };
+    // Without a journal and without vacuuming, a database never shrinks.
+    let Some(temporary) = &mut handle.temporary else { return ffi::SQLITE_IOERR_TRUNCATE };
     let result = temporary.truncate(size as u64);
     handle.report(result.map(|()| ffi::SQLITE_OK))
 }

@@ -36,6 +36,18 @@ fn write(connection: &Connection, sql: &str) -> SqlResult<()> {
     connection.use_sqlite(|sqlite| sqlite.execute_batch(sql))
 }
 
+/// Changes more pages than SQLite caches, and the schema, inside nested savepoints.
+fn write_and_roll_back(connection: &Connection) {
+    for sql in
+        [&format_insert(200, 3000), "CREATE INDEX by_value ON items (value)", "DELETE FROM items"]
+    {
+        connection.create_savepoint().unwrap();
+        write(connection, sql).unwrap();
+    }
+    connection.release_savepoints(2);
+    connection.roll_back_to_savepoint(0).unwrap();
+}
+
 fn query(connection: &Connection, sql: &str) -> SqlResult<i64> {
     connection.use_sqlite(|sqlite| sqlite.query_row(sql, [], |row| row.get(0)))
 }
@@ -142,13 +154,17 @@ async fn keeps_random_history_through_evictions_and_takeovers() {
         let mut readers = Vec::new();
         for _ in 0..300 {
             let remainder = random.random_range(0..5);
-            let sql = match random.random_range(0..4) {
+            let sql = match random.random_range(0..3) {
                 0 => format_insert(random.random_range(1..200), random.random_range(1..6000)),
                 1 => format!("DELETE FROM items WHERE id % 5 = {remainder}"),
-                2 => format!("UPDATE items SET value = value + 1 WHERE id % 5 = {remainder}"),
-                _ => format!("SAVEPOINT s; {}; ROLLBACK TO s; RELEASE s", format_insert(200, 3000)),
+                _ => format!("UPDATE items SET value = value + 1 WHERE id % 5 = {remainder}"),
             };
-            fixture.write(&sql);
+            let connection = fixture.connect();
+            write(&connection, &sql).unwrap();
+            if random.random_ratio(1, 3) {
+                write_and_roll_back(&connection);
+            }
+            assert!(fixture.commit(connection));
             model.execute_batch(&sql).unwrap();
             readers.push((
                 fixture.connect(),

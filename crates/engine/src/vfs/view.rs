@@ -33,7 +33,7 @@ struct Attachment {
 pub(crate) struct View {
     pub(super) options: Rc<EngineOptions>,
     attachment: RefCell<Option<Attachment>>,
-    overlay: RefCell<Overlay>,
+    pub overlay: RefCell<Overlay>,
     /// The first page and the read-ahead of the last fetch.
     last_fetch: Cell<Option<(PageNumber, u32)>>,
     read_count: Cell<u32>,
@@ -58,15 +58,15 @@ impl View {
 
     /// Shows `snapshot` to SQLite, which must not be in a transaction.
     pub fn attach(&self, snapshot: Rc<Snapshot>, interrupt: Rc<Interrupt>) {
-        let page_count = snapshot.version.page_count;
-        self.overlay.replace(Overlay { page_count, ..Overlay::default() });
+        self.overlay.replace(Overlay::new(snapshot.version.page_count));
         self.attachment.replace(Some(Attachment { snapshot, interrupt }));
         self.last_fetch.set(None);
         self.failure.set(None);
     }
 
-    /// Releases the snapshot. Any read fails from now on, so SQLite cannot block.
+    /// Releases the snapshot and the overlay. Any read fails from now on, so SQLite cannot block.
     pub fn detach(&self) {
+        self.overlay.take();
         self.attachment.take();
     }
 
@@ -86,12 +86,12 @@ impl View {
     pub fn take_overlay(&self) -> Overlay {
         let mut overlay = self.overlay.take();
         let first_page = get_page_number(0);
-        if let Some(after) = overlay.pages.get(&first_page)
+        if let Some(after) = overlay.get_page(first_page)
             && let Ok(Some(before)) =
                 self.use_attachment(|attachment| attachment.snapshot.find_page(first_page))
             && FIRST_PAGE_CONTENT.into_iter().all(|range| before[range.clone()] == after[range])
         {
-            overlay.pages.remove(&first_page);
+            overlay.remove_page(first_page);
         }
         overlay
     }
@@ -109,7 +109,7 @@ impl View {
     }
 
     pub(super) fn get_size(&self) -> u64 {
-        u64::from(self.overlay.borrow().page_count.saturating_sub(HEADER_PAGE_COUNT))
+        u64::from(self.overlay.borrow().get_page_count().saturating_sub(HEADER_PAGE_COUNT))
             * PAGE_SIZE as u64
     }
 
@@ -121,7 +121,7 @@ impl View {
             buffer.fill(0xFF);
             return Ok(true);
         }
-        let written = self.overlay.borrow().pages.get(&get_page_number(offset)).cloned();
+        let written = self.overlay.borrow().get_page(get_page_number(offset)).cloned();
         let page = match written {
             Some(page) => Some(page),
             None => self.map_page(offset)?,
@@ -138,7 +138,7 @@ impl View {
     /// Returns the snapshot's page at `offset`, unless the connection has written or added it.
     pub(super) fn map_page(&self, offset: u64) -> SqlResult<Option<Rc<Page>>> {
         let page_number = get_page_number(offset);
-        if self.overlay.borrow().pages.contains_key(&page_number) {
+        if self.overlay.borrow().get_page(page_number).is_some() {
             return Ok(None);
         }
         self.use_attachment(|Attachment { snapshot, interrupt }| {
@@ -184,10 +184,8 @@ impl View {
             ));
         }
         let mut overlay = self.overlay.borrow_mut();
-        let page_number = get_page_number(offset);
-        overlay.pages.insert(page_number, page);
-        overlay.page_count = overlay.page_count.max(page_number + 1);
-        if overlay.pages.len() * PAGE_SIZE > max_transaction_bytes {
+        overlay.write_page(get_page_number(offset), page);
+        if overlay.get_version_count() * PAGE_SIZE > max_transaction_bytes {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "the transaction changes more than {max_transaction_bytes} bytes of pages"
@@ -195,13 +193,6 @@ impl View {
             .with_hint("Split the work into several transactions."));
         }
         Ok(())
-    }
-
-    pub(super) fn truncate(&self, size: u64) {
-        let mut overlay = self.overlay.borrow_mut();
-        let page_count = get_page_number(size);
-        overlay.page_count = page_count;
-        overlay.pages.retain(|&page_number, _| page_number < page_count);
     }
 
     fn use_attachment<T>(

@@ -1,6 +1,9 @@
 //! DDL and large transactions.
 
-use crate::harness::{BEGIN_READ_COMMITTED, run_test};
+use celldb_engine::testing::MemoryLog;
+use celldb_sql_types::sql_error;
+
+use crate::harness::{BEGIN_READ_COMMITTED, Fixture, run_test};
 
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
 const ADD_COLUMN: &str = "ALTER TABLE accounts ADD COLUMN tier int NOT NULL DEFAULT 5";
@@ -93,5 +96,38 @@ fn exclusive_transaction_cannot_conflict() {
         client.run_all("UPDATE accounts SET balance = 0; COMMIT");
         assert_eq!(credit.finish(), "UPDATE 1");
         assert_eq!(fixture.get_balances(), "10, 0, 0");
+    });
+}
+
+#[test]
+fn migration_survives_cancelled_and_failed_statements_in_savepoints() {
+    run_test(|fixture| {
+        let [client] = fixture.begin(&format!(
+            "BEGIN; {ADD_COLUMN}; SAVEPOINT; CREATE TABLE first (id int); SAVEPOINT"
+        ));
+        let insert = client.start_blocked("INSERT INTO first SELECT n FROM generate_series(1, 50000) AS n WHERE n < 50000 OR pg_sleep(5) IS NULL");
+        client.session.cancel(sql_error!(QUERY_CANCELED, "canceled"));
+        assert_eq!(insert.finish(), "57014");
+        client.session.clear_cancellation();
+        client.run_all("ROLLBACK TO; RELEASE");
+        assert_eq!(client.run("SELECT count(*) FROM first"), "0");
+        assert_eq!(client.run("CREATE UNIQUE INDEX ON accounts (tier)"), "23505");
+        client.run_all("ROLLBACK TO; CREATE TABLE second (name text, id int); INSERT INTO second VALUES ('a', 1); COMMIT");
+        let fixture = fixture.take_over();
+        assert_eq!(fixture.run("SELECT * FROM accounts JOIN second USING (id)"), "1|100|5|a");
+        assert_eq!(fixture.run("SELECT * FROM first"), "42P01");
+    });
+}
+
+#[test]
+fn rolls_back_to_empty_database() {
+    run_test(|fixture| {
+        let fixture = Fixture::open(&fixture.engine, MemoryLog::new());
+        let [client] = fixture.begin(
+            "BEGIN; SAVEPOINT; CREATE TABLE first (id serial); SAVEPOINT; RELEASE; ROLLBACK TO",
+        );
+        client.run_all("CREATE TABLE second (name text); INSERT INTO second VALUES ('a'); COMMIT");
+        let fixture = fixture.take_over();
+        assert_eq!([fixture.run("TABLE second"), fixture.run("TABLE first")], ["a", "42P01"]);
     });
 }

@@ -52,7 +52,7 @@ impl Fixture {
         fixture
     }
 
-    fn open(engine: &Engine, log: Rc<MemoryLog>) -> Self {
+    pub fn open(engine: &Engine, log: Rc<MemoryLog>) -> Self {
         let database = engine.open_database(DatabaseId(1), log.clone());
         Self { engine: engine.clone(), log, database, plans: Rc::new(PlanCache::new(1 << 24)) }
     }

@@ -1,6 +1,5 @@
 //! Seeded concurrent clients, on a cache so small that most statements wait for pages.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_engine::{EngineOptions, block_on, run_coroutine};
@@ -17,30 +16,31 @@ const SCHEMA: &str = "
     CREATE INDEX ON items (count);
     CREATE TABLE history (account_id int, delta int, padding text)";
 
-/// Runs `client_function` concurrently in all clients, and passes their results to `check`.
+/// Runs `client_function` concurrently in all clients, and passes their results to `check`: first
+/// with statements that yield only to wait, then with statements that yield wherever they can.
 fn run_clients<T: 'static>(
-    client_function: impl Fn(&Client, &mut StdRng) -> T + 'static,
-    check: impl FnOnce(Fixture, Vec<T>) + 'static,
+    client_function: impl Fn(&Client, &mut StdRng) -> T + Copy + 'static,
+    check: fn(Fixture, Vec<T>),
 ) {
-    let options = EngineOptions {
-        page_cache_bytes: 8 * PAGE_SIZE,
-        time_slice: Duration::MAX,
-        ..EngineOptions::default()
-    };
-    run_test_with_options(options, move |fixture| {
-        fixture.connect().run_all(SCHEMA);
-        let client_function = Rc::new(client_function);
-        let tasks: Vec<_> = (0..CLIENT_COUNT)
-            .map(|seed| {
-                let (client, client_function) = (fixture.connect(), client_function.clone());
+    for time_slice in [Duration::MAX, Duration::ZERO] {
+        let options = EngineOptions {
+            page_cache_bytes: 8 * PAGE_SIZE,
+            time_slice,
+            ..EngineOptions::default()
+        };
+        run_test_with_options(options, move |fixture| {
+            fixture.connect().run_all(SCHEMA);
+            let start_client = |seed| {
+                let client = fixture.connect();
                 spawn_local(run_coroutine(move || {
                     client_function(&client, &mut StdRng::seed_from_u64(seed))
                 }))
-            })
-            .collect();
-        let results = tasks.into_iter().map(|task| block_on(task).unwrap()).collect();
-        check(fixture.take_over(), results);
-    });
+            };
+            let tasks: Vec<_> = (0..CLIENT_COUNT).map(start_client).collect();
+            let results = tasks.into_iter().map(|task| block_on(task).unwrap()).collect();
+            check(fixture.take_over(), results);
+        });
+    }
 }
 
 fn run_after_delay(client: &Client, random: &mut StdRng, sql: &str) -> String {

@@ -247,3 +247,17 @@ fn counts_session_advisory_locks_once_despite_replay() {
         assert_eq!(client.run(try_lock), "t", "closing a session releases its locks");
     });
 }
+
+#[test]
+fn rollback_to_savepoint_restores_constraint_timing_after_rebase() {
+    run_at_both_levels(|fixture, begin| {
+        fixture
+            .connect()
+            .run_all("CREATE TABLE cards (account_id int REFERENCES accounts DEFERRABLE)");
+        let [client] = fixture.begin(&format!("{begin}; SAVEPOINT; SET CONSTRAINTS ALL DEFERRED"));
+        assert_eq!(fixture.run(CREDIT), "UPDATE 1");
+        assert_eq!(client.run(LOCK_FIRST), "110");
+        client.run_all("INSERT INTO cards VALUES (9); ROLLBACK TO");
+        assert_eq!(client.run("INSERT INTO cards VALUES (9)"), "23503");
+    });
+}
