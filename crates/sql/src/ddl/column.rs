@@ -62,8 +62,10 @@ impl SchemaEditor<'_> {
         let default = match &definition.default {
             None if is_serial => {
                 let owner = SequenceOwner { table_id, column_id, is_identity: false };
-                let sequence = self.create_owned_sequence(owner, &[])?;
-                Some(ColumnDefault::Expression(create_nextval_call(&sequence)?))
+                let sequence_id = self.create_owned_sequence(owner, &[])?;
+                Some(ColumnDefault::Expression(create_nextval_call(
+                    self.get_sequence(sequence_id)?,
+                )?))
             }
             None => None,
             Some(ast::ColumnDefault::Expression(value)) => {
@@ -90,7 +92,7 @@ impl SchemaEditor<'_> {
         identity: &Identity,
     ) -> SqlResult<ColumnDefault> {
         let owner = SequenceOwner { table_id, column_id, is_identity: true };
-        let sequence_id = self.create_owned_sequence(owner, &identity.options)?.id;
+        let sequence_id = self.create_owned_sequence(owner, &identity.options)?;
         Ok(ColumnDefault::Identity { sequence_id, is_always: identity.is_always })
     }
 

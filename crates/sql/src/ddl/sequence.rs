@@ -9,9 +9,6 @@ use super::SchemaEditor;
 use super::column::resolve_column;
 use crate::catalog::{Object, Oid, Sequence, SequenceOwner};
 
-/// The last value of a sequence, and whether `nextval` has returned it.
-type Position = (i64, bool);
-
 impl SchemaEditor<'_> {
     pub(super) fn get_sequence(&self, id: Oid) -> SqlResult<&Sequence> {
         let sequence = self.catalog.find_sequence(id);
@@ -35,7 +32,7 @@ impl SchemaEditor<'_> {
         &mut self,
         owner: SequenceOwner,
         options: &[SequenceOption],
-    ) -> SqlResult<Sequence> {
+    ) -> SqlResult<Oid> {
         let table = self.get_table(owner.table_id)?;
         let column = table.get_column(owner.column_id)?;
         let (mut name, mut other_options) = (None, Vec::new());
@@ -61,7 +58,7 @@ impl SchemaEditor<'_> {
         data_type: Type,
         owner: Option<SequenceOwner>,
         options: &[SequenceOption],
-    ) -> SqlResult<Sequence> {
+    ) -> SqlResult<Oid> {
         let id = self.catalog.allocate_id()?;
         let mut sequence = Sequence {
             id,
@@ -88,36 +85,45 @@ impl SchemaEditor<'_> {
             sequence.start =
                 if sequence.increment > 0 { sequence.minimum } else { sequence.maximum };
         }
-        let position = find_restart(&sequence, options).unwrap_or((sequence.start, false));
-        self.put_sequence(sequence, position)
+        let next_value = find_restart(&sequence, options).unwrap_or(sequence.start);
+        self.restart_sequence(sequence, next_value).map(|()| id)
     }
 
     pub(super) fn alter_sequence(&mut self, id: Oid, options: &[SequenceOption]) -> SqlResult<()> {
         let mut sequence = self.get_sequence(id)?.clone();
-        let position = self.host.get_sequence_state(&sequence)?;
         self.apply_options(&mut sequence, options.iter())?;
-        let position = find_restart(&sequence, options).unwrap_or(position);
-        self.put_sequence(sequence, position).map(|_| ())
+        match find_restart(&sequence, options) {
+            Some(next_value) => self.restart_sequence(sequence, next_value),
+            None => self.update_sequence(sequence),
+        }
     }
 
     pub(super) fn set_sequence_type(&mut self, id: Oid, data_type: Type) -> SqlResult<()> {
         let mut sequence = self.get_sequence(id)?.clone();
-        let position = self.host.get_sequence_state(&sequence)?;
         change_type(&mut sequence, data_type)?;
-        self.put_sequence(sequence, position).map(|_| ())
+        self.update_sequence(sequence)
     }
 
-    /// Stores `sequence` with a new state at `position`, which a rollback discards.
-    pub(super) fn put_sequence(
+    /// Stores `sequence` with its existing state. Other sessions keep calling `nextval` until the
+    /// commit, so a copy of the position would repeat their values.
+    fn update_sequence(&mut self, sequence: Sequence) -> SqlResult<()> {
+        let (last_value, _) = self.host.get_sequence_state(&sequence)?;
+        check_sequence(&sequence, last_value)?;
+        self.catalog.put_object(Object::Sequence(sequence));
+        Ok(())
+    }
+
+    /// Stores `sequence` with a new state, which a rollback discards.
+    pub(super) fn restart_sequence(
         &mut self,
         mut sequence: Sequence,
-        position: Position,
-    ) -> SqlResult<Sequence> {
-        check_sequence(&sequence, position.0)?;
+        next_value: i64,
+    ) -> SqlResult<()> {
+        check_sequence(&sequence, next_value)?;
         sequence.state_id = self.catalog.allocate_id()?;
-        self.host.set_sequence(&sequence, position.0, position.1)?;
-        self.catalog.put_object(Object::Sequence(sequence.clone()));
-        Ok(sequence)
+        self.host.set_sequence(&sequence, next_value, false)?;
+        self.catalog.put_object(Object::Sequence(sequence));
+        Ok(())
     }
 
     fn apply_options<'a>(
@@ -186,9 +192,9 @@ fn create_option_error() -> SqlError {
     sql_error!(SYNTAX_ERROR, "conflicting or redundant sequence options")
 }
 
-fn find_restart(sequence: &Sequence, options: &[SequenceOption]) -> Option<Position> {
+fn find_restart(sequence: &Sequence, options: &[SequenceOption]) -> Option<i64> {
     options.iter().find_map(|option| match option {
-        SequenceOption::Restart(value) => Some((value.unwrap_or(sequence.start), false)),
+        SequenceOption::Restart(value) => Some(value.unwrap_or(sequence.start)),
         _ => None,
     })
 }

@@ -123,7 +123,7 @@ impl SchemaEditor<'_> {
             });
             for sequence in owned_sequences.cloned().collect::<Vec<_>>() {
                 let start = sequence.start;
-                self.put_sequence(sequence, (start, false))?;
+                self.restart_sequence(sequence, start)?;
             }
         }
         Ok(())

@@ -90,6 +90,19 @@ fn changes_columns_without_writing_rows() {
     );
 }
 
+/// Another session may advance the sequence between `ALTER` and its commit.
+#[test]
+fn replaces_the_state_of_a_sequence_only_on_restart() {
+    let mut database = Database::new("CREATE SEQUENCE s MINVALUE 0");
+    let mut run = |statement: &str| {
+        database.run(statement).unwrap();
+        database.catalog.get_sequences().next().unwrap().state_id
+    };
+    let initial_id = run("SELECT nextval('s')");
+    assert_eq!(run("ALTER SEQUENCE s INCREMENT 2 OWNED BY NONE"), initial_id);
+    assert_ne!(run("ALTER SEQUENCE s RESTART"), initial_id);
+}
+
 #[test]
 fn limits_the_expansion_of_a_stored_expression() {
     let condition = format!("{}a{}", "(".repeat(16), " BETWEEN false AND true)".repeat(16));
