@@ -30,7 +30,7 @@ Deleting one acknowledged payment from PostgreSQL during a run fails the audit: 
 
 Rotating the whole ranking would resize about a thousand pools at once, and the run would measure PostgreSQL's `fork` and SCRAM. Only the top four ranks move, and their pools open one second ahead.
 
-The first version shrank a pool as soon as its tenant cooled down. In an overloaded run, the former top tenant then drained its backlog through a pool sized for a cold tenant, and requests timed out in the client. A pool now shrinks only when its queue is empty. Pools of `sqrt(rate) / 2` were also too small: 34 connections carry 4,500 requests per second only below a mean latency of 7.5 ms. They are now `(rate / 5)^0.7`.
+The first version shrank a pool as soon as its tenant cooled down. In an overloaded run, the former top tenant then drained its backlog through a pool sized for a cold tenant, and requests timed out in the client. A pool now shrinks only when its queue is empty. Pools of `sqrt(rate) / 2` were also too small: 34 connections carry 4,500 requests per second only below a mean latency of 7.5 ms. They now follow Little's law: `L + 2 sqrt(L)` connections, where `L` is the tenant's rate times 15 ms.
 
 ## A stall that was too good
 

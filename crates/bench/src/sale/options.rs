@@ -34,8 +34,8 @@ pub struct SaleOptions {
     /// Send only payments, all to one merchant account of the first database
     #[arg(long)]
     pub hot_tenant: bool,
-    /// Connections of the busiest database; the database of rank r has this many divided by
-    /// r^0.7, and at least one [default: derived from the rate]
+    /// Connections of the busiest database; the other pools scale with it [default: enough for a
+    /// mean latency of 15 ms]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub pool_size: Option<u16>,
     /// Seconds until other databases become the busiest

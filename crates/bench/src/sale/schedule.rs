@@ -12,11 +12,8 @@ use super::SaleOptions;
 
 /// The number of top ranks that move to other tenants in each hot-spot period.
 const MOVING_RANK_COUNT: usize = 4;
-/// By default, a tenant with at most this many requests per second has one connection.
-const SINGLE_CONNECTION_RATE: f64 = 5.0;
-/// Pools grow with this power of the rate: a small pool needs more slack for bursts. The top tenant
-/// of a full cell gets 117 connections, which sustain its rate up to a mean latency of 26 ms.
-const POOL_EXPONENT: f64 = 0.7;
+/// The mean latency, in seconds, up to which a default pool sustains its tenant's rate.
+const POOL_LATENCY_SECONDS: f64 = 0.015;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Operation {
@@ -106,9 +103,13 @@ impl Schedule {
     /// Returns the number of connections for the tenant of zero-based `rank`.
     pub fn get_pool_size(&self, rank: usize) -> usize {
         let top_rate = self.options.get_rate(self.get_tenant_count()) / self.get_total_weight();
-        let default_top_size = (top_rate / SINGLE_CONNECTION_RATE).powf(POOL_EXPONENT);
-        let top_size = self.options.pool_size.map_or(default_top_size, f64::from);
-        (top_size / (rank as f64 + 1.0).powf(POOL_EXPONENT)).ceil() as usize
+        // Little's law gives the mean number of requests in flight. Add two standard deviations.
+        let [top_size, size] = [0, rank].map(|rank| {
+            let mean = top_rate / (rank as f64 + 1.0) * POOL_LATENCY_SECONDS;
+            mean + 2.0 * mean.sqrt()
+        });
+        self.options.pool_size.map_or(size, |limit| size / top_size * f64::from(limit)).ceil()
+            as usize
     }
 
     fn get_tenant_count(&self) -> usize {
