@@ -172,6 +172,7 @@ NORMALIZATION_TEMPLATES = {
     "numeric": "round({}, 2)",
     "interval": "justify_interval({})",
     "float": "({} + 0)",
+    "text": "{}::text",
 }
 
 PLACEHOLDER = re.compile(r"\{(\w+)\}")

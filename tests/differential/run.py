@@ -2,8 +2,8 @@
 """Sends seeded random queries and writes to celldb and to PostgreSQL 15, and compares the answers.
 
 An answer is the rows in the text format, the column names and types, the inferred parameter types,
-the command tag or the SQLSTATE with its constraint, and the transaction status. A refusal (0A000) is
-counted, and PostgreSQL then skips the statement.
+the command tag or the SQLSTATE with its constraint, and the transaction status. A refusal (0A000)
+is counted, and PostgreSQL then skips the statement.
 
 Both URLs must name databases with the C locale that hold no tables of value: the test drops and
 creates tables.
@@ -96,7 +96,7 @@ class Comparison:
                 ("actual", actual, expected, message),
             ):
                 changes = {key: value for key, value in answer.items() if other.get(key) != value}
-                print(f"  {name}: {str(changes):.400} {text}")
+                print(f"  {name}: {changes!s:.400} {text}")
         return actual == expected
 
     def run_data_set(self, seed: int) -> None:

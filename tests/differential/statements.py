@@ -9,11 +9,11 @@ SCHEMA = """
     CREATE TYPE status AS ENUM ('pending', 'authorized', 'captured');
     CREATE TABLE accounts (
         id integer PRIMARY KEY, name varchar(8) UNIQUE, currency char(7), is_open boolean,
-        balance numeric(12, 2) DEFAULT 5 CHECK (balance > -100), rate double precision, opened date
+        balance numeric(12, 2) DEFAULT 5 CHECK (balance > -100), rate double precision, day date
     );
     CREATE TABLE payments (
         id integer PRIMARY KEY, account_id integer REFERENCES accounts ON DELETE CASCADE,
-        amount numeric, fee bigint NOT NULL DEFAULT 0, state status, posted timestamptz, memo text
+        amount numeric, fee bigint NOT NULL DEFAULT 0, state status, due timestamptz, memo text
     );
     CREATE TABLE events (
         id integer PRIMARY KEY, payment_id integer REFERENCES payments ON DELETE SET NULL,
@@ -21,7 +21,7 @@ SCHEMA = """
     );
     CREATE INDEX ON accounts (currency, balance DESC);
     CREATE INDEX ON accounts (lower(name)) WHERE is_open;
-    CREATE INDEX ON payments (account_id, posted);
+    CREATE INDEX ON payments (account_id, due);
     CREATE INDEX ON payments (amount);
     CREATE INDEX ON payments (state, memo);
     CREATE INDEX ON events (delay);
@@ -29,8 +29,8 @@ SCHEMA = """
 """
 
 TABLES = {
-    "accounts": "id:int name:text currency:text is_open:bool balance:numeric rate:float opened:date",
-    "payments": "id:int account_id:int amount:numeric fee:bigint state:status posted:time memo:text",
+    "accounts": "id:int name:text currency:text is_open:bool balance:numeric rate:float day:date",
+    "payments": "id:int account_id:int amount:numeric fee:bigint state:status due:time memo:text",
     "events": "id:int payment_id:int token:uuid delay:interval payload:json attempt:int",
 }
 # Whether a change of these columns in several rows fails can depend on the order of the rows.
@@ -246,11 +246,7 @@ class StatementGenerator(ExpressionGenerator):
 
         def generate_branch() -> str:
             relation, scope = self.generate_relation()
-            # The cast removes the padding of char(n), which would make equal values distinct.
-            items = ", ".join(
-                self.generate_normalized(name, scope) + "::text" * (name == "text")
-                for name in type_names
-            )
+            items = ", ".join(self.generate_normalized(name, scope) for name in type_names)
             distinct = self.random.choice(["", "DISTINCT "])
             return (
                 f"SELECT {distinct}{items} FROM {relation} WHERE {self.generate_condition(scope)}"
@@ -267,7 +263,7 @@ class StatementGenerator(ExpressionGenerator):
         return self.build_statement(sql)
 
     def generate_stored_value(self, column: Column, scope: Scope) -> str:
-        """Returns a value that keeps the stored numbers small, so that later statements are total."""
+        """Returns a value that keeps stored numbers small, so that later arithmetic is total."""
         if column.reference in ("id", "account_id", "payment_id"):
             return str(self.random.randint(1, MAX_ID))
         if self.random.random() < 0.05:
