@@ -138,7 +138,7 @@ fn names_unsupported_features() {
         ("CREATE MATERIALIZED VIEW v AS SELECT 1", "a materialized view"),
         ("CREATE INDEX ON t USING gin (a)", "index method \"gin\""),
         ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ... ENABLE ROW"),
-        ("SELECT a FROM t GROUP BY ROLLUP (a)", "ROLLUP"),
+        ("SELECT a FROM t TABLESAMPLE system (1)", "TABLESAMPLE"),
         ("SELECT a COLLATE \"en_US\"", "collation \"en_US\""),
         ("PREPARE TRANSACTION 'a'", "two-phase commit"),
         ("COPY t FROM 'file'", "COPY with a server-side file or program"),

@@ -24,7 +24,9 @@ mod tree;
 pub use execute::{ConstraintTiming, execute};
 pub use host::{AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMode, RowId, RowSink, WaitPolicy};
 pub use normalize::is_data_statement;
-pub use plan::{CommandTag, Plan, ResultColumn, compile, compile_row_insert};
+pub use plan::{
+    CommandTag, Plan, ResultColumn, compile, compile_row_insert, compile_row_insert_completion,
+};
 pub use plan_cache::PlanCache;
 pub use sqlite::SqlConnection;
 pub use system_catalog::parse_object_name;

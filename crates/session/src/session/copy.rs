@@ -6,7 +6,7 @@ use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::{self, CopyResponse, EmptyMessage};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_protocol::session::Phase;
-use celldb_sql::{CommandTag, Plan, compile_row_insert};
+use celldb_sql::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
 use celldb_sql_parser::ast::{ColumnName, CopyOption, QualifiedName, Statement};
 use celldb_sql_types::{SqlResult, sql_error};
 
@@ -129,6 +129,9 @@ impl Session {
     fn finish_copy_in(&mut self, mut copy: CopyIn, span: MessageSpan) -> SqlResult<()> {
         copy.decoder.end_input();
         self.insert_copied_rows(&mut copy)?;
+        let final_checks = compile_row_insert_completion(copy.plan.get_catalog())?;
+        let transaction = self.block.access_database(&mut self.output.gate)?;
+        transaction.execute(&final_checks, &[], &mut DiscardSink)?;
         let completion =
             Completion::Command(CommandTag { command: "COPY", row_count: Some(copy.row_count) });
         let phase = self.output.progress.phase;

@@ -28,7 +28,9 @@ impl Expr {
             | Subscript { operand: left, index: right }
             | NullIf(left, right) => vec![left, right],
             And(operands) | Or(operands) | Array(operands) | Row(operands) | Coalesce(operands)
-            | Greatest(operands) | Least(operands) => operands.iter_mut().collect(),
+            | Greatest(operands) | Least(operands) | Grouping(operands) => {
+                operands.iter_mut().collect()
+            }
             Between { operand, low, high, .. } => vec![operand, low, high],
             InList { operand, list, .. } => [&mut **operand].into_iter().chain(list).collect(),
             Slice { operand, lower, upper } => {
@@ -174,6 +176,8 @@ pub enum ExprKind {
         branches: Vec<CaseBranch>,
         otherwise: Option<Box<Expr>>,
     },
+    /// `GROUPING(...)`.
+    Grouping(Vec<Expr>),
     Coalesce(Vec<Expr>),
     Greatest(Vec<Expr>),
     Least(Vec<Expr>),

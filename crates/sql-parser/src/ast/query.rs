@@ -1,6 +1,6 @@
 //! `SELECT`, `VALUES` and set operations.
 
-use super::{Expr, FunctionCall, Position, QualifiedName, Statement, Window};
+use super::{Expr, FunctionCall, Position, QualifiedName, Statement, TypeName, Window};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Query {
@@ -9,6 +9,8 @@ pub struct Query {
     pub order_by: Vec<OrderKey>,
     /// `LIMIT` or `FETCH FIRST`. `LIMIT ALL` is a NULL literal.
     pub limit: Option<Expr>,
+    /// `WITH TIES`.
+    pub has_ties: bool,
     pub offset: Option<Expr>,
     pub locking: Vec<Locking>,
 }
@@ -16,7 +18,7 @@ pub struct Query {
 impl From<QueryBody> for Query {
     fn from(body: QueryBody) -> Self {
         let (order_by, locking) = (Vec::new(), Vec::new());
-        Self { with: None, body, order_by, limit: None, offset: None, locking }
+        Self { with: None, body, order_by, limit: None, has_ties: false, offset: None, locking }
     }
 }
 
@@ -63,9 +65,14 @@ pub struct Select {
     pub items: Vec<SelectItem>,
     pub from: Vec<FromItem>,
     pub filter: Option<Expr>,
+    /// The keys of all grouping sets.
     pub group_by: Vec<Expr>,
+    /// Indexes into `group_by`. A plain `GROUP BY` has one set, and a query without it has none.
+    pub grouping_sets: Vec<Vec<usize>>,
     pub having: Option<Expr>,
     pub windows: Vec<(String, Window)>,
+    /// The query stands for `COPY table TO`, which leaves out generated columns.
+    pub is_table_copy: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -106,6 +113,8 @@ pub enum FromItem {
         call: Box<FunctionCall>,
         alias: Option<Alias>,
         has_ordinality: bool,
+        /// From a column definition list, whose names are in `alias`.
+        column_types: Vec<TypeName>,
     },
     Join(Box<Join>),
 }

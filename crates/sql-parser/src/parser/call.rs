@@ -85,9 +85,8 @@ impl<'a> Parser<'a> {
             "substring" => Self::parse_substring_arguments,
             "overlay" => Self::parse_overlay_arguments,
             "trim" => Self::parse_trim_arguments,
-            name if name.starts_with("xml")
-                || matches!(name, "grouping" | "normalize" | "treat") =>
-            {
+            "grouping" => |parser, _| parser.parse_expressions().map(ExprKind::Grouping),
+            name if name.starts_with("xml") || matches!(name, "normalize" | "treat") => {
                 return Err(self.create_unsupported_error(name.to_ascii_uppercase()));
             }
             _ => return Ok(None),

@@ -6,7 +6,7 @@ use super::Parser;
 use super::query::create_table_scan;
 use crate::ast::{
     ColumnName, CopyDirection, CopyOption, CopyOptionValue, CopyStatement, Expr, ExprKind,
-    SelectItem, Statement,
+    QueryBody, SelectItem, Statement,
 };
 
 impl Parser<'_> {
@@ -44,7 +44,9 @@ impl Parser<'_> {
             expr: Expr { kind: ExprKind::Column { table: None, name }, position },
             alias: None,
         };
-        let body = create_table_scan(table, columns.into_iter().map(create_item).collect());
+        let mut select = create_table_scan(table, columns.into_iter().map(create_item).collect());
+        select.is_table_copy = true;
+        let body = QueryBody::Select(select);
         Ok(CopyDirection::Out(Statement::Query(Box::new(body.into()))))
     }
 

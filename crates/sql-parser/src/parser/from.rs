@@ -3,7 +3,7 @@
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
-use crate::ast::{Alias, FromItem, Join, JoinCondition, JoinKind};
+use crate::ast::{Alias, FromItem, Join, JoinCondition, JoinKind, TypeName};
 
 const JOIN_KINDS: &[(&[&str], JoinKind)] = &[
     (&["join"], JoinKind::Inner),
@@ -75,8 +75,8 @@ impl Parser<'_> {
         if is_lateral || self.is_at("(") {
             let call = self.parse_call(name)?;
             let has_ordinality = self.accept_sequence(&["with", "ordinality"]);
-            self.refuse(&["as", "("], "a column definition list")?;
-            return Ok(FromItem::Function { call, has_ordinality, alias: self.parse_alias()? });
+            let (alias, column_types) = self.parse_function_alias(&call.name.name)?;
+            return Ok(FromItem::Function { call, alias, has_ordinality, column_types });
         }
         let alias = self.parse_alias()?;
         self.refuse(&["tablesample"], "TABLESAMPLE")?;
@@ -112,13 +112,26 @@ impl Parser<'_> {
             return Ok(None);
         }
         let name = self.parse_identifier()?;
+        Ok(Some(Alias { name, column_names: self.parse_optional_list(Self::parse_identifier)? }))
+    }
+
+    /// Parses an alias in which the columns may have types, and then needs no name.
+    fn parse_function_alias(
+        &mut self,
+        function_name: &str,
+    ) -> SqlResult<(Option<Alias>, Vec<TypeName>)> {
+        if !self.accept("as") && !self.is_at_identifier() {
+            return Ok((None, Vec::new()));
+        }
+        let has_name = !self.is_at("(");
+        let name = if has_name { self.parse_identifier()? } else { function_name.to_owned() };
+        let has_types = !has_name || !matches!(self.peek_symbol(2), "," | ")");
+        let mut column_types = Vec::new();
         let column_names = self.parse_optional_list(|parser| {
             let column_name = parser.parse_identifier()?;
-            match parser.peek_category(0) {
-                Some(_) => Err(parser.create_unsupported_error("a column definition list")),
-                None => Ok(column_name),
-            }
+            column_types.extend(has_types.then(|| parser.parse_type_name()).transpose()?);
+            Ok(column_name)
         })?;
-        Ok(Some(Alias { name, column_names }))
+        Ok((Some(Alias { name, column_names }), column_types))
     }
 }

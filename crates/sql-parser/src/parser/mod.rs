@@ -8,6 +8,7 @@ mod call;
 mod copy;
 mod definition;
 mod from;
+mod grouping;
 mod modification;
 mod name;
 mod operator;

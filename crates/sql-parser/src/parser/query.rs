@@ -131,7 +131,7 @@ impl Parser<'_> {
             let parse_row = |parser: &mut Self| parser.parse_parenthesized(Self::parse_expressions);
             QueryBody::Values(self.parse_list(parse_row)?)
         } else if self.accept("table") {
-            create_table_scan(self.parse_table_name()?, Vec::new())
+            QueryBody::Select(create_table_scan(self.parse_table_name()?, Vec::new()))
         } else {
             QueryBody::Select(self.parse_select()?)
         };
@@ -156,7 +156,7 @@ impl Parser<'_> {
         self.refuse(&["into"], "SELECT INTO")?;
         select.from = self.parse_from_clause("from")?;
         select.filter = self.parse_where()?;
-        select.group_by = self.parse_group_by()?;
+        self.parse_group_by(&mut select)?;
         select.having = self.parse_clause(&["having"], Self::parse_expression)?;
         select.windows = self.parse_list_clause(&["window"], Self::parse_named_window)?;
         Ok(select)
@@ -182,25 +182,6 @@ impl Parser<'_> {
             ExprKind::WholeRow(table) => SelectItem::Star { table: Some(table), position },
             _ => SelectItem::Expr { expr, alias },
         })
-    }
-
-    fn parse_group_by(&mut self) -> SqlResult<Vec<Expr>> {
-        if !self.accept_sequence(&["group", "by"]) {
-            return Ok(Vec::new());
-        }
-        self.accept_any(&["all", "distinct"]);
-        let keys = self.parse_list(|parser| {
-            parser.refuse(&["rollup", "("], "ROLLUP")?;
-            parser.refuse(&["cube", "("], "CUBE")?;
-            parser.refuse(&["grouping", "sets"], "GROUPING SETS")?;
-            parser.refuse(&["(", ")"], "an empty grouping set")?;
-            let is_parenthesized = parser.is_at("(");
-            Ok(match parser.parse_expression()? {
-                Expr { kind: ExprKind::Row(keys), .. } if is_parenthesized => keys,
-                key => vec![key],
-            })
-        })?;
-        Ok(keys.into_iter().flatten().collect())
     }
 
     fn parse_named_window(&mut self) -> SqlResult<(String, Window)> {
@@ -243,6 +224,8 @@ impl Parser<'_> {
             self.set_clause(&mut query.offset, offset, "OFFSET")?;
         } else if self.accept("fetch") {
             let limit = self.parse_fetch_first()?;
+            query.has_ties =
+                self.expect_choice(&[(&["only"], false), (&["with", "ties"], true)])?;
             self.set_clause(&mut query.limit, limit, "LIMIT")?;
         } else if !self.accept_sequence(&["for", "read", "only"]) {
             let Some(locking) = self.parse_clause(&["for"], Self::parse_locking)? else {
@@ -261,8 +244,6 @@ impl Parser<'_> {
             false => self.parse_restricted_expression()?,
         };
         self.expect_choice(&[(&["row"], ()), (&["rows"], ())])?;
-        self.refuse(&["with", "ties"], "FETCH FIRST ... WITH TIES")?;
-        self.expect("only")?;
         Ok(limit)
     }
 
@@ -283,10 +264,10 @@ impl Parser<'_> {
 }
 
 /// Returns `SELECT items FROM table`, or `SELECT * FROM table` if `items` is empty.
-pub(super) fn create_table_scan(table: QualifiedName, mut items: Vec<SelectItem>) -> QueryBody {
+pub(super) fn create_table_scan(table: QualifiedName, mut items: Vec<SelectItem>) -> Box<Select> {
     if items.is_empty() {
         items.push(SelectItem::Star { table: None, position: table.position });
     }
     let from = vec![FromItem::Table { name: table, alias: None }];
-    QueryBody::Select(Box::new(Select { items, from, ..Select::default() }))
+    Box::new(Select { items, from, ..Select::default() })
 }

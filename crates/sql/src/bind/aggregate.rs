@@ -10,6 +10,7 @@ use celldb_sql_types::{
 use super::call::create_internal_call;
 use super::coercion::check_comparable;
 use super::expression::check_no_set_call;
+use super::grouping_sets::is_grouping_call;
 use super::limits::check_list_length;
 use super::{Binder, Clause, Locate};
 use crate::routine::{AggregateMode, Callee, Routine, SortDirection, internal};
@@ -122,7 +123,9 @@ impl Binder<'_> {
             }
             return Ok(expr);
         }
-        if has_operand(|operand| matches!(operand.kind, ExprKind::Aggregate(_))) {
+        if has_operand(|operand| {
+            matches!(operand.kind, ExprKind::Aggregate(_)) || is_grouping_call(operand)
+        }) {
             return Err(sql_error!(GROUPING_ERROR, "aggregate function calls cannot be nested"));
         }
         let references = |scope: &super::Scope| {

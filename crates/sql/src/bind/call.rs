@@ -76,7 +76,7 @@ fn resolve(name: &str, types: &[Type]) -> SqlResult<Resolution> {
     })
 }
 
-fn create_undefined_error(name: &str, types: &[Type]) -> SqlError {
+pub(super) fn create_undefined_error(name: &str, types: &[Type]) -> SqlError {
     let types: Vec<_> = types.iter().map(Type::to_string).collect();
     sql_error!(UNDEFINED_FUNCTION, "function {name}({}) does not exist", types.join(", "))
 }

@@ -10,7 +10,7 @@ use super::call::create_internal_call;
 use super::expression::get_array_type;
 use super::{Binder, Clause};
 use crate::routine::{Callee, Routine, internal};
-use crate::tree::{Comparison, Expr, ExprKind, Query};
+use crate::tree::{Comparison, Expr, ExprKind, Field, Query, SourceId};
 
 fn is_native(resolved: &ResolvedCall) -> bool {
     matches!(resolved.function.implementation, Implementation::Native)
@@ -90,11 +90,31 @@ impl Binder<'_> {
         left: &ast::Expr,
         right: &ast::Expr,
     ) -> SqlResult<Expr> {
+        if let Some(test) = self.find_conflict_test(symbol, left, right) {
+            return Ok(test);
+        }
         if are_rows(left, right) {
             return self.bind_row_comparison(symbol, left, right);
         }
         let operands = vec![self.bind_expr(left)?, self.bind_expr(right)?];
         self.apply_operator(symbol, operands)
+    }
+
+    /// Recognizes `RETURNING xmax = 0`, by which an upsert tells an inserted row from an updated one.
+    fn find_conflict_test(
+        &self,
+        symbol: &str,
+        left: &ast::Expr,
+        right: &ast::Expr,
+    ) -> Option<Expr> {
+        let is_test = self.get_scope().clause == Clause::InsertReturning
+            && matches!(symbol, "=" | "<>")
+            && matches!(&left.kind, Syntax::Column { table: None, name } if name == "xmax" && matches!(self.find_visible_column(name), Ok(None)))
+            && right.kind == Syntax::Literal(Literal::Integer(0));
+        is_test.then(|| {
+            Expr::from_column(SourceId::EXCLUDED, Field::HasConflict, Type::Bool, false)
+                .negate_if(symbol == "=")
+        })
     }
 
     /// Binds two rows or scalars, and returns their fields in pairs, cast for comparison.

@@ -101,6 +101,7 @@ impl Binder<'_> {
                 self.bind_extreme(&internal::GREATEST, "GREATEST", operands)
             }
             Syntax::Least(operands) => self.bind_extreme(&internal::LEAST, "LEAST", operands),
+            Syntax::Grouping(keys) => self.bind_grouping_call(keys),
             Syntax::NullIf(left, right) => self.bind_nullif(left, right),
             Syntax::ValueFunction { function, precision } => {
                 self.bind_value_function(*function, *precision)

@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, Alias, JoinCondition, JoinKind, QualifiedName};
-use celldb_sql_types::{SqlError, SqlResult, Type, Volatility, resolve_function, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_function, sql_error};
 
-use super::call::{check_plain_call, create_internal_call, get_types};
+use super::call::{check_plain_call, create_internal_call, create_undefined_error, get_types};
 use super::expression::{check_no_set_call, get_declared_columns};
 use super::limits::check_list_length;
 use super::rewrite::create_function_item;
@@ -71,8 +71,17 @@ impl Binder<'_> {
             ast::FromItem::Subquery { query, alias, is_lateral } => {
                 (self.bind_derived_table(query, *is_lateral)?, alias)
             }
-            ast::FromItem::Function { call, alias, has_ordinality } => {
-                let result = self.bind_from_function(call, alias.as_ref(), *has_ordinality);
+            ast::FromItem::Function { call, alias, has_ordinality, column_types } => {
+                self.set_clause(Clause::FromFunction);
+                let result = match alias {
+                    Some(alias) if !column_types.is_empty() && !has_ordinality => {
+                        self.bind_json_records(call, &alias.column_names, column_types)
+                    }
+                    Some(_) if !column_types.is_empty() => {
+                        Err(SqlError::unsupported("WITH ORDINALITY with a column definition list"))
+                    }
+                    _ => self.bind_from_function(call, alias.as_ref(), *has_ordinality),
+                };
                 (result.locate(call.name.position)?, alias)
             }
         };
@@ -220,7 +229,6 @@ impl Binder<'_> {
         alias: Option<&Alias>,
         has_ordinality: bool,
     ) -> SqlResult<(FromItem, Range)> {
-        self.set_clause(Clause::FromFunction);
         let function_name = &call.name.name;
         let expr = if function_name == "unnest" && call.arguments.len() > 1 {
             self.bind_parallel_unnest(call)?
@@ -260,6 +268,47 @@ impl Binder<'_> {
         let id = self.allocate_source_id();
         let item = create_function_item(id, callee, arguments, false)?;
         Ok((item, create_range(function_name, id, kind, &columns)))
+    }
+
+    /// Binds a call with a column definition list.
+    fn bind_json_records(
+        &mut self,
+        call: &ast::FunctionCall,
+        names: &[String],
+        type_names: &[ast::TypeName],
+    ) -> SqlResult<(FromItem, Range)> {
+        let (document_type, is_array) = match call.name.name.as_str() {
+            "json_to_record" => (Type::Json, false),
+            "json_to_recordset" => (Type::Json, true),
+            "jsonb_to_record" => (Type::Jsonb, false),
+            "jsonb_to_recordset" => (Type::Jsonb, true),
+            name => {
+                return Err(SqlError::unsupported(format!("a column definition list for {name}")));
+            }
+        };
+        check_plain_call(call)?;
+        let arguments = self.bind_arguments(call)?;
+        if !matches!(get_types(&arguments)[..], [given] if given == document_type || given == Type::Unknown)
+        {
+            return Err(create_undefined_error(&call.name.name, &get_types(&arguments)));
+        }
+        let mut arguments = self.coerce_all(arguments, &[document_type])?;
+        check_no_set_call(arguments.iter(), "the arguments of a function in FROM")?;
+        let (mut columns, mut options) = (Vec::new(), vec![is_array.into()]);
+        for (name, type_name) in names.iter().zip(type_names) {
+            let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
+            self.record_type(data_type);
+            arguments.push(Expr::from_constant(Value::Text(name.clone()), Type::Text));
+            columns
+                .push(ResultColumn { type_modifier, ..ResultColumn::from_type(name, data_type) });
+            options.push(type_modifier.into());
+        }
+        let column_types = columns.iter().map(|column| column.data_type).collect();
+        let callee =
+            Callee::from_builtin(&internal::JSON_RECORDS, get_types(&arguments), column_types);
+        let id = self.allocate_source_id();
+        let item = create_function_item(id, callee.with_options(options), arguments, false)?;
+        Ok((item, create_range(&call.name.name, id, RangeKind::Derived, &columns)))
     }
 
     fn bind_parallel_unnest(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {

@@ -4,40 +4,78 @@
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Binder;
+use super::grouping_sets::is_grouping_call;
 use super::scope::{Range, RangeKind};
-use crate::tree::{ColumnRef, Expr, Field, Grouping};
+use crate::tree::{ColumnRef, Expr, Field, Grouping, Select};
+
+struct Keys<'a> {
+    all: &'a [Expr],
+    /// The columns that are keys in every grouping set.
+    common: Vec<ColumnRef>,
+}
+
+/// A key that refers to an output was bound under the rules of the select list.
+fn check_key(key: &Expr) -> SqlResult<()> {
+    if key.contains(&|node| node.is_aggregate() || is_grouping_call(node)) {
+        return Err(sql_error!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY"));
+    }
+    if key.contains(&Expr::is_window_call) {
+        return Err(sql_error!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY"));
+    }
+    if key.is_volatile() {
+        return Err(SqlError::unsupported("a volatile function in GROUP BY"));
+    }
+    Ok(())
+}
 
 impl Binder<'_> {
-    pub(super) fn check_grouping<'a>(
-        &self,
-        grouping: &'a Grouping,
-        projection: impl Iterator<Item = &'a Expr>,
+    /// Makes `select` an aggregate query if it has grouping `sets`, `HAVING` or an aggregate.
+    pub(super) fn apply_grouping(
+        &mut self,
+        select: &mut Select,
+        distinct_keys: &mut [Expr],
+        mut grouping: Grouping,
+        sets: &[Vec<usize>],
     ) -> SqlResult<()> {
-        // A key that refers to an output was bound under the rules of the select list.
-        for key in &grouping.keys {
-            if key.contains(&Expr::is_aggregate) {
-                return Err(sql_error!(
-                    GROUPING_ERROR,
-                    "aggregate functions are not allowed in GROUP BY"
-                ));
-            }
-            if key.contains(&Expr::is_window_call) {
-                return Err(sql_error!(
-                    WINDOWING_ERROR,
-                    "window functions are not allowed in GROUP BY"
-                ));
-            }
-            if key.is_volatile() {
-                return Err(SqlError::unsupported("a volatile function in GROUP BY"));
-            }
+        let has_call = |is_call: fn(&Expr) -> bool| {
+            select
+                .get_projection()
+                .chain(&*distinct_keys)
+                .chain(&grouping.having)
+                .any(|expr| expr.contains(&is_call))
+        };
+        let (has_aggregate, has_grouping_call) =
+            (has_call(Expr::is_aggregate), has_call(is_grouping_call));
+        if has_aggregate {
+            select
+                .from
+                .iter()
+                .try_for_each(|item| self.check_not_recursive(item, "an aggregate query"))?;
+        } else if !has_grouping_call && sets.is_empty() && grouping.having.is_none() {
+            return Ok(());
         }
-        projection
-            .chain(&grouping.having)
-            .try_for_each(|expr| self.check_grouped(expr, &grouping.keys))
+        grouping.keys.iter().try_for_each(check_key)?;
+        grouping.keys = self.expand_set_calls_in_keys(select, grouping.keys)?;
+        let sets = if sets.is_empty() { &[Vec::new()] } else { sets };
+        let is_in_set =
+            |key: &Expr, set: &Vec<usize>| set.iter().any(|&index| grouping.keys[index] == *key);
+        let is_common = |key: &&Expr| sets.len() == 1 || sets.iter().all(|set| is_in_set(key, set));
+        let keys = Keys {
+            all: &grouping.keys,
+            common: grouping.keys.iter().filter(is_common).filter_map(Expr::as_column).collect(),
+        };
+        for expr in select.get_projection().chain(&*distinct_keys).chain(&grouping.having) {
+            self.check_grouped(expr, &keys)?;
+        }
+        if sets.len() > 1 || has_grouping_call {
+            return self.apply_grouping_sets(select, distinct_keys, grouping, sets);
+        }
+        select.grouping = Some(grouping);
+        Ok(())
     }
 
-    fn check_grouped(&self, expr: &Expr, keys: &[Expr]) -> SqlResult<()> {
-        if expr.is_aggregate() || keys.contains(expr) {
+    fn check_grouped(&self, expr: &Expr, keys: &Keys) -> SqlResult<()> {
+        if expr.is_aggregate() || keys.all.contains(expr) {
             return Ok(());
         }
         let mut columns: Vec<_> = expr.as_column().into_iter().collect();
@@ -48,12 +86,12 @@ impl Binder<'_> {
         expr.get_operands().into_iter().try_for_each(|operand| self.check_grouped(operand, keys))
     }
 
-    fn check_column(&self, column: ColumnRef, keys: &[Expr]) -> SqlResult<()> {
+    fn check_column(&self, column: ColumnRef, keys: &Keys) -> SqlResult<()> {
         let Some(range) = self.get_scope().get_ranges().find(|range| range.source == column.source)
         else {
             return Ok(());
         };
-        if keys.iter().any(|key| key.as_column() == Some(column))
+        if keys.all.iter().any(|key| key.as_column() == Some(column))
             || self.is_primary_key_grouped(range, keys)?
         {
             return Ok(());
@@ -68,10 +106,10 @@ impl Binder<'_> {
         ))
     }
 
-    fn is_primary_key_grouped(&self, range: &Range, keys: &[Expr]) -> SqlResult<bool> {
+    fn is_primary_key_grouped(&self, range: &Range, keys: &Keys) -> SqlResult<bool> {
         let RangeKind::Table(table_id) = range.kind else { return Ok(false) };
         let is_grouped = |column_id| {
-            keys.iter().filter_map(Expr::as_column).any(|key| {
+            keys.common.iter().any(|key| {
                 key.source == range.source
                     && matches!(key.field, Field::Table { id, .. } if id == column_id)
             })

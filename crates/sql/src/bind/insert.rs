@@ -36,7 +36,7 @@ impl Binder<'_> {
             }
             _ => None,
         };
-        let returning = self.bind_returning(&insert.returning)?;
+        let returning = self.bind_returning(&insert.returning, Clause::InsertReturning)?;
         let mut modification = self.finish_modification(
             table,
             Action::Insert { source, on_conflict: None },
@@ -66,6 +66,7 @@ impl Binder<'_> {
             with: None,
             body: ast::QueryBody::Values(rows),
             limit: None,
+            has_ties: false,
             offset: None,
             order_by,
             locking,

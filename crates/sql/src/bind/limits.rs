@@ -6,7 +6,7 @@
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Binder;
-use crate::tree::Expr;
+use crate::tree::{Expr, Query};
 
 /// Bounds the stack of every pass over the tree, SQLite's included. It exceeds the parser's limit
 /// because views and common tables add to the depth.
@@ -85,6 +85,12 @@ impl Binder<'_> {
             ));
         }
         Ok(())
+    }
+
+    pub(super) fn count_copy(&mut self, query: &Query) -> SqlResult<()> {
+        let mut node_count = 0;
+        query.visit(&mut |_| node_count += 1);
+        self.count_nodes(node_count)
     }
 
     pub(super) fn copy_expr(&mut self, expr: &Expr) -> SqlResult<Expr> {

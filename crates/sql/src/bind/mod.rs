@@ -8,6 +8,7 @@ mod comparison;
 mod expression;
 mod from;
 mod grouping;
+mod grouping_sets;
 mod insert;
 mod limits;
 mod modification;
@@ -29,6 +30,7 @@ use limits::TreeSize;
 pub(crate) use parameters::{Parameters, UNTYPED_LITERAL};
 pub(crate) use scope::Clause;
 use scope::Scope;
+pub(crate) use table::check_copied_column;
 
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::tree::{Expr, SourceId, Statement, Step, StoredTable};

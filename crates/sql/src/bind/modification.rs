@@ -47,7 +47,7 @@ impl<'a> Binder<'a> {
         let table = self.resolve_target(&update.table)?;
         let search =
             self.bind_search(table, update.alias.as_deref(), &update.from, update.filter.as_ref())?;
-        let returning = self.bind_returning(&update.returning)?;
+        let returning = self.bind_returning(&update.returning, Clause::Returning)?;
         let assignments = self.bind_assignments(table, &update.assignments)?;
         self.finish_modification(table, Action::Update { search, assignments }, returning)
     }
@@ -60,7 +60,7 @@ impl<'a> Binder<'a> {
             &delete.using,
             delete.filter.as_ref(),
         )?;
-        let returning = self.bind_returning(&delete.returning)?;
+        let returning = self.bind_returning(&delete.returning, Clause::Returning)?;
         self.finish_modification(table, Action::Delete { search }, returning)
     }
 
@@ -94,8 +94,12 @@ impl<'a> Binder<'a> {
         Ok(Search { joined, filter: self.bind_filter(filter, Clause::Where)? })
     }
 
-    pub(super) fn bind_returning(&mut self, items: &[SelectItem]) -> SqlResult<Returning> {
-        let (mut outputs, mut columns) = self.bind_outputs(items, Clause::Returning)?;
+    pub(super) fn bind_returning(
+        &mut self,
+        items: &[SelectItem],
+        clause: Clause,
+    ) -> SqlResult<Returning> {
+        let (mut outputs, mut columns) = self.bind_outputs(items, clause)?;
         for (output, column) in outputs.iter_mut().zip(&mut columns) {
             *output = self.resolve_unknown(output.take())?;
             column.data_type = output.data_type;

@@ -29,6 +29,7 @@ fn derive_name(expr: &Expr) -> Name<'_> {
         ExprKind::Exists(_) => "exists",
         ExprKind::Array(_) | ExprKind::ArrayQuery(_) => "array",
         ExprKind::Row(_) => "row",
+        ExprKind::Grouping(_) => "grouping",
         ExprKind::Coalesce(_) => "coalesce",
         ExprKind::Greatest(_) => "greatest",
         ExprKind::Least(_) => "least",

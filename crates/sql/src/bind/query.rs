@@ -80,6 +80,7 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("an expression in the ORDER BY of a set operation"));
         }
         self.bind_limits(&mut select, query)?;
+        let select = if query.has_ties { self.rewrite_ties(select)? } else { select };
         Ok(Query { columns, ..Query::from_select(select) })
     }
 

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::SetOperator;
-use celldb_sql_types::{Collation, SqlError, SqlResult, Type, Value, Volatility, resolve_function};
+use celldb_sql_types::{
+    Collation, SqlError, SqlResult, Type, Value, Volatility, resolve_function, sql_error,
+};
 
 use super::Binder;
 use super::call::{create_internal_call, create_record, get_types};
@@ -49,8 +51,8 @@ fn get_function_columns(id: SourceId, callee: &Callee) -> Vec<Expr> {
         .collect()
 }
 
-fn create_row_number(partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Expr {
-    let function = AggregateFunction::Native { name: "row_number", is_distinct: false };
+fn create_window_call(name: &'static str, partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Expr {
+    let function = AggregateFunction::Native { name, is_distinct: false };
     let window = Some(Window { partition_by, order_by, frame: None });
     let call = Aggregate { function, arguments: Vec::new(), filter: None, window };
     Expr::new(ExprKind::Aggregate(Box::new(call)), Type::Int8)
@@ -165,12 +167,49 @@ impl Binder<'_> {
         let keys = numbered.outputs.split_off(output_count);
         let order_by =
             numbered.order_by.iter().filter(|key| !keys.contains(&key.expr)).cloned().collect();
-        numbered.outputs.push(create_row_number(keys, order_by));
-        let mut first_rows = self.split(numbered, |_| false).join();
-        let row_number = first_rows.outputs.pop();
-        first_rows.filter = row_number
-            .map(|number| Expr::from_comparison(Comparison::Equal, number, Expr::from_integer(1)));
-        first_rows
+        self.filter_by_position(numbered, create_window_call("row_number", keys, order_by), 1)
+    }
+
+    /// Implements `FETCH FIRST ... WITH TIES`: keeps the rows whose rank is within the limit.
+    pub(super) fn rewrite_ties(&mut self, mut select: Select) -> SqlResult<Select> {
+        if select.order_by.is_empty() {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "WITH TIES cannot be specified without ORDER BY clause"
+            ));
+        }
+        let is_plain = !select.is_distinct
+            && !select
+                .get_projection()
+                .any(|expr| expr.contains(&Expr::is_set_call) || expr.is_volatile());
+        let limit = select.limit.take();
+        let offset = select.offset.as_ref().map_or(Some(&Value::Int(0)), Expr::as_constant);
+        let (Some(&Value::Int(limit @ 1..)), Some(&Value::Int(offset)), true) =
+            (limit.as_ref().and_then(Expr::as_constant), offset, is_plain)
+        else {
+            return Err(SqlError::unsupported(
+                "WITH TIES with DISTINCT, a volatile or set-returning function, or a row count that is not a positive constant",
+            ));
+        };
+        let ranked = self.split(select, |_| false).join();
+        let rank = create_window_call("rank", Vec::new(), ranked.order_by.clone());
+        Ok(self.filter_by_position(ranked, rank, limit.saturating_add(offset)))
+    }
+
+    /// Keeps the rows of `select` in which the window call `position` is at most `last_position`.
+    fn filter_by_position(
+        &mut self,
+        mut select: Select,
+        position: Expr,
+        last_position: i64,
+    ) -> Select {
+        select.outputs.push(position);
+        let mut filtered = self.split(select, |_| false).join();
+        let last_position = Expr::from_integer(last_position);
+        filtered.filter = filtered.outputs.pop().map(|position| {
+            Expr::from_comparison(Comparison::LessOrEqual, position, last_position)
+        });
+        filtered
     }
 
     /// Joins the rows of the set-returning calls in the projection to the query.
@@ -316,7 +355,11 @@ impl Binder<'_> {
     ) -> Query {
         let operands = [left, right].map(|operand| {
             let mut select = Select::from_subquery(self.allocate_source_id(), operand);
-            select.outputs.push(create_row_number(select.outputs.clone(), Vec::new()));
+            select.outputs.push(create_window_call(
+                "row_number",
+                select.outputs.clone(),
+                Vec::new(),
+            ));
             Query::from_select(select)
         });
         let columns = operands[0].columns.clone();

@@ -23,6 +23,7 @@ pub(crate) enum Clause {
     Values,
     Update,
     Returning,
+    InsertReturning,
     /// A check constraint or an index predicate.
     Check,
     IndexExpression,
@@ -43,7 +44,7 @@ impl Clause {
             Self::Offset => "OFFSET",
             Self::Values => "VALUES",
             Self::Update => "UPDATE",
-            Self::Returning => "RETURNING",
+            Self::Returning | Self::InsertReturning => "RETURNING",
             Self::Check => "check constraints or index predicates",
             Self::IndexExpression => "index expressions",
             Self::Definition => "the definition of a table",

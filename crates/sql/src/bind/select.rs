@@ -11,6 +11,7 @@ use super::coercion::check_comparable;
 use super::limits::check_list_length;
 use super::naming::get_column_name;
 use super::scope::{NamedColumn, Range, RangeKind, find_column};
+use super::table::check_copied_column;
 use super::{Binder, Clause, Locate};
 use crate::routine::{Callee, internal};
 use crate::tree::{Expr, ExprKind, Grouping, Query, Select, SortKey};
@@ -27,37 +28,65 @@ impl Binder<'_> {
         self.define_windows(&syntax.windows)?;
         let mut columns;
         (select.outputs, columns) = self.bind_outputs(&syntax.items, Clause::Projection)?;
+        if syntax.is_table_copy {
+            (select.outputs, columns) =
+                self.select_copied_columns(select.outputs, columns, &syntax.items)?;
+        }
         select.filter = self.bind_filter(syntax.filter.as_ref(), Clause::Where)?;
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
         let keys =
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
-        let distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
+        let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
         self.bind_limits(&mut select, query)?;
-        let has_aggregate = select
-            .get_projection()
-            .chain(&distinct_keys)
-            .any(|expr| expr.contains(&Expr::is_aggregate));
-        if has_aggregate || !keys.is_empty() || having.is_some() {
-            if has_aggregate {
-                select
-                    .from
-                    .iter()
-                    .try_for_each(|item| self.check_not_recursive(item, "an aggregate query"))?;
-            }
-            let keys = self.expand_set_calls_in_keys(&mut select, keys)?;
-            let grouping = Grouping { keys, having };
-            self.check_grouping(&grouping, select.get_projection().chain(&distinct_keys))?;
-            select.grouping = Some(grouping);
-        }
-        let locks = self.bind_locking(&query.locking, &select, &syntax.distinct)?;
+        let has_grouping_clause = !syntax.grouping_sets.is_empty() || having.is_some();
+        self.apply_grouping(
+            &mut select,
+            &mut distinct_keys,
+            Grouping { keys, having },
+            &syntax.grouping_sets,
+        )?;
+        let merges_rows =
+            has_grouping_clause || select.grouping.is_some() || syntax.distinct != Distinct::All;
+        let locks = self.bind_locking(&query.locking, &select, merges_rows)?;
         for (column, output) in columns.iter_mut().zip(&select.outputs) {
             column.data_type = output.data_type;
         }
-        Ok(Query {
-            columns,
-            ..Query::from_select(self.rewrite_select(select, distinct_keys, locks)?)
-        })
+        let select = match query.has_ties {
+            true if distinct_keys.is_empty() && locks.is_empty() => self.rewrite_ties(select)?,
+            true => {
+                return Err(SqlError::unsupported(
+                    "WITH TIES together with DISTINCT ON or FOR UPDATE",
+                ));
+            }
+            false => self.rewrite_select(select, distinct_keys, locks)?,
+        };
+        Ok(Query { columns, ..Query::from_select(select) })
+    }
+
+    /// Leaves the generated columns out of `COPY table TO`.
+    fn select_copied_columns(
+        &self,
+        outputs: Vec<Expr>,
+        columns: Vec<ResultColumn>,
+        items: &[SelectItem],
+    ) -> SqlResult<(Vec<Expr>, Vec<ResultColumn>)> {
+        let table =
+            match self.get_scope().get_ranges().next().map(|range| (range.kind, &range.name)) {
+                Some((RangeKind::Table(table_id), _)) => self.catalog.get_table(table_id)?,
+                Some((RangeKind::Subquery, name)) => {
+                    return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot copy from view \"{name}\""));
+                }
+                _ => return Ok((outputs, columns)),
+            };
+        if let [SelectItem::Expr { .. }, ..] = items {
+            columns.iter().try_for_each(|column| check_copied_column(table, &column.name))?;
+        }
+        Ok(outputs
+            .into_iter()
+            .zip(columns)
+            .filter(|(_, column)| check_copied_column(table, &column.name).is_ok())
+            .unzip())
     }
 
     pub(super) fn bind_filter(
@@ -257,17 +286,14 @@ impl Binder<'_> {
         &mut self,
         clauses: &[ast::Locking],
         select: &Select,
-        distinct: &Distinct,
+        merges_rows: bool,
     ) -> SqlResult<Vec<Expr>> {
         if clauses.is_empty() {
             return Ok(Vec::new());
         }
         let combines_rows =
             |expr: &Expr| expr.contains(&|node| node.is_window_call() || node.is_set_call());
-        if *distinct != Distinct::All
-            || select.grouping.is_some()
-            || select.get_projection().any(combines_rows)
-        {
+        if merges_rows || select.get_projection().any(combines_rows) {
             return Err(SqlError::unsupported(
                 "FOR UPDATE with DISTINCT, aggregates, window functions or set-returning functions",
             ));

@@ -1,7 +1,7 @@
 //! Binding of the expressions in a table's definition.
 
 use celldb_sql_parser::ast;
-use celldb_sql_types::{SqlResult, Type, Value};
+use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::scope::Range;
 use super::{Binder, Clause};
@@ -99,4 +99,15 @@ impl Binder<'_> {
             predicate: index.predicate.as_ref().map(bind_predicate).transpose()?,
         })
     }
+}
+
+/// Checks that `COPY` can read or write the column `name`, if `table` has one.
+pub(crate) fn check_copied_column(table: &Table, name: &str) -> SqlResult<()> {
+    if table.find_column(name).is_some_and(Column::is_generated) {
+        return Err(sql_error!(
+            INVALID_COLUMN_REFERENCE,
+            "column \"{name}\" is a generated column"
+        ));
+    }
+    Ok(())
 }

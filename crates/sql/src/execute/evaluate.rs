@@ -27,6 +27,11 @@ impl<'a> Inputs<'a> {
         match (column.source, column.field) {
             (SourceId::TARGET, Field::Table { index, .. }) => self.target.get(index),
             (SourceId::EXCLUDED, Field::Table { index, .. }) => self.excluded.get(index),
+            (_, Field::HasConflict) => Some(if self.excluded.is_empty() {
+                &Value::Bool(false)
+            } else {
+                &Value::Bool(true)
+            }),
             _ => self
                 .joined
                 .get(self.joined_columns.iter().position(|candidate| *candidate == column)?),

@@ -23,6 +23,8 @@ pub(crate) struct Program {
     stored_table_count: usize,
     /// All steps read the state before the statement, so no write may precede the last read.
     defers_writes: bool,
+    /// A foreign key from the table to itself is checked with the deferred ones.
+    pub postpones_self_references: bool,
 }
 
 #[derive(Debug)]
@@ -68,7 +70,13 @@ impl Program {
             }
             _ => true,
         };
-        Ok(Self { eager_calls, steps, stored_table_count, defers_writes })
+        Ok(Self {
+            eager_calls,
+            steps,
+            stored_table_count,
+            defers_writes,
+            postpones_self_references: false,
+        })
     }
 
     pub fn writes_rows(&self) -> bool {
@@ -92,7 +100,7 @@ impl Program {
     ) -> SqlResult<u64> {
         let mut events = KeyEvents::default();
         let row_count = self.run_steps(executor, parameters, sink, &mut events)?;
-        process_events(executor, events)?;
+        process_events(executor, events, self.postpones_self_references)?;
         Ok(row_count)
     }
 

@@ -1,7 +1,7 @@
 //! Lowering of expressions whose value is needed.
 
 use celldb_sql_types::{
-    Collation, SqlResult, StoredValue, Type, Value, Volatility, encode_storage,
+    Collation, SqlError, SqlResult, StoredValue, Type, Value, Volatility, encode_storage,
 };
 
 use super::Writer;
@@ -237,6 +237,9 @@ impl Writer<'_> {
         match column.field {
             Field::Table { id, .. } => write!(self, "c{id}"),
             Field::Rowid => self.push("rowid"),
+            Field::HasConflict => {
+                Err(SqlError::internal("the outcome of an insert must be an input"))
+            }
             Field::Output(index) => write!(self, "column{}", index + 1),
         }
     }

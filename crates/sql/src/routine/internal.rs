@@ -48,6 +48,9 @@ pub static RECORD: Builtin = define_scalar("record", Immutable, create_record);
 pub static TYPE_OF: Builtin = define_scalar("pg_typeof", Stable, |callee, _, _| {
     Ok(Value::Int(callee.argument_types[0].get_oid().into()))
 });
+/// The binder replaces every call with a constant.
+pub static GROUPING: Builtin =
+    define_scalar("grouping", Immutable, |callee, _, _| Err(callee.create_misuse_error()));
 /// Argument: the bits of a `float8`.
 pub static FLOAT_FROM_BITS: Builtin =
     define_strict("float_from_bits", Immutable, |callee, arguments, _| {
@@ -86,6 +89,7 @@ pub static UNNEST_ARRAYS: Builtin = define_set("unnest_arrays", unnest_arrays);
 pub static UNNEST_OPERAND: Builtin = define_set("unnest_operand", unnest_operand);
 /// Returns a row for each record of an array.
 pub static UNNEST_RECORDS: Builtin = define_set("unnest_records", unnest_records);
+pub static JSON_RECORDS: Builtin = define_set("json_records", super::json_record::read_records);
 /// Options: an index into [`Environment::stored_rows`].
 pub static STORED_ROWS: Builtin = define_set("stored_rows", read_stored_rows);
 
@@ -116,6 +120,7 @@ pub(super) static ALL: &[&Builtin] = &[
     &UNNEST_ARRAYS,
     &UNNEST_OPERAND,
     &UNNEST_RECORDS,
+    &JSON_RECORDS,
     &STORED_ROWS,
 ];
 

@@ -7,6 +7,7 @@ mod aggregate;
 mod descriptor;
 pub(crate) mod enumeration;
 pub(crate) mod internal;
+mod json_record;
 mod session;
 
 use celldb_sql_types::{

@@ -95,6 +95,8 @@ pub(crate) enum Field {
         id: ColumnId,
     },
     Rowid,
+    /// Of [`SourceId::EXCLUDED`]: whether the insert has found a conflicting row.
+    HasConflict,
     /// A column of a subquery, a common table or a function, numbered from 0.
     Output(usize),
 }

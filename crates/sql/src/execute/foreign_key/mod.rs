@@ -162,7 +162,11 @@ fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> S
 }
 
 /// Runs the checks and the referential actions of a statement.
-pub(super) fn process_events(executor: Executor, mut events: KeyEvents) -> SqlResult<()> {
+pub(super) fn process_events(
+    executor: Executor,
+    mut events: KeyEvents,
+    postpones_self_references: bool,
+) -> SqlResult<()> {
     let state = &executor.connection.foreign_keys;
     let mut event_count = 0;
     while let Some(event) = events.queue.pop_front() {
@@ -183,6 +187,12 @@ pub(super) fn process_events(executor: Executor, mut events: KeyEvents) -> SqlRe
                     .borrow_mut()
                     .unchecked_writes
                     .insert((event.constraint_id, written_table.id));
+                state.deferred_events.borrow_mut().push(event)?;
+            }
+            ReferentialAction::NoAction
+                if postpones_self_references
+                    && reference.table.id == reference.referenced_table.id =>
+            {
                 state.deferred_events.borrow_mut().push(event)?;
             }
             ReferentialAction::NoAction => check_key(reference, &event)?,

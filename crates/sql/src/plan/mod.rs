@@ -1,13 +1,16 @@
 //! Compiled statements.
 
+mod row_insert;
+
 use std::fmt;
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, ColumnName, Deferral, Definition, QualifiedName, Statement};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
+pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::bind::{Binder, Parameters};
-use crate::catalog::{Catalog, ColumnDefault, Oid};
+use crate::catalog::{Catalog, Oid};
 use crate::ddl;
 use crate::execute::Program;
 use crate::tree::Expr;
@@ -60,7 +63,7 @@ impl fmt::Display for CommandTag {
 /// database, so every database with an equal catalog can share it.
 #[derive(Debug)]
 pub struct Plan {
-    statement: Rc<Statement>,
+    source: PlanSource,
     catalog: Rc<Catalog>,
     kind: PlanKind,
     command: &'static str,
@@ -70,6 +73,14 @@ pub struct Plan {
     writes_rows: bool,
     locks_rows: bool,
     has_literal_sensitive_index: bool,
+}
+
+/// What a plan is compiled from.
+#[derive(Debug)]
+enum PlanSource {
+    Statement(Rc<Statement>),
+    RowInsert { table: QualifiedName, columns: Vec<ColumnName> },
+    RowInsertCompletion,
 }
 
 #[derive(Debug)]
@@ -96,46 +107,6 @@ pub fn compile(
     Plan::new(Rc::new(statement.clone()), declared_types, catalog).map(Rc::new)
 }
 
-/// Compiles the insert of one row for `COPY FROM`, with a parameter for each of `columns`, or for
-/// every column that is not generated if there are none. [`Plan::get_columns`] lists them.
-pub fn compile_row_insert(
-    table: &QualifiedName,
-    columns: &[ColumnName],
-    catalog: &Rc<Catalog>,
-) -> SqlResult<Rc<Plan>> {
-    let mut columns = columns.to_vec();
-    if columns.is_empty() {
-        let target = Binder::new(catalog, Parameters::default()).resolve_target(table)?;
-        let names = target
-            .columns
-            .iter()
-            .filter(|column| !matches!(column.default, Some(ColumnDefault::Generated(_))));
-        columns.extend(
-            names.map(|column| ColumnName { name: column.name.clone(), position: table.position }),
-        );
-    }
-    let parameters = (1..=u16::MAX).zip(&columns).map(|(number, column)| ast::Expr {
-        kind: ast::ExprKind::Parameter(number),
-        position: column.position,
-    });
-    let insert = ast::Insert {
-        with: None,
-        table: table.clone(),
-        alias: None,
-        overriding: Some(ast::Overriding::SystemValue),
-        source: Some(ast::QueryBody::Values(vec![parameters.collect()]).into()),
-        columns: columns.clone(),
-        on_conflict: None,
-        returning: Vec::new(),
-    };
-    let mut plan = Plan::new(Rc::new(Statement::Insert(Box::new(insert))), &[], catalog)?;
-    let describe = |(column, &data_type): (ColumnName, &Type)| {
-        ResultColumn::from_type(&column.name, data_type)
-    };
-    plan.columns = columns.into_iter().zip(&plan.parameter_types).map(describe).collect();
-    Ok(Rc::new(plan))
-}
-
 impl Plan {
     pub(crate) fn new(
         statement: Rc<Statement>,
@@ -143,7 +114,7 @@ impl Plan {
         catalog: &Rc<Catalog>,
     ) -> SqlResult<Self> {
         let create = |kind, command, writes_rows| Self {
-            statement: Rc::clone(&statement),
+            source: PlanSource::Statement(Rc::clone(&statement)),
             catalog: Rc::clone(catalog),
             kind,
             command,
@@ -204,7 +175,13 @@ impl Plan {
 
     /// Compiles the statement again for a newer `catalog`, with the same parameter types.
     pub fn recompile(&self, catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
-        Self::new(Rc::clone(&self.statement), &self.parameter_types, catalog).map(Rc::new)
+        match &self.source {
+            PlanSource::Statement(statement) => {
+                Self::new(Rc::clone(statement), &self.parameter_types, catalog).map(Rc::new)
+            }
+            PlanSource::RowInsert { table, columns } => compile_row_insert(table, columns, catalog),
+            PlanSource::RowInsertCompletion => compile_row_insert_completion(catalog),
+        }
     }
 
     pub fn get_catalog(&self) -> &Rc<Catalog> {

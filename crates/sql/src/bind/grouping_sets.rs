@@ -1,0 +1,147 @@
+//! Grouping sets and the `GROUPING` function, as a union with one aggregate query for each set.
+
+use celldb_sql_parser::ast::{self, SetOperator};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+
+use super::call::create_internal_call;
+use super::limits::check_list_length;
+use super::{Binder, Clause};
+use crate::routine::internal;
+use crate::tree::{Expr, Field, FromItem, Grouping, Query, QueryBody, Select, SourceId};
+
+pub(super) fn is_grouping_call(expr: &Expr) -> bool {
+    expr.get_callee().is_some_and(|callee| callee.get_name() == internal::GROUPING.name)
+}
+
+/// The columns of the union: the keys, aggregates and `GROUPING` calls that the query uses.
+struct UnionColumns<'a> {
+    id: SourceId,
+    keys: &'a [Expr],
+    input_ids: &'a [SourceId],
+    values: Vec<Expr>,
+}
+
+impl UnionColumns<'_> {
+    /// Makes `expr` refer to the union instead of the input.
+    fn substitute(&mut self, expr: &mut Expr) -> SqlResult<()> {
+        let is_input = |node: &Expr| {
+            node.as_column().is_some_and(|column| self.input_ids.contains(&column.source))
+        };
+        if expr.is_aggregate()
+            || is_grouping_call(expr)
+            || self.keys.contains(expr)
+            || is_input(expr)
+        {
+            let index = self.values.iter().take_while(|value| *value != expr).count();
+            let column = Expr::from_column(self.id, Field::Output(index), expr.data_type, true);
+            let value = std::mem::replace(expr, column.with_type_modifier(expr.type_modifier));
+            self.values.extend((index == self.values.len()).then_some(value));
+            return check_list_length(self.values.len(), "a query with grouping sets");
+        }
+        let mut is_correlated = false;
+        expr.get_query()
+            .iter()
+            .for_each(|query| query.visit(&mut |node| is_correlated |= is_input(node)));
+        if is_correlated {
+            return Err(SqlError::unsupported(
+                "a correlated subquery in a query with grouping sets",
+            ));
+        }
+        expr.get_operands_mut().into_iter().try_for_each(|operand| self.substitute(operand))
+    }
+
+    /// Returns what `value` is in the rows of the grouping set `set_keys`.
+    fn specialize(&self, value: &Expr, set_keys: &[Expr]) -> SqlResult<Expr> {
+        if is_grouping_call(value) {
+            let arguments = value.get_operands();
+            if !arguments.iter().all(|argument| self.keys.contains(argument)) {
+                return Err(sql_error!(
+                    GROUPING_ERROR,
+                    "arguments to GROUPING must be grouping expressions of the associated query level"
+                ));
+            }
+            let mask = arguments
+                .iter()
+                .fold(0, |mask, argument| mask * 2 + i64::from(!set_keys.contains(argument)));
+            return Ok(Expr::from_constant(Value::Int(mask), Type::Int4));
+        }
+        let is_absent = self.keys.contains(value) && !set_keys.contains(value);
+        Ok(if is_absent {
+            Expr::from_constant(Value::Null, value.data_type)
+        } else {
+            value.clone()
+        })
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_grouping_call(&mut self, keys: &[ast::Expr]) -> SqlResult<Expr> {
+        const MAX_KEY_COUNT: usize = 31;
+        let clause = self.get_scope().clause;
+        if !matches!(clause, Clause::Projection | Clause::Having) {
+            return Err(sql_error!(
+                GROUPING_ERROR,
+                "grouping operations are not allowed in {}",
+                clause.get_name()
+            ));
+        }
+        if keys.len() > MAX_KEY_COUNT {
+            return Err(sql_error!(
+                TOO_MANY_ARGUMENTS,
+                "GROUPING can have at most {MAX_KEY_COUNT} arguments"
+            ));
+        }
+        Ok(create_internal_call(&internal::GROUPING, self.bind_exprs(keys)?, Type::Int4))
+    }
+
+    /// Groups `select` by each of `sets`, which hold indexes into `grouping.keys`.
+    pub(super) fn apply_grouping_sets(
+        &mut self,
+        select: &mut Select,
+        distinct_keys: &mut [Expr],
+        grouping: Grouping,
+        sets: &[Vec<usize>],
+    ) -> SqlResult<()> {
+        let Grouping { keys, mut having } = grouping;
+        let input = Select {
+            from: std::mem::take(&mut select.from),
+            filter: select.filter.take(),
+            ..Select::default()
+        };
+        let input_ids: Vec<_> =
+            input.from.iter().flat_map(FromItem::get_leaves).filter_map(FromItem::get_id).collect();
+        let mut columns = UnionColumns {
+            id: self.allocate_source_id(),
+            keys: &keys,
+            input_ids: &input_ids,
+            values: Vec::new(),
+        };
+        for expr in select.get_projection_mut().chain(distinct_keys).chain(&mut having) {
+            columns.substitute(expr)?;
+        }
+        let mut operands = Vec::new();
+        for set in sets {
+            let keys: Vec<_> = set.iter().map(|&index| keys[index].clone()).collect();
+            let outputs = columns
+                .values
+                .iter()
+                .map(|value| columns.specialize(value, &keys))
+                .collect::<SqlResult<_>>()?;
+            let grouping = Some(Grouping { keys, having: None });
+            let operand = Query::from_select(Select { outputs, grouping, ..input.clone() });
+            if operand.is_volatile() {
+                return Err(SqlError::unsupported(
+                    "a volatile function in the input of grouping sets",
+                ));
+            }
+            self.count_copy(&operand)?;
+            operands.push(operand);
+        }
+        let result_columns = operands[0].columns.clone();
+        let body = QueryBody::SetOperation { operator: SetOperator::Union, is_all: true, operands };
+        let query = Box::new(Query { common_tables: Vec::new(), body, columns: result_columns });
+        select.from = vec![FromItem::Subquery { id: columns.id, query }];
+        select.filter = having;
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! The plans of `COPY FROM`, which inserts one row at a time.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{self, ColumnName, QualifiedName, Statement};
+use celldb_sql_types::{SqlResult, Type};
+
+use super::{Plan, PlanKind, PlanSource, ResultColumn};
+use crate::bind::{Binder, Parameters, check_copied_column};
+use crate::catalog::Catalog;
+
+/// Compiles the insert of one row, with a parameter for each of `columns`, or for every column that
+/// is not generated if there are none. [`Plan::get_columns`] lists them.
+///
+/// A row may refer to a later one, so the last must be followed by
+/// [`compile_row_insert_completion`].
+pub fn compile_row_insert(
+    table: &QualifiedName,
+    columns: &[ColumnName],
+    catalog: &Rc<Catalog>,
+) -> SqlResult<Rc<Plan>> {
+    let target = Binder::new(catalog, Parameters::default()).resolve_target(table)?;
+    columns.iter().try_for_each(|column| check_copied_column(target, &column.name))?;
+    let mut columns = columns.to_vec();
+    if columns.is_empty() {
+        let stored_columns = target.columns.iter().filter(|column| !column.is_generated());
+        columns.extend(
+            stored_columns
+                .map(|column| ColumnName { name: column.name.clone(), position: table.position }),
+        );
+    }
+    let mut plan = Plan::new(Rc::new(create_insert(table, &columns)), &[], catalog)?;
+    if let PlanKind::Program(program) = &mut plan.kind {
+        program.postpones_self_references = true;
+    }
+    let describe = |(column, &data_type): (&ColumnName, &Type)| {
+        ResultColumn::from_type(&column.name, data_type)
+    };
+    plan.columns = columns.iter().zip(&plan.parameter_types).map(describe).collect();
+    plan.source = PlanSource::RowInsert { table: table.clone(), columns };
+    Ok(Rc::new(plan))
+}
+
+/// Compiles the check of the foreign keys from the inserted rows to their own table.
+pub fn compile_row_insert_completion(catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
+    // Making no constraint immediate runs the pending checks of those that already are.
+    let statement = Statement::SetConstraints { names: Vec::new(), is_deferred: false };
+    let kind = PlanKind::SetConstraints { constraint_ids: Some(Vec::new()), is_deferred: false };
+    let plan = Plan::new(Rc::new(statement), &[], catalog)?;
+    Ok(Rc::new(Plan { source: PlanSource::RowInsertCompletion, kind, ..plan }))
+}
+
+fn create_insert(table: &QualifiedName, columns: &[ColumnName]) -> Statement {
+    let parameters = (1..=u16::MAX).zip(columns).map(|(number, column)| ast::Expr {
+        kind: ast::ExprKind::Parameter(number),
+        position: column.position,
+    });
+    Statement::Insert(Box::new(ast::Insert {
+        with: None,
+        table: table.clone(),
+        alias: None,
+        columns: columns.to_vec(),
+        overriding: Some(ast::Overriding::SystemValue),
+        source: Some(ast::QueryBody::Values(vec![parameters.collect()]).into()),
+        on_conflict: None,
+        returning: Vec::new(),
+    }))
+}
