@@ -1,0 +1,49 @@
+# The write-ahead log
+
+## Problem
+
+All groups of a log node share one log with one `fdatasync` per batch. The protocol needs more than a Raft log gives: a lagging replica skips ahead and fills the hole later, a damaged record must become "do not know" and not "never had it", and a zone outage makes logs a day long. The simulator must run the same code, deterministically.
+
+## Options
+
+**raft-engine 0.4.2** is TiKV's shared log, and was the first candidate. From its source:
+
+| Need | raft-engine |
+|---|---|
+| Holes | `panic!("memtable {} has a hole")` |
+| Damage in the middle | Three recovery modes: fail, tolerate a bad tail, tolerate anything |
+| Small index | One entry per record: file handle, offset and length |
+| Simulation | Has a `FileSystem` trait, but `write` blocks until the sync, and recovery uses threads |
+| Dependencies | 80 crates in its tree; entries are protobuf messages |
+
+Speed does not decide. Two 3,300-byte records per flush, 6,000 flushes after 12,000 to warm up, 8 MiB segments, recycling on and compression off, ext4 on virtio, on a shared machine (load average 10). raft-engine got the payloads through its key-value `put`. Ranges cover three alternating runs:
+
+| | p50 µs | CPU µs per flush |
+|---|---|---|
+| This log | 165-204 | 66-75 |
+| raft-engine | 128-153 | 59-85 |
+| Plain 8 KiB overwrite and `fdatasync` | 149-181 | 56-63 |
+| The same with `O_DIRECT` | 120-163 | 47-51 |
+| `O_DIRECT` and `O_DSYNC` | 147-177 | 46-59 |
+
+Three earlier runs had the first two rows the other way round (129-141 against 165-195 µs), so their difference is noise. Nearly all of the cost is the system calls, and only fewer flushes reduce it. `O_DIRECT` would save about a fifth of the CPU. It is not used, because backfill, copying forward and the page feed of a lagging replica read recent records through the page cache.
+
+The missing holes ruled raft-engine out.
+
+## Decisions
+
+**A summary per segment instead of replaying removals.** With removals in the log, segments can only be deleted oldest first, or a removed record returns. Merged chunks would then be copied again on every lap. A summary of the LSN ranges that each group holds is about as small as the metadata, and lets any segment go. It also turns damage in old segments into an exact list of lost records.
+
+**Revisions.** The summary alone has a hole: record 10 is replaced, the replacement is damaged, and the original is still in an older segment with a valid checksum. Records carry no epoch, so each chunk carries a number that changes whenever its group loses a record.
+
+**A new segment at every start.** Appending after a torn frame would make "a valid frame after an invalid one" ambiguous.
+
+**Merging instead of a smaller index entry.** A day at 5,000 records per second is 432 million records, so even 8 bytes each are 3.5 GB. Batches do not help, because one flush rarely has two records of one group. Rewriting old records by group costs a second write, and only while the log is long.
+
+## Wrong guess
+
+Pre-writing in 16 KiB pieces seemed small enough. The kernel (7.3) then cached the file in 16 KiB folios, and `/proc/self/io` charged 24,592 bytes for each 8,192-byte flush. With 4 KiB pieces it charges 8,196. The time per flush did not change measurably. raft-engine, whose files are pre-filled in large pieces, was charged 1.6 MB per flush.
+
+## Not done
+
+Recovery reads the whole retained log. After a long zone outage a restart is slow. A snapshot of the index would fix that, at the price of writing it from the event loop.
