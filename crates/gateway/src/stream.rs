@@ -21,7 +21,9 @@ pub const SMALL_INPUT_BYTES: usize = 16 << 10;
 
 /// How long a closing connection discards input. Closing a socket with unread input sends a reset,
 /// which can destroy the error message before the client reads it.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that sends nothing for this long has finished writing.
+const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 
 thread_local! {
     /// Connections share one read buffer, so that an idle one has none.
@@ -124,6 +126,11 @@ impl ClientStream {
     /// Writes `data` and closes the connection.
     pub async fn close(mut self, data: &[u8]) {
         let linger = async {
+            // A driver that is still writing a message misses an error that arrives with the EOF.
+            while !std::mem::take(&mut self.input).is_empty() {
+                let _ = tokio::time::timeout(QUIET_INTERVAL, self.read_input()).await;
+                self.release_taken_input();
+            }
             self.write_output(data).await?;
             self.socket.shutdown().await?;
             tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await

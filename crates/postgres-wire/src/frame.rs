@@ -56,6 +56,26 @@ impl RequestScanner {
     /// Returns the length of the request at the start of `input`, or `None` if there is none yet.
     /// The caller removes a returned request from `input` before the next call.
     pub fn take_request(&mut self, input: &[u8]) -> SqlResult<Option<usize>> {
+        // An invalid message is reported only after the requests before it.
+        if let Err(error) = self.scan_messages(input)
+            && self.request_length == 0
+        {
+            return Err(error);
+        }
+        if self.request_length == 0 && self.scanned_length >= FULL_REQUEST_BYTES {
+            self.request_length = self.scanned_length;
+        }
+        let length = std::mem::take(&mut self.request_length);
+        self.scanned_length -= length;
+        Ok((length > 0).then_some(length))
+    }
+
+    /// Returns whether a Terminate message follows the requests.
+    pub fn is_terminated(&self) -> bool {
+        self.is_terminated
+    }
+
+    fn scan_messages(&mut self, input: &[u8]) -> SqlResult<()> {
         while !self.is_terminated && self.scanned_length < FULL_REQUEST_BYTES {
             let Some(frame) = split_frame(&input[self.scanned_length..])? else { break };
             match frame.tag {
@@ -75,16 +95,6 @@ impl RequestScanner {
                 }
             }
         }
-        if self.request_length == 0 && self.scanned_length >= FULL_REQUEST_BYTES {
-            self.request_length = self.scanned_length;
-        }
-        let length = std::mem::take(&mut self.request_length);
-        self.scanned_length -= length;
-        Ok((length > 0).then_some(length))
-    }
-
-    /// Returns whether a Terminate message follows the requests.
-    pub fn is_terminated(&self) -> bool {
-        self.is_terminated
+        Ok(())
     }
 }

@@ -91,6 +91,13 @@ fn ends_a_request_at_its_last_sync() {
 }
 
 #[test]
+fn reports_an_invalid_message_after_earlier_requests() {
+    let (mut scanner, invalid) = (RequestScanner::default(), b"?\0\0\0\x04");
+    assert_eq!(scanner.take_request(&[SYNC_MESSAGE, invalid].concat()), Ok(Some(5)));
+    assert_eq!(scanner.take_request(invalid).unwrap_err().state, SqlState::PROTOCOL_VIOLATION);
+}
+
+#[test]
 fn scanner_preserves_the_stream_under_any_fragmentation() {
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..300 {

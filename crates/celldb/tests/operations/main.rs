@@ -1,5 +1,6 @@
 //! Tests of the command line and the regional processes, against real processes.
 
+mod clients;
 mod databases;
 mod dev;
 mod harness;

@@ -1,0 +1,62 @@
+//! What a gateway does for clients on real sockets.
+
+use std::time::Duration;
+
+use celldb_protocol::map::Role;
+use tokio::net::TcpStream;
+use tokio_postgres::NoTls;
+
+use crate::harness::{TestRegion, connect, get_sqlstate, replace_hosts, wait_until};
+
+fn list_gateway_urls(region: &TestRegion, url: &str) -> Vec<String> {
+    let gateways = region.get_config().cells[0].list_nodes(Role::Gateway);
+    gateways.map(|node| replace_hosts(url, node.client_address.as_ref().unwrap())).collect()
+}
+
+#[tokio::test]
+async fn enforces_connection_and_message_limits() {
+    let region = TestRegion::start_with(1, |config, _| {
+        config.cells[0].settings.max_client_connections = 3;
+        config.cells[0].settings.max_database_connections = 2;
+    })
+    .await;
+    let first_url = &list_gateway_urls(&region, &region.create_database("first").await)[0];
+    let second_url = &list_gateway_urls(&region, &region.create_database("second").await)[0];
+    let clients = [connect(first_url).await.unwrap(), connect(first_url).await.unwrap()];
+    assert_eq!(connect(first_url).await.err().as_deref(), Some("53300"));
+    let _third_client = connect(second_url).await.unwrap();
+    assert_eq!(connect(second_url).await.err().as_deref(), Some("53300"));
+
+    let value = "x".repeat(20 << 20);
+    let row = clients[0].query_one("SELECT $1::text", &[&value]).await.unwrap();
+    assert!(row.get::<_, &str>(0) == value);
+    let result = clients[0].query_one("SELECT $1::text, $1, $1, $1", &[&value]).await;
+    assert_eq!(result.map_err(get_sqlstate).err().as_deref(), Some("54000"));
+    let result = clients[0].batch_execute(&" ".repeat(64 << 20)).await;
+    assert_eq!(result.map_err(get_sqlstate).err().as_deref(), Some("54000"));
+    wait_until("the closed connection is not counted", async || connect(first_url).await.is_ok())
+        .await;
+}
+
+#[tokio::test]
+async fn cancels_through_any_gateway() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    let client = connect(&list_gateway_urls(&region, &url)[0]).await.unwrap();
+    for gateway in region.get_config().cells[0].list_nodes(Role::Gateway) {
+        let address = gateway.client_address.as_ref().unwrap().as_tuple();
+        // A CancelRequest has no effect until the statement has reached the gateway.
+        let send_cancellations = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                let socket = TcpStream::connect(address).await.unwrap();
+                client.cancel_token().cancel_query_raw(socket, NoTls).await.unwrap();
+            }
+        };
+        let result = tokio::select! {
+            result = client.batch_execute("SELECT pg_sleep(60)") => result,
+            () = send_cancellations => unreachable!(),
+        };
+        assert_eq!(result.map_err(get_sqlstate).err().as_deref(), Some("57014"));
+    }
+}
