@@ -77,11 +77,14 @@ fn start_logging(format: LogFormat) {
 }
 
 /// A cell replaces a dead node in about a second, but a node that has lost one task or thread may
-/// keep its groups without serving them.
+/// keep its groups without serving them. The exception keeps one tenant's statement from ending
+/// the node.
 fn abort_on_panic() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         print_panic(info);
-        process::abort();
+        if !info.location().is_some_and(celldb_session::is_panic_confined) {
+            process::abort();
+        }
     }));
 }

@@ -76,6 +76,10 @@ pub(crate) fn get_resume_time() -> Option<Instant> {
     resumed_at
 }
 
+pub fn is_on_coroutine() -> bool {
+    get_resume_time().is_some()
+}
+
 struct CoroutineFuture<T>(Option<Box<Coroutine<Waker, (), T>>>);
 
 impl<T> Future for CoroutineFuture<T> {

@@ -29,7 +29,7 @@ mod transaction;
 mod vfs;
 
 pub use async_trait::async_trait;
-pub use coroutine::{block_on, run_coroutine};
+pub use coroutine::{block_on, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics};
 pub use log::{DatabaseLog, LogError};

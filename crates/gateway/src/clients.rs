@@ -1,20 +1,21 @@
 //! The table of authenticated clients, and the limits on their number.
 
 use std::collections::hash_map::Entry;
+use std::rc::Rc;
 
 use celldb_config::CellSettings;
 use celldb_protocol::DatabaseId;
 use celldb_protocol::session::{CancelKey, SessionId};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc::UnboundedSender;
 
+use crate::mailbox::Mailbox;
 use crate::multiplexer::Delivery;
 
 pub struct Client {
     pub database: DatabaseId,
     pub cancel_key: CancelKey,
-    pub deliveries: UnboundedSender<Delivery>,
+    pub mailbox: Rc<Mailbox>,
 }
 
 pub struct ClientTable {
@@ -86,8 +87,7 @@ impl ClientTable {
 
     pub fn deliver(&self, id: SessionId, delivery: Delivery) {
         if let Some(client) = self.clients.get(&id) {
-            // A connection removes itself from the table before it drops its receiver.
-            let _ = client.deliveries.send(delivery);
+            client.mailbox.push(delivery);
         }
     }
 }

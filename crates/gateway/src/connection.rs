@@ -8,10 +8,10 @@ use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::{RequestScanner, backend};
 use celldb_protocol::session::SessionId;
 use celldb_sql_types::sql_error;
-use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::gateway::Gateway;
 use crate::handshake::authenticate_client;
+use crate::mailbox::Mailbox;
 use crate::multiplexer::Delivery;
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
 
@@ -49,9 +49,9 @@ async fn run_session(
             sql_error!(CONNECTION_FAILURE, "authentication took longer than {HANDSHAKE_TIMEOUT:?}")
         })??;
     let mut output = std::mem::take(&mut client.output);
-    let (id, key, deliveries) = gateway.register_client(client)?;
+    let (id, key, mailbox) = gateway.register_client(client)?;
     backend::write_backend_key(&mut output, key.process_id, key.secret);
-    let mut connection = Connection { gateway, stream, id, deliveries };
+    let mut connection = Connection { gateway, stream, id, mailbox };
     connection.stream.write_output(&output).await?;
     drop(output);
     connection.relay_requests().await
@@ -62,8 +62,7 @@ struct Connection<'a> {
     gateway: &'a Gateway,
     stream: &'a mut ClientStream,
     id: SessionId,
-    /// The owner's reply window bounds this queue.
-    deliveries: UnboundedReceiver<Delivery>,
+    mailbox: Rc<Mailbox>,
 }
 
 impl Connection<'_> {
@@ -81,7 +80,7 @@ impl Connection<'_> {
             let should_read = !is_busy || self.stream.get_input().len() < SMALL_INPUT_BYTES;
             let delivery = tokio::select! {
                 biased;
-                delivery = self.deliveries.recv() => delivery.ok_or(ConnectionEnd::Closed)?,
+                delivery = self.mailbox.receive() => delivery,
                 result = self.stream.read_input(), if should_read => {
                     result?;
                     continue;
@@ -90,7 +89,7 @@ impl Connection<'_> {
             match delivery {
                 Delivery::Partial(data) => {
                     self.stream.write_output(&data).await?;
-                    if self.deliveries.is_empty() {
+                    if self.mailbox.is_empty() {
                         self.gateway.update_multiplexer(|multiplexer| {
                             multiplexer.acknowledge_replies(self.id)
                         });

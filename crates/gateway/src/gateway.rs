@@ -1,6 +1,7 @@
 //! The state that a gateway's tasks share, and the execution of the multiplexer's actions.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +15,13 @@ use celldb_protocol::{CellMap, DatabaseId, NodeId};
 use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transport::{Event, Sender};
 use rand::Rng;
-use tokio::sync::mpsc::{self, UnboundedReceiver};
+
 use tokio_rustls::TlsAcceptor;
 
 use crate::clients::{Client, ClientTable};
 use crate::databases::DatabaseIndex;
 use crate::handshake::AuthenticatedClient;
+use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOptions};
 
 pub struct Gateway {
@@ -101,7 +103,7 @@ impl Gateway {
     pub fn register_client(
         &self,
         AuthenticatedClient { startup, database, entry, .. }: AuthenticatedClient,
-    ) -> SqlResult<(SessionId, CancelKey, UnboundedReceiver<Delivery>)> {
+    ) -> SqlResult<(SessionId, CancelKey, Rc<Mailbox>)> {
         self.check_connection_limits(database)?;
         if !self.databases.contains_database(database) {
             return Err(sql_error!(DATABASE_DROPPED, "the database was deleted"));
@@ -117,9 +119,11 @@ impl Gateway {
             ..SessionState::default()
         };
         let id = self.multiplexer.borrow_mut().open_session(entry.group, database, state);
-        let (deliveries, receiver) = mpsc::unbounded_channel();
-        self.clients.borrow_mut().insert(id, Client { database, cancel_key, deliveries });
-        Ok((id, cancel_key, receiver))
+        let mailbox = Rc::<Mailbox>::default();
+        self.clients
+            .borrow_mut()
+            .insert(id, Client { database, cancel_key, mailbox: Rc::clone(&mailbox) });
+        Ok((id, cancel_key, mailbox))
     }
 
     pub fn unregister_client(&self, id: SessionId) {

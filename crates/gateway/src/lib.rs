@@ -10,6 +10,7 @@ mod databases;
 mod gateway;
 mod handshake;
 mod heartbeats;
+mod mailbox;
 pub mod multiplexer;
 mod scram;
 mod stream;

@@ -131,7 +131,7 @@ pub struct Attachment {
 }
 
 /// What the gateway knows about earlier attempts of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retry {
     /// An LSN that was committed before the first attempt, so any commit of the request follows it.
     pub sent_after: Lsn,
@@ -139,6 +139,8 @@ pub struct Retry {
     pub reply_count: u32,
     /// [`Progress::message_offset`] of the last of them.
     pub message_offset: u32,
+    /// The request may be what makes its owners fail, so it is resolved but does not run again.
+    pub is_quarantined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,4 +18,4 @@ mod settings;
 mod spool;
 
 pub use link::MessageSender;
-pub use server::{DatabaseDirectory, EventSource, SessionServer};
+pub use server::{DatabaseDirectory, EventSource, SessionServer, is_panic_confined};

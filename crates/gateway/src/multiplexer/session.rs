@@ -7,6 +7,10 @@ use celldb_protocol::session::{
 use celldb_protocol::{DatabaseId, Epoch, GroupId};
 use celldb_sql_types::{SqlError, sql_error};
 
+/// A request is quarantined once this many owner processes have failed while they had it. Without
+/// a limit, retries would carry a statement that crashes its owner to every compute node.
+const MAX_OWNER_FAILURE_COUNT: u32 = 2;
+
 pub(super) struct Session {
     pub id: AttachmentId,
     pub group: GroupId,
@@ -29,6 +33,7 @@ pub(super) struct PendingRequest {
     /// `None` until the first attempt.
     pub retry: Option<Retry>,
     pub attempt_count: u32,
+    owner_failure_count: u32,
     /// Ticks since the last reply in which no reachable owner had the request.
     pub held_tick_count: u32,
     pub is_cancelled: bool,
@@ -47,6 +52,7 @@ impl Session {
             data,
             retry: None,
             attempt_count: 0,
+            owner_failure_count: 0,
             held_tick_count: 0,
             is_cancelled: false,
         });
@@ -61,6 +67,13 @@ impl Session {
     /// Returns the message that sends the current request to `route`, attaching if necessary.
     pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) -> Option<Request> {
         let request = self.request.as_mut()?;
+        // An owner that is alive detaches its sessions, which clears the binding.
+        if let Some(retry) = &mut request.retry
+            && self.binding.is_some_and(|previous| previous.epoch.boot != binding.epoch.boot)
+        {
+            request.owner_failure_count += 1;
+            retry.is_quarantined = request.owner_failure_count >= MAX_OWNER_FAILURE_COUNT;
+        }
         let attachment = (self.binding.replace(binding) != Some(binding)).then(|| {
             self.id.number += 1;
             Box::new(Attachment {
@@ -72,8 +85,7 @@ impl Session {
             })
         });
         request.attempt_count += 1;
-        let sent_after = route.committed_lsn;
-        request.retry.get_or_insert(Retry { sent_after, reply_count: 0, message_offset: 0 });
+        request.retry.get_or_insert(Retry { sent_after: route.committed_lsn, ..Retry::default() });
         Some(Request { sequence: self.sequence, data: request.data.clone(), attachment })
     }
 

@@ -3,6 +3,8 @@
 mod admission;
 
 use std::cell::{Cell, RefCell};
+use std::panic::Location;
+use std::path::Path;
 use std::rc::Rc;
 
 use celldb_config::CellSettings;
@@ -17,7 +19,7 @@ use celldb_protocol::{DatabaseId, Epoch, GroupId, NodeId};
 use celldb_sql_types::sql_error;
 use celldb_transport::{Channel, Event, Network, Receiver};
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+
 use tokio::time::MissedTickBehavior;
 
 use self::admission::{Admission, AdmissionQueue};
@@ -85,7 +87,8 @@ pub struct SessionServer {
     /// The slots that have an admitted request or a transaction block.
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
-    group_released: Notify,
+    /// How many more transactions may begin in this turn of the event loop.
+    admission_credits: Cell<usize>,
     request_counter: metrics::Counter,
     refusal_counter: metrics::Counter,
 }
@@ -100,7 +103,7 @@ impl SessionServer {
             slots: RefCell::default(),
             active_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
-            group_released: Notify::new(),
+            admission_credits: Cell::new(0),
             request_counter: metrics::counter!("celldb_compute_requests_total"),
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
         })
@@ -118,25 +121,31 @@ impl SessionServer {
         sender: Rc<dyn MessageSender>,
         mut events: impl EventSource,
     ) {
-        let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
-        // A pause of this process counts as one tick, and so is not mistaken for a peer's silence.
-        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        tokio::task::spawn_local(Rc::clone(self).run_ticks());
         loop {
-            let has_backlog = !self.queue.borrow().is_empty();
-            tokio::select! {
-                biased;
-                _ = interval.tick() => self.handle_tick(),
-                () = tokio::task::yield_now(), if has_backlog => {}
-                event = events.receive(), if !has_backlog => self.handle_event(&sender, event),
-                () = self.group_released.notified() => {}
+            self.admission_credits.set(ADMISSIONS_PER_TURN);
+            if self.queue.borrow().is_empty() {
+                self.handle_event(&sender, events.receive().await);
+            } else {
+                tokio::task::yield_now().await;
             }
             while let Some(event) = events.try_receive() {
                 self.handle_event(&sender, event);
             }
-            for _ in 0..ADMISSIONS_PER_TURN {
+            for _ in 0..self.admission_credits.get() {
                 let Some(admission) = self.queue.borrow_mut().pop() else { break };
                 self.start_job(admission);
             }
+        }
+    }
+
+    async fn run_ticks(self: Rc<Self>) {
+        let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
+        // A pause of this process counts as one tick, and so is not mistaken for a peer's silence.
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            self.handle_tick();
         }
     }
 
@@ -145,11 +154,9 @@ impl SessionServer {
         self.queue.borrow_mut().hold_group(group);
     }
 
+    /// Ends a hold. The held requests begin with the next message from any gateway.
     pub fn release_group(&self, group: GroupId) {
-        if self.queue.borrow().is_held(group) {
-            self.queue.borrow_mut().release_group(group);
-            self.group_released.notify_one();
-        }
+        self.queue.borrow_mut().release_group(group);
     }
 
     /// Counts the sessions of `group` that have an open transaction or a running request.
@@ -262,11 +269,19 @@ impl SessionServer {
         };
         let is_continuation = session.has_open_transaction();
         let job = QueuedJob { slot, session, job, predecessor };
-        if is_continuation {
+        if is_continuation || self.take_admission_credit(group) {
             self.start_job(Admission { job, is_refused: false });
         } else {
             self.queue.borrow_mut().push(group, database, job);
         }
+    }
+
+    /// Returns whether a request may skip the queue, because nothing waits in it.
+    fn take_admission_credit(&self, group: GroupId) -> bool {
+        let queue = self.queue.borrow();
+        let is_free = self.admission_credits.get() > 0 && queue.is_empty() && !queue.is_held(group);
+        self.admission_credits.update(|credits| credits - usize::from(is_free));
+        is_free
     }
 
     fn create_slot(
@@ -356,7 +371,19 @@ impl SessionServer {
     }
 }
 
-/// Confines a panic in a request to its session. The request may have committed.
+/// Returns whether a panic at `location` may unwind and end only its session. That holds for the
+/// SQL compiler and the types, which change nothing that outlives the transaction. A panic in the
+/// engine or the log must end the process.
+pub fn is_panic_confined(location: &Location<'_>) -> bool {
+    let mut components = Path::new(location.file()).iter();
+    let is_sql_crate = components.any(|name| name == "crates")
+        && components
+            .next()
+            .is_some_and(|name| name == "sql" || name == "sql-parser" || name == "sql-types");
+    is_sql_crate && celldb_engine::is_on_coroutine()
+}
+
+/// Ends the session of a request that has panicked. An earlier part of it may have committed.
 struct PanicGuard<'a>(&'a SessionServer, &'a Rc<Slot>);
 
 impl Drop for PanicGuard<'_> {

@@ -153,11 +153,9 @@ impl Session {
     fn run_request(&mut self, job: Job) -> SqlResult<()> {
         self.attachment.check_open()?;
         self.sequence = job.sequence;
-        self.block.is_refused = job.is_refused;
-        self.output.begin_request(
-            job.arrival_round,
-            job.restoration.as_ref().and_then(|restoration| restoration.retry),
-        );
+        let retry = job.restoration.as_ref().and_then(|restoration| restoration.retry);
+        self.block.refusal = find_refusal(job.is_refused, retry);
+        self.output.begin_request(job.arrival_round, retry);
         if let Some(restoration) = job.restoration {
             self.restore_state(*restoration, &job.data)?;
         }
@@ -281,7 +279,8 @@ impl Session {
         let has_lasting_effects = self.has_session_locks
             || self.attachment.engine.has_session_locks()
             || self.portals.has_held_cursor();
-        if self.block.is_exclusive || has_lasting_effects || !self.output.roll_back(point.output) {
+        let is_futile = self.block.is_exclusive || self.block.refusal.is_some();
+        if is_futile || has_lasting_effects || !self.output.roll_back(point.output) {
             return false;
         }
         metrics::counter!("celldb_compute_transaction_restarts_total").increment(1);
@@ -349,6 +348,20 @@ impl Session {
             .restore_committed(std::mem::take(&mut state.settings))?;
         self.statements.restore(std::mem::take(&mut state.statements))
     }
+}
+
+/// Returns the error of every statement that needs the database, if the request is refused.
+fn find_refusal(is_overloaded: bool, retry: Option<Retry>) -> Option<SqlError> {
+    if retry.is_some_and(|retry| retry.is_quarantined) {
+        return Some(
+            create_takeover_error()
+                .with_detail("Several compute nodes failed while they ran this request."),
+        );
+    }
+    is_overloaded.then(|| {
+        sql_error!(INSUFFICIENT_RESOURCES, "the compute node is overloaded")
+            .with_hint("Retry the transaction after a delay.")
+    })
 }
 
 /// Where a message lies in its request.

@@ -39,8 +39,8 @@ pub struct TransactionBlock {
     has_statements: bool,
     /// The transaction takes the database lock.
     pub is_exclusive: bool,
-    /// The current request may not use the database.
-    pub is_refused: bool,
+    /// Why the current request may not use the database.
+    pub refusal: Option<SqlError>,
     /// Also present in an idle session that has read the catalog for a Parse or Describe.
     transaction: Option<Transaction>,
     has_snapshot: bool,
@@ -56,7 +56,7 @@ impl TransactionBlock {
             is_lost: false,
             has_statements: false,
             is_exclusive: false,
-            is_refused: false,
+            refusal: None,
             transaction: None,
             has_snapshot: false,
             savepoints: Vec::new(),
@@ -178,9 +178,8 @@ impl TransactionBlock {
     /// the gate learns of every access.
     pub fn access_database(&mut self, gate: &mut OutputGate) -> SqlResult<&mut Transaction> {
         self.check_not_lost()?;
-        if self.is_refused {
-            return Err(sql_error!(INSUFFICIENT_RESOURCES, "the compute node is overloaded")
-                .with_hint("Retry the transaction after a delay."));
+        if let Some(error) = &self.refusal {
+            return Err(error.clone());
         }
         if self.get_transaction(gate).get_options().isolation == Isolation::ReadCommitted {
             gate.begin_snapshot();

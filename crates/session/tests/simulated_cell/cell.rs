@@ -252,6 +252,12 @@ impl SimulatedCell {
         self.gateways.iter().for_each(|gateway| self.announce_owner(gateway));
     }
 
+    /// Like [`fail_over`](Self::fail_over), but the new owner is a process that has had no epoch.
+    pub fn fail_over_to_new_process(&self, should_adopt_tail: bool) {
+        self.epoch.update(|epoch| Epoch { boot: BootId(epoch.boot.0 + 1), ..epoch });
+        self.fail_over(should_adopt_tail);
+    }
+
     pub fn announce_owner(&self, gateway: &Gateway) {
         gateway.update(|multiplexer| multiplexer.handle_claims([(GROUP, self.epoch.get())]));
     }

@@ -59,6 +59,23 @@ fn a_request_in_flight_commits_once() {
 }
 
 #[test]
+fn a_request_that_outlives_two_owners_is_resolved_but_not_run_again() {
+    for (should_adopt_tail, expected) in [(true, "INSERT 0 1; idle"), (false, "ERROR 40001; idle")]
+    {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+            for should_adopt_tail in [false, should_adopt_tail] {
+                cell.get_log().set_stalled(true);
+                sleep_millis(50).await;
+                cell.fail_over_to_new_process(should_adopt_tail);
+            }
+            assert_eq!(client.receive().await, expected);
+        });
+    }
+}
+
+#[test]
 fn an_interactive_commit_gets_its_true_outcome() {
     for (should_adopt_tail, outcome, count) in
         [(true, "COMMIT; idle", 1), (false, "ERROR 40001; idle", 0)]

@@ -1,0 +1,41 @@
+//! The queue of deliveries for one connection.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
+
+use crate::multiplexer::Delivery;
+
+/// A single-threaded channel. Unlike tokio's, it reuses one slot for request after request, which
+/// matters when thousands of connections compete for the CPU cache. The owner's reply window
+/// bounds its length.
+#[derive(Default)]
+pub struct Mailbox {
+    deliveries: RefCell<VecDeque<Delivery>>,
+    receiver: Cell<Option<Waker>>,
+}
+
+impl Mailbox {
+    pub fn push(&self, delivery: Delivery) {
+        self.deliveries.borrow_mut().push_back(delivery);
+        if let Some(waker) = self.receiver.take() {
+            waker.wake();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.deliveries.borrow().is_empty()
+    }
+
+    /// It is cancel safe.
+    pub fn receive(&self) -> impl Future<Output = Delivery> {
+        poll_fn(|context| match self.deliveries.borrow_mut().pop_front() {
+            Some(delivery) => Poll::Ready(delivery),
+            None => {
+                self.receiver.set(Some(context.waker().clone()));
+                Poll::Pending
+            }
+        })
+    }
+}
