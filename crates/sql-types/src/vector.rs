@@ -41,8 +41,9 @@ macro_rules! define_vector_functions {
             "array_upper"(vector: $vector, dimension: Int4) -> Nullable<Int4> =
                 get_length(vector, dimension).map(|length| length - 1);
             "array_position"(vector: $vector, target: $element) -> Nullable<Int4> =
-                parse_elements(vector, Type::$element)?.iter().position(|element| *element == target);
-            "array_to_string"(vector: $vector, separator: Text) -> Text = vector.replace(' ', separator);
+                parse_elements(vector, Type::$element)?.iter().position(|item| *item == target);
+            "array_to_string"(vector: $vector, separator: Text) -> Text =
+                vector.replace(' ', separator);
         }
         define_set_functions! { $registry, context;
             "unnest"(vector: $vector) -> $element =

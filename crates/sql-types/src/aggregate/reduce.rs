@@ -1,6 +1,9 @@
 //! Aggregates that fold their non-null inputs into one value: `sum`, `avg`, `bool_and` and so on.
 
+use std::cmp::Ordering;
+
 use super::{Accumulator, get_arguments};
+use crate::compare::compare_untyped;
 use crate::function::registry::Registry;
 use crate::{Context, Numeric, SqlResult, Type, Value, float, integer};
 
@@ -78,8 +81,22 @@ fn combine_bits(left: &Value, right: &Value, combine: fn(i64, i64) -> i64) -> Sq
     }
 }
 
+/// Keeps `state` only if it is on the `side` of `input`. Of equal values such as 1.0 and 1.00,
+/// PostgreSQL returns the last and SQLite's own `min` and `max` the first.
+fn select_extreme(state: &Value, input: &Value, side: Ordering) -> SqlResult<Value> {
+    Ok(if compare_untyped(state, input) == side { state } else { input }.clone())
+}
+
 pub(super) fn register_functions(registry: &mut Registry) {
     use Type::*;
+    for data_type in [Numeric, Interval] {
+        registry.add_aggregate("min", &[data_type], data_type, || {
+            Box::new(Reduction::new(|state, input| select_extreme(state, input, Ordering::Less)))
+        });
+        registry.add_aggregate("max", &[data_type], data_type, || {
+            Box::new(Reduction::new(|state, input| select_extreme(state, input, Ordering::Greater)))
+        });
+    }
     for (input, result) in [
         (Int2, Int8),
         (Int4, Int8),

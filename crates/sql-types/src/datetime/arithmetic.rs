@@ -104,6 +104,15 @@ pub(super) fn generate_series(
         .take_while(move |value| !value.as_ref().is_ok_and(|value| value.cmp(&stop) == direction)))
 }
 
+pub(super) fn create_period(
+    start: Option<Timestamp>,
+    length: Option<Interval>,
+    time_zone: &TimeZone,
+) -> SqlResult<(Option<Timestamp>, Option<Timestamp>)> {
+    let end = start.zip(length).map(|(start, length)| add_interval(start, length, time_zone));
+    Ok((start, end.transpose()?))
+}
+
 /// SQL's `OVERLAPS` for half-open periods, whose endpoints may be in either order or null.
 pub(super) fn check_overlap<T: Ord + Copy>(
     first: (Option<T>, Option<T>),

@@ -1,8 +1,8 @@
 //! The SQL operators and functions of dates, times and intervals.
 
 use super::arithmetic::{
-    add_days, add_interval, add_to_time, check_overlap, compute_age, find_bin, generate_series,
-    subtract_dates, subtract_timestamps,
+    add_days, add_interval, add_to_time, check_overlap, compute_age, create_period, find_bin,
+    generate_series, subtract_dates, subtract_timestamps,
 };
 use super::calendar::CivilDate;
 use super::field::{
@@ -16,12 +16,13 @@ use super::{
     template_input,
 };
 use crate::function::registry::Registry;
-use crate::{Context, Numeric, SqlResult, Value};
+use crate::{Context, Numeric, SqlResult, TimeContext, Value};
 
 const UTC: &TimeZone = &TimeZone::from_offset(0);
 
 pub(crate) fn register_functions(registry: &mut Registry) {
     register_operators(registry);
+    register_overlaps(registry);
     register_current_time(registry);
     register_fields(registry);
     register_conversions(registry);
@@ -81,6 +82,17 @@ fn register_operators(registry: &mut Registry) {
             compute_age(zone.convert_to_utc(get_midnight(context)?)?, start, &zone)?
         };
     }
+    define_set_functions! { registry, context;
+        "generate_series"(start: Timestamp, stop: Timestamp, step: Interval) -> Timestamp =
+            generate_series(start, stop, step, UTC.clone())?
+                .map(|time| Ok(vec![Value::Timestamp(time?)]));
+        #[Stable] "generate_series"(start: Timestamptz, stop: Timestamptz, step: Interval)
+            -> Timestamptz = generate_series(start, stop, step, context.get_time_zone())?
+                .map(|time| Ok(vec![Value::Timestamptz(time?)]));
+    }
+}
+
+fn register_overlaps(registry: &mut Registry) {
     macro_rules! define_overlaps {
         ($($type:ident),+) => {$(define_functions! { registry;
             "overlaps"(
@@ -91,13 +103,36 @@ fn register_operators(registry: &mut Registry) {
         })+};
     }
     define_overlaps!(Time, Timestamp, Timestamptz);
-    define_set_functions! { registry, context;
-        "generate_series"(start: Timestamp, stop: Timestamp, step: Interval) -> Timestamp =
-            generate_series(start, stop, step, UTC.clone())?
-                .map(|time| Ok(vec![Value::Timestamp(time?)]));
-        #[Stable] "generate_series"(start: Timestamptz, stop: Timestamptz, step: Interval)
-            -> Timestamptz = generate_series(start, stop, step, context.get_time_zone())?
-                .map(|time| Ok(vec![Value::Timestamptz(time?)]));
+    macro_rules! define_interval_overlaps {
+        ($(#[$volatility:ident] $type:ident in $get_zone:expr;)+) => {$(
+            define_functions! { registry, context;
+                #[$volatility] "overlaps"(
+                    first: Nullable<$type>, first_length: Nullable<Interval>,
+                    second: Nullable<$type>, second_length: Nullable<Interval>
+                ) -> Nullable<Bool> = check_overlap(
+                    create_period(first, first_length, &$get_zone(context))?,
+                    create_period(second, second_length, &$get_zone(context))?,
+                );
+                #[$volatility] "overlaps"(
+                    first: Nullable<$type>, first_end: Nullable<$type>,
+                    second: Nullable<$type>, length: Nullable<Interval>
+                ) -> Nullable<Bool> = check_overlap(
+                    (first, first_end),
+                    create_period(second, length, &$get_zone(context))?,
+                );
+                #[$volatility] "overlaps"(
+                    first: Nullable<$type>, length: Nullable<Interval>,
+                    second: Nullable<$type>, second_end: Nullable<$type>
+                ) -> Nullable<Bool> = check_overlap(
+                    create_period(first, length, &$get_zone(context))?,
+                    (second, second_end),
+                );
+            }
+        )+};
+    }
+    define_interval_overlaps! {
+        #[Immutable] Timestamp in |_| TimeZone::default();
+        #[Stable] Timestamptz in TimeContext::get_time_zone;
     }
 }
 
@@ -138,7 +173,9 @@ fn register_fields(registry: &mut Registry) {
         #[Stable] "date_trunc"(unit: Text, time: Timestamptz) -> Timestamptz =
             truncate_timestamptz(unit, time, &context.get_time_zone())?;
         "date_trunc"(unit: Text, time: Timestamptz, zone: Text) -> Timestamptz =
-            map_finite(time, || truncate_timestamptz(unit, time, &TimeZone::parse_argument(zone)?))?;
+            map_finite(time, || {
+                truncate_timestamptz(unit, time, &TimeZone::parse_argument(zone)?)
+            })?;
         "date_trunc"(unit: Text, span: Interval) -> Interval = truncate_interval(unit, span)?;
         "date_bin"(stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp =
             find_bin(stride, time, origin)?;

@@ -10,7 +10,6 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Int2,
         Int4,
         Int8,
-        Numeric,
         Float4,
         Float8,
         Text,
@@ -19,7 +18,6 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Time,
         Timestamp,
         Timestamptz,
-        Interval,
         Oid,
         AnyArray,
         AnyEnum,
@@ -27,7 +25,9 @@ pub(super) fn register_functions(registry: &mut Registry) {
     for data_type in ordered_types {
         registry.add("min max", &[data_type], data_type, Native);
     }
-    for data_type in ordered_types.into_iter().chain([Bool, Bytea, Char, Name, Uuid, Jsonb, Record])
+    for data_type in ordered_types
+        .into_iter()
+        .chain([Bool, Numeric, Interval, Bytea, Char, Name, Uuid, Jsonb, Record])
     {
         registry.add(COMPARISONS, &[data_type, data_type], Bool, Native);
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, FrameUnit};
 use celldb_sql_types::{
-    Implementation, Interval, ResolvedCall, SqlError, SqlResult, Type, Value, sql_error,
+    Implementation, Interval, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type, Value, sql_error,
 };
 
 use super::call::create_internal_call;
@@ -55,8 +55,12 @@ impl Binder<'_> {
             check_distinct_arguments(&arguments, &sort_keys)?;
         }
         let (window, result_type) = (self.bind_over(call)?, resolved.result_type);
+        // Equal values of a fixed scale are identical, so SQLite may find the extreme in an index.
+        let is_native = matches!(resolved.function.name, "min" | "max")
+            && result_type == Type::Numeric
+            && arguments.iter().all(|value| value.type_modifier != NO_TYPMOD);
         let function = match resolved.function.implementation {
-            Implementation::Aggregate(_) => {
+            Implementation::Aggregate(_) if !is_native => {
                 let mode = select_mode(call.is_distinct, &sort_keys, window.as_ref());
                 let mut callee = Callee::from_resolved(Routine::Function, resolved)
                     .with_options(mode.to_options());
