@@ -15,7 +15,11 @@ use crate::heartbeat::HEARTBEAT_INTERVAL;
 use crate::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 
 /// A sender of bulk data waits while this many bytes are queued for its peer.
-pub const LINK_BACKLOG_BYTES: usize = 4 << 20;
+pub const LINK_BACKLOG_BYTES: usize = 1 << 20;
+
+/// Larger requests and replies travel in paced fragments of this size. Sent whole, one would hold
+/// up pings until the link counts as silent, and hold up every other tenant's requests too.
+pub const FRAGMENT_BYTES: usize = 512 << 10;
 
 /// How long a request waits for an owner, or an owner for its quorum, before the session ends.
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,6 +29,15 @@ pub fn count_ticks(duration: Duration) -> u32 {
     // A healthy link is silent for one tick between two pings.
     const MIN_TICK_COUNT: u32 = 3;
     (duration.div_duration_f64(HEARTBEAT_INTERVAL).ceil() as u32).max(MIN_TICK_COUNT)
+}
+
+/// Returns the data of a request or a reply, given its fragments and its own bytes.
+pub fn join_fragments(mut prefix: Vec<u8>, rest: Bytes) -> Bytes {
+    if prefix.is_empty() {
+        return rest;
+    }
+    prefix.extend_from_slice(&rest);
+    prefix.into()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +97,8 @@ pub struct CancelKey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCompute {
     Ping,
+    /// The next bytes of a request. The next fragment waits for [`ToGateway::FragmentReceived`].
+    Fragment(AttachmentId, Bytes),
     Request(AttachmentId, Request),
     /// The gateway has passed this many replies of the current request to the client.
     Acknowledge(AttachmentId, u32),
@@ -95,6 +110,9 @@ pub enum ToCompute {
 pub enum ToGateway {
     Pong(Vec<ServedGroup>),
     LinkClosed,
+    FragmentReceived(AttachmentId),
+    /// The next bytes of a reply.
+    Fragment(AttachmentId, Bytes),
     Reply(AttachmentId, Reply),
     /// The node does not serve the attachment's epoch. This says nothing about the outcome of a
     /// request.
@@ -114,6 +132,8 @@ pub struct ServedGroup {
 pub struct Request {
     /// Increases with every request of the session. A retry keeps the number.
     pub sequence: u64,
+    /// The total length of the fragments that precede `data`.
+    pub prefix_length: u32,
     pub data: Bytes,
     /// Present in the first request of an attachment.
     pub attachment: Option<Box<Attachment>>,
@@ -145,7 +165,7 @@ pub struct Retry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
-    /// Whole PostgreSQL messages for the client.
+    /// Whole PostgreSQL messages for the client, once joined to any fragments before them.
     pub data: Bytes,
     pub progress: Progress,
     pub is_last: bool,

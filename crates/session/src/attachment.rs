@@ -8,7 +8,7 @@ use celldb_engine::{Database, block_on};
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::GroupId;
 use celldb_protocol::session::{
-    AttachmentId, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, ToGateway, count_ticks,
+    AttachmentId, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, ToGateway, count_ticks,
 };
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use tokio::sync::Notify;
@@ -16,6 +16,9 @@ use tokio::task::JoinHandle;
 
 use crate::gate::GateCondition;
 use crate::link::Link;
+
+/// A larger reply waits for room on the link.
+const SMALL_REPLY_BYTES: usize = 4 << 10;
 
 /// A session's stay on this node, in one epoch and on one link.
 pub struct Attachment {
@@ -177,14 +180,21 @@ impl Attachment {
         }
     }
 
-    /// Waits until a large reply cannot overflow the transport's queue.
-    pub async fn wait_for_link_capacity(&self) {
+    /// Waits until bulk data cannot delay other sessions much or overflow the transport's queue.
+    async fn wait_for_link_capacity(&self) {
         while !self.is_closed() && self.link.get_queued_bytes() > LINK_BACKLOG_BYTES {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
 
-    pub fn send_reply(&self, reply: Reply) -> SqlResult<()> {
+    pub async fn send_reply(&self, mut reply: Reply) -> SqlResult<()> {
+        while reply.data.len() > SMALL_REPLY_BYTES {
+            self.wait_for_link_capacity().await;
+            if reply.data.len() <= FRAGMENT_BYTES {
+                break;
+            }
+            self.send(ToGateway::Fragment(self.id, reply.data.split_to(FRAGMENT_BYTES)));
+        }
         self.check_open()?;
         self.send(ToGateway::Reply(self.id, reply));
         Ok(())

@@ -1,10 +1,14 @@
 //! The compute node's end of the links to gateways.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use celldb_protocol::session::{Envelope, LinkId, SessionMessage, ToGateway};
+use bytes::Bytes;
+use celldb_protocol::session::{
+    AttachmentId, Envelope, HOLD_TIMEOUT, LinkId, Request, SessionId, SessionMessage, ToGateway,
+    count_ticks, join_fragments,
+};
 use celldb_protocol::{BootId, NodeId};
 use celldb_transport::Sender;
 
@@ -37,6 +41,14 @@ pub struct Link {
     received_count: Cell<u64>,
     silent_tick_count: Cell<u32>,
     is_closed: Cell<bool>,
+    uploads: RefCell<BTreeMap<SessionId, Upload>>,
+}
+
+/// The fragments of a request that has not arrived yet.
+struct Upload {
+    attachment_number: u32,
+    data: Vec<u8>,
+    silent_tick_count: u32,
 }
 
 impl Link {
@@ -54,6 +66,38 @@ impl Link {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.get()
+    }
+
+    pub fn add_fragment(&self, id: AttachmentId, fragment: &[u8]) {
+        let mut data = self.take_upload(id);
+        data.extend_from_slice(fragment);
+        let upload = Upload { attachment_number: id.number, data, silent_tick_count: 0 };
+        self.uploads.borrow_mut().insert(id.session, upload);
+        self.send(ToGateway::FragmentReceived(id));
+    }
+
+    /// Returns the whole data of `request`, or `None` if some of its fragments have expired.
+    pub fn assemble_request(&self, id: AttachmentId, request: &mut Request) -> Option<Bytes> {
+        let prefix = self.take_upload(id);
+        let is_complete = prefix.len() == request.prefix_length as usize;
+        is_complete.then(|| join_fragments(prefix, std::mem::take(&mut request.data)))
+    }
+
+    fn take_upload(&self, id: AttachmentId) -> Vec<u8> {
+        let upload = self.uploads.borrow_mut().remove(&id.session);
+        upload
+            .filter(|upload| upload.attachment_number == id.number)
+            .map(|upload| upload.data)
+            .unwrap_or_default()
+    }
+
+    /// An upload is abandoned without notice when its session closes or moves.
+    fn handle_tick(&self) {
+        self.silent_tick_count.update(|count| count.saturating_add(1));
+        self.uploads.borrow_mut().retain(|_, upload| {
+            upload.silent_tick_count += 1;
+            !self.is_closed() && upload.silent_tick_count < count_ticks(HOLD_TIMEOUT)
+        });
     }
 }
 
@@ -84,6 +128,7 @@ impl LinkTable {
                 received_count: Cell::new(0),
                 silent_tick_count: Cell::new(0),
                 is_closed: Cell::new(false),
+                uploads: RefCell::default(),
             };
             self.links.insert(key, Rc::new(link));
         }
@@ -105,9 +150,7 @@ impl LinkTable {
     /// Closes the links that have been silent for more than `silence_tick_count` ticks. No reset
     /// arrives from a dark zone, and the transactions of its gateway may hold locks.
     pub fn handle_tick(&mut self, silence_tick_count: u32) {
-        for link in self.links.values() {
-            link.silent_tick_count.update(|count| count.saturating_add(1));
-        }
+        self.links.values().for_each(|link| link.handle_tick());
         self.close_links(|link| link.silent_tick_count.get() > silence_tick_count);
     }
 

@@ -14,8 +14,7 @@ use crate::gate::OutputGate;
 const FULL_REPLY_BYTES: usize = 64 << 10;
 /// A session waits while more than this many replies are unacknowledged.
 const REPLY_WINDOW: u32 = 8;
-/// A larger reply waits for room on the link.
-const SMALL_REPLY_BYTES: usize = 4 << 10;
+
 /// Enough for a payment or a point look-up without reallocation.
 const INITIAL_BUFFER_BYTES: usize = 1024;
 
@@ -100,13 +99,11 @@ impl Output {
             self.attachment.wait_for_quorum(condition, self.may_have_committed).await?;
             self.gate.confirm(condition);
         }
-        if self.buffer.len() > SMALL_REPLY_BYTES {
-            self.attachment.wait_for_link_capacity().await;
-        }
+
         let data = std::mem::take(&mut self.buffer).into();
         let progress =
             Progress { changes: std::mem::take(&mut self.progress.changes), ..self.progress };
         self.reply_count += 1;
-        self.attachment.send_reply(Reply { data, progress, is_last })
+        self.attachment.send_reply(Reply { data, progress, is_last }).await
     }
 }

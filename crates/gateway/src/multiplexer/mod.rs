@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::session::{
-    AttachmentId, Envelope, LinkId, ServedGroup, SessionId, SessionMessage, SessionState,
+    AttachmentId, Envelope, LinkId, Reply, ServedGroup, SessionId, SessionMessage, SessionState,
     ToCompute, ToGateway,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
@@ -266,19 +266,21 @@ impl Multiplexer {
         let mut is_route_opened = !was_live;
         match body {
             ToGateway::Pong(groups) => is_route_opened |= self.update_routes(groups),
-            ToGateway::Reply(id, reply) => {
-                let is_last = reply.is_last;
-                if let Some(data) =
-                    self.find_attached(id).and_then(|session| session.accept_reply(reply))
+            ToGateway::FragmentReceived(id) => {
+                if let Some(session) =
+                    self.sessions.get_mut(&id.session).filter(|session| session.id == id)
                 {
-                    if is_last {
-                        self.busy_sessions.remove(&id.session);
-                    }
-                    let delivery =
-                        if is_last { Delivery::Last(data) } else { Delivery::Partial(data) };
-                    self.actions.push_back(Action::Deliver(id.session, delivery));
+                    session.send_next_part(|body| self.actions.push_back(link.send(body)));
                 }
             }
+            ToGateway::Fragment(id, data) => {
+                if let Some(request) =
+                    self.find_attached(id).and_then(|session| session.request.as_mut())
+                {
+                    request.reply_prefix.extend_from_slice(&data);
+                }
+            }
+            ToGateway::Reply(id, reply) => self.handle_reply(id, reply),
             ToGateway::Detached(id) => self.handle_detached(id),
             ToGateway::Terminate(id, error) => {
                 if self.find_attached(id).is_some() {
@@ -290,6 +292,19 @@ impl Multiplexer {
         if is_route_opened {
             self.dispatch_all_requests();
         }
+    }
+
+    fn handle_reply(&mut self, id: AttachmentId, reply: Reply) {
+        let is_last = reply.is_last;
+        let Some(data) = self.find_attached(id).and_then(|session| session.accept_reply(reply))
+        else {
+            return;
+        };
+        if is_last {
+            self.busy_sessions.remove(&id.session);
+        }
+        let delivery = if is_last { Delivery::Last(data) } else { Delivery::Partial(data) };
+        self.actions.push_back(Action::Deliver(id.session, delivery));
     }
 
     fn handle_detached(&mut self, id: AttachmentId) {
@@ -341,15 +356,12 @@ impl Multiplexer {
             return Some(());
         }
         let request = session.request.as_ref().filter(|_| !route.is_refused)?;
-        let is_cancelled = request.is_cancelled;
+
         if request.attempt_count > 1 {
             self.retry_credits = self.retry_credits.checked_sub(RETRY_COST)?;
         }
-        let request = session.begin_attempt(route.owner, binding)?;
-        self.actions.push_back(link.send(ToCompute::Request(session.id, request)));
-        if is_cancelled {
-            self.actions.push_back(link.send(ToCompute::Cancel(session.id)));
-        }
+        session.begin_attempt(route.owner, binding);
+        session.send_next_part(|body| self.actions.push_back(link.send(body)));
         Some(())
     }
 

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use celldb_protocol::session::{
-    Attachment, AttachmentId, Reply, Request, Retry, ServedGroup, SessionId, SessionState,
+    Attachment, AttachmentId, FRAGMENT_BYTES, Reply, Request, Retry, ServedGroup, SessionId,
+    SessionState, ToCompute, join_fragments,
 };
 use celldb_protocol::{DatabaseId, Epoch, GroupId};
 use celldb_sql_types::{SqlError, sql_error};
@@ -32,6 +33,10 @@ pub(super) struct PendingRequest {
     data: Bytes,
     /// `None` until the first attempt.
     pub retry: Option<Retry>,
+    /// What the current attempt has yet to send.
+    unsent: Option<Request>,
+    /// The fragments of the next reply.
+    pub reply_prefix: Vec<u8>,
     pub attempt_count: u32,
     owner_failure_count: u32,
     /// Ticks since the last reply in which no reachable owner had the request.
@@ -51,6 +56,8 @@ impl Session {
         self.request = Some(PendingRequest {
             data,
             retry: None,
+            unsent: None,
+            reply_prefix: Vec::new(),
             attempt_count: 0,
             owner_failure_count: 0,
             held_tick_count: 0,
@@ -64,9 +71,9 @@ impl Session {
             && self.request.as_ref().is_some_and(|request| request.attempt_count > 0)
     }
 
-    /// Returns the message that sends the current request to `route`, attaching if necessary.
-    pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) -> Option<Request> {
-        let request = self.request.as_mut()?;
+    /// Prepares to send the current request to `route`, attaching if necessary.
+    pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) {
+        let Some(request) = &mut self.request else { return };
         // An owner that is alive detaches its sessions, which clears the binding.
         if let Some(retry) = &mut request.retry
             && self.binding.is_some_and(|previous| previous.epoch.boot != binding.epoch.boot)
@@ -86,7 +93,26 @@ impl Session {
         });
         request.attempt_count += 1;
         request.retry.get_or_insert(Retry { sent_after: route.committed_lsn, ..Retry::default() });
-        Some(Request { sequence: self.sequence, data: request.data.clone(), attachment })
+        request.reply_prefix = Vec::new();
+        let data = request.data.clone();
+        request.unsent =
+            Some(Request { sequence: self.sequence, prefix_length: 0, data, attachment });
+    }
+
+    /// Passes the next fragment of the attempt, or its end, to `send`.
+    pub fn send_next_part(&mut self, mut send: impl FnMut(ToCompute)) {
+        let Some(request) = &mut self.request else { return };
+        let Some(mut unsent) = request.unsent.take() else { return };
+        if unsent.data.len() > FRAGMENT_BYTES {
+            send(ToCompute::Fragment(self.id, unsent.data.split_to(FRAGMENT_BYTES)));
+            unsent.prefix_length += FRAGMENT_BYTES as u32;
+            request.unsent = Some(unsent);
+            return;
+        }
+        send(ToCompute::Request(self.id, unsent));
+        if request.is_cancelled {
+            send(ToCompute::Cancel(self.id));
+        }
     }
 
     /// Records the progress of `reply`, and returns its bytes for the client.
@@ -97,10 +123,11 @@ impl Session {
         retry.message_offset = reply.progress.message_offset;
         request.held_tick_count = 0;
         self.state.apply_progress(reply.progress, &request.data);
+        let prefix = std::mem::take(&mut request.reply_prefix);
         if reply.is_last {
             self.request = None;
         }
-        Some(reply.data)
+        Some(join_fragments(prefix, reply.data))
     }
 }
 

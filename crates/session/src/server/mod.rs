@@ -214,6 +214,7 @@ impl SessionServer {
         let Some(link) = link else { return };
         match envelope.body {
             ToCompute::Ping => link.send(ToGateway::Pong(self.directory.list_served_groups())),
+            ToCompute::Fragment(id, fragment) => link.add_fragment(id, &fragment),
             ToCompute::Request(id, request) => self.handle_request(&link, id, request),
             ToCompute::Acknowledge(id, reply_count) => {
                 if let Some(slot) = self.find_slot(&link, id) {
@@ -238,7 +239,10 @@ impl SessionServer {
         }
     }
 
-    fn handle_request(self: &Rc<Self>, link: &Rc<Link>, id: AttachmentId, request: Request) {
+    fn handle_request(self: &Rc<Self>, link: &Rc<Link>, id: AttachmentId, mut request: Request) {
+        let Some(data) = link.assemble_request(id, &mut request) else {
+            return link.send(ToGateway::Detached(id));
+        };
         let mut predecessor = None;
         let restoration = request.attachment.and_then(|attachment| {
             let slot = self.create_slot(link, id, &attachment)?;
@@ -260,13 +264,8 @@ impl SessionServer {
         attachment.begin_request(retry.map_or(0, |retry| retry.reply_count));
         let (group, database) = (attachment.group, attachment.database.get_id());
         let arrival_round = attachment.database.get_log().get_round();
-        let job = Job {
-            sequence: request.sequence,
-            data: request.data,
-            arrival_round,
-            restoration,
-            is_refused: false,
-        };
+        let job =
+            Job { sequence: request.sequence, data, arrival_round, restoration, is_refused: false };
         let is_continuation = session.has_open_transaction();
         let job = QueuedJob { slot, session, job, predecessor };
         if is_continuation || self.take_admission_credit(group) {

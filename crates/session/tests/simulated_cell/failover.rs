@@ -229,6 +229,29 @@ fn a_gateway_relays_around_a_cut_link() {
 }
 
 #[test]
+fn a_value_that_takes_seconds_to_transfer_does_not_silence_its_link() {
+    // The takeovers interrupt the request and the reply.
+    for takeover_millis in [None, Some(1000), Some(3000)] {
+        run_scenario(async |cell| {
+            let (mut client, mut open) =
+                (connect_with_table(&cell).await, Client::connect(&cell, 0).await);
+            open.query("BEGIN; INSERT INTO items VALUES (1)").await;
+            let messages =
+                Messages::new().parse("", "SELECT $1 AS value, $1 = repeat('x', 20000000)");
+            client.submit(messages.run_prepared("", &[&"x".repeat(20_000_000)]).sync());
+            if let Some(milliseconds) = takeover_millis {
+                sleep_millis(milliseconds).await;
+                cell.fail_over(false);
+            }
+            assert_eq!(client.receive().await, "parsed; bound; (20000000 bytes,t); SELECT 1; idle");
+            let expected =
+                if takeover_millis.is_some() { "ERROR 40001; idle" } else { "COMMIT; idle" };
+            assert_eq!(open.query("COMMIT").await, expected);
+        });
+    }
+}
+
+#[test]
 fn a_silent_gateway_loses_its_locks() {
     run_scenario(async |cell| {
         let (mut silent, mut other) =

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::NodeId;
+use celldb_protocol::encoding::encode;
 use celldb_protocol::session::{SessionMessage, ToCompute, TransactionState};
 use celldb_session::{EventSource, MessageSender};
 use celldb_transport::Event;
@@ -21,7 +22,12 @@ struct Pipe {
     task: JoinHandle<()>,
     /// New messages arrive no earlier than this.
     resume_time: Instant,
+    /// When the last message will have been transmitted.
+    idle_time: Instant,
 }
+
+/// The rate of every connection, which is 10 MB/s.
+const BYTES_PER_MICROSECOND: u64 = 10;
 
 type Direction = (NodeId, NodeId);
 
@@ -89,7 +95,7 @@ impl Network {
                     inbox.send(Event::Message(direction.0, message)).unwrap();
                 }
             });
-            Pipe { messages, task, resume_time: Instant::now() }
+            Pipe { messages, task, resume_time: Instant::now(), idle_time: Instant::now() }
         }));
     }
 }
@@ -105,15 +111,21 @@ impl MessageSender for Endpoint {
             .mutation
             .into_iter()
             .for_each(|mutation| mutate_message(&mut message, peer, mutation));
-        let arrival_time = Instant::now() + Duration::from_millis(environment.draw_number(1..=3));
+        let latency = Duration::from_millis(environment.draw_number(1..=3));
+        let duration = Duration::from_micros(encode(&message).len() as u64 / BYTES_PER_MICROSECOND);
         self.network.use_pipe((self.node, peer), |pipe| {
+            pipe.idle_time = pipe.idle_time.max(Instant::now()) + duration;
+            let arrival_time = pipe.idle_time + latency;
             // This fails only while the simulation shuts down.
             let _ = pipe.messages.send((arrival_time.max(pipe.resume_time), message));
         });
     }
 
-    fn get_queued_bytes(&self, _peer: NodeId) -> usize {
-        0
+    fn get_queued_bytes(&self, peer: NodeId) -> usize {
+        let idle_time =
+            self.network.pipes.borrow().get(&(self.node, peer)).map(|pipe| pipe.idle_time);
+        let backlog = idle_time.map_or(Duration::ZERO, |time| time.duration_since(Instant::now()));
+        (backlog.as_micros() as u64 * BYTES_PER_MICROSECOND) as usize
     }
 }
 
