@@ -112,15 +112,17 @@ async fn drops_sqlite_cache_when_connection_moves_to_another_database() {
         first.write("INSERT INTO items (value) VALUES (1)");
         let idle_count = first.engine.get_statistics().idle_connection_count;
         second.write("INSERT INTO items (value) VALUES (20)");
-        // Both files now have the same change counter and the same size.
-        assert_eq!((first.query(SUM_VALUES), second.query(SUM_VALUES)), (Ok(1), Ok(20)));
+        // Both files have the same change counter. This loads a page without changing it.
+        first.write("DELETE FROM items WHERE id = 2");
+        second.write("UPDATE items SET value = value + 1");
+        assert_eq!((first.query(SUM_VALUES), second.query(SUM_VALUES)), (Ok(1), Ok(21)));
         assert_eq!(first.engine.get_statistics().idle_connection_count, idle_count);
     })
     .await;
 }
 
 #[tokio::test]
-async fn drops_sqlite_cache_after_abandoned_commit() {
+async fn discards_overtaken_commit() {
     run_test(EngineOptions::default(), |fixture| {
         let overtaken = fixture.connect();
         write(&overtaken, "INSERT INTO items (value) VALUES (1)").unwrap();
