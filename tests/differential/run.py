@@ -15,6 +15,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
 
+from nested_queries import generate_nested_statements
 from psycopg import pq
 from psycopg.pq.abc import PGconn, PGresult
 from statements import SCHEMA, TABLES, Statement, StatementGenerator
@@ -23,6 +24,7 @@ FIRST_USER_OID = 16384
 REFUSAL_STATE = "0A000"
 MAX_REFUSAL_RATIO = 0.02
 STATEMENTS_PER_DATA_SET = 500
+NESTED_STATEMENTS_PER_DATA_SET = 100
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 Answer = dict[str, object]
 
@@ -124,6 +126,16 @@ class Comparison:
             if (not is_same or index % 50 == 49) and not self.compare_tables():
                 return
 
+    def run_nested_statements(self, seed: int) -> None:
+        """Runs nested queries and writes on new tables, until an answer differs."""
+        self.compare(Statement("ROLLBACK"))
+        # Compiling these queries to machine code takes PostgreSQL far longer than running them.
+        self.postgres.exec_(b"SET jit = off")
+        for statement in generate_nested_statements(seed, NESTED_STATEMENTS_PER_DATA_SET):
+            if not self.compare(statement, may_refuse=True):
+                print(f"  in the nested statements of --seed {seed}")
+                return
+
     def compare_tables(self) -> bool:
         return all(self.compare(Statement(f"TABLE {table}")) for table in TABLES)
 
@@ -142,13 +154,14 @@ def main() -> int:
     parser.add_argument("celldb_url")
     parser.add_argument("postgres_url")
     parser.add_argument("--seed", type=int, default=1, help="the seed of the first data set")
-    parser.add_argument("--data-sets", type=int, default=10, help="each has 500 statements")
+    parser.add_argument("--data-sets", type=int, default=10, help="each has about 700 statements")
     arguments = parser.parse_args()
     comparison = Comparison(
         open_connection(arguments.celldb_url), open_connection(arguments.postgres_url)
     )
     for seed in range(arguments.seed, arguments.seed + arguments.data_sets):
         comparison.run_data_set(seed)
+        comparison.run_nested_statements(seed)
     counts = comparison.counts
     print(f"same={counts['same']} refused={counts['refused']} different={counts['different']}")
     return int(counts["different"] > 0 or counts["refused"] > MAX_REFUSAL_RATIO * counts["same"])
