@@ -6,7 +6,7 @@ use celldb_protocol::{GroupId, NodeId, ZoneId};
 use celldb_storage::DiskFailure;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use crate::database::get_group;
 use crate::time::{SECOND, Step};
@@ -27,10 +27,11 @@ enum FaultKind {
     ChangeMembers,
     CreateDatabase,
     LoseDisk,
+    LoseQuorum,
     FlipBits,
 }
 
-const FAULT_KINDS: [FaultKind; 12] = {
+const FAULT_KINDS: [FaultKind; 13] = {
     use FaultKind::*;
     [
         Crash,
@@ -44,6 +45,7 @@ const FAULT_KINDS: [FaultKind; 12] = {
         ChangeMembers,
         CreateDatabase,
         LoseDisk,
+        LoseQuorum,
         FlipBits,
     ]
 };
@@ -79,6 +81,9 @@ pub(crate) struct FaultSchedule {
     request_probability: f64,
     /// The probability of a fault just after a new epoch has sent its first records.
     takeover_fault_probability: f64,
+    /// With their start time and duration.
+    planned_faults: Vec<(Step, Step, Fault)>,
+    /// With their end time.
     active_faults: Vec<(Step, Fault)>,
     random: SmallRng,
 }
@@ -87,7 +92,9 @@ impl FaultSchedule {
     pub fn new(cell: &Cell, budget: &FaultBudget, mut random: SmallRng) -> FaultSchedule {
         let mut kinds = FAULT_KINDS.to_vec();
         kinds.retain(|kind| *kind == FaultKind::Crash || random.random_bool(0.55));
-        let is_lossy = kinds.contains(&FaultKind::LoseDisk) || kinds.contains(&FaultKind::FlipBits);
+        let is_lossy = [FaultKind::LoseDisk, FaultKind::LoseQuorum, FaultKind::FlipBits]
+            .iter()
+            .any(|kind| kinds.contains(kind));
         let log_nodes = cell.get_map().list_nodes(Role::Log);
         FaultSchedule {
             kinds,
@@ -97,6 +104,7 @@ impl FaultSchedule {
             fault_probability: random.random_range(2.0..12.0) / SECOND as f64,
             request_probability: random.random_range(10.0..80.0) / SECOND as f64,
             takeover_fault_probability: random.random_range(0.0..0.7),
+            planned_faults: Vec::new(),
             active_faults: Vec::new(),
             random,
         }
@@ -109,7 +117,11 @@ impl FaultSchedule {
             for (_, fault) in self.active_faults.extract_if(.., |(end_time, _)| *end_time <= now) {
                 cell.end_fault(&fault);
             }
-            if self.random.random_bool(self.fault_probability) {
+            for (_, duration, fault) in self.planned_faults.extract_if(.., |plan| plan.0 <= now) {
+                cell.start_fault(&fault);
+                self.active_faults.push((now + duration, fault));
+            }
+            if self.planned_faults.is_empty() && self.random.random_bool(self.fault_probability) {
                 self.start_random_fault(cell);
             }
             if self.random.random_bool(self.request_probability) {
@@ -194,6 +206,7 @@ impl FaultSchedule {
             FaultKind::ChangeMembers => return self.change_members(cell, group),
             FaultKind::CreateDatabase => return create_database(cell),
             FaultKind::LoseDisk => self.choose_disk_loss(),
+            FaultKind::LoseQuorum => return self.plan_quorum_loss(cell, group),
             FaultKind::FlipBits => {
                 let node = self.lossy_nodes[random.random_range(0..self.lossy_nodes.len())];
                 Fault::FlipBits { node, bit_count: random.random_range(1..6) }
@@ -221,6 +234,40 @@ impl FaultSchedule {
         cell.start_fault(&fault);
         self.active_faults
             .push((cell.get_time() + self.random.random_range(0..max_duration), fault));
+    }
+
+    /// Keeps two members from receiving commits, takes the disks of most members that did, and then
+    /// delays the others while the group changes owner. Independent faults rarely align like this.
+    fn plan_quorum_loss(&mut self, cell: &mut Cell, group: GroupId) {
+        let members = cell.get_placement(group).members.iter().map(|member| member.node);
+        let (lossy_members, mut other_members): (Vec<_>, Vec<_>) =
+            members.partition(|node| self.lossy_nodes.contains(node));
+        other_members.shuffle(&mut self.random);
+        let (lagging_members, current_members) = other_members.split_at(2);
+        let owners = vec![cell.get_epoch(group).node];
+        let crash = if self.random.random() { Crash::EmptyDisk } else { Crash::Rollback };
+        lossy_members.iter().for_each(|&node| cell.start_fault(&Fault::TakeBackup { node }));
+        let lag = self.random.random_range(SECOND / 20..SECOND / 4);
+        let (now, delay) = (cell.get_time(), self.random.random_range(SECOND / 2..SECOND));
+        let successors = cell.get_placement(group).succession.clone();
+        let lagging_members = lagging_members.to_vec();
+        self.planned_faults.extend([
+            (
+                now,
+                lag + 1,
+                Fault::Cut { senders: owners.clone(), recipients: lagging_members.clone() },
+            ),
+            (now + lag, 0, Fault::Stop { nodes: lossy_members, crash }),
+            (now + lag, 0, Fault::Stop { nodes: owners, crash: Crash::Kill }),
+            (
+                now + lag,
+                delay,
+                Fault::Cut {
+                    senders: current_members.to_vec(),
+                    recipients: [successors, lagging_members].concat(),
+                },
+            ),
+        ]);
     }
 
     fn choose_disk_loss(&mut self) -> Fault {

@@ -27,3 +27,9 @@ fn checks_takeover_with_repair() {
 fn checks_takeover_with_disk_loss() {
     check_model(4, Bounds { takeovers: 1, disk_losses: 1, ..Bounds::default() });
 }
+
+/// Quorums of three overlap in one replica, so a single lost disk already depends on recovery.
+#[test]
+fn checks_stale_read_with_disk_loss_on_three_replicas() {
+    check_model(3, Bounds { takeovers: 1, reads: 1, disk_losses: 1, ..Bounds::default() });
+}

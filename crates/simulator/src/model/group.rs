@@ -174,19 +174,6 @@ impl Group {
         self.send_packets(NodeId(node), outbox);
     }
 
-    /// Discards the requests that their recipients would refuse, which hides no behavior unless a
-    /// recipient loses its disk later.
-    pub fn discard_fenced_requests(&mut self) {
-        self.packets.retain(|packet| {
-            let epoch = match &packet.body {
-                LogBody::Prepare { epoch, .. } | LogBody::Barrier { epoch, .. } => *epoch,
-                LogBody::Append(append) => append.epoch,
-                _ => return true,
-            };
-            epoch >= self.nodes[packet.recipient.0 as usize].replica.get_min_epoch()
-        });
-    }
-
     pub fn end_grace_period(&mut self, node: u32) {
         let outbox = self.nodes[node as usize].update(|node| {
             node.drive_replica(|replica, context| {

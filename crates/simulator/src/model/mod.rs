@@ -216,11 +216,7 @@ impl Model for GroupModel {
         {
             *first_unused_node += 1;
         }
-        let has_changed = *group != previous.group;
-        if remaining.disk_losses == 0 {
-            group.discard_fenced_requests();
-        }
-        has_changed.then_some(state)
+        (state.group != previous.group).then_some(state)
     }
 
     fn format_action(&self, action: &Action) -> String {

@@ -334,3 +334,12 @@ fn owner_discards_damaged_page_and_page_of_later_owner() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn barrier_of_replaced_owner_is_not_confirmed() {
+    let mut group = start_group();
+    take_over(&mut group, &[2, 3, 4, 5], &[2, 3, 4, 5]);
+    let round = group.start_read(0);
+    group.exchange_with_writer(0, &[0, 1, 2, 3, 4, 5]);
+    assert!(!group.writers[0].has_confirmed(Lsn::ZERO, round));
+}
