@@ -39,3 +39,7 @@ The syncs are 2-3 µs of each figure, and about 4.6 KB per commit reaches the di
 ## What the simulator found
 
 A copy first demanded every page at the LSN of the database list or later. With one full replica damaged and the intact copies on replaced members, whose pages no longer advance, it waited for ever. The first fix restarted the copy after every peer had timed out. That failed the test with a lossy network, and would have discarded hours of progress after any outage. Now the copy accepts older pages for the blocked ranges, and replays from the oldest reply.
+
+## What real processes found
+
+Scrubbing had one cursor for all groups. After a restart its first pass ran before any group was loaded, and then it paused for 60 s. Two flipped bits stayed unrepaired until the other copies were lost, and the group stopped. The simulator's pause of 1 s hid that. Each group now has its own cursor, and its first pass starts when it is loaded.

@@ -26,7 +26,7 @@ Speed does not decide. Two 3,300-byte records per flush, 6,000 flushes after 12,
 | The same with `O_DIRECT` | 120-163 | 47-51 |
 | `O_DIRECT` and `O_DSYNC` | 147-177 | 46-59 |
 
-Three earlier runs had the first two rows the other way round (129-141 against 165-195 µs), so their difference is noise. Nearly all of the cost is the system calls, and only fewer flushes reduce it. `O_DIRECT` would save about a fifth of the CPU. It is not used, because backfill, copying forward and the page feed of a lagging replica read recent records through the page cache.
+Three earlier runs had the first two rows the other way round (129-141 against 165-195 µs), so their difference is noise. Nearly all of the cost is the system calls, and only fewer flushes reduce it. `O_DIRECT` would save about a fifth of the CPU. It is not used, because backfill, copying forward and the page feed of a lagging replica read recent records through the page cache, on the event loop: one 512 KiB backfill reply is about 150 reads.
 
 The missing holes ruled raft-engine out.
 
@@ -43,6 +43,19 @@ The missing holes ruled raft-engine out.
 ## Wrong guess
 
 Pre-writing in 16 KiB pieces seemed small enough. The kernel (7.3) then cached the file in 16 KiB folios, and `/proc/self/io` charged 24,592 bytes for each 8,192-byte flush. With 4 KiB pieces it charges 8,196. The time per flush did not change measurably. raft-engine, whose files are pre-filled in large pieces, was charged 1.6 MB per flush.
+
+## Pre-writing with direct I/O
+
+Single-block writes made pre-writing 6% of a log node's CPU while its log grows. Zeroing 1 MiB at a time with `O_DIRECT` moves the allocation of cache pages to the first flush, but costs less in total. CPU µs per flush of 8 KiB with no truncation, four alternating runs at load average 59:
+
+| Pre-writing | Pre-writing alone | Total |
+|---|---|---|
+| 4 KiB writes through the cache | 16.7-18.6 | 87-117 |
+| 1 MiB direct writes | 3.8-4.5 | 75-86 |
+
+## Small limits
+
+With a 64 MiB limit and a zone down, a test with real processes saw writes refused for 11 s at a time. Segments could be half of the limit, sparse ones waited 60 s, and checkpoints ran only on their timer. A copy's first checkpoint was also often incomplete, and the next one came 20 s later. All four now follow the limit.
 
 ## Not done
 

@@ -25,11 +25,14 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let (cell, node) = config.get_node(node_name)?;
     let settings = &cell.settings;
     let network = Network::bind(&config, node_name)?;
+    let log_limit_bytes = settings.get_log_disk_limit_bytes();
     let open_disk = |name| FileDisk::open(&node.data_dir.join(name)).map(Arc::new);
     let (store, report) =
-        LogStore::open(open_disk("log")?, LogOptions::default()).context("cannot open the log")?;
-    let pages = PageService::open(open_disk("pages")?, PageOptions::default())
-        .context("cannot open the page files")?;
+        LogStore::open(open_disk("log")?, LogOptions::from_limit(log_limit_bytes))
+            .context("cannot open the log")?;
+    let pages =
+        PageService::open(open_disk("pages")?, PageOptions::from_log_limit(log_limit_bytes))
+            .context("cannot open the page files")?;
     tracing::info!(is_empty = report.is_empty, is_damaged = report.is_damaged, "opened the log");
 
     let options = LogServerOptions {
@@ -37,7 +40,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         boot: BootId(rand::random()),
         failure_timeout: count_ticks(settings.get_failure_timeout()),
         replace_delay: count_ticks(settings.get_replace_delay()),
-        log_limit_bytes: settings.get_log_disk_limit_bytes(),
+        log_limit_bytes,
     };
     let initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);

@@ -131,4 +131,8 @@ pub struct ReplicaStatus {
     pub applied_lsn: Option<Lsn>,
     /// Copied and total page counts of a page copy in progress.
     pub copy_progress: Option<(u64, u64)>,
+    /// Pages that failed verification and wait for a peer.
+    pub damaged_page_count: u64,
+    /// True from a restart until the replica has read all of its pages once.
+    pub has_unverified_pages: bool,
 }

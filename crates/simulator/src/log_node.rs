@@ -60,6 +60,7 @@ impl LogProcess {
             max_small_chunk_count: 100,
             copy_forward_delay: Duration::from_secs(1),
             scrub_interval: Duration::from_millis(500),
+            ..LogOptions::from_limit(environment.options.log_limit_bytes)
         };
         let page_options = PageOptions {
             cache_page_count: 6,
@@ -68,7 +69,7 @@ impl LogProcess {
             copy_pages_per_tick: 2,
             scrub_pages_per_tick: 4,
             scrub_pause_ticks: 100,
-            ..PageOptions::default()
+            ..PageOptions::from_log_limit(environment.options.log_limit_bytes)
         };
         let options = LogServerOptions {
             node,

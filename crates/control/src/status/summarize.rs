@@ -205,6 +205,7 @@ impl Summarizer<'_> {
         self.find_replica(group, member).is_some_and(|replica| {
             replica.state == ReplicaState::Voting
                 && replica.missing_record_count == 0
+                && replica.damaged_page_count == 0
                 && (!member.is_full || replica.applied_lsn.is_some())
         })
     }

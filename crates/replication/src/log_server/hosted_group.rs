@@ -285,6 +285,8 @@ impl HostedGroup {
                 .map(|hole| hole.end().next().0 - hole.start().0)
                 .sum(),
             applied_lsn: progress.is_readable.then_some(progress.applied_lsn),
+            damaged_page_count: progress.damaged_page_count as u64,
+            has_unverified_pages: self.pages.is_some() && !progress.is_scrubbed,
             copy_progress: progress
                 .copy
                 .map(|copy| (copy.copied_page_count, copy.total_page_count)),

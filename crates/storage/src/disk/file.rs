@@ -88,6 +88,22 @@ impl DiskFile for File {
         self.write_all_at(data, offset)
     }
 
+    /// Bypasses the page cache, where the file system allows that.
+    #[cfg(target_os = "linux")]
+    fn write_zeros(&self, offset: u64, length: u64) -> io::Result<()> {
+        use rustix::fs::{OFlags, fcntl_setfl};
+
+        use super::BLOCK_SIZE;
+
+        let buffer = vec![0; length as usize + BLOCK_SIZE];
+        let zeros =
+            &buffer[buffer.as_ptr().addr().wrapping_neg() % BLOCK_SIZE..][..length as usize];
+        let is_written =
+            fcntl_setfl(self, OFlags::DIRECT).is_ok() && self.write_all_at(zeros, offset).is_ok();
+        fcntl_setfl(self, OFlags::empty())?;
+        if is_written { Ok(()) } else { super::write_zero_blocks(self, offset, length) }
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         File::sync_data(self)
     }

@@ -9,6 +9,9 @@ use std::sync::Arc;
 pub use file::FileDisk;
 pub use simulated::{DiskFailure, DiskSnapshot, SimulatedDisk};
 
+/// The unit in which the kernel caches files, and the alignment of direct I/O.
+pub(crate) const BLOCK_SIZE: usize = 4096;
+
 /// One flat directory. Creating, renaming and removing a file are durable only after
 /// [`sync_directory`](Disk::sync_directory).
 pub trait Disk: Send + Sync {
@@ -38,6 +41,12 @@ pub trait DiskFile: Send + Sync {
     /// Writes all of `data`, extending the file if necessary.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
 
+    /// Writes `length` zero bytes. Both arguments are multiples of 4 KiB, and no other thread may use
+    /// the file meanwhile.
+    fn write_zeros(&self, offset: u64, length: u64) -> io::Result<()> {
+        write_zero_blocks(self, offset, length)
+    }
+
     /// Makes earlier writes and the file's length durable. After a failure, those writes may be
     /// readable without ever becoming durable, so the call must not be retried.
     fn sync_data(&self) -> io::Result<()>;
@@ -49,4 +58,12 @@ pub trait DiskFile: Send + Sync {
 
     /// Returns the space of a byte range to the file system. Its content becomes unspecified.
     fn discard_range(&self, offset: u64, length: u64) -> io::Result<()>;
+}
+
+/// The kernel caches a write in units as large as the write, and a later write of one block would
+/// dirty a whole unit. Hence one block per call.
+fn write_zero_blocks(file: &(impl DiskFile + ?Sized), offset: u64, length: u64) -> io::Result<()> {
+    (offset..offset + length)
+        .step_by(BLOCK_SIZE)
+        .try_for_each(|offset| file.write_at(offset, &[0; BLOCK_SIZE]))
 }

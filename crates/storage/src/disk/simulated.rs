@@ -7,9 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::{Disk, DiskFile};
+use super::{BLOCK_SIZE, Disk, DiskFile};
 
-const BLOCK_SIZE: usize = 4096;
 /// The unit that a power loss never tears.
 const SECTOR_SIZE: usize = 512;
 

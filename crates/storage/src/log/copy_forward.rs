@@ -55,10 +55,12 @@ impl LogStore {
         let table = &self.index.usage;
         let is_index_large = table.small_chunk_count > self.options.max_small_chunk_count;
         let mean_small_chunk_count = table.small_chunk_count / table.segments.len().max(1);
+        let is_log_large = self.get_used_bytes() >= self.options.target_bytes;
         table.segments.iter().find_map(|(&number, usage)| {
             let segment = self.sealed_segments.get(&number)?;
-            let is_sparse = usage.live_bytes < segment.length / 3
-                && segment.sealed_at + self.options.copy_forward_delay <= self.maintenance.now;
+            let is_old =
+                segment.sealed_at + self.options.copy_forward_delay <= self.maintenance.now;
+            let is_sparse = usage.live_bytes < segment.length / 3 && (is_old || is_log_large);
             let is_fragmented =
                 is_index_large && usage.small_chunk_count > mean_small_chunk_count / 2;
             (is_sparse || is_fragmented).then(|| CopyCursor {

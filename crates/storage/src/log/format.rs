@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::range_map::LsnRange;
+use crate::disk::BLOCK_SIZE;
 use crate::header::Header;
 
-pub const BLOCK_SIZE: usize = 4096;
 pub const FIRST_FRAME_OFFSET: u64 = BLOCK_SIZE as u64;
 pub const FRAME_HEADER_SIZE: usize = 24;
 

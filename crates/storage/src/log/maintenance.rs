@@ -7,10 +7,11 @@ use std::time::Duration;
 use celldb_protocol::{GroupId, Lsn, Record};
 
 use super::copy_forward::{ChunkRun, CopyCursor};
-use super::format::{BLOCK_SIZE, Location, SegmentHeader, SegmentNumber};
+use super::format::{Location, SegmentHeader, SegmentNumber};
 use super::range_map::LsnRange;
 use super::segment::{ChunkError, ChunkReader, WritableSegment, format_segment_name};
 use super::{FlushState, LogStore};
+use crate::disk::BLOCK_SIZE;
 use crate::{DamagedRecords, Disk, StorageError};
 
 /// A new segment is sized to hold this many seconds of writes at the recent peak rate.

@@ -51,20 +51,24 @@ pub struct LogOptions {
     pub max_small_chunk_count: usize,
     /// How long a mostly unused segment may wait for truncation before its records are copied.
     pub copy_forward_delay: Duration,
+    /// From this size of the log on, `copy_forward_delay` does not apply.
+    pub target_bytes: u64,
     /// The time between scrubbing steps, each of which verifies about `max_chunk_bytes`.
     pub scrub_interval: Duration,
 }
 
-impl Default for LogOptions {
-    fn default() -> LogOptions {
+impl LogOptions {
+    /// Returns options under which segments without needed records take a small part of `limit_bytes`.
+    pub fn from_limit(limit_bytes: u64) -> LogOptions {
         LogOptions {
             salt: rand::random(),
             min_segment_bytes: 1 << 20,
-            max_segment_bytes: 32 << 20,
+            max_segment_bytes: (limit_bytes / 64).next_power_of_two().clamp(1 << 20, 32 << 20),
             max_recent_bytes: 4 << 20,
             max_chunk_bytes: 256 << 10,
             max_small_chunk_count: 400_000,
             copy_forward_delay: Duration::from_secs(60),
+            target_bytes: limit_bytes / 4,
             scrub_interval: Duration::from_millis(250),
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use celldb_protocol::{GroupId, Record};
 
-use super::format::{BLOCK_SIZE, Location, SegmentHeader, SegmentNumber, decode_chunk};
+use super::format::{Location, SegmentHeader, SegmentNumber, decode_chunk};
 use super::range_map::LsnRange;
 use crate::header::Header;
 use crate::{Disk, DiskFile};
@@ -35,13 +35,9 @@ impl WritableSegment {
     /// Writes every block of a new file, so that a flush changes no file system metadata.
     pub fn create(disk: &dyn Disk, header: SegmentHeader) -> io::Result<WritableSegment> {
         let file = disk.create_file(TEMPORARY_NAME)?;
-        // The kernel caches a write in units as large as the write, and a later frame would dirty
-        // a whole unit. Hence one block per write.
-        for offset in (0..header.length).step_by(BLOCK_SIZE) {
-            file.write_at(offset, &[0; BLOCK_SIZE])?;
-            if offset > 0 && offset.is_multiple_of(PREWRITE_SYNC_BYTES) {
-                file.sync_data()?;
-            }
+        for offset in (0..header.length).step_by(PREWRITE_SYNC_BYTES as usize) {
+            file.write_zeros(offset, PREWRITE_SYNC_BYTES.min(header.length - offset))?;
+            file.sync_data()?;
         }
         WritableSegment { header, file }.publish(disk, TEMPORARY_NAME)
     }

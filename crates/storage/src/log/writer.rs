@@ -8,11 +8,11 @@ use bytes::Bytes;
 use celldb_protocol::encoding::encode_into;
 
 use super::format::{
-    BLOCK_SIZE, Entry, FIRST_FRAME_OFFSET, FRAME_HEADER_SIZE, Location, SegmentHeader,
-    SegmentNumber,
+    Entry, FIRST_FRAME_OFFSET, FRAME_HEADER_SIZE, Location, SegmentHeader, SegmentNumber,
 };
 use super::segment::WritableSegment;
 use crate::DiskFile;
+use crate::disk::BLOCK_SIZE;
 
 /// One write and one `fdatasync`. Pass its result to [`LogStore::finish_flush`](super::LogStore::finish_flush).
 pub struct FlushJob {

@@ -11,7 +11,7 @@ use celldb_protocol::{GroupId, Lsn};
 
 use super::files::{Manifest, PageFileHeader, format_manifest_name, write_manifest};
 use super::layout::{Extent, Slot, get_slot_offset};
-use super::{PageEvent, PageService};
+use super::{Context, PageEvent, PageService};
 use crate::header::Header;
 use crate::{Disk, DiskFile};
 
@@ -82,9 +82,7 @@ impl CheckpointSchedule {
 
 impl PageService {
     pub(super) fn advance_checkpoint(&mut self) -> io::Result<()> {
-        if self.checkpoints.running.is_none()
-            && self.checkpoints.next_start_tick <= self.context.tick
-        {
+        if self.checkpoints.running.is_none() {
             self.checkpoints.running = self.start_checkpoint()?;
         }
         let Some(checkpoint) = &mut self.checkpoints.running else { return Ok(()) };
@@ -111,17 +109,39 @@ impl PageService {
         Ok(())
     }
 
+    /// Returns the group with the largest part of a long log, or the next one in the schedule, or one
+    /// without a complete checkpoint, which prevents all truncation.
+    fn select_checkpoint_group(&self) -> Option<GroupId> {
+        let Context { tick, ref options, .. } = self.context;
+        let mut groups = self.groups.values().filter(|group| group.can_checkpoint());
+        let group = if groups.clone().map(|group| group.applied_bytes).sum::<u64>()
+            >= options.checkpoint_bytes
+        {
+            groups.max_by_key(|group| group.applied_bytes)
+        } else if self.checkpoints.next_start_tick <= tick
+            && let Some(group) = groups.clone().min_by_key(|group| group.next_checkpoint_tick)
+            && group.next_checkpoint_tick <= tick
+        {
+            Some(group)
+        } else {
+            groups.find(|group| group.checkpoint_lsn == Lsn::ZERO && group.state.is_complete())
+        };
+        group.map(|group| group.state.group)
+    }
+
     fn start_checkpoint(&mut self) -> io::Result<Option<Checkpoint>> {
         let (tick, interval) = (self.context.tick, self.context.options.checkpoint_interval_ticks);
         let group_count = self.groups.len() as u64;
-        let due_groups = self.groups.values_mut().filter(|group| {
-            group.has_unsynced_changes && group.copy.is_none() && group.next_checkpoint_tick <= tick
-        });
-        let Some(group) = due_groups.min_by_key(|group| group.next_checkpoint_tick) else {
+        let Some(group) =
+            self.select_checkpoint_group().and_then(|group| self.groups.get_mut(&group))
+        else {
             return Ok(None);
         };
-        self.checkpoints.next_start_tick = tick + interval / group_count;
+        if group.next_checkpoint_tick <= tick {
+            self.checkpoints.next_start_tick = tick + interval / group_count;
+        }
         group.next_checkpoint_tick = tick + interval;
+        group.applied_bytes = 0;
         group.has_unsynced_changes = false;
         group.state.sequence += 1;
 

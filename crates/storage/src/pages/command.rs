@@ -7,13 +7,16 @@ use celldb_protocol::{DatabaseId, GroupId, Lsn, NodeId, PageNumber, Record};
 
 use super::checkpoint::{CheckpointJob, CheckpointResult};
 
-/// Times are counts of [`PageCommand::Tick`]. The defaults assume a tick every 10 ms.
+/// Times are counts of [`PageCommand::Tick`]. `from_log_limit` assumes a tick every 10 ms.
 #[derive(Clone, Debug)]
 pub struct PageOptions {
     /// Size of the cache of changed pages, which all groups share.
     pub cache_page_count: usize,
     /// Time between two checkpoints of one group.
     pub checkpoint_interval_ticks: u64,
+    /// Once the records applied since the groups' checkpoints reach this size in total, the group
+    /// with the most is checkpointed early.
+    pub checkpoint_bytes: u64,
     /// How many pages a checkpoint writes between two opportunities to serve a fetch.
     pub checkpoint_pages_per_tick: usize,
     /// How long a request may wait for its `min_lsn`.
@@ -27,11 +30,13 @@ pub struct PageOptions {
     pub scrub_pause_ticks: u64,
 }
 
-impl Default for PageOptions {
-    fn default() -> PageOptions {
+impl PageOptions {
+    /// Returns options under which checkpoints keep the log well below `log_limit_bytes`.
+    pub fn from_log_limit(log_limit_bytes: u64) -> PageOptions {
         PageOptions {
             cache_page_count: 8192,
             checkpoint_interval_ticks: 2000,
+            checkpoint_bytes: log_limit_bytes / 16,
             checkpoint_pages_per_tick: 256,
             request_timeout_ticks: 100,
             peer_timeout_ticks: 30,
@@ -129,6 +134,8 @@ pub struct PageProgress {
     pub copy: Option<CopyProgress>,
     /// Pages that failed verification and wait for a peer.
     pub damaged_page_count: usize,
+    /// Whether every page has been read since the group was loaded.
+    pub is_scrubbed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -14,6 +14,7 @@ use super::layout::Extent;
 use super::message::{PageBody, PageMessage};
 use super::read::WaitingRequest;
 use super::repair::PageRepair;
+use super::scrub::ScrubState;
 use super::{Context, PageEvent, PageProgress};
 
 pub struct GroupPages {
@@ -23,6 +24,8 @@ pub struct GroupPages {
     pub checkpoint_lsn: Lsn,
     pub next_checkpoint_tick: u64,
     pub has_unsynced_changes: bool,
+    /// The size of the records applied since the last checkpoint started.
+    pub applied_bytes: u64,
     /// Extents of deleted databases, which the newest checkpoint still refers to.
     pub removed_extents: Vec<Extent>,
     /// The payloads of the `Partial` records after `state.applied_lsn`.
@@ -31,6 +34,7 @@ pub struct GroupPages {
     pub waiting_databases: Vec<DatabaseId>,
     pub repairs: BTreeMap<(DatabaseId, PageNumber), PageRepair>,
     pub copy: Option<PageCopy>,
+    pub scrub: ScrubState,
     /// Set by a commit that cannot be decoded. It stops this group only.
     is_halted: bool,
     pub reported_progress: Option<PageProgress>,
@@ -49,12 +53,14 @@ impl GroupPages {
             peers: Vec::new(),
             next_checkpoint_tick: 0,
             has_unsynced_changes: false,
+            applied_bytes: 0,
             removed_extents: Vec::new(),
             partial_payloads: Vec::new(),
             waiting_requests: Vec::new(),
             waiting_databases: Vec::new(),
             repairs: BTreeMap::new(),
             copy: None,
+            scrub: ScrubState::default(),
             is_halted: false,
             reported_progress: None,
         }
@@ -64,6 +70,11 @@ impl GroupPages {
         self.copy.is_none() && !self.is_halted && self.state.is_complete()
     }
 
+    /// During a copy and after a halt, the layout is not that of `applied_lsn`.
+    pub fn can_checkpoint(&self) -> bool {
+        self.has_unsynced_changes && self.copy.is_none() && !self.is_halted
+    }
+
     pub fn report_progress(&mut self, context: &mut Context) {
         let progress = PageProgress {
             applied_lsn: self.state.applied_lsn,
@@ -71,6 +82,7 @@ impl GroupPages {
             is_readable: self.is_readable(),
             copy: self.copy.as_ref().map(|copy| copy.progress),
             damaged_page_count: self.repairs.len(),
+            is_scrubbed: self.scrub.has_finished_first_pass(),
         };
         if self.reported_progress.replace(progress) != Some(progress) {
             context.events.push(PageEvent::Progress { group: self.state.group, progress });
@@ -95,6 +107,7 @@ impl GroupPages {
             if record.lsn != expected_lsn || self.copy.is_some() || self.is_halted {
                 continue;
             }
+            self.applied_bytes += record.payload.len() as u64;
             let result = match record.kind {
                 RecordKind::Partial => {
                     self.partial_payloads.push(record.payload);
@@ -117,8 +130,7 @@ impl GroupPages {
                 Err(ApplyError::Commit(error)) => {
                     let group = self.state.group;
                     tracing::error!(%group, lsn = %record.lsn, %error, "cannot apply a commit");
-                    // The layout may already reflect the commit, so it must not be checkpointed.
-                    (self.is_halted, self.next_checkpoint_tick) = (true, u64::MAX);
+                    self.is_halted = true;
                 }
             }
         }

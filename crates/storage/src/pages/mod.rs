@@ -36,7 +36,7 @@ pub use self::command::{
 use self::group::GroupPages;
 use self::message::{PageBody, PageMessage};
 use self::read::Request;
-use self::scrub::ScrubCursor;
+
 use crate::{Disk, StorageError};
 
 /// What all groups share.
@@ -52,7 +52,7 @@ pub struct PageService {
     groups: BTreeMap<GroupId, GroupPages>,
     context: Context,
     checkpoints: CheckpointSchedule,
-    scrub: ScrubCursor,
+
     has_failed: bool,
 }
 
@@ -67,7 +67,7 @@ impl PageService {
             groups: BTreeMap::new(),
             context: Context { options, cache, tick: 0, events: Vec::new() },
             checkpoints: CheckpointSchedule::default(),
-            scrub: ScrubCursor::default(),
+
             has_failed: false,
         })
     }

@@ -34,6 +34,7 @@ pub fn build_small_options() -> LogOptions {
         max_chunk_bytes: 4 << 10,
         max_small_chunk_count: 20,
         copy_forward_delay: Duration::from_secs(1),
+        target_bytes: u64::MAX,
         scrub_interval: Duration::from_millis(300),
     }
 }

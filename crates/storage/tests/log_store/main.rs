@@ -258,8 +258,21 @@ fn flushes_all_groups_with_one_write_and_one_sync() {
 
 #[test]
 fn lagging_group_does_not_pin_segments() {
+    check_lagging_group(build_small_options());
+}
+
+#[test]
+fn copies_forward_without_delay_once_log_is_large() {
+    check_lagging_group(LogOptions {
+        copy_forward_delay: Duration::MAX / 2,
+        target_bytes: 128 << 10,
+        ..build_small_options()
+    });
+}
+
+fn check_lagging_group(options: LogOptions) {
     let disk = SimulatedDisk::new();
-    let mut harness = Harness::open(&disk, 0).unwrap();
+    let mut harness = Harness::open_with_options(&disk, 0, options).unwrap();
     let lagging_group = GroupId(2);
     for lsn in 1..=1000 {
         harness.append(lagging_group, &[build_record(lagging_group, lsn, "kept")], Lsn::ZERO);

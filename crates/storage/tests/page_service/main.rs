@@ -5,7 +5,10 @@ mod replica;
 
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, RecordKind};
-use celldb_storage::{Disk, DiskFailure, PageCommand, SimulatedDisk, StorageError};
+use celldb_storage::{
+    Disk, DiskFailure, PageCommand, PageEvent, PageOptions, PageService, SimulatedDisk,
+    StorageError,
+};
 use history::{GROUP, History};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -365,4 +368,37 @@ fn finishes_copy_from_peer_that_no_longer_applies() {
         assert_eq!(target.progress.applied_lsn, stale.progress.applied_lsn, "seed={seed}");
         target.verify_replay(&history);
     }
+}
+
+#[test]
+fn checkpoints_early_after_many_applied_bytes() {
+    let mut history = build_one_database(1);
+    let mut replica = Replica::open(0, &SimulatedDisk::new()).unwrap();
+    for (commit_count, is_checkpoint_due) in [(0, true), (10, false), (300, true)] {
+        (0..commit_count).for_each(|_| history.add_commit(DATABASE, 1, &[0]));
+        replica.apply(&history, usize::MAX).unwrap();
+        replica.run_tick().unwrap();
+        assert_eq!(replica.checkpoint_job.is_some(), is_checkpoint_due);
+    }
+}
+
+#[test]
+fn scrubs_group_as_soon_as_it_is_added() {
+    let history = build_one_database(100);
+    let disk = Replica::from_history(0, &history).disk;
+    disk.flip_bit(PAGE_FILE, 100 * PAGE_SIZE, 0);
+    let options = PageOptions::from_log_limit(1 << 30);
+    let mut service = PageService::open(std::sync::Arc::new(disk), options).unwrap();
+    let add_group = PageCommand::AddGroup { group: GROUP, peers: Vec::new() };
+    let mut events = Vec::new();
+    for command in [PageCommand::Tick, add_group, PageCommand::Tick, PageCommand::Tick] {
+        service.handle(command, &mut events).unwrap();
+    }
+    let reports = events.iter().filter_map(|event| match event {
+        PageEvent::Progress { progress, .. } => {
+            Some((progress.is_scrubbed, progress.damaged_page_count))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(reports), [(false, 0), (true, 1)]);
 }

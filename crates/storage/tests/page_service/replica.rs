@@ -18,6 +18,7 @@ pub fn build_small_options() -> PageOptions {
     PageOptions {
         cache_page_count: 8,
         checkpoint_interval_ticks: 6,
+        checkpoint_bytes: 20_000,
         checkpoint_pages_per_tick: 3,
         request_timeout_ticks: 5,
         peer_timeout_ticks: 3,
