@@ -1,6 +1,8 @@
 //! Transaction blocks, savepoints, conflicts, timeouts and cancellation.
 
-use crate::cell::{run_scenario, sleep_millis};
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
+
+use crate::cell::{GROUP, run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -140,5 +142,38 @@ fn an_idle_or_closed_transaction_releases_its_locks() {
             .await
             .check_queries(&[("INSERT INTO items VALUES (1)", "INSERT 0 1; idle")])
             .await;
+    });
+}
+
+#[test]
+fn overload_refuses_statements_but_keeps_transaction_boundaries() {
+    run_scenario(async |cell| {
+        let mut observer = connect_with_table(&cell).await;
+        let mut clients = Vec::new();
+        for _ in 0..1500 {
+            clients.push(Client::connect(&cell, 1).await);
+        }
+        // The hold makes all requests enter the queue at once.
+        cell.get_owner().server.hold_group(GROUP);
+        for (id, client) in clients.iter().enumerate() {
+            let insert = format!("INSERT INTO items VALUES ({id})");
+            client.submit(Messages::new().query("BEGIN").query(&insert).query("COMMIT"));
+        }
+        sleep_millis(100).await;
+        cell.get_owner().server.release_group(GROUP);
+        // Virtual time stands still while tasks are ready, so the test makes each turn take long.
+        for _ in 0..20 {
+            tokio::time::advance(HEARTBEAT_INTERVAL).await;
+        }
+        let mut commit_count = 0;
+        for client in &mut clients {
+            match client.receive().await.as_str() {
+                "BEGIN; open; INSERT 0 1; open; COMMIT; idle" => commit_count += 1,
+                answer => assert_eq!(answer, "BEGIN; open; ERROR 53000; failed; ROLLBACK; idle"),
+            }
+        }
+        assert!((1..clients.len()).contains(&commit_count), "{commit_count} commits");
+        let answer = observer.query("SELECT count(*) FROM items").await;
+        assert_eq!(answer, format!("<count>; ({commit_count}); SELECT 1; idle"));
     });
 }
