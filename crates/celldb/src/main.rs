@@ -89,7 +89,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn run_event_loop(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = celldb_transport::build_runtime()?;
     LocalSet::new().block_on(&runtime, task).map(|()| ExitCode::SUCCESS)
 }
 

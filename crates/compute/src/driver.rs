@@ -3,13 +3,13 @@
 use std::rc::Rc;
 
 use anyhow::Context;
-use celldb_protocol::heartbeat::Heartbeat;
+use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
 use celldb_protocol::log::LogMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{Message, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
 use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
@@ -42,9 +42,15 @@ impl Driver {
     pub async fn run(mut self) -> anyhow::Result<()> {
         let mut ticker = tokio::time::interval(TICK_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut meter_ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
+        meter_ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut round_timer = std::pin::pin!(tokio::time::sleep(TICK_INTERVAL));
+        let mut is_round_delayed = false;
         loop {
             tokio::select! {
                 biased;
+                _ = meter_ticker.tick() => self.client.pacer.update_concurrency(),
+                () = &mut round_timer, if is_round_delayed => {}
                 _ = ticker.tick() => self.tick().context("the heartbeat thread has stopped")?,
                 event = self.log_channel.1.recv() => self.handle_event(event, Message::Log),
                 event = self.page_channel.1.recv() => self.handle_event(event, Message::Transfer),
@@ -62,9 +68,30 @@ impl Driver {
             }
             self.handle_owner_events();
             self.directory.release_waiters();
-            self.client.borrow_owner().flush(&mut self.client.borrow_outbox());
+            let deadline = self.send_round();
+            is_round_delayed = deadline.is_some();
+            if let Some(deadline) = deadline.filter(|deadline| *deadline != round_timer.deadline())
+            {
+                round_timer.as_mut().reset(deadline);
+            }
             self.send_messages();
         }
+    }
+
+    /// Sends a round if one is needed, or returns the time until which it is delayed.
+    fn send_round(&self) -> Option<Instant> {
+        let mut owner = self.client.borrow_owner();
+        let needs_flush = owner.list_writers().any(|(_, writer)| writer.needs_flush());
+        if !needs_flush {
+            self.client.pacer.clear_waiters();
+            return None;
+        }
+        let deadline = self.client.pacer.get_deadline();
+        if deadline.is_none() {
+            owner.flush(&mut self.client.borrow_outbox());
+            self.client.pacer.record_round();
+        }
+        deadline
     }
 
     fn tick(&mut self) -> Option<()> {

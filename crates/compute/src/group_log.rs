@@ -59,7 +59,7 @@ impl GroupLog {
     }
 
     pub fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
-        self.client.wake_driver();
+        self.client.request_round();
         self.use_writer(|writer| writer.append(payload))
     }
 
@@ -72,7 +72,7 @@ impl GroupLog {
             return Ok(());
         }
         if needs_flush {
-            self.client.wake_driver();
+            self.client.request_round();
         }
         let (sender, receiver) = oneshot::channel();
         self.waiters.borrow_mut().push(Waiter { lsn, round, sender });
@@ -139,6 +139,7 @@ impl DatabaseLog for DatabaseLogHandle {
 
     /// After the epoch has ended the value does not matter, because no wait succeeds.
     fn get_round(&self) -> Round {
+        self.group_log.client.pacer.record_request(self.database);
         self.group_log.use_writer(|writer| writer.get_next_round()).unwrap_or_default()
     }
 

@@ -10,6 +10,7 @@ mod group_log;
 mod handoff;
 mod heartbeat;
 mod log_client;
+mod pacing;
 
 use std::rc::Rc;
 use std::sync::Arc;

@@ -11,7 +11,10 @@ use celldb_replication::{Outbox, Owner};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
+use crate::pacing::RoundPacer;
+
 pub(crate) struct LogClient {
+    pub pacer: RoundPacer,
     owner: RefCell<Owner>,
     outbox: RefCell<Outbox>,
     fetches: RefCell<FxHashMap<FetchId, (GroupId, oneshot::Sender<FetchedPages>)>>,
@@ -22,6 +25,7 @@ pub(crate) struct LogClient {
 impl LogClient {
     pub fn new(owner: Owner) -> Self {
         Self {
+            pacer: RoundPacer::new(),
             owner: owner.into(),
             outbox: RefCell::default(),
             fetches: RefCell::default(),
@@ -39,6 +43,12 @@ impl LogClient {
 
     pub fn get_map(&self) -> Arc<CellMap> {
         self.owner.borrow().get_map().clone()
+    }
+
+    pub fn request_round(&self) {
+        if self.pacer.record_waiter() {
+            self.wake_driver();
+        }
     }
 
     pub fn wake_driver(&self) {

@@ -40,8 +40,8 @@ impl Default for LocalLayout {
         Self {
             cell_count: 1,
             log_nodes_per_zone: 3,
-            compute_nodes_per_zone: if core_count >= 8 { 2 } else { 1 },
-            gateways_per_zone: 1,
+            compute_nodes_per_zone: (core_count / 8).clamp(1, 3) as u16,
+            gateways_per_zone: (core_count / 12).clamp(1, 2) as u16,
             has_routers: false,
             has_distinct_addresses: false,
             settings: CellSettings::default(),

@@ -13,7 +13,7 @@ use celldb_protocol::session::{
 };
 use celldb_protocol::{CellMap, DatabaseId, NodeId};
 use celldb_sql_types::{SqlResult, sql_error};
-use celldb_transport::{Event, Sender};
+use celldb_transport::{ConcurrencyMeter, Event, Sender, set_coalescing};
 use rand::Rng;
 
 use tokio_rustls::TlsAcceptor;
@@ -24,6 +24,9 @@ use crate::handshake::AuthenticatedClient;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOptions};
 
+/// Wake-ups are coalesced from this many sessions with a request in one tick.
+const MIN_CONCURRENT_SESSION_COUNT: usize = 128;
+
 pub struct Gateway {
     pub databases: DatabaseIndex,
     pub tls_acceptor: Option<TlsAcceptor>,
@@ -31,6 +34,7 @@ pub struct Gateway {
     clients: RefCell<ClientTable>,
     sender: Sender<SessionMessage>,
     peer_gateways: Vec<NodeId>,
+    active_sessions: ConcurrencyMeter,
     request_counter: metrics::Counter,
 }
 
@@ -48,6 +52,7 @@ impl Gateway {
             multiplexer: RefCell::new(Multiplexer::new(options)),
             clients: RefCell::new(ClientTable::new(settings)),
             sender,
+            active_sessions: ConcurrencyMeter::default(),
             request_counter: metrics::counter!("celldb_gateway_requests_total"),
         }
     }
@@ -78,6 +83,7 @@ impl Gateway {
     }
 
     pub fn handle_tick(&self) {
+        set_coalescing(self.active_sessions.take_count() >= MIN_CONCURRENT_SESSION_COUNT);
         let held_count = self.update_multiplexer(Multiplexer::handle_tick);
         metrics::gauge!("celldb_gateway_held_requests").set(held_count as f64);
         metrics::gauge!("celldb_gateway_connections")
@@ -133,6 +139,7 @@ impl Gateway {
 
     pub fn submit_request(&self, id: SessionId, data: Bytes) {
         self.request_counter.increment(1);
+        self.active_sessions.record_activity(id.0);
         self.update_multiplexer(|multiplexer| multiplexer.submit_request(id, data));
     }
 

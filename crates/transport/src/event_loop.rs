@@ -2,15 +2,27 @@
 
 use std::{io, thread};
 
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::task::LocalSet;
+
+use crate::coalescing::{sleep_until_next_period, start_period};
+
+/// Returns a single-threaded runtime that honours [`set_coalescing`](crate::set_coalescing).
+pub fn build_runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(sleep_until_next_period)
+        .on_thread_unpark(start_period)
+        .build()
+}
 
 /// Runs `task` on a new thread that has its own single-threaded runtime and `LocalSet`.
 pub fn spawn_event_loop<T: Send + 'static>(
     thread_name: &str,
     task: impl AsyncFnOnce() -> T + Send + 'static,
 ) -> io::Result<thread::JoinHandle<T>> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = build_runtime()?;
     let builder = thread::Builder::new().name(thread_name.to_owned());
     builder.spawn(move || LocalSet::new().block_on(&runtime, async { task().await }))
 }

@@ -15,6 +15,7 @@
 
 mod admin;
 mod channel;
+mod coalescing;
 mod connection;
 mod endpoint;
 mod event_loop;
@@ -31,9 +32,10 @@ mod socket;
 mod tls;
 
 pub use channel::{Message, Receiver, Sender};
+pub use coalescing::{ConcurrencyMeter, set_coalescing};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use endpoint::SOLE_NODE_ID;
-pub use event_loop::{run_on_event_loop, spawn_event_loop};
+pub use event_loop::{build_runtime, run_on_event_loop, spawn_event_loop};
 pub use inbox::Event;
 pub use map_client::{MapClient, MapClientError};
 pub use map_subscription::MapSubscription;

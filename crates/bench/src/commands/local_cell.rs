@@ -23,9 +23,9 @@ pub struct LocalCellArgs {
     /// Compute nodes in each zone [default: depends on the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=16))]
     compute_nodes: Option<u16>,
-    /// Gateways in each zone
-    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16))]
-    gateways: u16,
+    /// Gateways in each zone [default: depends on the number of cores]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=16))]
+    gateways: Option<u16>,
 }
 
 impl LocalCellArgs {
@@ -66,7 +66,8 @@ impl LocalCellArgs {
         database_count: usize,
         packet_filter: Option<PacketFilter>,
     ) -> anyhow::Result<CellOptions> {
-        let mut layout = LocalLayout { gateways_per_zone: self.gateways, ..LocalLayout::default() };
+        let mut layout = LocalLayout::default();
+        layout.gateways_per_zone = self.gateways.unwrap_or(layout.gateways_per_zone);
         layout.compute_nodes_per_zone = self.compute_nodes.unwrap_or(layout.compute_nodes_per_zone);
         layout.settings.compute_cache_mib =
             self.cache_mib.unwrap_or(layout.settings.compute_cache_mib);

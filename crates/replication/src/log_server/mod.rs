@@ -215,11 +215,16 @@ impl LogServer {
         }
     }
 
-    /// Returns the next group commit, if one is needed and none is running. Call it after `poll`.
+    /// Returns whether a group commit is needed and none is running.
+    pub fn needs_flush(&self) -> bool {
+        self.environment.flush_started_at.is_none()
+            && (self.is_flush_due
+                || self.groups.values().any(|group| group.replica.has_pending_replies()))
+    }
+
+    /// Returns the next group commit, if [`Self::needs_flush`]. Call it after `poll`.
     pub fn start_flush(&mut self) -> Option<FlushJob> {
-        let is_needed = self.is_flush_due
-            || self.groups.values().any(|group| group.replica.has_pending_replies());
-        if !is_needed || self.environment.flush_started_at.is_some() {
+        if !self.needs_flush() {
             return None;
         }
         self.is_flush_due = false;

@@ -19,7 +19,7 @@ use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, 
 use self::fetcher::Fetcher;
 pub(crate) use self::health::HealthView;
 use self::succession::Succession;
-use crate::time::Tick;
+use crate::time::{RETRY_TICKS, Tick};
 use crate::{Message, Outbox, Writer};
 
 /// A takeover waits for two disk writes, so it is claimed for this many failure timeouts.
@@ -160,6 +160,9 @@ impl Owner {
         self.now += 1;
         self.health.update(self.now);
         self.writers.values_mut().for_each(|writer| writer.tick(outbox));
+        if self.now.is_multiple_of(RETRY_TICKS) {
+            self.writers.values_mut().for_each(|writer| writer.send_keepalive(outbox));
+        }
         self.fetcher.tick(&self.writers, self.now, outbox);
         for index in 0..self.eligible_groups.len() {
             let group = self.eligible_groups[index];

@@ -263,6 +263,13 @@ impl Writer {
         }
     }
 
+    /// Sends the periodic request to every replica now, so that it shares packets with other groups'.
+    pub fn send_keepalive(&mut self, outbox: &mut Outbox) {
+        if self.broadcast_at < self.now {
+            self.broadcast(outbox);
+        }
+    }
+
     /// Sends a request to every replica, which repairs any loss and keeps their positions current.
     fn broadcast(&mut self, outbox: &mut Outbox) {
         self.broadcast_at = self.now;
