@@ -25,13 +25,23 @@ impl Accumulator for OrderedSet {
     }
 
     fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {
-        match self.fraction {
-            Value::Float8(fraction) if !(0.0..=1.0).contains(&fraction) => Err(sql_error!(
+        self.compute_percentile(&self.fraction)
+    }
+}
+
+impl OrderedSet {
+    /// `fraction` is a number or an array of numbers.
+    fn compute_percentile(&self, fraction: &Value) -> SqlResult<Value> {
+        match fraction {
+            Value::Float8(fraction) if !(0.0..=1.0).contains(fraction) => Err(sql_error!(
                 NUMERIC_VALUE_OUT_OF_RANGE,
                 "percentile value {fraction} is not between 0 and 1"
             )),
-            Value::Float8(fraction) if !self.values.is_empty() => {
-                (self.select)(&self.values, fraction)
+            _ if self.values.is_empty() => Ok(Value::Null),
+            Value::Float8(fraction) => (self.select)(&self.values, *fraction),
+            Value::Array(fractions) => {
+                let results = fractions.iter().map(|fraction| self.compute_percentile(fraction));
+                results.collect::<SqlResult<_>>().map(Value::Array)
             }
             _ => Ok(Value::Null),
         }
@@ -68,11 +78,19 @@ fn create_ordered_set(select: fn(&[Value], f64) -> SqlResult<Value>) -> Box<dyn 
 
 pub(super) fn register_functions(registry: &mut Registry) {
     use Type::*;
+    let to_array = |element: Type| element.get_array_type().expect("the type has an array type");
     for data_type in [Float8, Interval] {
         let create = || create_ordered_set(interpolate);
         registry.add_aggregate("percentile_cont", &[Float8, data_type], data_type, create);
+        registry.add_aggregate(
+            "percentile_cont",
+            &[to_array(Float8), data_type],
+            to_array(data_type),
+            create,
+        );
     }
     let create = || create_ordered_set(select_discrete);
     registry.add_aggregate("percentile_disc", &[Float8, AnyElement], AnyElement, create);
+    registry.add_aggregate("percentile_disc", &[to_array(Float8), AnyElement], AnyArray, create);
     registry.add_aggregate("mode", &[AnyElement], AnyElement, || create_ordered_set(select_mode));
 }

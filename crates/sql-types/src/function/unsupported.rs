@@ -8,7 +8,6 @@ const NAMES: &str = include_str!("unsupported_functions.txt");
 
 /// Stands for a type that has no [`Type`], such as a range. Only an unknown argument matches it.
 const OTHER: Type = Void;
-const FLOAT8_ARRAY: Type = Float8.get_array_type().unwrap();
 
 /// Missing overloads of implemented names. They take part in overload resolution.
 const OVERLOADS: &[(&str, &[Type])] = &[
@@ -31,9 +30,6 @@ const OVERLOADS: &[(&str, &[Type])] = &[
     ("overlaps", &[Time, Interval, Time, Interval]),
     ("timezone", &[Text, Time]),
     ("timezone", &[Interval, Time]),
-    ("percentile_cont", &[FLOAT8_ARRAY, Float8]),
-    ("percentile_cont", &[FLOAT8_ARRAY, Interval]),
-    ("percentile_disc", &[FLOAT8_ARRAY, AnyElement]),
     ("rank dense_rank percent_rank cume_dist", &[Any]),
     ("regexp_count regexp_substr", &[Text, Text, Int4]),
     ("regexp_count", &[Text, Text, Int4, Text]),

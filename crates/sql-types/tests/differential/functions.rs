@@ -5,6 +5,7 @@ use celldb_sql_types::{
     list_functions, resolve_function, resolve_operator,
 };
 use rand::Rng;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use crate::oracle::{Oracle, format_constant};
@@ -172,9 +173,15 @@ impl Oracle {
                 compare_rows(&left.0, &right.0).is_eq() && left.0[last] != right.0[last]
             });
             if last == 1 {
-                let fraction = f64::from(self.random.random_range(0..12)) / 10.0;
-                arguments[0] = fraction.to_string();
-                rows.iter_mut().for_each(|row| row.0[0] = Value::Float8(fraction));
+                let generate_fraction =
+                    |random: &mut StdRng| format!("{}e-1", random.random_range(0..12));
+                let text = match types[0] {
+                    Type::Float8 => generate_fraction(&mut self.random),
+                    _ => generate_array(&mut self.random, generate_fraction),
+                };
+                arguments[0] = format_constant(Some(&text), types[0]);
+                let fraction = self.context.parse_literal(&text, types[0]).unwrap();
+                rows.iter_mut().for_each(|row| row.0[0] = fraction.clone());
             }
         }
         let mut accumulator = create_accumulator();
