@@ -24,6 +24,8 @@ A temporary generator also ran 26,755 random schema changes and writes against b
 no wrong constraint, and three differences elsewhere that are now fixed: `DEFAULT NULL` is stored if the column has a type modifier, a change of type makes
 the column's indexes the newest when a violation is reported, and a missing key column is reported before a second primary key. In six other statements the
 servers differed: five had two errors and reported a different one, and in one PostgreSQL skips the foreign key check of a new identity column.
+A second run on new seeds, with transactions and savepoints, had 8 differences in 47,943 statements: five with two errors, two redundant casts in an index
+definition, and the order in which `ADD COLUMN ... serial` numbers existing rows.
 
 The first version cast `ARRAY['a', 'b']::text[]` as a whole. PostgreSQL casts each element, which is why a restored `IN` list prints differently from the
 original. The comparison of a restored dump showed it.

@@ -22,9 +22,9 @@ const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
 const UNSUPPORTED_OBJECT_KINDS: &[&str] = &[
     "access", "aggregate", "cast", "collation", "constraint", "conversion", "database", "default",
     "domain", "event", "extension", "foreign", "function", "group", "language", "large", "operator",
-    "owned", "policy", "procedural", "procedure", "publication", "role", "routine", "rule", "server",
-    "statistics", "subscription", "system", "tablespace", "text", "transform", "trigger", "trusted",
-    "user",
+    "owned", "policy", "procedural", "procedure", "publication", "role", "routine", "rule",
+    "server", "statistics", "subscription", "system", "tablespace", "text", "transform", "trigger",
+    "trusted", "user",
 ];
 
 const STORAGE_PARAMETER_PREFIXES: [&str; 8] = [

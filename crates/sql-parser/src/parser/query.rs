@@ -209,7 +209,7 @@ impl Parser<'_> {
         (is_descending, is_nulls_first.unwrap_or(is_descending))
     }
 
-    /// Adds a `LIMIT`, `OFFSET`, `FETCH` or `FOR` clause to `query`, and returns whether one exists.
+    /// Adds a `LIMIT`, `OFFSET`, `FETCH` or `FOR` clause to `query`. Returns false at the end.
     fn parse_trailing_clause(&mut self, query: &mut Query) -> SqlResult<bool> {
         let position = self.get_position();
         if self.accept("limit") {

@@ -152,6 +152,10 @@ impl Sequence {
     /// The columns of a sequence's only row.
     pub const COLUMNS: &[(&str, Type)] =
         &[("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+
+    pub fn is_identity(&self) -> bool {
+        self.owner.is_some_and(|owner| owner.is_identity)
+    }
 }
 
 /// The column with which a sequence is dropped.

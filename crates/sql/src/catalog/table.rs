@@ -1,9 +1,9 @@
 //! Tables with their columns, indexes and constraints.
 //!
 //! In SQLite a table is `t<id>`, a column is `c<id>` and an index is `i<id>`. Columns have a
-//! collation, and no affinity unless they are integers. SQLite enforces only uniqueness. A dropped column remains in
-//! SQLite, and a column that was added later has a SQLite default for the rows that precede it,
-//! so an insert must list exactly the columns in [`Table::columns`].
+//! collation, and no affinity unless they are integers. SQLite enforces only uniqueness. A dropped
+//! column remains in SQLite, and a column that was added later has a SQLite default for the rows
+//! that precede it, so an insert must list exactly the columns in [`Table::columns`].
 
 use celldb_sql_parser::ast::{Deferral, ReferentialAction};
 use celldb_sql_types::{SqlError, SqlResult, Type};

@@ -1,15 +1,13 @@
 //! Column definitions, `ADD COLUMN` and `ALTER COLUMN`.
 
-use celldb_sql_parser::ast::{
-    self, ColumnChange, ColumnDefinition, Expr, Identity, SequenceOption, TypeName,
-};
+use celldb_sql_parser::ast::{self, ColumnChange, ColumnDefinition, Expr, TypeName};
 use celldb_sql_parser::{quote_identifier, quote_literal};
 use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, sql_error};
 
 use super::SchemaEditor;
 use super::naming::{check_column_name, create_missing_column_error};
 use crate::catalog::{
-    Column, ColumnDefault, ColumnId, Item, Oid, Sequence, SequenceOwner, StoredExpr, Table,
+    Column, ColumnDefault, ColumnId, Oid, Sequence, SequenceOwner, StoredExpr, Table,
 };
 use crate::schema_support::bind_table_expression;
 
@@ -85,17 +83,6 @@ impl SchemaEditor<'_> {
         Ok(has_sequence || definition.is_nullable == Some(false))
     }
 
-    fn create_identity(
-        &mut self,
-        table_id: Oid,
-        column_id: ColumnId,
-        identity: &Identity,
-    ) -> SqlResult<ColumnDefault> {
-        let owner = SequenceOwner { table_id, column_id, is_identity: true };
-        let sequence_id = self.create_owned_sequence(owner, &identity.options)?;
-        Ok(ColumnDefault::Identity { sequence_id, is_always: identity.is_always })
-    }
-
     /// Returns false if `if_not_exists` skips the column. Existing rows are read or written only
     /// if each needs its own value.
     pub(super) fn add_column(
@@ -157,88 +144,59 @@ impl SchemaEditor<'_> {
         name: &str,
         change: &ColumnChange,
     ) -> SqlResult<()> {
-        let table = self.get_table(table_id)?;
-        let column = resolve_column(table, name)?;
-        let column_id = column.id;
-        let create_error = |state, problem: &str| {
-            SqlError::new(
-                state,
-                format!("column \"{name}\" of relation \"{}\" {problem}", table.name),
-            )
-        };
-        let prerequisite = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
-        match (change, &column.default) {
-            (ColumnChange::Rename(new_name), _) => {
-                self.rename_column(table_id, column_id, new_name)
-            }
-            (ColumnChange::SetType { type_name, using }, _) => {
+        let column_id = resolve_column(self.get_table(table_id)?, name)?.id;
+        match change {
+            ColumnChange::Rename(new_name) => self.rename_column(table_id, column_id, new_name),
+            ColumnChange::SetType { type_name, using } => {
                 self.set_column_type(table_id, column_id, type_name, using.as_ref())
             }
-            (
-                ColumnChange::SetDefault(_) | ColumnChange::SetNotNull(false),
-                Some(ColumnDefault::Identity { .. }),
-            ) => Err(create_error(SqlState::SYNTAX_ERROR, "is an identity column")),
-            (ColumnChange::SetDefault(_), Some(ColumnDefault::Generated(_))) => {
-                Err(create_error(SqlState::SYNTAX_ERROR, "is a generated column"))
+            ColumnChange::SetDefault(value) => {
+                self.set_default(table_id, column_id, value.as_ref())
             }
-            (ColumnChange::SetDefault(value), _) => {
-                let default = value.as_ref().map(|value| self.store_default(value, table, column));
-                let default = default.transpose()?.flatten();
-                self.update_column(table_id, column_id, |column| column.default = default)
+            ColumnChange::SetNotNull(true) => self.set_not_null(table_id, column_id),
+            ColumnChange::SetNotNull(false) => self.drop_not_null(table_id, column_id),
+            ColumnChange::AddIdentity(identity) => self.add_identity(table_id, column_id, identity),
+            ColumnChange::SetIdentity { is_always, options } => {
+                self.set_identity(table_id, column_id, *is_always, options)
             }
-            (ColumnChange::SetNotNull(true), _) => self.set_not_null(table_id, column_id),
-            (ColumnChange::SetNotNull(false), _) if is_in_primary_key(table, column_id) => {
-                Err(create_error(SqlState::INVALID_TABLE_DEFINITION, "is in a primary key"))
-            }
-            (ColumnChange::SetNotNull(false), _) => {
-                self.update_column(table_id, column_id, |column| column.is_not_null = false)
-            }
-            (ColumnChange::AddIdentity(_), _) if !column.is_not_null => Err(create_error(
-                prerequisite,
-                "must be declared NOT NULL before identity can be added",
-            )),
-            (ColumnChange::AddIdentity(_), Some(_)) => {
-                Err(create_error(prerequisite, "already has a default value or an identity"))
-            }
-            (ColumnChange::AddIdentity(identity), None) => {
-                let default = self.create_identity(table_id, column_id, identity)?;
-                self.update_column(table_id, column_id, |column| column.default = Some(default))
-            }
-            (
-                ColumnChange::SetIdentity { is_always: new_is_always, options },
-                &Some(ColumnDefault::Identity { sequence_id, is_always }),
-            ) => {
-                let is_always = new_is_always.unwrap_or(is_always);
-                self.set_identity(table_id, column_id, sequence_id, is_always, options)
-            }
-            (
-                ColumnChange::DropIdentity { .. },
-                &Some(ColumnDefault::Identity { sequence_id, .. }),
-            ) => {
-                self.update_column(table_id, column_id, |column| column.default = None)?;
-                self.drop_items(vec![Item::Object(sequence_id)], false)
-            }
-            (ColumnChange::SetIdentity { .. } | ColumnChange::DropIdentity { .. }, _) => {
-                let if_exists = *change == ColumnChange::DropIdentity { if_exists: true };
-                self.skip_or_fail(
-                    if_exists,
-                    create_error(prerequisite, "is not an identity column"),
-                )
+            ColumnChange::DropIdentity { if_exists } => {
+                self.drop_identity(table_id, column_id, *if_exists)
             }
         }
     }
 
-    fn set_identity(
+    fn set_default(
         &mut self,
         table_id: Oid,
         column_id: ColumnId,
-        sequence_id: Oid,
-        is_always: bool,
-        options: &[SequenceOption],
+        value: Option<&Expr>,
     ) -> SqlResult<()> {
-        self.alter_sequence(sequence_id, options)?;
-        let default = ColumnDefault::Identity { sequence_id, is_always };
-        self.update_column(table_id, column_id, |column| column.default = Some(default))
+        let table = self.get_table(table_id)?;
+        let column = table.get_column(column_id)?;
+        if let Some(ColumnDefault::Identity { .. } | ColumnDefault::Generated(_)) = column.default {
+            let problem = "is an identity column or a generated column";
+            return Err(create_column_error(SqlState::SYNTAX_ERROR, table, column, problem));
+        }
+        let default =
+            value.map(|value| self.store_default(value, table, column)).transpose()?.flatten();
+        self.update_column(table_id, column_id, |column| column.default = default)
+    }
+
+    fn drop_not_null(&mut self, table_id: Oid, column_id: ColumnId) -> SqlResult<()> {
+        let table = self.get_table(table_id)?;
+        let column = table.get_column(column_id)?;
+        let (state, problem) = match column.default {
+            Some(ColumnDefault::Identity { .. }) => {
+                (SqlState::SYNTAX_ERROR, "is an identity column")
+            }
+            _ if is_in_primary_key(table, column_id) => {
+                (SqlState::INVALID_TABLE_DEFINITION, "is in a primary key")
+            }
+            _ => {
+                return self.update_column(table_id, column_id, |column| column.is_not_null = false);
+            }
+        };
+        Err(create_column_error(state, table, column, problem))
     }
 }
 
@@ -279,6 +237,18 @@ pub(super) fn resolve_column<'a>(table: &'a Table, name: &str) -> SqlResult<&'a 
 
 pub(super) fn resolve_column_ids(table: &Table, names: &[String]) -> SqlResult<Vec<ColumnId>> {
     names.iter().map(|name| Ok(resolve_column(table, name)?.id)).collect()
+}
+
+pub(super) fn create_column_error(
+    state: SqlState,
+    table: &Table,
+    column: &Column,
+    problem: &str,
+) -> SqlError {
+    SqlError::new(
+        state,
+        format!("column \"{}\" of relation \"{}\" {problem}", column.name, table.name),
+    )
 }
 
 fn is_in_primary_key(table: &Table, column_id: ColumnId) -> bool {

@@ -224,7 +224,8 @@ fn check_index_can_be_key(index: &Index) -> SqlResult<()> {
     {
         return Err(sql_error!(
             WRONG_OBJECT_TYPE,
-            "\"{name}\" is not a unique index on columns in their default order, without a predicate"
+            "\"{name}\" is not a unique index on columns in their default order \
+             without a predicate"
         ));
     }
     Ok(())

@@ -6,9 +6,7 @@ use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::{SchemaEditor, create_missing_error, create_wrong_kind_error};
-use crate::catalog::{
-    Dependency, Item, Object, Oid, Relation, Sequence, SequenceOwner, Table, USER_SCHEMA,
-};
+use crate::catalog::{Dependency, Item, Object, Oid, Relation, Table, USER_SCHEMA};
 
 impl SchemaEditor<'_> {
     pub(super) fn drop_objects(&mut self, definition: &DropObjects) -> SqlResult<()> {
@@ -45,10 +43,7 @@ impl SchemaEditor<'_> {
                 return Err(create_wrong_kind_error(relation, kind));
             }
             Some(Relation::Index(_, index)) if index.constraint.is_some() => "a constraint",
-            Some(Relation::Sequence(Sequence {
-                owner: Some(SequenceOwner { is_identity: true, .. }),
-                ..
-            })) => "an identity column",
+            Some(Relation::Sequence(sequence)) if sequence.is_identity() => "an identity column",
             _ => return Ok(relation.map(Item::from)),
         };
         Err(create_required_error(kind, name, owner))

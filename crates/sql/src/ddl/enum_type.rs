@@ -95,7 +95,8 @@ impl SchemaEditor<'_> {
         if is_in_array {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
-                "renaming a label of an enum that has an array constant in a table definition is not supported"
+                "renaming a label of an enum that has an array constant in a table \
+                 definition is not supported"
             ));
         }
         Ok(())

@@ -120,7 +120,8 @@ fn find_referenced_key<'a>(
         Some(index) if find_duplicate(names).is_none() => Ok((index, column_ids)),
         _ => Err(sql_error!(
             INVALID_FOREIGN_KEY,
-            "there is no unique constraint matching given keys for referenced table \"{table_name}\""
+            "there is no unique constraint matching given keys for referenced \
+             table \"{table_name}\""
         )),
     }
 }

@@ -12,6 +12,7 @@ mod drop;
 mod enum_type;
 mod expression;
 mod foreign_key;
+mod identity;
 mod index;
 mod like;
 mod naming;

@@ -111,7 +111,8 @@ impl SchemaEditor<'_> {
             self.use_sqlite(|sqlite| sqlite.query_row(&query, [], |row| row.try_into()))?;
         Ok(match value {
             Value::Null => None,
-            // Without the cast, SQLite reads the default 1.0 as an integer. `quote` drops the sign of 0.
+            // Without the cast, SQLite reads the default 1.0 as an integer.
+            // `quote` drops the sign of 0.
             Value::Real(real @ 0.0) => Some(format!("CAST('{real:?}' AS REAL)")),
             Value::Real(_) => Some(format!("CAST({literal} AS REAL)")),
             _ => Some(literal),

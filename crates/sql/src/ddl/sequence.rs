@@ -170,7 +170,7 @@ impl SchemaEditor<'_> {
         sequence: &mut Sequence,
         column: Option<(QualifiedName, String)>,
     ) -> SqlResult<()> {
-        if sequence.owner.is_some_and(|owner| owner.is_identity) {
+        if sequence.is_identity() {
             return Err(SqlError::unsupported("changing the owner of an identity sequence"));
         }
         sequence.owner = None;

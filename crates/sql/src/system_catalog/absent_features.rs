@@ -8,7 +8,9 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid, extname: Name, extowner: Oid, extnamespace: Oid, extrelocatable: Bool,
         extversion: Text, extconfig: [Oid], extcondition: [Text],
     }),
-    define_relation!(System "pg_foreign_table" 3118 { ftrelid: Oid, ftserver: Oid, ftoptions: [Text] }),
+    define_relation!(System "pg_foreign_table" 3118 {
+        ftrelid: Oid, ftserver: Oid, ftoptions: [Text],
+    }),
     define_relation!(System "pg_inherits" 2611 {
         inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
     }),
@@ -28,7 +30,9 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid, pubname: Name, pubowner: Oid, puballtables: Bool, pubinsert: Bool,
         pubupdate: Bool, pubdelete: Bool, pubtruncate: Bool, pubviaroot: Bool,
     }),
-    define_relation!(System "pg_publication_namespace" 6237 { oid: Oid, pnpubid: Oid, pnnspid: Oid }),
+    define_relation!(System "pg_publication_namespace" 6237 {
+        oid: Oid, pnpubid: Oid, pnnspid: Oid,
+    }),
     define_relation!(System "pg_publication_rel" 6106 {
         oid: Oid, prpubid: Oid, prrelid: Oid, prqual: Text, prattrs: Int2Vector,
     }),

@@ -8,7 +8,7 @@ use super::definition::{define_relation, format_vector};
 use super::relations::BTREE_OID;
 use super::types::get_collation_oid;
 use super::{OWNER_OID, Schema, SystemRelation};
-use crate::catalog::{Catalog, Constraint, Index, IndexKey, IndexKeyValue, Oid, Table};
+use crate::catalog::{Catalog, Constraint, ForeignKey, Index, IndexKey, IndexKeyValue, Oid, Table};
 
 /// The OID, name and input type of each B-tree operator class. The first of a type is its default.
 const OPERATOR_CLASSES: &[(Oid, &str, Type)] = &[
@@ -71,6 +71,18 @@ fn format_key_expressions(index: &Index) -> Option<String> {
     index.keys.iter().filter_map(get_text).reduce(|list, text| format!("{list}, {text}"))
 }
 
+fn get_option_flags(key: &IndexKey) -> u8 {
+    u8::from(key.is_descending) | u8::from(key.is_nulls_first) << 1
+}
+
+fn get_constraints(
+    catalog: &Catalog,
+) -> impl Iterator<Item = (&Table, Constraint<'_>, Option<&ForeignKey>)> {
+    catalog
+        .get_constraints()
+        .map(|(table, constraint)| (table, constraint, constraint.as_foreign_key()))
+}
+
 fn get_action_code(action: ReferentialAction) -> &'static str {
     match action {
         ReferentialAction::NoAction => "a",
@@ -83,7 +95,7 @@ fn get_action_code(action: ReferentialAction) -> &'static str {
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_constraint" 2606 |catalog, _|
-    for (table, constraint, key) in catalog.get_constraints().map(|(t, c)| (t, c, c.as_foreign_key())) => {
+    for (table, constraint, key) in get_constraints(catalog) => {
         oid: Oid = constraint.get_id(),
         conname: Name = constraint.get_name(),
         connamespace: Oid = Schema::User,
@@ -122,7 +134,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             _ => None,
         },
     }),
-    define_relation!(System "pg_index" 2610 |catalog, _| for (table, index) in catalog.get_indexes() => {
+    define_relation!(System "pg_index" 2610 |catalog, _|
+    for (table, index) in catalog.get_indexes() => {
         indexrelid: Oid = index.id,
         indrelid: Oid = table.id,
         indnatts: Int2 = index.keys.len() + index.included_column_ids.len(),
@@ -147,13 +160,12 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         indclass: OidVector = format_key_oids(table, index, catalog, |key, data_type| {
             get_operator_class_oid(key.operator_class.as_deref(), data_type)
         })?,
-        indoption: Int2Vector = format_vector(
-            index.keys.iter().map(|key| u8::from(key.is_descending) + 2 * u8::from(key.is_nulls_first)),
-        ),
+        indoption: Int2Vector = format_vector(index.keys.iter().map(get_option_flags)),
         indexprs: Text = format_key_expressions(index),
         indpred: Text = index.predicate.as_ref().map(|predicate| &predicate.text),
     }),
-    define_relation!(System "pg_opclass" 2616 |_, _| for &(oid, name, input_type) in OPERATOR_CLASSES => {
+    define_relation!(System "pg_opclass" 2616 |_, _|
+    for &(oid, name, input_type) in OPERATOR_CLASSES => {
         oid: Oid = oid,
         opcmethod: Oid = BTREE_OID,
         opcname: Name = name,

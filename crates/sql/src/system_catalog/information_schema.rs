@@ -170,7 +170,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         default_character_set_name: Name,
         sql_path: Varchar,
     }),
-    define_relation!(Information "tables" 13425 |catalog, host| for class in get_tables_and_views(catalog) => {
+    define_relation!(Information "tables" 13425 |catalog, host|
+    for class in get_tables_and_views(catalog) => {
         table_catalog: Name = host.get_database_name(),
         table_schema: Name = class.get_schema().get_name(),
         table_name: Name = class.get_name(),
@@ -253,7 +254,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         is_updatable: Varchar = format_flag(class.get_kind() == "r"),
     }),
     define_relation!(Information "sequences" 13386 |catalog, host|
-    for sequence in catalog.get_sequences().filter(|s| !s.owner.is_some_and(|owner| owner.is_identity)) => {
+    for sequence in catalog.get_sequences().filter(|sequence| !sequence.is_identity()) => {
         sequence_catalog: Name = host.get_database_name(),
         sequence_schema: Name = USER_SCHEMA,
         sequence_name: Name = &sequence.name,
@@ -277,7 +278,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         table_name: Name = &constraint.table.name,
         constraint_type: Varchar = constraint.kind,
         is_deferrable: Varchar = format_flag(constraint.deferral != Deferral::NotDeferrable),
-        initially_deferred: Varchar = format_flag(constraint.deferral == Deferral::InitiallyDeferred),
+        initially_deferred: Varchar =
+            format_flag(constraint.deferral == Deferral::InitiallyDeferred),
         enforced: Varchar = "YES",
         nulls_distinct: Varchar = (constraint.kind == "UNIQUE").then_some("YES"),
     }),
@@ -298,8 +300,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         table_name: Name = &table.name,
         column_name: Name = &table.get_column(column_id)?.name,
         ordinal_position: Int4 = index + 1,
-        position_in_unique_constraint: Int4 =
-            constraint.as_foreign_key().and_then(|key| find_referenced_position(key, index, catalog)),
+        position_in_unique_constraint: Int4 = (constraint.as_foreign_key())
+            .and_then(|key| find_referenced_position(key, index, catalog)),
     }),
     define_relation!(Information "constraint_column_usage" 13300 |catalog, host|
     for (table_id, column_id, constraint_name) in get_used_columns(catalog) => {

@@ -192,7 +192,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         objsubid: Int4 = description.column_number,
         description: Text = description.text,
     }),
-    define_relation!(System "pg_sequence" 2224 |catalog, _| for sequence in catalog.get_sequences() => {
+    define_relation!(System "pg_sequence" 2224 |catalog, _|
+    for sequence in catalog.get_sequences() => {
         seqrelid: Oid = sequence.id,
         seqtypid: Oid = sequence.data_type.get_oid(),
         seqstart: Int8 = sequence.start,
@@ -230,14 +231,16 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         viewowner: Name = host.get_user_name(),
         definition: Text = view.format_definition(),
     }),
-    define_relation!(System "pg_indexes" 12043 |catalog, _| for (table, index) in catalog.get_indexes() => {
+    define_relation!(System "pg_indexes" 12043 |catalog, _|
+    for (table, index) in catalog.get_indexes() => {
         schemaname: Name = USER_SCHEMA,
         tablename: Name = &table.name,
         indexname: Name = &index.name,
         tablespace: Name,
         indexdef: Text = format_index(table, index, Style::Full)?,
     }),
-    define_relation!(System "pg_sequences" 12048 |catalog, host| for sequence in catalog.get_sequences() => {
+    define_relation!(System "pg_sequences" 12048 |catalog, host|
+    for sequence in catalog.get_sequences() => {
         schemaname: Name = USER_SCHEMA,
         sequencename: Name = &sequence.name,
         sequenceowner: Name = host.get_user_name(),

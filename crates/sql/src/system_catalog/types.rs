@@ -144,7 +144,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             _ => (data_type.get_element_type().or(data_type.get_vector_element_type()))
                 .map_or(0, Type::get_oid),
         },
-        typarray: Oid = data_type.get_array_type().filter(|_| relation_oid.is_none()).map_or(0, Type::get_oid),
+        typarray: Oid = (data_type.get_array_type().filter(|_| relation_oid.is_none()))
+            .map_or(0, Type::get_oid),
         typinput: Regproc = get_function_oid(data_type, 0),
         typoutput: Regproc = get_function_oid(data_type, 1),
         typreceive: Regproc = get_function_oid(data_type, 2),
