@@ -193,7 +193,8 @@ impl SchemaEditor<'_> {
                 (SqlState::INVALID_TABLE_DEFINITION, "is in a primary key")
             }
             _ => {
-                return self.update_column(table_id, column_id, |column| column.is_not_null = false);
+                return self
+                    .update_column(table_id, column_id, |column| column.is_not_null = false);
             }
         };
         Err(create_column_error(state, table, column, problem))

@@ -18,9 +18,8 @@ impl SchemaEditor<'_> {
         literal_type: Type,
     ) -> SqlResult<StoredExpr> {
         bind_table_expression(expr, table, &self.catalog)?;
-        let time_context = &Environment::new(&self.catalog, self.host);
-        Canonicalizer { catalog: &self.catalog, table, time_context }
-            .create_stored(expr, literal_type)
+        let environment = &Environment::new(&self.catalog, self.host);
+        Canonicalizer { table, environment }.create_stored(expr, literal_type)
     }
 
     pub(super) fn store_condition(&self, expr: &Expr, table: &Table) -> SqlResult<StoredExpr> {

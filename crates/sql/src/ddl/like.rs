@@ -27,6 +27,7 @@ impl SchemaEditor<'_> {
         properties: &[LikeProperty],
     ) -> SqlResult<Vec<ColumnDefinition>> {
         let copy_column = |column: &Column| {
+            self.host.check_interrupt()?;
             let type_name = self.catalog.format_type(column.data_type, column.type_modifier);
             let default =
                 column.default.as_ref().map(|default| self.copy_default(default)).transpose()?;

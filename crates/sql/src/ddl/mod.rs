@@ -31,6 +31,9 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 use crate::catalog::{Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists};
 use crate::{CommandTag, Host, SqlConnection, system_catalog};
 
+/// Bounds the steps that compare each element of a statement with the others.
+const MAX_LIST_LENGTH: usize = 4096;
+
 /// The state of one running statement.
 struct SchemaEditor<'a> {
     catalog: Catalog,
@@ -79,6 +82,7 @@ pub(crate) fn execute(
     catalog: &Rc<Catalog>,
     host: &dyn Host,
 ) -> SqlResult<CommandTag> {
+    check_list_length(definition)?;
     let mut editor = SchemaEditor { catalog: Catalog::clone(catalog), connection, host };
     let mut tag = CommandTag { command: get_command(definition), row_count: None };
     match definition {
@@ -112,6 +116,25 @@ pub(crate) fn execute(
     }
     editor.catalog.save(catalog, connection.get_sqlite())?;
     Ok(tag)
+}
+
+fn check_list_length(definition: &Definition) -> SqlResult<()> {
+    let length = match definition {
+        Definition::CreateTable(table) => table.elements.len().max(table.constraints.len()),
+        Definition::CreateIndex(index) => index.keys.len() + index.included_columns.len(),
+        Definition::CreateEnum { labels, .. } => labels.len(),
+        Definition::Alter { actions, .. } => actions.len(),
+        Definition::Drop(drop) => drop.names.len(),
+        Definition::Truncate { tables, .. } => tables.len(),
+        _ => 0,
+    };
+    if length > MAX_LIST_LENGTH {
+        return Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "a list in the statement has {length} elements, and the limit is {MAX_LIST_LENGTH}"
+        ));
+    }
+    Ok(())
 }
 
 impl SchemaEditor<'_> {
@@ -177,7 +200,9 @@ impl SchemaEditor<'_> {
         }
     }
 
+    /// Every step of a statement starts here, so this is also where it yields or is cancelled.
     fn get_table(&self, id: Oid) -> SqlResult<&Table> {
+        self.host.check_interrupt()?;
         self.catalog.get_table(id)
     }
 

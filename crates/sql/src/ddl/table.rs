@@ -23,7 +23,8 @@ impl SchemaEditor<'_> {
             match element {
                 TableElement::Column(column) => columns.push(column.clone()),
                 TableElement::Like { source, properties } => {
-                    columns.extend(self.copy_columns(source, properties)?)
+                    columns.extend(self.copy_columns(source, properties)?);
+                    check_distinct_columns(columns.iter().map(|column| &column.name))?;
                 }
             }
         }
@@ -202,10 +203,17 @@ fn order_constraints(
 }
 
 fn is_repeated_key(earlier: &ConstraintKind, later: &ConstraintKind) -> bool {
-    let ConstraintKind::Key { columns, included_columns, .. } = earlier.clone() else {
-        return false;
-    };
-    *later == ConstraintKind::Key { is_primary: false, columns, included_columns }
+    match (earlier, later) {
+        (
+            ConstraintKind::Key { columns, included_columns, .. },
+            ConstraintKind::Key {
+                is_primary: false,
+                columns: later_columns,
+                included_columns: later_included,
+            },
+        ) => columns == later_columns && included_columns == later_included,
+        _ => false,
+    }
 }
 
 /// A primary key on one integer column is the rowid, which saves an index and its look-ups.

@@ -7,12 +7,13 @@ use celldb_sql_parser::ast::{
     CaseBranch, Expr, ExprKind, FunctionCall, Literal, QualifiedName, Quantifier, TypeName,
 };
 use celldb_sql_types::{
-    Category, ResolvedCall, SqlResult, TimeContext, TimeZone, Type, format_text, parse_text,
-    resolve_function, resolve_operator, select_common_type, sql_error,
+    Category, ResolvedCall, SqlResult, TimeZone, Type, format_text, parse_text, resolve_function,
+    resolve_operator, select_common_type, sql_error,
 };
 
 use super::{Style, format_expression};
-use crate::catalog::{Catalog, StoredExpr, Table};
+use crate::catalog::{StoredExpr, Table};
+use crate::environment::Environment;
 use crate::schema_support::bind_table_expression;
 use crate::system_catalog::{format_object_name, parse_object_name};
 
@@ -20,10 +21,9 @@ use crate::system_catalog::{format_object_name, parse_object_name};
 const MAX_NODE_COUNT: usize = 20_000;
 
 pub(crate) struct Canonicalizer<'a> {
-    pub catalog: &'a Catalog,
     pub table: &'a Table,
     /// Gives `'now'` and timestamps without an offset their meaning.
-    pub time_context: &'a dyn TimeContext,
+    pub environment: &'a Environment<'a>,
 }
 
 impl Canonicalizer<'_> {
@@ -51,7 +51,8 @@ impl Canonicalizer<'_> {
     }
 
     fn get_type(&self, expr: &Expr) -> SqlResult<Type> {
-        Ok(bind_table_expression(expr, self.table, self.catalog)?.data_type)
+        self.environment.host.check_interrupt()?;
+        Ok(bind_table_expression(expr, self.table, self.environment.catalog)?.data_type)
     }
 
     fn get_types(&self, operands: &[&mut Expr]) -> SqlResult<Vec<Type>> {
@@ -119,7 +120,7 @@ impl Canonicalizer<'_> {
     }
 
     fn rewrite_cast(&self, operand: &mut Expr, type_name: &TypeName) -> SqlResult<Expr> {
-        let (target, _) = self.catalog.resolve_type(type_name)?;
+        let (target, _) = self.environment.catalog.resolve_type(type_name)?;
         if matches!(&operand.kind, ExprKind::Array(elements) if elements.is_empty()) {
             return Ok(create_cast(operand.clone(), type_name.clone()));
         }
@@ -153,10 +154,10 @@ impl Canonicalizer<'_> {
     /// Returns a plain literal if it would be read back as `data_type`, and otherwise a cast.
     fn create_constant(&self, input: &str, data_type: Type) -> SqlResult<Expr> {
         let text = if data_type.is_object_id() && data_type != Type::Oid {
-            let oid = parse_object_name(input, data_type, self.catalog)?;
-            format_object_name(oid, data_type, self.catalog)
+            let oid = parse_object_name(input, data_type, self.environment.catalog)?;
+            format_object_name(oid, data_type, self.environment.catalog)
         } else {
-            format_text(&parse_text(input, data_type, self.time_context)?, &TimeZone::default())
+            format_text(&parse_text(input, data_type, self.environment)?, &TimeZone::default())
         };
         let is_unsigned = text.starts_with(|character: char| character.is_ascii_digit());
         let literal = match data_type {
@@ -173,7 +174,7 @@ impl Canonicalizer<'_> {
 
     fn create_type_name(&self, data_type: Type) -> TypeName {
         let element_type = data_type.get_element_type().unwrap_or(data_type);
-        let user_enum = self.catalog.find_enum(element_type.get_oid());
+        let user_enum = self.environment.catalog.find_enum(element_type.get_oid());
         let name = user_enum.map_or(element_type.get_name(), |definition| &definition.name);
         let is_array = element_type != data_type;
         TypeName { name: QualifiedName::new(name), modifiers: Vec::new(), is_array }

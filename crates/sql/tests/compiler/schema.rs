@@ -104,6 +104,15 @@ fn replaces_the_state_of_a_sequence_only_on_restart() {
 }
 
 #[test]
+fn limits_and_cancels_long_statements() {
+    let mut database = Database::new("CREATE TABLE t (a int)");
+    let alter = |count| format!("ALTER TABLE t {}", vec!["ALTER a DROP DEFAULT"; count].join(", "));
+    assert_eq!(database.run(&alter(4097)).unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+    database.host.is_canceled = true;
+    assert_eq!(database.run(&alter(4096)).unwrap_err().state, SqlState::QUERY_CANCELED);
+}
+
+#[test]
 fn limits_the_expansion_of_a_stored_expression() {
     let condition = format!("{}a{}", "(".repeat(16), " BETWEEN false AND true)".repeat(16));
     let error =
