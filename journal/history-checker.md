@@ -31,3 +31,8 @@ Each anomaly has a unit test, and 50 random serial histories pass until one read
 A random node is often idle, so every fault is centred on the owner of a database under load. A bad disk alone is outvoted by five good ones and shows nothing, so each disk fault comes with a frozen zone, which makes the damaged replica necessary for every quorum.
 
 One network namespace per node would need a bridge and a veth pair each. Instead every node has its own loopback address and binds its outgoing connections to it, so one namespace and one nftables chain can cut any link in either direction.
+
+## What it found
+
+- `celldb verify --seed 2 --rounds 3` ended in an outage, with no wrong answer. A log node had restarted with flipped bits, and about 40 s later a zone and another log node failed. The scrubber's first pass had skipped every group, because none was readable yet, so the only remaining copy of two pages was still bad while the status said healthy. The first pass now covers each group, the status reports bad and unverified pages, and the next fault waits for both.
+- With a zone frozen and a 64 MiB log limit, a loop of 256 KiB writes was refused with 53100 for 38 s. Tail replicas were promoted at one group per second, and checkpoints ran only on a timer. Both now follow the length of the log.

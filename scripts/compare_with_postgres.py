@@ -10,6 +10,7 @@ Scenarios:
 import argparse
 import json
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -187,6 +188,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    # Stops the servers and deletes their data, as SIGINT does.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     if arguments.scenario == "hot-tenant":
         start_zone_delay(0.001, arguments.relay_cpu)
         print(f"Measured round trip between zones: {measure_round_trip_ms():.2f} ms\n")

@@ -97,7 +97,9 @@ pub fn run_verify(args: VerifyArgs) -> anyhow::Result<ExitCode> {
     let report = if args.urls.is_present() {
         run_local(verifier.verify_urls(&args.urls.read_urls()?))?
     } else {
-        let (kinds, packet_filter) = select_faults(&args.faults.faults)?;
+        let kinds = select_faults(&args.faults.faults)?;
+        let needs_packet_filter = kinds.iter().any(|kind| kind.needs_packet_filter());
+        let packet_filter = needs_packet_filter.then(PacketFilter::create_namespace).transpose()?;
         let verify_cell = async |cell: &LocalCell| verifier.verify_cell(cell, kinds).await;
         let database_count = args.faults.databases.into();
         run_local(
@@ -108,22 +110,15 @@ pub fn run_verify(args: VerifyArgs) -> anyhow::Result<ExitCode> {
     print_report(&report, args.json, report.passed)
 }
 
-/// Returns the faults to inject, with a packet filter if one of them needs it.
-fn select_faults(
-    requested: &[FaultKind],
-) -> anyhow::Result<(Vec<FaultKind>, Option<PacketFilter>)> {
-    let mut kinds =
-        if requested.is_empty() { FaultKind::value_variants() } else { requested }.to_vec();
-    if !kinds.iter().any(|kind| kind.needs_packet_filter()) {
-        return Ok((kinds, None));
+/// Returns `requested`, or every supported fault if it is empty.
+fn select_faults(requested: &[FaultKind]) -> anyhow::Result<Vec<FaultKind>> {
+    if !requested.is_empty() {
+        return requested.iter().map(|kind| kind.check_support().map(|()| *kind)).collect();
     }
-    match PacketFilter::create_namespace() {
-        Ok(packet_filter) => return Ok((kinds, Some(packet_filter))),
-        Err(error) if requested.is_empty() => eprintln!("warning: no network faults: {error:#}"),
-        Err(error) => return Err(error.context("network faults are unavailable")),
-    }
-    kinds.retain(|kind| !kind.needs_packet_filter());
-    Ok((kinds, None))
+    let is_supported = |kind: &FaultKind| {
+        kind.check_support().inspect_err(|error| eprintln!("warning: {error:#}")).is_ok()
+    };
+    Ok(FaultKind::value_variants().iter().copied().filter(is_supported).collect())
 }
 
 struct Verifier<'a> {

@@ -1,5 +1,6 @@
 //! A temporary cell with databases, and the operations from which faults are composed.
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use celldb_launcher::{LaunchOptions, LocalLayout, LocalNode, LocalRegion};
 use celldb_protocol::map::Role;
 use tempfile::TempDir;
 
+use super::thread::StoppedThread;
 use super::{PacketFilter, disk};
 use crate::postgres::DatabaseUrl;
 
@@ -30,6 +32,8 @@ pub struct CellOptions {
 ///
 /// Dropping it kills the nodes and deletes their data.
 pub struct LocalCell {
+    /// Declared before `region`, so that the threads continue before their processes are killed.
+    stopped_threads: RefCell<Vec<StoppedThread>>,
     pub region: LocalRegion,
     pub urls: Vec<DatabaseUrl>,
     packet_filter: Option<PacketFilter>,
@@ -52,7 +56,7 @@ impl LocalCell {
         let urls = celldb_control::create_databases(region.get_config(), None, &names).await?;
         let urls = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
         region.kill_node(&region.get_config().control.name)?;
-        Ok(Self { region, urls, packet_filter, directory })
+        Ok(Self { stopped_threads: RefCell::default(), region, urls, packet_filter, directory })
     }
 
     /// Keeps the logs and data after the cell is dropped, and returns their directory.
@@ -101,6 +105,11 @@ impl LocalCell {
         nodes.iter().try_for_each(|node| self.region.freeze_node(&node.name))
     }
 
+    /// Keeps `threads` stopped until [`heal`](Self::heal).
+    pub(super) fn hold_threads(&self, threads: impl IntoIterator<Item = StoppedThread>) {
+        self.stopped_threads.borrow_mut().extend(threads);
+    }
+
     pub fn start_nodes(&self, nodes: &[LocalNode]) -> anyhow::Result<()> {
         nodes.iter().try_for_each(|node| self.region.start_node(&node.name))
     }
@@ -114,6 +123,7 @@ impl LocalCell {
 
     /// Ends all faults: restores the network, resumes frozen nodes and starts killed ones.
     pub fn heal(&self) -> anyhow::Result<()> {
+        self.stopped_threads.take();
         self.check_no_crash()?;
         self.packet_filter.iter().try_for_each(PacketFilter::remove_rules)?;
         self.find_nodes(|_| true).iter().try_for_each(|node| match node.pid {
@@ -130,13 +140,15 @@ impl LocalCell {
         bail!("{name} ended with {status}:\n{}", lines[lines.len().saturating_sub(5)..].join("\n"))
     }
 
-    /// Waits until every replica has caught up, so that the whole fault budget is available.
+    /// Waits until every replica has caught up and has been scrubbed since its last restart, so
+    /// that the whole fault budget is available.
     pub async fn wait_until_healthy(&self) -> anyhow::Result<RegionStatus> {
         let deadline = Instant::now() + HEALTH_TIMEOUT;
         loop {
             self.check_no_crash()?;
             let status = self.get_status().await?;
-            if status.is_healthy() {
+            let mut logs = status.nodes.iter().filter_map(|node| node.log.as_ref());
+            if status.is_healthy() && logs.all(|log| !log.has_unverified_pages) {
                 return Ok(status);
             }
             ensure!(
@@ -158,6 +170,6 @@ fn describe_lag(status: &RegionStatus) -> String {
     match (down_node, group) {
         (Some(node), _) => format!("{} is down", node.name),
         (None, Some(group)) => format!("{group:?}"),
-        (None, None) => "it has no cell map, or a disk is full".to_owned(),
+        (None, None) => "it has no cell map, a full disk or unscrubbed pages".to_owned(),
     }
 }

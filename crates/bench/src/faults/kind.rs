@@ -13,10 +13,17 @@ use rand::seq::IndexedRandom;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::{LocalCell, disk};
+use super::thread::StoppedThread;
+use super::{LocalCell, PacketFilter, disk};
 
 /// How much a rolled-back disk forgets.
 const ROLLBACK_TIME: Duration = Duration::from_secs(2);
+/// The threads of a log node that wait for its disk.
+const DISK_THREADS: [&str; 4] = ["flush", "maintenance", "pages", "checkpoint"];
+const SLOW_PERIOD_COUNT: usize = 20;
+/// A slow zone alternates between this pause, which is under the failure timeout, and running for
+/// a tenth of it.
+const SLOW_PAUSE: Duration = Duration::from_millis(250);
 const FLAP_COUNT: usize = 6;
 /// Spans the failure timeout, so that some cuts are detected and some are not.
 const FLAP_MILLISECONDS: std::ops::Range<u64> = 100..1200;
@@ -28,12 +35,16 @@ pub enum FaultKind {
     KillOwner,
     /// SIGSTOP to the owner of a database; its sockets stay open
     FreezeOwner,
+    /// The owner's event loop stops, while its heartbeat thread continues
+    WedgeOwner,
     /// SIGKILL to a gateway
     KillGateway,
     /// SIGKILL to every node of a zone
     KillZone,
     /// SIGSTOP to every node of a zone
     FreezeZone,
+    /// A zone runs for only a tenth of the time
+    SlowZone,
     /// A zone freezes, and a log node of another zone is destroyed
     ZonePlusOne,
     /// A zone freezes, and a log node of another zone restarts with an empty disk
@@ -42,6 +53,8 @@ pub enum FaultKind {
     OldDisk,
     /// A zone freezes, and a log node of another zone restarts with flipped bits on its disk
     CorruptDisk,
+    /// A zone freezes, and the disk threads of a log node of another zone stop
+    StalledDisk,
     /// All nodes are killed and restarted; only the log nodes keep their disks
     ColdStart,
     /// A cold start in which one zone stays down
@@ -76,6 +89,16 @@ impl FaultKind {
         )
     }
 
+    /// Checks that this machine can inject the fault.
+    pub fn check_support(self) -> anyhow::Result<()> {
+        match self {
+            Self::WedgeOwner | Self::StalledDisk => StoppedThread::check_support(),
+            _ if self.needs_packet_filter() => PacketFilter::check_support(),
+            _ => Ok(()),
+        }
+        .with_context(|| format!("this machine cannot inject {self}"))
+    }
+
     /// Injects the fault into the healthy `cell`, and returns a description of its victims.
     pub async fn inject(self, cell: &LocalCell, random: &mut SmallRng) -> anyhow::Result<String> {
         let owner = cell.find_owner(random.random_range(0..cell.urls.len())).await?;
@@ -106,6 +129,11 @@ impl Injector<'_> {
             FaultKind::FreezeOwner => {
                 return cell.freeze_nodes(owner).map(|()| self.owner.name.clone());
             }
+            FaultKind::WedgeOwner => {
+                cell.hold_threads([StoppedThread::stop(get_pid(&self.owner)?)?]);
+                return Ok(self.owner.name.clone());
+            }
+            FaultKind::StalledDisk => return self.fail_zone_and_stall_disk(),
             FaultKind::KillGateway => {
                 let gateway = self.choose_other_node(Role::Gateway)?;
                 return cell.destroy_nodes(std::slice::from_ref(&gateway)).map(|()| gateway.name);
@@ -127,6 +155,7 @@ impl Injector<'_> {
             }
             FaultKind::KillZone => cell.kill_nodes(&self.zone)?,
             FaultKind::FreezeZone => cell.freeze_nodes(&self.zone)?,
+            FaultKind::SlowZone => self.slow_zone().await?,
             FaultKind::PartitionZone => self.drop_zone_packets(100)?,
             FaultKind::Flapping => self.flap_zone().await?,
             FaultKind::PacketLoss => {
@@ -173,6 +202,25 @@ impl Injector<'_> {
         Ok(format!("zone {} and {name}", self.owner.zone))
     }
 
+    fn fail_zone_and_stall_disk(&mut self) -> anyhow::Result<String> {
+        let node = self.choose_other_node(Role::Log)?;
+        for name in DISK_THREADS {
+            self.cell.hold_threads(StoppedThread::stop_by_name(get_pid(&node)?, name)?);
+        }
+        self.cell.freeze_nodes(&self.zone)?;
+        Ok(format!("zone {} and {}", self.owner.zone, node.name))
+    }
+
+    async fn slow_zone(&self) -> anyhow::Result<()> {
+        for _ in 0..SLOW_PERIOD_COUNT {
+            self.cell.freeze_nodes(&self.zone)?;
+            sleep(SLOW_PAUSE).await;
+            self.cell.heal()?;
+            sleep(SLOW_PAUSE / 10).await;
+        }
+        Ok(())
+    }
+
     fn drop_zone_packets(&self, percent: u8) -> anyhow::Result<()> {
         self.cell.get_packet_filter()?.drop_both_ways(
             &list_hosts(&self.zone),
@@ -215,6 +263,10 @@ impl Injector<'_> {
         )?;
         Ok(format!("{} and {}", self.owner.name, peer.name))
     }
+}
+
+fn get_pid(node: &LocalNode) -> anyhow::Result<u32> {
+    node.pid.with_context(|| format!("{} is not running", node.name))
 }
 
 pub(crate) fn list_hosts(nodes: &[LocalNode]) -> Vec<&str> {

@@ -5,6 +5,7 @@ mod disk;
 mod kind;
 mod network;
 mod scenario;
+mod thread;
 
 pub use cell::{CellOptions, LocalCell};
 pub use kind::FaultKind;

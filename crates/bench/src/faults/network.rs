@@ -18,7 +18,7 @@ pub struct PacketFilter {
 
 impl PacketFilter {
     /// Checks, in a child process with its own namespace, that this machine can drop packets.
-    pub fn check_support() -> anyhow::Result<()> {
+    pub(super) fn check_support() -> anyhow::Result<()> {
         let script = "ip link set lo up && nft add table inet celldb";
         let user_option = (!geteuid().is_root()).then_some("--map-root-user");
         let arguments: Vec<_> =
@@ -31,8 +31,6 @@ impl PacketFilter {
     ///
     /// Without root this needs a user namespace, and so a process with no other thread.
     pub fn create_namespace() -> anyhow::Result<Self> {
-        // Checked first, so that a caller that continues without the filter still has a network.
-        Self::check_support()?;
         unshare_network().context("cannot create a network namespace")?;
         run_program("ip", &["link", "set", "lo", "up"])?;
         // A drop on input is silent, whereas a drop on output returns an error to the sender.

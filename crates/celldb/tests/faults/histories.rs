@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use celldb_bench::faults::PacketFilter;
+use celldb_bench::faults::FaultKind;
 use serde_json::{Value, json};
 
 use crate::commands::run_json_command;
@@ -21,6 +21,18 @@ fn verify_faults(faults: &str, arguments: &[&str]) -> anyhow::Result<Value> {
     assert_eq!(report["anomalies"], json!({"count": 0, "examples": []}));
     assert_eq!(report["passed"], true, "{report:#}");
     Ok(report)
+}
+
+fn assert_ownership_settled(report: &Value) {
+    for fault in report["faults"].as_array().unwrap() {
+        assert!(fault["max_epoch_count"].as_u64().unwrap() <= MAX_EPOCH_COUNT, "{fault}");
+    }
+}
+
+/// Whether this machine lacks the tools or privileges for `kind`. CI never skips.
+fn should_skip(kind: FaultKind) -> bool {
+    std::env::var_os("CI").is_none()
+        && kind.check_support().inspect_err(|error| eprintln!("skipped: {error:#}")).is_err()
 }
 
 #[test]
@@ -48,15 +60,19 @@ fn history_is_valid_across_cold_starts() -> TestResult {
 
 #[test]
 fn history_is_valid_and_ownership_settles_under_packet_drops() -> TestResult {
-    if std::env::var_os("CI").is_none()
-        && let Err(error) = PacketFilter::check_support()
-    {
-        eprintln!("skipped, because this machine cannot drop packets: {error:#}");
+    if should_skip(FaultKind::PartitionZone) {
         return Ok(());
     }
     let report = verify_faults("partition-zone,one-way-cut,link-cut,flapping,packet-loss", &[])?;
-    for fault in report["faults"].as_array().into_iter().flatten() {
-        assert!(fault["max_epoch_count"].as_u64().unwrap() <= MAX_EPOCH_COUNT, "{fault}");
+    assert_ownership_settled(&report);
+    Ok(())
+}
+
+#[test]
+fn history_is_valid_and_ownership_settles_with_slow_and_wedged_nodes() -> TestResult {
+    if should_skip(FaultKind::WedgeOwner) {
+        return Ok(());
     }
+    assert_ownership_settled(&verify_faults("wedge-owner,stalled-disk,slow-zone", &[])?);
     Ok(())
 }

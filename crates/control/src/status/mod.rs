@@ -97,6 +97,8 @@ pub struct LogStatus {
     pub caught_up_replica_count: usize,
     pub missing_record_count: u64,
     pub missing_page_count: u64,
+    /// True from a restart until the scrubber has read every page once.
+    pub has_unverified_pages: bool,
 }
 
 #[derive(Debug, Serialize)]

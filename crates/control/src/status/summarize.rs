@@ -224,6 +224,7 @@ fn summarize_log(name: &String, log: &LogNodeStatus, groups: &[GroupStatus]) -> 
     LogStatus {
         log_bytes: log.log_bytes,
         is_disk_full: log.is_disk_full,
+        has_unverified_pages: log.replicas.iter().any(|replica| replica.has_unverified_pages),
         replica_count: groups.iter().filter(|group| group.replicas.contains(name)).count(),
         caught_up_replica_count: groups
             .iter()
