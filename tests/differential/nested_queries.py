@@ -172,8 +172,15 @@ class Generator:
             lambda: f"{create()} {operator} {quantifier} {create_subquery(type_name)}",
             lambda: f"{create_row()} {negation} IN {create_subquery(type_name, other_type)}",
             lambda: f"{negation} EXISTS {create_subquery(type_name)}",
+            lambda: f"{negation} EXISTS ({self.create_correlated_scan(scope)})",
         )
         return f"({test})"
+
+    def create_correlated_scan(self, outer: Scope) -> str:
+        table, scope = self.create_source(outer, 0)
+        keys = self.random.sample(scope, self.random.randint(1, 2))
+        tests = (f"{key.sql} = {self.create_leaf(key.type_name, outer)}" for key in keys)
+        return f"SELECT FROM {table} WHERE {' AND '.join(tests)}"
 
     def create_source(self, outer: Scope, depth: int) -> tuple[str, Scope]:
         alias = self.create_alias()
@@ -199,7 +206,11 @@ class Generator:
             pairs = [(a, b) for a in scope for b in right if a.type_name == b.type_name]
             left_key, right_key = self.random.choice(pairs)
             scope = scope + right
-            sql += f" {kind} JOIN {right_sql} ON {left_key.sql} = {right_key.sql}"
+            keys = (
+                f"coalesce({key.sql})" if self.is_chosen(0.3) else key.sql
+                for key in (left_key, right_key)
+            )
+            sql += f" {kind} JOIN {right_sql} ON {' = '.join(keys)}"
             if self.is_chosen(0.4):
                 sql += f" AND {self.create_test(scope, 1)}"
         return sql, scope

@@ -216,7 +216,8 @@ impl Binder<'_> {
         self.bind_conditionally(|binder| {
             // The outputs are never evaluated.
             binder.conditional_depth += 1;
-            Ok(Expr::from_condition(ExprKind::Exists(Box::new(binder.bind_subquery(query)?))))
+            let query = binder.bind_subquery(query)?;
+            Ok(binder.create_exists(query))
         })
     }
 

@@ -18,6 +18,7 @@ mod query;
 mod rewrite;
 mod scope;
 mod select;
+mod semi_join;
 mod table;
 
 use std::collections::BTreeSet;

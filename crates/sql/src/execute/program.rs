@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{SqlError, SqlResult, Value};
 
 use super::Executor;
 use super::evaluate::Inputs;
@@ -121,20 +121,40 @@ impl Program {
             stored_rows.borrow_mut().resize_with(self.stored_table_count, Rc::default);
         }
         let mut state = WriteState::new(self.defers_writes, events);
+        let result = self.compute_changes(executor, inputs, &mut state, sink);
+        // PostgreSQL writes each row before it checks the next, so an earlier duplicate key wins.
+        if result.as_ref().err().is_none_or(is_caused_by_row) {
+            state.apply_deferred_changes(executor)?;
+        }
+        result
+    }
+
+    fn compute_changes<'p>(
+        &'p self,
+        executor: Executor,
+        inputs: &Inputs,
+        state: &mut WriteState<'p, '_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
         let mut row_count = 0;
         for (step, destination) in &self.steps {
             match *destination {
-                Destination::Client => row_count = step.run(executor, inputs, &mut state, sink)?,
+                Destination::Client => row_count = step.run(executor, inputs, state, sink)?,
                 Destination::StoredTable(index) => {
                     let mut buffer = RowBuffer::default();
-                    step.run(executor, inputs, &mut state, &mut buffer)?;
-                    stored_rows.borrow_mut()[index] = Rc::new(buffer.into_rows());
+                    step.run(executor, inputs, state, &mut buffer)?;
+                    executor.environment.stored_rows.borrow_mut()[index] =
+                        Rc::new(buffer.into_rows());
                 }
             }
         }
-        state.apply_deferred_changes(executor)?;
         Ok(row_count)
     }
+}
+
+/// Returns whether `error` is a cardinality violation, a data exception or a constraint violation.
+fn is_caused_by_row(error: &SqlError) -> bool {
+    ["21", "22", "23"].iter().any(|class| error.state.as_str().starts_with(class))
 }
 
 impl Step {

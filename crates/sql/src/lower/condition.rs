@@ -3,11 +3,20 @@
 use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
+use super::selectivity::COMMON_VALUE_FRACTION;
 use crate::routine::{Callee, Routine, internal};
 use crate::tree::{Expr, ExprKind, Field};
 
 impl Writer<'_> {
     pub(super) fn write_condition(&mut self, condition: &Expr) -> SqlResult<()> {
+        if !self.selects_common_value(condition) {
+            return self.write_test(condition);
+        }
+        self.write_between("likelihood(", |writer| writer.write_test(condition), ", ")?;
+        write!(self, "{COMMON_VALUE_FRACTION})")
+    }
+
+    fn write_test(&mut self, condition: &Expr) -> SqlResult<()> {
         match &condition.kind {
             ExprKind::And(operands) => self.write_connective(" AND ", operands),
             ExprKind::Or(operands) => self.write_connective(" OR ", operands),

@@ -6,9 +6,13 @@
 //!
 //! [`Callee`]: crate::routine::Callee
 
+mod computed_key;
 mod condition;
+
 mod expression;
+mod from;
 mod query;
+mod selectivity;
 mod window;
 
 use std::fmt::{self, Write};
@@ -17,9 +21,9 @@ use celldb_sql_types::{SqlResult, Type, sql_error};
 use rustc_hash::FxHashMap;
 
 use self::query::Role;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Table};
 use crate::sqlite::StatementText;
-use crate::tree::{ColumnRef, CommonTable, Expr, Query};
+use crate::tree::{ColumnRef, CommonTable, Expr, Query, SourceId};
 
 const MAX_TEXT_BYTES: usize = 128 << 20;
 
@@ -84,6 +88,8 @@ struct Writer<'a> {
     qualifies_columns: bool,
     /// The operands being written already appear twice, so they must not double again.
     is_repeating: bool,
+    /// The table of each source that has been in scope most recently.
+    tables: FxHashMap<SourceId, &'a Table>,
     text: String,
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
@@ -92,12 +98,13 @@ struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     fn new(catalog: &'a Catalog, is_input: &'a dyn Fn(ColumnRef) -> bool) -> Self {
-        let (text, bindings, parameter_bindings) = Default::default();
+        let (tables, text, bindings, parameter_bindings) = Default::default();
         Self {
             catalog,
             is_input,
             qualifies_columns: true,
             is_repeating: false,
+            tables,
             text,
             bindings,
             parameter_bindings,

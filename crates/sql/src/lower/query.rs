@@ -1,12 +1,11 @@
 //! Lowering of queries.
 
-use celldb_sql_parser::ast::{JoinKind, SetOperator};
+use celldb_sql_parser::ast::SetOperator;
 use celldb_sql_types::SqlResult;
 
 use super::Writer;
 use crate::tree::{
-    CommonTable, Expr, ExprKind, FromItem, Grouping, Join, Query, QueryBody, Select, SortKey,
-    SourceId,
+    CommonTable, Expr, ExprKind, FromItem, Grouping, Query, QueryBody, Select, SortKey,
 };
 
 /// What happens to the rows of a query.
@@ -24,7 +23,7 @@ impl Writer<'_> {
         self.write_query_as(query, Role::Result)
     }
 
-    fn write_query_as(&mut self, query: &Query, role: Role) -> SqlResult<()> {
+    pub(super) fn write_query_as(&mut self, query: &Query, role: Role) -> SqlResult<()> {
         self.write_common_tables(&query.common_tables)?;
         self.write_body(query, role)
     }
@@ -85,17 +84,14 @@ impl Writer<'_> {
     }
 
     fn write_select(&mut self, select: &Select, role: Role) -> SqlResult<()> {
+        for item in select.from.iter().flat_map(FromItem::get_leaves) {
+            if let FromItem::Table { id, table_id } = *item {
+                self.tables.insert(id, self.catalog.get_table(table_id)?);
+            }
+        }
         self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
         self.write_outputs(select, role)?;
-        for (index, item) in select.from.iter().enumerate() {
-            self.push(match item {
-                _ if index == 0 => " FROM ",
-                FromItem::Function { call, .. } if call.is_inner_loop => " CROSS JOIN ",
-                _ => " JOIN ",
-            })?;
-            // In SQLite a comma binds as tightly as a join, which matters only to these kinds.
-            self.write_from_item(item, index > 0 && has_right_join(item))?;
-        }
+        self.write_from(select)?;
         self.write_list(" WHERE ", &select.filter, Self::write_condition)?;
         if let Some(Grouping { keys, having }) = &select.grouping {
             // SQLite would take an integer constant as the number of an output.
@@ -119,8 +115,8 @@ impl Writer<'_> {
         self.write_list("", (1..).zip(&select.outputs), |writer, (number, output)| {
             if number == 1 && lacks_aggregate {
                 writer.write_wrapped("(CASE WHEN count(*) >= 0 THEN ", output, " END)")?;
-            } else if role == Role::Joined && lacks_integer_affinity(output) {
-                writer.write_wrapped("CAST(", output, " AS INT)")?;
+            } else if role == Role::Joined {
+                writer.write_joined_value(output)?;
             } else {
                 writer.write_expr(output)?;
             }
@@ -129,6 +125,14 @@ impl Writer<'_> {
             }
             write!(writer, " AS column{number}")
         })
+    }
+
+    /// Writes an output of a query in [`Role::Joined`].
+    pub(super) fn write_joined_value(&mut self, output: &Expr) -> SqlResult<()> {
+        if output.data_type.is_integer() && output.skip_relabeling().as_column().is_none() {
+            return self.write_wrapped("CAST(", output, " AS INT)");
+        }
+        self.write_expr(output)
     }
 
     fn write_order_by(&mut self, select: &Select) -> SqlResult<()> {
@@ -172,80 +176,6 @@ impl Writer<'_> {
             None => self.push(if select.is_barrier { " OFFSET 0" } else { "" }),
         }
     }
-
-    fn write_from_item(&mut self, item: &FromItem, encloses_join: bool) -> SqlResult<()> {
-        match item {
-            FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
-            FromItem::CommonTable { id, common_table_id } => {
-                write!(self, "w{} AS s{}", common_table_id.0, id.0)
-            }
-            FromItem::Subquery { id, query } => {
-                let is_barrier =
-                    matches!(&query.body, QueryBody::Select(select) if select.is_barrier);
-                // Flattening would evaluate a volatile output once for each reference to it.
-                if !is_barrier && query.is_volatile() {
-                    return self.write_materialized(*id, |writer| {
-                        writer.write_query_as(query, Role::Joined)
-                    });
-                }
-                self.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ")")?;
-                write!(self, " AS s{}", id.0)
-            }
-            FromItem::Function { id, call } => {
-                write!(self, "call_rows('{}'", call.callee)?;
-                self.write_wrapped(", ", &call.arguments, ")")?;
-                write!(self, " AS s{}", id.0)
-            }
-            FromItem::Computed { id, callee } => self.write_materialized(*id, |writer| {
-                writer.write_list(
-                    "SELECT ",
-                    (1..).zip(&callee.result_types),
-                    |writer, (number, data_type)| {
-                        if data_type.is_integer() {
-                            write!(writer, "CAST(column{number} AS INT) AS ")?;
-                        }
-                        write!(writer, "column{number}")
-                    },
-                )?;
-                write!(writer, " FROM call_rows('{callee}', '')")
-            }),
-            FromItem::Join(join) if encloses_join => {
-                self.write_between("(", |writer| writer.write_join(join), ")")
-            }
-            FromItem::Join(join) => self.write_join(join),
-        }
-    }
-
-    fn write_materialized(
-        &mut self,
-        id: SourceId,
-        write_query: impl FnOnce(&mut Self) -> SqlResult<()>,
-    ) -> SqlResult<()> {
-        write!(self, "(WITH w{} AS MATERIALIZED (", id.0)?;
-        write_query(self)?;
-        write!(self, ") SELECT * FROM w{0}) AS s{0}", id.0)
-    }
-
-    fn write_join(&mut self, join: &Join) -> SqlResult<()> {
-        self.write_from_item(&join.left, false)?;
-        self.push(match join.kind {
-            JoinKind::Inner => " JOIN ",
-            JoinKind::Left => " LEFT JOIN ",
-            JoinKind::Right => " RIGHT JOIN ",
-            JoinKind::Full => " FULL JOIN ",
-        })?;
-        self.write_from_item(&join.right, true)?;
-        self.write_list(" ON ", &join.condition, Self::write_condition)
-    }
-}
-
-fn lacks_integer_affinity(output: &Expr) -> bool {
-    output.data_type.is_integer() && output.skip_relabeling().as_column().is_none()
-}
-
-fn has_right_join(item: &FromItem) -> bool {
-    let FromItem::Join(join) = item else { return false };
-    matches!(join.kind, JoinKind::Right | JoinKind::Full) || has_right_join(&join.left)
 }
 
 /// Returns whether `condition` is not true when `expr` is null.

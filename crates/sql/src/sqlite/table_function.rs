@@ -20,8 +20,9 @@ use crate::routine::{Callee, find_callee};
 pub(crate) const MAX_COLUMN_COUNT: usize = 200;
 /// The descriptor and the record of arguments, which are the first columns.
 const INPUT_COUNT: usize = 2;
-/// Low enough that SQLite probes a table's index with these rows, and not the reverse.
-const ESTIMATED_ROW_COUNT: i64 = 25;
+/// Low enough that SQLite probes a table's index with these rows, and high enough that it builds a
+/// temporary index on a table that has none.
+const ESTIMATED_ROW_COUNT: i64 = 1000;
 
 static DECLARATION: LazyLock<CString> = LazyLock::new(|| {
     let columns: String =

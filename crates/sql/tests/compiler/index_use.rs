@@ -15,6 +15,9 @@ const SCHEMA: &str = "
     CREATE INDEX by_amount ON payments (amount);
     CREATE INDEX by_settlement ON payments (kind, settled_at DESC);
     CREATE INDEX by_pending ON payments (created_at) WHERE state = 'pending' AND kind IN ('card', 'bank');
+    CREATE TABLE refunds (id integer, account_id bigint, state text CHECK (state IN ('new', 'sent')), note text);
+    CREATE INDEX by_refunded_account ON refunds (account_id, id);
+    CREATE INDEX by_state ON refunds (state);
     CREATE INDEX by_order ON payments ((details ->> 'order'));
     CREATE VIEW large_payments AS SELECT * FROM payments WHERE amount IS NOT NULL";
 
@@ -50,7 +53,8 @@ fn summarize_step(database: &Database, sqlite_text: &str, step: &str) -> Option<
         words.contains(&&*format!("i{}", index.id))
             || (table.is_rowid_index(index) && step.contains("PRIMARY KEY"))
     });
-    let access = if step.contains("AUTOMATIC") { "scan".to_owned() } else { access.to_lowercase() };
+    let access =
+        if step.contains("AUTOMATIC") { "index".to_owned() } else { access.to_lowercase() };
     Some(format!("{access} {}", index.map_or(&table.name, |index| &index.name)))
 }
 
@@ -141,11 +145,31 @@ fn matches_partial_and_expression_indexes() {
         ("SELECT * FROM accounts WHERE code = $1 AND is_open", "search by_code"),
         ("SELECT * FROM accounts WHERE code = $1 AND is_open = true", "search by_code"),
         ("SELECT * FROM accounts WHERE code = $1", "scan accounts"),
+        (
+            "SELECT * FROM payments WHERE kind IN ('card', 'bank') AND state = 'pending' ORDER BY created_at LIMIT 1",
+            "scan by_pending",
+        ),
         ("SELECT * FROM payments WHERE details ->> 'order' = $1", "search by_order"),
         (
             "SELECT * FROM payments WHERE kind IN ('card', 'bank') AND state = 'pending' AND created_at = $1",
             "search by_pending",
         ),
+    ]);
+}
+
+#[test]
+fn prefers_other_indexes_to_one_on_a_status() {
+    assert_plans(&[
+        (
+            "SELECT * FROM refunds WHERE state = $1 AND account_id = $2",
+            "search by_refunded_account",
+        ),
+        (
+            "SELECT * FROM refunds WHERE state = $1 AND account_id BETWEEN 1 AND 5",
+            "search by_refunded_account",
+        ),
+        ("SELECT * FROM refunds WHERE state = $1", "search by_state"),
+        ("SELECT * FROM refunds WHERE state IN ($1, $2)", "search by_state"),
     ]);
 }
 
@@ -183,6 +207,20 @@ fn joins_through_indexes() {
         (
             "SELECT (SELECT email FROM accounts WHERE id = account_id) FROM payments WHERE key = $1",
             "search payments_pkey, search accounts_pkey",
+        ),
+    ]);
+}
+
+#[test]
+fn builds_temporary_indexes_instead_of_repeating_scans() {
+    assert_plans(&[
+        (
+            "SELECT note FROM generate_series(1, 99) n LEFT JOIN refunds ON note = n::text",
+            "index refunds",
+        ),
+        (
+            "SELECT note FROM generate_series(1, 99) n LEFT JOIN refunds ON length(note) = n",
+            "scan refunds, index refunds",
         ),
     ]);
 }

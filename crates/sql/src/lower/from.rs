@@ -1,0 +1,125 @@
+//! Lowering of `FROM`.
+
+use celldb_sql_parser::ast::JoinKind;
+use celldb_sql_types::{SqlResult, Type};
+
+use super::Writer;
+use super::query::Role;
+use crate::routine::Callee;
+use crate::tree::{Expr, FromItem, Join, QueryBody, Select, SourceId};
+
+impl Writer<'_> {
+    pub(super) fn write_from(&mut self, select: &Select) -> SqlResult<()> {
+        for (index, item) in select.from.iter().enumerate() {
+            self.push(match item {
+                _ if index == 0 => " FROM ",
+                FromItem::Function { call, .. } if call.is_inner_loop => " CROSS JOIN ",
+                _ => " JOIN ",
+            })?;
+            // In SQLite a comma binds as tightly as a join, which matters only to these kinds.
+            self.write_from_item(item, index > 0 && has_right_join(item), select.filter.as_ref())?;
+        }
+        Ok(())
+    }
+
+    fn write_from_item(
+        &mut self,
+        item: &FromItem,
+        encloses_join: bool,
+        filter: Option<&Expr>,
+    ) -> SqlResult<()> {
+        match item {
+            FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
+            FromItem::CommonTable { id, common_table_id } => {
+                write!(self, "w{} AS s{}", common_table_id.0, id.0)
+            }
+            FromItem::Subquery { id, query } => {
+                let is_barrier =
+                    matches!(&query.body, QueryBody::Select(select) if select.is_barrier);
+                // Flattening would evaluate a volatile output once for each reference to it.
+                if !is_barrier && query.is_volatile() {
+                    return self.write_materialized(*id, |writer| {
+                        writer.write_query_as(query, Role::Joined)
+                    });
+                }
+                self.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ")")?;
+                write!(self, " AS s{}", id.0)
+            }
+            FromItem::Function { id, call } => {
+                self.write_table_call(&call.callee, Some(&call.arguments))?;
+                write!(self, " AS s{}", id.0)
+            }
+            FromItem::Computed { id, callee } => self.write_materialized_call(*id, callee, None),
+            FromItem::Join(join) if encloses_join => {
+                self.write_between("(", |writer| writer.write_join(join, filter), ")")
+            }
+            FromItem::Join(join) => self.write_join(join, filter),
+        }
+    }
+
+    fn write_table_call(&mut self, callee: &Callee, arguments: Option<&Expr>) -> SqlResult<()> {
+        write!(self, "call_rows('{callee}', ")?;
+        match arguments {
+            Some(arguments) => self.write_wrapped("", arguments, ")"),
+            None => self.push("'')"),
+        }
+    }
+
+    /// SQLite can build a temporary index on stored rows, but not on a virtual table.
+    fn write_materialized_call(
+        &mut self,
+        id: SourceId,
+        callee: &Callee,
+        arguments: Option<&Expr>,
+    ) -> SqlResult<()> {
+        let row_number_type = Type::Int8;
+        let columns = (1..).zip(callee.result_types.iter().chain([&row_number_type]));
+        self.write_materialized(id, |writer| {
+            writer.write_list("SELECT ", columns, |writer, (number, data_type)| {
+                if data_type.is_integer() {
+                    write!(writer, "CAST(column{number} AS INT) AS ")?;
+                }
+                write!(writer, "column{number}")
+            })?;
+            writer.write_between(" FROM ", |writer| writer.write_table_call(callee, arguments), "")
+        })
+    }
+
+    fn write_materialized(
+        &mut self,
+        id: SourceId,
+        write_query: impl FnOnce(&mut Self) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        write!(self, "(WITH w{} AS MATERIALIZED (", id.0)?;
+        write_query(self)?;
+        write!(self, ") SELECT * FROM w{0}) AS s{0}", id.0)
+    }
+
+    fn write_join(&mut self, join: &Join, filter: Option<&Expr>) -> SqlResult<()> {
+        self.write_from_item(&join.left, false, filter)?;
+        self.push(match join.kind {
+            JoinKind::Inner => " JOIN ",
+            JoinKind::Left => " LEFT JOIN ",
+            JoinKind::Right => " RIGHT JOIN ",
+            JoinKind::Full => " FULL JOIN ",
+        })?;
+        if let Some(join) = self.find_computed_key(join, filter) {
+            return self.write_computed_key_join(join);
+        }
+        match &join.right {
+            // The join cannot be reordered, so the function would run once for each row on the left.
+            FromItem::Function { id, call }
+                if join.kind == JoinKind::Left && !call.arguments.is_row_dependent() =>
+            {
+                self.write_materialized_call(*id, &call.callee, Some(&call.arguments))?;
+            }
+            right => self.write_from_item(right, true, filter)?,
+        }
+        self.write_list(" ON ", &join.condition, Self::write_condition)
+    }
+}
+
+fn has_right_join(item: &FromItem) -> bool {
+    let FromItem::Join(join) = item else { return false };
+    matches!(join.kind, JoinKind::Right | JoinKind::Full) || has_right_join(&join.left)
+}
