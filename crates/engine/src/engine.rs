@@ -14,7 +14,8 @@ use crate::{Database, DatabaseLog};
 
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
-    /// Memory for the newest version of pages. Pages of uncommitted records may exceed it.
+    /// Memory for the newest version of pages, without allocator overhead. Pages of uncommitted
+    /// records may exceed it.
     pub page_cache_bytes: usize,
     /// Memory for replaced pages that open snapshots still see.
     pub snapshot_bytes: usize,

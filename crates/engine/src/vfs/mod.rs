@@ -2,7 +2,6 @@
 //!
 //! Each connection has a VFS of its own, so that every file it opens belongs to its [`View`].
 
-mod allocator;
 mod file;
 mod temporary_file;
 #[cfg(test)]
@@ -140,7 +139,6 @@ fn configure_sqlite() {
     static CONFIGURED: Once = Once::new();
     // SAFETY: the arguments have the types that the options require.
     CONFIGURED.call_once(|| unsafe {
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, ptr::from_ref(&allocator::METHODS));
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_PMASZ, SORT_BUFFER_PAGES);
     });
