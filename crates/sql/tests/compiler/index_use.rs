@@ -145,10 +145,8 @@ fn matches_partial_and_expression_indexes() {
         ("SELECT * FROM accounts WHERE code = $1 AND is_open", "search by_code"),
         ("SELECT * FROM accounts WHERE code = $1 AND is_open = true", "search by_code"),
         ("SELECT * FROM accounts WHERE code = $1", "scan accounts"),
-        (
-            "SELECT * FROM payments WHERE kind IN ('card', 'bank') AND state = 'pending' ORDER BY created_at LIMIT 1",
-            "scan by_pending",
-        ),
+        ("SELECT * FROM accounts WHERE is_open ORDER BY code LIMIT 1", "scan by_code"),
+        ("SELECT * FROM accounts WHERE is_open", "scan by_code"),
         ("SELECT * FROM payments WHERE details ->> 'order' = $1", "search by_order"),
         (
             "SELECT * FROM payments WHERE kind IN ('card', 'bank') AND state = 'pending' AND created_at = $1",
