@@ -13,6 +13,9 @@ use crate::table::{Incidents, write_counts, write_field};
 
 /// The p99 objective for pipelined payments and for look-ups, on one machine.
 const LATENCY_OBJECTIVE_MS: f64 = 10.0;
+/// Longer than the default response timeout, after which the dark gateway's clients arrive with
+/// their backlog and may break the objective again.
+const RECOVERY_HOLD_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Serialize)]
 pub struct LoadReport {
@@ -83,8 +86,8 @@ impl LoadReport {
         self.last_payment_offsets.iter().filter(|last| **last >= Some(offset)).count()
     }
 
-    /// Returns the seconds from `offset` to the start of the first three consecutive intervals
-    /// that meet the latency objective, after the last payment that `offset` delayed.
+    /// Returns the seconds from a fault at `offset` until the latency objective holds in every
+    /// interval for [`RECOVERY_HOLD_TIME`], counting only intervals after the stall.
     pub fn find_recovery_seconds(&self, offset: Duration) -> Option<f64> {
         let seconds = offset.as_secs_f64();
         let stall_end = seconds + self.latency.get_max_payment_ms() / 1e3;
@@ -93,8 +96,11 @@ impl LoadReport {
                 && interval.latency.get_payment_count() > 0
                 && is_within_objective(&interval.latency)
         };
-        let intervals = self.timeline.windows(3).find(|window| window.iter().all(is_recovered))?;
-        Some((intervals[0].start_seconds - seconds).max(0.0))
+        let window_size =
+            RECOVERY_HOLD_TIME.div_duration_f64(self.options.interval).ceil() as usize;
+        let window =
+            self.timeline.windows(window_size).find(|window| window.iter().all(is_recovered))?;
+        Some((window[0].start_seconds - seconds).max(0.0))
     }
 }
 

@@ -11,7 +11,7 @@ use crate::harness::*;
 /// Runs `demo` or `verify` to its end, and returns its report.
 pub fn run_json_command(command: &mut Command) -> anyhow::Result<Value> {
     let _cores = acquire_cores()?;
-    command.args(["--json", "--compute-nodes=1", "--data-dir", DATA_DIRECTORY]);
+    command.args(["--json", "--compute-nodes=1", "--gateways=1", "--data-dir", DATA_DIRECTORY]);
     let output = command.stdin(Stdio::null()).output()?;
     eprint!("{}", String::from_utf8_lossy(&output.stderr));
     let report: Value =

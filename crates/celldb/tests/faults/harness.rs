@@ -36,7 +36,7 @@ pub fn acquire_cores() -> anyhow::Result<File> {
 
 /// Returns a layout that does not depend on the machine.
 pub fn create_layout() -> LocalLayout {
-    LocalLayout { compute_nodes_per_zone: 1, ..LocalLayout::default() }
+    LocalLayout { compute_nodes_per_zone: 1, gateways_per_zone: 1, ..LocalLayout::default() }
 }
 
 /// Runs `test` on a new cell, whose directory is kept if the test returns an error or panics.
