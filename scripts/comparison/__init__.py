@@ -1,1 +1,1 @@
-"""The systems and the network that compare_with_postgres.py sets up."""
+"""The systems and the network that the comparison scripts set up, and their workloads."""

@@ -1,6 +1,7 @@
 """PostgreSQL with one primary and two quorum standbys."""
 
 import os
+import secrets
 import shutil
 import signal
 import subprocess
@@ -30,6 +31,11 @@ random_page_cost = 1.1
 jit = off
 update_process_title = off
 log_min_messages = fatal
+"""
+# The workloads authenticate as they do on celldb.
+ACCESS_RULES = """
+host all application 127.0.0.0/8 scram-sha-256
+host all,replication postgres 127.0.0.0/8 trust
 """
 # PostgreSQL refuses to run as root.
 USER = "nobody" if os.geteuid() == 0 else None
@@ -67,8 +73,7 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
         )
         with (directory / "primary/postgresql.conf").open("a") as settings:
             settings.write(f"{SETTINGS}shared_buffers = {deployment.cache_mib}MB\n")
-        with (directory / "primary/pg_hba.conf").open("a") as access_rules:
-            access_rules.write("host replication all 127.0.0.0/8 trust\n")
+        (directory / "primary/pg_hba.conf").write_text(ACCESS_RULES)
         server_pids = [start_server("primary", port)]
         wait_until(is_accepting_connections, "connection to the primary")
         for standby_port, name in enumerate(STANDBYS, port + 1):
@@ -83,4 +88,7 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
                 os.setpriority(os.PRIO_PROCESS, int(pid), -15)
         names = [f"tenant{index}" for index in range(deployment.database_count)]
         run_sql(*(f"CREATE DATABASE {name}" for name in names), "CHECKPOINT")
-        yield RunningSystem([url_prefix + name for name in names], server_pids)
+        password = secrets.token_hex()
+        run_sql(f"CREATE USER application SUPERUSER PASSWORD '{password}'")
+        urls = [f"postgres://application:{password}@127.0.0.1:{port}/{name}" for name in names]
+        yield RunningSystem(urls, server_pids)

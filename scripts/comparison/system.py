@@ -1,9 +1,10 @@
 """What the comparison needs from a running system."""
 
+import os
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,6 +26,19 @@ class RunningSystem:
     urls: list[str]
     server_pids: list[str]
     """Values for `celldb bench --server-pid`."""
+
+
+def measure_cpu_seconds(system: RunningSystem) -> float:
+    """Returns the CPU time of the servers and of their running and exited child processes."""
+    pids = {entry.partition("=")[2] for entry in system.server_pids}
+    tick_count = 0
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            _state, parent_pid, *fields = (path / "stat").read_text().rpartition(")")[2].split()
+            if path.name in pids or parent_pid in pids:
+                # utime, stime, cutime and cstime
+                tick_count += sum(map(int, fields[9:13]))
+    return tick_count / os.sysconf("SC_CLK_TCK")
 
 
 def wait_until(is_done: Callable[[], bool], description: str) -> None:
