@@ -46,3 +46,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.cell }} will soon refuse new databases"
+      - alert: ArchiveBehind
+        expr: time() - celldb_archive_time_seconds > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "New commits of {{ $labels.cell }} are not backed up"

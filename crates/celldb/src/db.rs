@@ -7,6 +7,7 @@ use celldb_config::RegionConfig;
 use celldb_control::{MAX_NAMES_PER_REQUEST, Operation, apply_operation, list_databases};
 
 use crate::config_option::ConfigOption;
+use crate::restore::{self, RestoreArgs};
 
 #[derive(clap::Args)]
 pub struct DbArgs {
@@ -38,6 +39,8 @@ enum DbCommand {
     Url(Names),
     /// Replace the passwords of databases and print their new URLs
     RotatePassword(Names),
+    /// Create a database from the archive of another, and print its URL
+    Restore(RestoreArgs),
 }
 
 #[derive(clap::Args)]
@@ -51,6 +54,7 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     let (operation, Names { names }) = match arguments.command {
         DbCommand::List { cell } => return print_names(&config, cell).await,
+        DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
         DbCommand::Delete(names) => (Operation::Delete, names),
         DbCommand::Url(names) => (Operation::GetUrl, names),

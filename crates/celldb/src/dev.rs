@@ -5,7 +5,7 @@ use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use celldb_config::RegionConfig;
+use celldb_config::{ArchiveLocation, RegionConfig};
 use celldb_control::{Operation, apply_operation, create_certificates, list_databases};
 use celldb_launcher::{LaunchOptions, LocalRegion};
 use clap::value_parser;
@@ -36,6 +36,9 @@ pub struct DevArgs {
     /// Create certificates in DIR/tls, and require TLS between nodes and from clients
     #[arg(long)]
     tls: bool,
+    /// Archive every cell to DIR/archive, for `celldb db restore`
+    #[arg(long)]
+    archive: bool,
 }
 
 pub async fn run(arguments: DevArgs) -> anyhow::Result<()> {
@@ -86,6 +89,10 @@ fn spawn_region(arguments: &DevArgs) -> anyhow::Result<LocalRegion> {
         );
         for settings in config.cells.iter_mut().map(|cell| &mut cell.settings) {
             settings.compute_cache_mib = arguments.cache_mib.unwrap_or(settings.compute_cache_mib);
+        }
+        for cell in config.cells.iter_mut().filter(|_| arguments.archive) {
+            let path = arguments.data_dir.canonicalize()?.join("archive").join(&cell.name);
+            cell.archive.get_or_insert(ArchiveLocation::Directory(path));
         }
         if arguments.tls {
             config.security.tls_dir = Some(arguments.data_dir.canonicalize()?.join("tls"));

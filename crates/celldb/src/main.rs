@@ -8,6 +8,7 @@ mod dev;
 mod drain;
 mod node;
 mod plan;
+mod restore;
 mod status;
 mod table;
 

@@ -46,7 +46,10 @@ pub async fn run(arguments: NodeArgs) -> anyhow::Result<()> {
         Role::Compute => celldb_compute::run(config, name).await,
         Role::Gateway => celldb_gateway::run(config, name).await,
         Role::Router => celldb_router::run(config, name).await,
-        Role::Control => celldb_control::run(config, name).await,
+        Role::Control => {
+            celldb_archive::start_archivers(&config)?;
+            celldb_control::run(config, name).await
+        }
     }
 }
 

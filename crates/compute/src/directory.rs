@@ -46,6 +46,16 @@ impl Directory {
         self.groups.borrow().get(&group).map(|open_group| open_group.log.clone())
     }
 
+    /// Returns whether `database` exists and no request has opened it in the current epoch.
+    pub fn is_unopened(&self, group: GroupId, database: DatabaseId) -> bool {
+        !is_deleted(&self.client.get_map(), database)
+            && self
+                .groups
+                .borrow()
+                .get(&group)
+                .is_none_or(|open| !open.databases.contains_key(&database))
+    }
+
     pub fn release_waiters(&self) {
         let groups = self.groups.borrow();
         for (group, writer) in self.client.borrow_owner().list_writers() {

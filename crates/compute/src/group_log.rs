@@ -26,12 +26,21 @@ pub(crate) struct GroupLog {
     epoch: Epoch,
     /// The last known commit LSN, which stays valid after the epoch has ended.
     committed_lsn: Cell<Lsn>,
+    /// The last record of a restore. The engine does not know that its fetches must reflect it.
+    pub imported_lsn: Cell<Lsn>,
     waiters: RefCell<Vec<Waiter>>,
 }
 
 impl GroupLog {
     pub fn new(client: Rc<LogClient>, group: GroupId, epoch: Epoch) -> Self {
-        Self { client, group, epoch, committed_lsn: Cell::default(), waiters: RefCell::default() }
+        Self {
+            client,
+            group,
+            epoch,
+            committed_lsn: Cell::default(),
+            imported_lsn: Cell::default(),
+            waiters: RefCell::default(),
+        }
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -132,6 +141,7 @@ impl DatabaseLog for DatabaseLogHandle {
         min_lsn: Lsn,
     ) -> Result<FetchedPages, LogError> {
         let GroupLog { client, group, .. } = &*self.group_log;
+        let min_lsn = min_lsn.max(self.group_log.imported_lsn.get());
         self.group_log.wait_for_quorum(min_lsn, Round(0)).await?;
         self.group_log.use_writer(|_| ())?;
         client.fetch_pages(*group, self.database, pages, min_lsn).await

@@ -9,6 +9,7 @@ mod driver;
 mod group_log;
 mod handoff;
 mod heartbeat;
+mod import;
 mod log_client;
 mod pacing;
 
@@ -63,6 +64,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         maps,
     );
     tokio::task::spawn_local(handoff::run_handoffs(node.id, client.clone(), sessions.clone()));
+    tokio::task::spawn_local(import::run_imports(network.clone(), directory.clone()));
     tokio::task::spawn_local(deletion::run_deletions(network.clone(), client, directory));
     tokio::task::spawn_local(async move { sessions.run(&network).await });
     driver.run().await

@@ -17,7 +17,9 @@ pub use address::{Address, AddressError, pick_socket_address};
 pub use file::write_private_file;
 pub use local::{LocalLayout, PortReservation};
 pub use process::Process;
-pub use region::{CellConfig, ConfigError, ControlConfig, NodeConfig, RegionConfig, RouterConfig};
+pub use region::{
+    ArchiveLocation, CellConfig, ConfigError, ControlConfig, NodeConfig, RegionConfig, RouterConfig,
+};
 pub use secret::Secret;
 pub use security::{SecurityConfig, TlsFiles};
 pub use settings::CellSettings;

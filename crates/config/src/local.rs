@@ -118,7 +118,13 @@ impl LocalLayout {
                 }
             }
         }
-        CellConfig { name, secret: Secret::generate(), settings: self.settings.clone(), nodes }
+        CellConfig {
+            name,
+            secret: Secret::generate(),
+            archive: None,
+            settings: self.settings.clone(),
+            nodes,
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use celldb_protocol::map::Role;
 
-use crate::{Address, ConfigError, RegionConfig};
+use crate::{Address, ArchiveLocation, ConfigError, RegionConfig};
 
 /// A node of a cell, a router, or control.
 #[derive(Clone, Copy, Debug)]
@@ -86,9 +86,14 @@ impl RegionConfig {
     }
 
     pub fn list_paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let nodes = self.cells.iter_mut().flat_map(|cell| &mut cell.nodes);
-        nodes
-            .map(|node| &mut node.data_dir)
+        let cell_paths = self.cells.iter_mut().flat_map(|cell| {
+            let archive = match &mut cell.archive {
+                Some(ArchiveLocation::Directory(path)) => Some(path),
+                _ => None,
+            };
+            cell.nodes.iter_mut().map(|node| &mut node.data_dir).chain(archive)
+        });
+        cell_paths
             .chain(self.routers.iter_mut().map(|router| &mut router.data_dir))
             .chain([&mut self.control.data_dir])
             .chain(&mut self.security.tls_dir)

@@ -56,6 +56,8 @@ pub struct CellConfig {
     pub name: String,
     /// Authenticates every connection to a node of this cell.
     pub secret: Secret,
+    /// Where control keeps the cell's backups.
+    pub archive: Option<ArchiveLocation>,
     #[serde(default)]
     pub settings: CellSettings,
     pub nodes: Vec<NodeConfig>,
@@ -76,6 +78,14 @@ pub struct NodeConfig {
     pub client_address: Option<Address>,
     /// A relative path is resolved against the directory of the configuration file.
     pub data_dir: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ArchiveLocation {
+    Directory(PathBuf),
+    /// `s3://BUCKET/PREFIX`. The credentials and the endpoint come from `AWS_*` variables.
+    S3(String),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -24,6 +24,10 @@ pub struct CellSettings {
     pub max_client_connections: u32,
     /// Client connections that each gateway accepts for one database.
     pub max_database_connections: u32,
+    /// How often new commits are copied to the archive, if the cell has one.
+    pub archive_interval_ms: u64,
+    /// How long log nodes keep records for the archiver after the cell no longer needs them.
+    pub archive_retention_ms: u64,
     /// For the capacity check: memory of each compute node for sessions, besides its page cache.
     pub session_memory_mib: u64,
     /// For the capacity check: disk space of each log node for pages, besides its log.
@@ -46,6 +50,8 @@ impl Default for CellSettings {
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,
             max_database_connections: 2_000,
+            archive_interval_ms: 5000,
+            archive_retention_ms: 120_000,
             session_memory_mib: 1024,
             page_disk_mib: 128 * 1024,
             planned_requests_per_second: 1.0,
@@ -62,6 +68,14 @@ impl CellSettings {
 
     pub fn get_replace_delay(&self) -> Duration {
         Duration::from_millis(self.replace_delay_ms)
+    }
+
+    pub fn get_archive_interval(&self) -> Duration {
+        Duration::from_millis(self.archive_interval_ms)
+    }
+
+    pub fn get_archive_retention(&self) -> Duration {
+        Duration::from_millis(self.archive_retention_ms)
     }
 
     pub fn get_compute_cache_bytes(&self) -> u64 {
@@ -82,6 +96,8 @@ impl CellSettings {
             ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
             ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),
+            ("archive_interval_ms", self.archive_interval_ms, 100..=3_600_000),
+            ("archive_retention_ms", self.archive_retention_ms, 0..=7 * 86_400_000),
             ("session_memory_mib", self.session_memory_mib, 1..=1 << 24),
             ("page_disk_mib", self.page_disk_mib, 1..=1 << 42),
         ]

@@ -33,6 +33,7 @@ pub use coroutine::{block_on, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics};
 pub use log::{DatabaseLog, LogError};
-pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus};
+pub use pages::HEADER_PAGE_COUNT;
+pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext};
 pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions};

@@ -3,6 +3,7 @@
 //! A receipt is a row of the tenant's database, written by the transaction that it describes. It is
 //! therefore atomic with that transaction, and survives log truncation and moves.
 
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -42,6 +43,13 @@ pub enum ReceiptStatus {
 
 pub(crate) fn create_table(sqlite: &Connection) -> rusqlite::Result<()> {
     sqlite.execute_batch(CREATE_TABLE)
+}
+
+/// Empties the table in the SQLite file at `path`, for a database that continues in another log.
+pub fn remove_receipts(path: &Path) -> rusqlite::Result<()> {
+    let sqlite = Connection::open(path)?;
+    sqlite.execute_batch("PRAGMA journal_mode = OFF; DELETE FROM celldb_receipts")?;
+    create_table(&sqlite)
 }
 
 /// `lsn` is any LSN that was not committed when the request arrived.

@@ -41,6 +41,10 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         failure_timeout: count_ticks(settings.get_failure_timeout()),
         replace_delay: count_ticks(settings.get_replace_delay()),
         log_limit_bytes,
+        archive_retention: cell
+            .archive
+            .as_ref()
+            .map_or(0, |_| count_ticks(settings.get_archive_retention())),
     };
     let initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);

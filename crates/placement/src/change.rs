@@ -57,6 +57,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             set_verifier(&mut next, *database, previous_salt, verifier)?;
         }
         MapChange::SetDrained { nodes, is_drained } => set_drained(&mut next, nodes, *is_drained)?,
+        MapChange::NameHistory(id) => next.history_id = map.history_id.or(Some(*id)),
         MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
     }
     next.version += u64::from(next != *map);

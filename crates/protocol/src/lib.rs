@@ -8,6 +8,7 @@ pub mod encoding;
 pub mod heartbeat;
 pub mod history;
 mod ids;
+pub mod import;
 pub mod log;
 pub mod map;
 pub mod map_service;

@@ -25,6 +25,8 @@ pub struct CellMap {
     pub groups: BTreeMap<GroupId, GroupPlacement>,
     /// Increases with every change. The initial map has version 1.
     pub version: u64,
+    /// A random number that tells this cell's archive from that of an earlier cell of the same name.
+    pub history_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -87,6 +87,8 @@ pub enum MapChange {
     /// Adds nodes, and spreads ownership over the compute nodes again. New log nodes are spares
     /// until a repair or a rebalance enlists them.
     AddNodes(BTreeMap<NodeId, NodeEntry>),
+    /// Sets `CellMap::history_id`, unless it is set.
+    NameHistory(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,20 +1,15 @@
 //! The table from database names to cells, with one file per cell.
-//!
-//! ```text
-//! file = version:u8 checksum:u64 routes        the checksum covers the encoded `CellRoutes`
-//! ```
 
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use celldb_config::write_private_file;
-use celldb_protocol::encoding::{decode, encode};
+use celldb_protocol::encoding::{decode_sealed, encode_sealed};
 use celldb_protocol::routing::CellRoutes;
 use celldb_sql_types::{SqlResult, sql_error};
 use tokio::task::spawn_blocking;
-use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -83,22 +78,11 @@ fn read_routes(path: &Path) -> anyhow::Result<CellRoutes> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(CellRoutes::default()),
         result => result?,
     };
-    let (&[version, checksum @ ..], body) =
-        content.split_first_chunk::<9>().context("the file is truncated")?;
-    ensure!(
-        version == FORMAT_VERSION,
-        "the file has format version {version}, but this release reads version {FORMAT_VERSION}"
-    );
-    ensure!(checksum == xxh3_64(body).to_le_bytes(), "the checksum does not match");
-    Ok(decode(body)?)
+    Ok(decode_sealed(FORMAT_VERSION, &content)?)
 }
 
 fn write_routes(path: &Path, routes: &CellRoutes) -> io::Result<()> {
-    let body = encode(routes);
-    write_private_file(
-        path,
-        &[&[FORMAT_VERSION][..], &xxh3_64(&body).to_le_bytes(), &body].concat(),
-    )
+    write_private_file(path, &encode_sealed(FORMAT_VERSION, routes))
 }
 
 #[cfg(test)]

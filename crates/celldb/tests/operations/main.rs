@@ -6,5 +6,6 @@ mod dev;
 mod harness;
 mod maintenance;
 mod offline;
+mod restore;
 mod router;
 mod security;

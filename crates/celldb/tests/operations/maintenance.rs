@@ -165,7 +165,7 @@ async fn adds_machines_to_running_cell() {
 
 #[tokio::test]
 async fn exports_health_and_every_metric_that_alerts_use() {
-    let region = TestRegion::start(1).await;
+    let region = TestRegion::start_with(1, crate::restore::enable_archive).await;
     write_value(&region.create_database("shop").await, 1).await;
     for process in region.get_config().list_processes() {
         let response = fetch_page(process.address, "/health").await;

@@ -7,7 +7,8 @@ use std::rc::Rc;
 use celldb_protocol::page::PAGE_CONTENT_SIZE;
 use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
 
-pub(crate) const HEADER_PAGE_COUNT: u32 = 4;
+/// SQLite's pages follow this many pages of the engine.
+pub const HEADER_PAGE_COUNT: u32 = 4;
 const LENGTH_SIZE: usize = 4;
 pub(crate) const MAX_HEADER_SIZE: usize =
     HEADER_PAGE_COUNT as usize * PAGE_CONTENT_SIZE - LENGTH_SIZE;

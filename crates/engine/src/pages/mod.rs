@@ -26,7 +26,8 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use buffer::copy_page;
 pub(crate) use cache::PageCache;
-pub(crate) use header::{HEADER_PAGE_COUNT, MAX_HEADER_SIZE};
+pub use header::HEADER_PAGE_COUNT;
+pub(crate) use header::MAX_HEADER_SIZE;
 pub(crate) use overlay::Overlay;
 pub(crate) use snapshot::Snapshot;
 pub(crate) use store::PageStore;

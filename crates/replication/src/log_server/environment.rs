@@ -21,6 +21,8 @@ pub struct LogServerOptions {
     pub replace_delay: Tick,
     /// Size of the log at which owners refuse writes.
     pub log_limit_bytes: u64,
+    /// How long records that the cell no longer needs stay readable for the archiver.
+    pub archive_retention: Tick,
 }
 
 pub(super) struct Environment {
@@ -72,6 +74,15 @@ impl Environment {
     /// A quarter of the limit leaves room for the log to grow while pages are copied.
     pub fn is_log_long(&self) -> bool {
         self.log_bytes >= self.options.log_limit_bytes / 4
+    }
+
+    /// Retention ends well before the log counts as long, so an archive outage has no other effect.
+    pub fn get_archive_retention(&self) -> Tick {
+        if self.log_bytes < self.options.log_limit_bytes / 8 {
+            self.options.archive_retention
+        } else {
+            0
+        }
     }
 
     pub fn is_disk_stalled(&self) -> bool {

@@ -16,6 +16,7 @@ use super::page_feed::PageFeed;
 use super::witness::OwnerWitness;
 use crate::owner::HealthView;
 use crate::replica::are_records_valid;
+use crate::time::Tick;
 use crate::{Replica, ReplicaContext, ReplicaMetadata};
 
 /// Size of one backfill reply.
@@ -31,6 +32,8 @@ pub(super) struct HostedGroup {
     peers: Vec<NodeId>,
     /// The prefix of the log that has been removed from the store.
     removed_lsn: Lsn,
+    /// An LSN up to which the log was removable at the given time.
+    retention_mark: (Tick, Lsn),
 }
 
 impl HostedGroup {
@@ -42,6 +45,7 @@ impl HostedGroup {
             backfill: Backfill::default(),
             peers: Vec::new(),
             removed_lsn: Lsn::ZERO,
+            retention_mark: (0, Lsn::ZERO),
         }
     }
 
@@ -152,13 +156,21 @@ impl HostedGroup {
             .map_or(0, |pages| pages.feed_records(self.group, commit_lsn, max_bytes, environment))
     }
 
-    /// Removes the records that neither the group nor a restart of this node's pages can need.
+    /// Removes the records that neither the group nor a restart of this node's pages can need,
+    /// after keeping them for between one and two retention periods.
     pub fn truncate_log(&mut self, environment: &mut Environment) {
         let truncate_lsn = self.replica.get_metadata().truncate_lsn;
         let lsn = self
             .pages
             .as_ref()
             .map_or(truncate_lsn, |pages| pages.get_progress().checkpoint_lsn.min(truncate_lsn));
+        let (retention, (mark_time, mark_lsn)) =
+            (environment.get_archive_retention(), self.retention_mark);
+        if environment.now < mark_time + retention {
+            return;
+        }
+        self.retention_mark = (environment.now, lsn);
+        let lsn = if retention == 0 { lsn } else { lsn.min(mark_lsn) };
         if std::mem::replace(&mut self.removed_lsn, lsn) != lsn {
             environment.store.remove_prefix(self.group, lsn);
         }

@@ -1,0 +1,215 @@
+//! The archive and `celldb db restore`.
+
+use std::cell::Cell;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use celldb_archive::Timestamp;
+use celldb_config::{ArchiveLocation, RegionConfig};
+use celldb_control::get_status;
+use tokio_postgres::Client;
+
+use crate::harness::{TestRegion, build_failure, connect, get_sqlstate, wait_until};
+
+const SCHEMA: &str = "
+    CREATE TABLE entries (id serial PRIMARY KEY, amount numeric(12, 2), note text);
+    CREATE INDEX ON entries (amount);
+    CREATE TABLE totals (entry_count integer);
+    INSERT INTO totals VALUES (0)";
+
+pub fn enable_archive(config: &mut RegionConfig, directory: &Path) {
+    config.cells[0].archive = Some(ArchiveLocation::Directory(directory.join("archive")));
+    config.cells[0].settings.archive_interval_ms = 100;
+}
+
+/// Appends `count` numbered entries in one transaction.
+async fn add_entries(client: &Client, count: i32) {
+    let sql = format!(
+        "INSERT INTO entries (amount, note) SELECT (entry_count + n) / 100.0, repeat('x', 1000)
+             FROM totals, generate_series(1, {count}) AS n;
+         UPDATE totals SET entry_count = entry_count + {count}"
+    );
+    client.batch_execute(&sql).await.unwrap();
+}
+
+/// Checks row by row that the database is a prefix of the history, and returns its length.
+async fn count_entries(url: &str) -> i32 {
+    let client = connect(url.trim_end()).await.unwrap();
+    let count = client.query_one("SELECT entry_count FROM totals", &[]).await.unwrap().get(0);
+    let sql = "SELECT (amount * 100)::integer, length(note) FROM entries ORDER BY amount";
+    let rows = client.query(sql, &[]).await.unwrap();
+    assert!(
+        rows.iter().map(|row| (row.get(0), row.get(1))).eq((1..=count).map(|n: i32| (n, 1000)))
+    );
+    count
+}
+
+async fn create_source(region: &TestRegion) -> Client {
+    let client = connect(&region.create_database("shop").await).await.unwrap();
+    client.batch_execute(SCHEMA).await.unwrap();
+    client
+}
+
+/// Restores `shop` with `options`, and returns its number of entries.
+async fn restore(region: &TestRegion, options: &str) -> Result<i32, String> {
+    let url = region.run(format!("db restore shop copy {options}").trim_end()).await?;
+    let count = count_entries(&url).await;
+    region.run("db delete copy").await.unwrap();
+    Ok(count)
+}
+
+async fn wait_until_archived(region: &TestRegion, count: i32) {
+    wait_until("the entries are archived", async || {
+        // The newest state may precede the schema, which `count_entries` requires.
+        let Ok(url) = region.run("db restore shop probe").await else { return false };
+        let row = connect(url.trim_end())
+            .await
+            .unwrap()
+            .query_one("SELECT entry_count FROM totals", &[])
+            .await;
+        region.run("db delete probe").await.unwrap();
+        match row.map_err(get_sqlstate) {
+            Err(sqlstate) if sqlstate == "42P01" => false,
+            row => row.unwrap().get::<_, i32>(0) == count,
+        }
+    })
+    .await;
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+#[tokio::test]
+async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = create_source(&region).await;
+    add_entries(&client, 3000).await;
+    wait_until_archived(&region, 3000).await;
+    let time_option = format!("--time {}", Timestamp::now());
+    add_entries(&client, 5).await;
+    wait_until_archived(&region, 3005).await;
+    assert_eq!(restore(&region, &time_option).await, Ok(3000));
+    assert_eq!(
+        region.run("db restore shop shop").await,
+        build_failure(r#"database "shop" already exists"#)
+    );
+    assert_eq!(
+        region.run("db restore other copy").await,
+        build_failure(r#"no archive has a database named "other""#)
+    );
+    region.run("db delete shop").await.unwrap();
+    assert_eq!(restore(&region, "").await, Ok(3005));
+
+    for process in region.get_config().list_processes() {
+        region.region.kill_node(process.name).unwrap();
+        fs::remove_dir_all(process.data_dir).unwrap();
+    }
+    region
+        .get_config()
+        .list_processes()
+        .for_each(|process| region.region.start_node(process.name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    assert_eq!(restore(&region, &time_option).await, Ok(3000));
+
+    // The restored database is writable, and its sequence continues.
+    let url = region.run("db restore shop shop").await.unwrap();
+    add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    assert_eq!(count_entries(&url).await, 3006);
+}
+
+#[tokio::test]
+async fn restores_consistent_states_from_base_taken_under_load() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = create_source(&region).await;
+    add_entries(&client, 10_000).await;
+    let (is_done, acknowledged_count) = (Cell::new(false), Cell::new(10_000));
+    let write_entries = async {
+        while !is_done.get() {
+            add_entries(&client, 1).await;
+            acknowledged_count.update(|count| count + 1);
+        }
+    };
+    let check_restores = async {
+        // Without its archive, control must take a base while the writes continue.
+        region.region.kill_node("control").unwrap();
+        fs::remove_dir_all(region.directory.path().join("archive")).unwrap();
+        region.region.start_node("control").unwrap();
+        let mut min_count = acknowledged_count.get();
+        for _ in 0..2 {
+            wait_until("a restore has the acknowledged entries", async || {
+                restore(&region, "").await.is_ok_and(|count| count >= min_count)
+            })
+            .await;
+            let status = get_status(region.get_config()).await.unwrap();
+            status
+                .find_database("shop")
+                .unwrap()
+                .owner
+                .iter()
+                .for_each(|owner| region.restart_node(owner));
+            min_count = acknowledged_count.get() + 1;
+        }
+        is_done.set(true);
+    };
+    tokio::join!(write_entries, check_restores);
+}
+
+#[tokio::test]
+async fn refuses_damaged_and_incomplete_archive() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let old_files = list_files(&region.directory.path().join("archive"));
+    add_entries(&client, 100).await;
+    wait_until_archived(&region, 100).await;
+
+    // `shop` is in group 1, and its 100 entries are the only large segment there.
+    let mut files = list_files(&region.directory.path().join("archive"));
+    files.retain(|path| path.parent().unwrap().ends_with("log/1") && !old_files.contains(path));
+    let path = files.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut content = fs::read(path).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(path, content).unwrap();
+    let error = restore(&region, "").await.unwrap_err();
+    assert!(error.ends_with("it is truncated or damaged\n"), "{error}");
+
+    fs::remove_file(path).unwrap();
+    let error = restore(&region, "").await.unwrap_err();
+    let lsn = error
+        .strip_prefix("error: the archive has a gap after LSN ")
+        .unwrap()
+        .split(' ')
+        .next()
+        .unwrap();
+    assert_eq!(restore(&region, &format!("--lsn {lsn}")).await, Ok(0));
+}
+
+#[tokio::test]
+async fn keeps_committing_through_archive_outage_and_never_restores_into_gap() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[0].settings.archive_retention_ms = 0;
+    })
+    .await;
+    let client = create_source(&region).await;
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, 1).await;
+
+    region.region.kill_node("control").unwrap();
+    add_entries(&client, 1).await;
+    // Longer than the tolerance of a restore, and then longer than a checkpoint interval.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let time_option = format!("--time {}", Timestamp::now());
+    tokio::time::sleep(Duration::from_secs(25)).await;
+    add_entries(&client, 1).await;
+    region.region.start_node("control").unwrap();
+
+    wait_until_archived(&region, 3).await;
+    let files = list_files(&region.directory.path().join("archive"));
+    assert!(files.iter().any(|path| path.extension().is_some_and(|extension| extension == "gap")));
+    let error = restore(&region, &time_option).await.unwrap_err();
+    assert!(error.starts_with("error: the archive has no state between "), "{error}");
+}
