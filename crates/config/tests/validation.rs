@@ -5,7 +5,12 @@ use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 
 fn build_config() -> RegionConfig {
-    let layout = LocalLayout { cell_count: 2, compute_nodes_per_zone: 1, ..LocalLayout::default() };
+    let layout = LocalLayout {
+        cell_count: 2,
+        compute_nodes_per_zone: 1,
+        gateways_per_zone: 1,
+        ..LocalLayout::default()
+    };
     layout.build_config(Path::new("data"), 7000)
 }
 

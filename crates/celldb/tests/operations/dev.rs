@@ -94,8 +94,9 @@ async fn serves_stops_and_reopens_same_data() {
         );
         *counts.entry(node["role"].as_str().unwrap()).or_default() += 1;
     }
-    assert!(matches!(counts.remove("compute"), Some(3 | 6)));
-    assert_eq!(counts, [("control", 1), ("gateway", 3), ("log", 9), ("router", 3)].into());
+    assert!(matches!(counts.remove("compute"), Some(3 | 6 | 9)));
+    assert!(matches!(counts.remove("gateway"), Some(3 | 6)));
+    assert_eq!(counts, [("control", 1), ("log", 9), ("router", 3)].into());
 
     // A killed node stays down until its `argv` runs, and a frozen one does not block the stop.
     let find_node = |name| dev.nodes.iter().find(|node| node["name"] == name).unwrap();

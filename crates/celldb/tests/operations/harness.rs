@@ -36,6 +36,7 @@ impl TestRegion {
         let mut options = LaunchOptions::new(EXECUTABLE, directory.path());
         options.layout.cell_count = cell_count;
         options.layout.compute_nodes_per_zone = 1;
+        options.layout.gateways_per_zone = 1;
         options.layout.has_routers = true;
         options.layout.settings.group_count = 6;
         let region = LocalRegion::spawn(options, |config| {
