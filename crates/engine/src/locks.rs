@@ -36,10 +36,13 @@ pub(crate) struct Lock {
 }
 
 /// Returns whether two owners cannot hold the modes together. This is PostgreSQL's table for row
-/// locks, with `BlindUpdate` as a `NoKeyUpdate` that is compatible with itself.
+/// locks, with `BlindUpdate` as a `NoKeyUpdate` that is compatible with itself, and
+/// `Delete` as an `Update` that also conflicts with `KeyProbe`.
 pub(crate) fn are_conflicting(left: LockMode, right: LockMode) -> bool {
-    use LockMode::{BlindUpdate, KeyShare, Share, Update};
+    use LockMode::{BlindUpdate, Delete, KeyProbe, KeyShare, Share, Update};
     match (left, right) {
+        (Delete, _) | (_, Delete) => true,
+        (KeyProbe, _) | (_, KeyProbe) => false,
         (Update, _) | (_, Update) => true,
         (KeyShare, _) | (_, KeyShare) | (Share, Share) | (BlindUpdate, BlindUpdate) => false,
         _ => true,

@@ -7,12 +7,14 @@ use rustc_hash::FxHashMap;
 use crate::locks::{Lock, LockTarget, are_conflicting};
 
 const MAX_TARGET_COUNT: usize = 4096;
-const MODES: [LockMode; 5] = [
+/// The modes that can be held at a commit, in the order of their declaration.
+const MODES: [LockMode; 6] = [
     LockMode::KeyShare,
     LockMode::Share,
     LockMode::BlindUpdate,
     LockMode::NoKeyUpdate,
     LockMode::Update,
+    LockMode::Delete,
 ];
 
 #[derive(Default)]

@@ -5,7 +5,7 @@ use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, Value};
 
 use crate::catalog::Sequence;
 
-/// The strength of a row lock. The first four conflict as PostgreSQL's modes of the same names.
+/// The strength of a row lock. The modes that PostgreSQL has conflict as they do there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LockMode {
     KeyShare,
@@ -15,6 +15,10 @@ pub enum LockMode {
     BlindUpdate,
     NoKeyUpdate,
     Update,
+    /// An `Update` by a statement that deletes the row or changes one of its unique keys.
+    Delete,
+    /// Waits for a `Delete` of a row whose key a statement has found taken. It is not held afterwards.
+    KeyProbe,
 }
 
 /// Identifies a row by the catalog id of its table and its SQLite rowid.

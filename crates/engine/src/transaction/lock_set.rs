@@ -100,10 +100,11 @@ impl LockSet {
             return Ok(true);
         }
         let acquisition = self.session.acquire_lock(lock, should_wait)?;
-        let is_blind = lock.mode == LockMode::BlindUpdate;
-        if acquisition == Acquisition::Granted {
+        if lock.mode == LockMode::KeyProbe {
+            self.session.database.locks.release(&self.session.lock_owner, lock);
+        } else if acquisition == Acquisition::Granted {
             self.locks.borrow_mut().push(lock);
-            if is_blind {
+            if lock.mode == LockMode::BlindUpdate {
                 self.blind_locks.borrow_mut().push(lock);
             }
         }

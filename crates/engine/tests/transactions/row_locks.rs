@@ -261,3 +261,56 @@ fn rollback_to_savepoint_restores_constraint_timing_after_rebase() {
         assert_eq!(client.run("INSERT INTO cards VALUES (9)"), "23503");
     });
 }
+
+#[test]
+fn insert_waits_for_transaction_that_frees_its_key() {
+    run_at_both_levels(|fixture, begin| {
+        for (removal, ending, insert, expected) in [
+            (
+                "DELETE FROM accounts WHERE id = 1",
+                "ROLLBACK",
+                "INSERT INTO accounts VALUES (1, 1)",
+                "23505",
+            ),
+            (
+                "DELETE FROM accounts WHERE id = 1",
+                "COMMIT",
+                "INSERT INTO accounts VALUES (1, 1)",
+                "INSERT 0 1",
+            ),
+            (
+                "UPDATE accounts SET id = 9 WHERE id = 2",
+                "COMMIT",
+                "INSERT INTO accounts VALUES (2, 2) ON CONFLICT DO NOTHING",
+                "INSERT 0 1",
+            ),
+            (
+                "DELETE FROM accounts WHERE id = 3",
+                "COMMIT",
+                "UPDATE accounts SET id = 3 WHERE id = 9",
+                "UPDATE 1",
+            ),
+        ] {
+            let [remover, inserter] = fixture.begin(begin);
+            remover.run_all(removal);
+            let insert = inserter.start_blocked(insert);
+            remover.run_all(ending);
+            assert_eq!(insert.finish(), expected);
+            inserter.run(ending);
+        }
+        assert_eq!(fixture.run("SELECT * FROM accounts ORDER BY id"), "1|1, 2|2, 3|100");
+    });
+}
+
+#[test]
+fn duplicate_insert_neither_waits_for_locker_nor_blocks_deleter() {
+    run_at_both_levels(|fixture, begin| {
+        let [locker, inserter] = fixture.begin(begin);
+        locker.run_all(LOCK_FIRST);
+        assert_eq!(
+            inserter.run("INSERT INTO accounts VALUES (1, 1) ON CONFLICT DO NOTHING"),
+            "INSERT 0 0"
+        );
+        assert_eq!(locker.run("DELETE FROM accounts WHERE id = 1"), "DELETE 1");
+    });
+}

@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::Executor;
 use super::evaluate::Inputs;
 use super::search::{ColumnSet, FoundRow, RowSearch, find_target_columns};
-use crate::KeyId;
 use crate::catalog::{IndexKeyValue, Oid, Table};
 use crate::lower::Lowering;
 use crate::routine::{has_null, is_distinct, is_null};
@@ -18,6 +17,7 @@ use crate::sqlite::{Cursor, StatementText};
 use crate::tree::{
     Assignment, Comparison, Expr, ExprKind, Select, SourceId, TableRules, UniqueKey,
 };
+use crate::{KeyId, LockMode, RowId, WaitPolicy};
 
 /// Writes rows in which `written_columns` are new: all of them for an insert.
 #[derive(Debug)]
@@ -316,10 +316,17 @@ impl TableWriter {
     ) -> SqlResult<Option<SqlError>> {
         for index in &self.unique_indexes {
             if let Some(key) = index.compute_key(executor, row)?
-                && index
-                    .find_conflict(executor, row)?
-                    .is_some_and(|other| Some(other.rowid) != rowid)
+                && let Some(other) = index.find_conflict(executor, row)?
+                && Some(other.rowid) != rowid
             {
+                let host = executor.environment.host;
+                if host.needs_locks() {
+                    host.lock_row(
+                        RowId { table_id: table.id, rowid: other.rowid },
+                        LockMode::KeyProbe,
+                        WaitPolicy::Wait,
+                    )?;
+                }
                 return Ok(create_unique_violation(
                     executor,
                     table,

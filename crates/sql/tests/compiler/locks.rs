@@ -1,6 +1,6 @@
 //! The row and key locks that statements request from the host.
 
-use celldb_sql::LockMode::{self, BlindUpdate, KeyShare, NoKeyUpdate, Share, Update};
+use celldb_sql::LockMode::{self, BlindUpdate, Delete, KeyShare, NoKeyUpdate, Share, Update};
 use celldb_sql_types::SqlState;
 
 use crate::database::Database;
@@ -31,7 +31,7 @@ fn update_is_blind_only_if_concurrent_updates_cannot_change_its_result() {
         ("visits = slots + 1 WHERE id = 2", NoKeyUpdate),
         ("slots = slots + 1 WHERE id = 2", NoKeyUpdate),
         ("code = code WHERE id = 2", NoKeyUpdate),
-        ("code = 9 WHERE id = 2", Update),
+        ("code = 9 WHERE id = 2", Delete),
     ] {
         let locks = get_row_locks(&format!("UPDATE accounts SET {assignments}"));
         assert_eq!(locks, [(2, expected_mode)], "{assignments}");
@@ -63,7 +63,7 @@ fn skips_locked_rows_before_the_limit() {
 #[test]
 fn foreign_keys_lock_the_other_table() {
     assert_eq!(get_row_locks("INSERT INTO entries VALUES (8, 3)"), [(3, KeyShare)]);
-    assert_eq!(get_row_locks("DELETE FROM accounts WHERE id = 1"), [(1, Update), (7, Update)]);
+    assert_eq!(get_row_locks("DELETE FROM accounts WHERE id = 1"), [(1, Delete), (7, Delete)]);
 }
 
 #[test]

@@ -227,6 +227,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
                         "ON CONFLICT with a row that another part of the statement changes",
                     ));
                 }
+                if insert.conflict_update.is_none() {
+                    self.lock_row(existing.rowid, LockMode::KeyProbe)?;
+                }
                 return Ok(Some(Conflict::Existing(existing)));
             }
             if self.state.defers_writes {

@@ -291,7 +291,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         match operation {
             RowOperation::Update(update) => self.update_row(update, row.rowid, inputs).map(drop),
             RowOperation::Delete { writer, keys } => {
-                self.lock_row(row.rowid, LockMode::Update)?;
+                self.lock_row(row.rowid, LockMode::Delete)?;
                 keys.record(self.executor, Some(target), None, self.state.events)?;
                 self.finish_row(writer, Change::Delete { rowid: row.rowid }, inputs).map(drop)
             }

@@ -92,7 +92,7 @@ impl RowUpdate {
             (|index: usize| table.columns[index].data_type, executor.environment);
         for &index in &self.key_columns {
             if is_distinct(&old_row[index], &row[index], get_type(index), environment)? {
-                return Ok(LockMode::Update);
+                return Ok(LockMode::Delete);
             }
         }
         let Some(bounded_columns) = &self.bounded_columns else { return Ok(LockMode::NoKeyUpdate) };
