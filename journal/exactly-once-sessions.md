@@ -14,7 +14,7 @@ These were weighed on paper; only the last was built.
 | A request ends at the first Sync, and a receipt holds its whole response | tokio-postgres sends a Sync per statement, so its pipelined payment would take six hops. `BEGIN; ...; COMMIT; INSERT ...` commits before its response exists, and a large `RETURNING` does not fit. Both would end in 08007. |
 | Every reply carries a resume position, and a receipt is the next reply | Chosen. Partial results, several commits and `COPY` are one case. |
 
-The price is one extra round trip before a commit whose pending output exceeds 4 KiB. That output leaves first, so the server can no longer hide a conflict in such a transaction by running it again.
+The price is one extra round trip before a commit whose pending output exceeds 4 KiB. That output leaves first, so the server can no longer hide a conflict in such a transaction by running it again. That showed 40001 to a single statement with a modest `RETURNING` list, so the bound was later raised to 64 KiB, the size at which a reply leaves anyway.
 
 ## Fencing a delayed original
 

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use celldb_protocol::Lsn;
 use rusqlite::{Connection, OptionalExtension, params};
 
-pub const MAX_RECEIPT_RESULT_SIZE: usize = 4096;
+/// One full reply to the client, so that no part of that has to leave before the commit.
+pub const MAX_RECEIPT_RESULT_SIZE: usize = 64 << 10;
 /// A session's last receipt is kept this long, unless that many later sessions have committed.
 const RETENTION: Duration = Duration::from_secs(600);
 const MAX_RECEIPT_COUNT: u32 = 32_768;
@@ -18,10 +19,11 @@ const MAX_RECEIPT_COUNT: u32 = 32_768;
 const EVICTION_INTERVAL: u32 = 256;
 
 /// The row whose `session` is empty is the watermark: its `lsn` is the highest of any evicted row.
+/// The table has rowids so that a search for a session compares no large results.
 const CREATE_TABLE: &str = "
     CREATE TABLE IF NOT EXISTS celldb_receipts (
         session BLOB PRIMARY KEY, sequence INTEGER, lsn INTEGER, unix_time INTEGER, result BLOB
-    ) WITHOUT ROWID;
+    );
     INSERT OR IGNORE INTO celldb_receipts (session, lsn) VALUES (x'', 0);";
 
 /// The outcome of request number `sequence` of a session. It replaces the session's last receipt.

@@ -177,3 +177,22 @@ fn overload_refuses_statements_but_keeps_transaction_boundaries() {
         assert_eq!(answer, format!("<count>; ({commit_count}); SELECT 1; idle"));
     });
 }
+
+#[test]
+fn a_conflict_is_retried_unseen_while_the_output_fits_one_reply() {
+    run_scenario(async |cell| {
+        let (mut first, mut second) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        first.submit(Messages::new().query(
+            "SELECT count(*), repeat('x', 60000) FROM items; SELECT pg_sleep(0.2); INSERT INTO items VALUES (1)",
+        ));
+        sleep_millis(100).await;
+        second.check_queries(&[("INSERT INTO items VALUES (2)", "INSERT 0 1; idle")]).await;
+        let reply = first.receive().await;
+        assert_eq!(
+            reply.rsplit_once("SELECT 1; ").map(|(_, end)| end),
+            Some("INSERT 0 1; idle"),
+            "{reply}"
+        );
+    });
+}
