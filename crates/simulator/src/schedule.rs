@@ -168,6 +168,16 @@ impl FaultSchedule {
         self.start_fault(cell, Fault::Cut { senders, recipients });
     }
 
+    /// In half of the cases the owner does not hear of its successor, and keeps getting requests.
+    fn replace_owner(&mut self, cell: &mut Cell, group: GroupId) {
+        if self.random.random() {
+            self.start_fault(cell, Fault::Isolate { nodes: cell.list_owners(group) });
+        }
+        let successors = &cell.get_placement(group).succession;
+        let node = successors[self.random.random_range(0..successors.len())];
+        cell.start_fault(&Fault::ForceTakeover { node, group });
+    }
+
     fn start_random_fault(&mut self, cell: &mut Cell) {
         let (nodes, group) = (self.choose_nodes(cell), self.choose_group(cell));
         let log_node = cell.environment.choose_log_node();
@@ -196,13 +206,7 @@ impl FaultSchedule {
             FaultKind::JumpClock => {
                 Fault::JumpClock { node: nodes[0], tick_count: random.random_range(1..150) }
             }
-            FaultKind::ForceTakeover => {
-                let successors = &cell.get_placement(group).succession;
-                Fault::ForceTakeover {
-                    node: successors[random.random_range(0..successors.len())],
-                    group,
-                }
-            }
+            FaultKind::ForceTakeover => return self.replace_owner(cell, group),
             FaultKind::ChangeMembers => return self.change_members(cell, group),
             FaultKind::CreateDatabase => return create_database(cell),
             FaultKind::LoseDisk => self.choose_disk_loss(),

@@ -67,10 +67,10 @@ pub enum Action {
 }
 
 impl GroupModel {
-    /// Explores all states. Returns their number, or a description of what failed.
+    /// Explores all states, breadth first. Returns their number, or a short path to a violation.
     pub fn check(self, thread_count: usize) -> Result<usize, String> {
         let builder = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
-        let checker = builder.spawn_dfs().join();
+        let checker = builder.spawn_bfs().join();
         if let Some(path) = checker.discovery(SAFETY) {
             let violation = path.last_state().group.violation.clone();
             let actions = path.into_actions().into_iter().map(|it| self.format_action(&it));
