@@ -205,3 +205,58 @@ ROLLBACK;
 SELECT last_value, is_called FROM payment_steps_id_seq;
 CREATE TABLE payment_archive AS SELECT id, upper(note) AS note FROM payment_steps;
 SELECT * FROM payment_archive;
+
+-- kind: enum
+DROP TYPE IF EXISTS payment_stage CASCADE;
+CREATE TYPE payment_stage AS ENUM ('first');
+CREATE TABLE payment_outbox (stage payment_stage DEFAULT 'first', label text COLLATE "C");
+INSERT INTO payment_outbox VALUES ('first', 'second');
+BEGIN;
+ALTER TYPE payment_stage ADD VALUE 'second';
+ALTER TYPE payment_stage ADD VALUE 'third' AFTER 'second';
+INSERT INTO payment_outbox VALUES ('first', 'first') RETURNING stage;
+SAVEPOINT added;
+-- error: 55P04
+INSERT INTO payment_outbox VALUES ('second');
+ROLLBACK TO added;
+-- error: 55P04
+SELECT label::payment_stage FROM payment_outbox;
+ROLLBACK TO added;
+-- error: 55P04
+SELECT enum_range(NULL::payment_stage);
+ROLLBACK TO added;
+-- error: 55P04
+ALTER TABLE payment_outbox ALTER stage SET DEFAULT 'third';
+ROLLBACK TO added;
+COMMIT;
+INSERT INTO payment_outbox VALUES ('second'), ('third') RETURNING stage;
+ALTER TYPE payment_stage ADD VALUE 'fourth';
+SELECT 'fourth'::payment_stage;
+
+-- kind: ddl
+-- error: 42804
+CREATE TABLE payment_holds (id integer COLLATE "C");
+CREATE TABLE payment_holds (id integer PRIMARY KEY, parent integer REFERENCES payment_holds DEFERRABLE INITIALLY DEFERRED);
+-- error: 42804
+CREATE INDEX ON payment_holds (id COLLATE "C");
+-- error: 42804
+ALTER TABLE payment_holds ALTER parent TYPE bigint COLLATE "C";
+BEGIN;
+SAVEPOINT empty;
+INSERT INTO payment_holds VALUES (1, 2);
+-- error: 55006
+ALTER TABLE payment_holds ADD note text;
+ROLLBACK TO empty;
+ALTER TABLE payment_holds ADD note text;
+COMMIT;
+
+-- kind: setting
+PREPARE payment_total (integer, text, date) AS SELECT $1, $2, $3;
+EXECUTE payment_total (1.5, 2, '2024-01-01');
+-- error: 42804
+EXECUTE payment_total ('1'::text, NULL, NULL);
+-- error: 42804
+EXECUTE payment_total (true, NULL, NULL);
+SET search_path = missing, "$user", PUBLIC;
+SELECT count(*) FROM pg_class WHERE relname = 'missing';
+RESET search_path;

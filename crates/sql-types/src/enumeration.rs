@@ -17,6 +17,9 @@ pub struct EnumType {
     pub name: String,
     /// Sorted by rank.
     labels: Vec<EnumLabel>,
+    /// The ranks of the labels that the current transaction has added, and therefore must not use.
+    #[serde(skip)]
+    pub uncommitted_ranks: Vec<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,7 +44,8 @@ pub enum LabelPosition<'a> {
 
 impl EnumType {
     pub fn new(name: String, labels: &[String]) -> SqlResult<Self> {
-        let mut enum_type = Self { name, labels: Vec::with_capacity(labels.len()) };
+        let mut enum_type =
+            Self { name, labels: Vec::with_capacity(labels.len()), uncommitted_ranks: Vec::new() };
         for label in labels {
             if enum_type.find_label(label).is_some() {
                 // PostgreSQL leaves this check to an index of its catalog.
@@ -98,7 +102,18 @@ impl EnumType {
                 "invalid input value for enum {name}: \"{text}\""
             )
         })?;
-        Ok(self.labels[index].rank)
+        let rank = self.labels[index].rank;
+        if self.uncommitted_ranks.contains(&rank) {
+            let error = sql_error!(
+                UNSAFE_NEW_ENUM_VALUE_USAGE,
+                "unsafe use of new value \"{text}\" of enum type {}",
+                self.name
+            );
+            return Err(
+                error.with_hint("New enum values must be committed before they can be used.")
+            );
+        }
+        Ok(rank)
     }
 
     pub(crate) fn get_text(&self, rank: i64) -> SqlResult<&str> {

@@ -21,7 +21,7 @@ mod sqlite;
 mod system_catalog;
 mod tree;
 
-pub use execute::{ConstraintTiming, execute};
+pub use execute::{TransactionState, execute};
 pub use host::{AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMode, RowId, RowSink, WaitPolicy};
 pub use normalize::is_data_statement;
 pub use plan::{

@@ -95,7 +95,7 @@ impl PlanCache {
         let normalized = normalize_literals(text)?;
         let plan = self.prepare(&normalized.text, &normalized.types, catalog).ok()?;
         let types = plan.get_parameter_types();
-        if plan.has_literal_sensitive_index() || types.iter().copied().any(is_object_name) {
+        if plan.needs_literals() || types.iter().copied().any(is_object_name) {
             return None;
         }
         let parse =

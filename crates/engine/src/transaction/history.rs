@@ -3,7 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use celldb_sql::{CommandTag, ConstraintTiming, Plan, RowSink};
+use celldb_sql::{CommandTag, Plan, RowSink, TransactionState};
 use celldb_sql_types::{SqlResult, Value};
 
 use super::inputs::Inputs;
@@ -13,7 +13,7 @@ use super::row_changes::RowChange;
 pub(super) enum SavepointCommand {
     Create,
     Release { depth: usize },
-    RollBack { depth: usize, timing: ConstraintTiming },
+    RollBack { depth: usize, state: TransactionState },
 }
 
 /// Everything that the client has learned from a statement.

@@ -103,8 +103,8 @@ impl Transaction {
                 Step::RowChanges(changes) => workspace.apply_changes(context, changes)?,
                 Step::Savepoint(command) => {
                     workspace.apply_savepoint_command(command)?;
-                    if is_serializable && let SavepointCommand::RollBack { timing, .. } = command {
-                        workspace.connection.sql.restore_constraint_timing(timing);
+                    if is_serializable && let SavepointCommand::RollBack { state, .. } = command {
+                        workspace.connection.sql.restore_transaction_state(state);
                     }
                 }
             }

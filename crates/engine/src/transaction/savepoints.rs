@@ -1,6 +1,6 @@
 //! Savepoints. Each is a state of the overlay, a position in the history and a number of locks.
 
-use celldb_sql::ConstraintTiming;
+use celldb_sql::TransactionState;
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Transaction;
@@ -16,7 +16,7 @@ pub struct Savepoint {
 
 #[derive(Clone)]
 pub(super) struct SavepointMark {
-    timing: ConstraintTiming,
+    state: TransactionState,
     step_count: usize,
     lock_count: usize,
 }
@@ -34,13 +34,13 @@ impl Transaction {
         self.limit_history()?;
         self.run_savepoint_command(SavepointCommand::Create)?;
         let lock_count = self.context.locks.get_lock_count();
-        let timing = self
+        let state = self
             .workspace
             .as_ref()
-            .map(|workspace| workspace.connection.sql.get_constraint_timing())
+            .map(|workspace| workspace.connection.sql.get_transaction_state())
             .unwrap_or_default();
         self.savepoints.push(SavepointMark {
-            timing,
+            state,
             step_count: self.history.steps.len(),
             lock_count,
         });
@@ -64,10 +64,10 @@ impl Transaction {
         self.context.locks.release_later_locks(mark.lock_count);
         self.run_savepoint_command(SavepointCommand::RollBack {
             depth: savepoint.depth,
-            timing: mark.timing.clone(),
+            state: mark.state.clone(),
         })?;
         if let Some(workspace) = &mut self.workspace {
-            workspace.connection.sql.restore_constraint_timing(&mark.timing);
+            workspace.connection.sql.restore_transaction_state(&mark.state);
             // A replay may have taken some of the released locks for an earlier statement.
             workspace.is_valid &= !self.has_replayed || self.history.is_discarded();
             if workspace.is_valid && workspace.connection.schema.is_none() {

@@ -33,6 +33,7 @@ impl Session {
         options: &[CopyOption],
     ) -> SqlResult<Completion> {
         let plan = self.compile_statement(query)?;
+        self.check_search_path(&plan)?;
         if !plan.returns_rows() {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
@@ -60,6 +61,7 @@ impl Session {
         options: &[CopyOption],
     ) -> SqlResult<Completion> {
         let plan = compile_row_insert(table, columns, &self.get_catalog()?)?;
+        self.check_search_path(&plan)?;
         if self.block.get_modes().is_read_only {
             return Err(sql_error!(
                 READ_ONLY_SQL_TRANSACTION,

@@ -8,7 +8,7 @@ use celldb_postgres_wire::backend::EmptyMessage;
 use celldb_sql::catalog::Catalog;
 use celldb_sql::{CommandTag, Plan, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
-use celldb_sql_types::{FixedTimeContext, SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_error};
 
 use super::Session;
 use super::commit::Completion;
@@ -184,6 +184,7 @@ impl Session {
         parameters: &[Value],
         destination: &mut Destination,
     ) -> SqlResult<CommandTag> {
+        self.check_search_path(plan)?;
         let transaction = self.block.access_database(&mut self.output.gate)?;
         let columns = plan.returns_rows().then(|| plan.get_columns());
         let mut sink =
@@ -191,6 +192,18 @@ impl Session {
         transaction
             .execute(plan, parameters, &mut sink)
             .inspect(|_| sink.write_pending_description())
+    }
+
+    /// Plans are compiled as if the path had the schema `public`.
+    pub(super) fn check_search_path(&self, plan: &Plan) -> SqlResult<()> {
+        if plan.uses_search_path()
+            && !self.context.settings.borrow().get_values().searches_user_schema
+        {
+            return Err(SqlError::unsupported(
+                "a name without a schema while search_path is empty",
+            ));
+        }
+        Ok(())
     }
 
     /// Returns a destination that sends `row_limit` rows to the client and spools the rest.

@@ -8,11 +8,11 @@ use celldb_postgres_wire::Format;
 use celldb_protocol::session::StateChange;
 use celldb_sql::{CommandTag, Plan, RowSink, WaitPolicy, compile};
 use celldb_sql_parser::ast::{
-    self, CopyDirection, DiscardTarget, Expr, ExprKind, Lock, LockMode, QualifiedName, QueryBody,
-    SessionStatement, Statement, TypeName,
+    self, CopyDirection, DiscardTarget, Expr, ExprKind, Literal, Lock, LockMode, QualifiedName,
+    QueryBody, SessionStatement, Statement, TypeName,
 };
 use celldb_sql_parser::quote_identifier;
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{CastContext, SqlError, SqlResult, Type, Value, find_cast, sql_error};
 
 use super::Session;
 use super::commit::{Completion, merge_modes};
@@ -254,6 +254,7 @@ impl Session {
                 arguments.len()
             )));
         }
+        self.check_argument_types(arguments, types)?;
         let catalog = self.get_catalog()?;
         let cast_argument = |(argument, &data_type): (&Expr, &Type)| {
             let element_type = data_type.get_element_type();
@@ -278,6 +279,29 @@ impl Session {
         let mut rows = Vec::new();
         self.block.access_database(&mut self.output.gate)?.execute(&plan, &[], &mut rows)?;
         rows.pop().ok_or_else(|| SqlError::internal("VALUES returned no row"))
+    }
+
+    /// Checks that an assignment cast converts each of `arguments` to its parameter's type.
+    fn check_argument_types(&mut self, arguments: &[Expr], types: &[Type]) -> SqlResult<()> {
+        let row = QueryBody::Values(vec![arguments.to_vec()]);
+        let plan = self.compile_statement(&Statement::Query(Box::new(row.into())))?;
+        for (index, (column, &target)) in plan.get_columns().iter().zip(types).enumerate() {
+            let (source, number) = (column.data_type, index + 1);
+            let is_untyped = matches!(
+                arguments[index].kind,
+                ExprKind::Literal(Literal::String(_) | Literal::Null)
+            );
+            if !is_untyped
+                && find_cast(source, target)
+                    .is_none_or(|cast| cast.context > CastContext::Assignment)
+            {
+                return Err(sql_error!(
+                    DATATYPE_MISMATCH,
+                    "parameter ${number} of type {source} cannot be coerced to the expected type {target}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn discard_state(&mut self, target: DiscardTarget) -> SqlResult<&'static str> {

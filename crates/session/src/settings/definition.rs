@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use celldb_protocol::session::IsolationLevel;
+use celldb_sql::catalog::USER_SCHEMA;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
 
 pub struct Definition {
@@ -28,6 +29,7 @@ enum Kind {
     Fixed(&'static Kind),
     ClientEncoding,
     DateStyle,
+    SearchPath,
     TimeZone,
 }
 
@@ -75,7 +77,7 @@ pub static DEFINITIONS: &[Definition] = &[
     define("default_transaction_isolation", "serializable", ISOLATION_KIND),
     define("idle_in_transaction_session_timeout", "5min", Kind::Timeout),
     define("lock_timeout", "0", Kind::Timeout),
-    define("search_path", "\"$user\", public", Kind::Text),
+    define("search_path", "\"$user\", public", Kind::SearchPath),
     define("statement_timeout", "0", Kind::Timeout),
     define("transaction_isolation", "serializable", ISOLATION_KIND),
     define("transaction_read_only", "off", Kind::Bool),
@@ -183,9 +185,28 @@ impl Definition {
                 let is_supported = value.to_ascii_lowercase().split(',').all(is_default);
                 is_supported.then(|| self.default.to_owned()).ok_or_else(create_unsupported_error)
             }
+            Kind::SearchPath => {
+                // A dump empties the path, and then qualifies every name.
+                let is_empty =
+                    split_schemas(value).all(|schema| matches!(&*schema, "" | "pg_catalog"));
+                (is_empty || has_user_schema(value))
+                    .then(|| value.to_owned())
+                    .ok_or_else(create_unsupported_error)
+            }
             Kind::TimeZone => Ok(TimeZone::parse_setting(value)?.get_name().to_owned()),
         }
     }
+}
+
+fn split_schemas(search_path: &str) -> impl Iterator<Item = String> {
+    search_path.split(',').map(str::trim).map(|name| match name.strip_prefix('"') {
+        Some(quoted_name) => quoted_name.trim_end_matches('"').to_owned(),
+        None => name.to_ascii_lowercase(),
+    })
+}
+
+pub fn has_user_schema(search_path: &str) -> bool {
+    split_schemas(search_path).any(|schema| schema == USER_SCHEMA)
 }
 
 pub fn parse_bool(text: &str) -> Option<bool> {

@@ -34,6 +34,7 @@ pub struct Values {
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
+    pub searches_user_schema: bool,
 }
 
 pub struct Settings {
@@ -60,6 +61,7 @@ impl Values {
                 isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
                 is_read_only: get_value("default_transaction_read_only") == "on",
             },
+            searches_user_schema: definition::has_user_schema(get_value("search_path")),
             startup,
             session,
             local,

@@ -63,3 +63,20 @@ fn validates_and_normalizes_values() {
             .await;
     });
 }
+
+#[test]
+fn search_path_without_public_resolves_no_name_to_it() {
+    run_scenario(async |cell| {
+        Client::connect(&cell, 0)
+            .await
+            .check_queries(&[
+                ("SET search_path = tenant", "ERROR 0A000; idle"),
+                ("SET search_path = ''", "SET; idle"),
+                ("CREATE TABLE notes (id integer)", "ERROR 0A000; idle"),
+                ("CREATE TABLE public.notes (id integer)", "CREATE TABLE; idle"),
+                ("DELETE FROM notes", "ERROR 0A000; idle"),
+                ("SET search_path = tenant, public; DELETE FROM notes", "SET; DELETE 0; idle"),
+            ])
+            .await;
+    });
+}

@@ -48,6 +48,33 @@ pub enum Definition {
 }
 
 impl Definition {
+    /// Returns the names of the relations or types that the statement creates, changes or drops.
+    pub fn get_object_names(&self) -> &[QualifiedName] {
+        match self {
+            Self::CreateSchema { .. }
+            | Self::Alter { kind: ObjectKind::Schema, .. }
+            | Self::Drop(DropObjects { kind: ObjectKind::Schema, .. })
+            | Self::Comment { target: CommentTarget::Object(ObjectKind::Schema, _), .. } => &[],
+            Self::CreateTable(CreateTable { name, .. })
+            | Self::CreateTableAs(CreateTableAs { name, .. })
+            | Self::CreateIndex(CreateIndex { table: name, .. })
+            | Self::CreateSequence { name, .. }
+            | Self::CreateView(CreateView { name, .. })
+            | Self::CreateEnum { name, .. }
+            | Self::Alter { name, .. }
+            | Self::Comment {
+                target:
+                    CommentTarget::Object(_, name)
+                    | CommentTarget::Column { relation: name, .. }
+                    | CommentTarget::Constraint { table: name, .. },
+                ..
+            } => std::slice::from_ref(name),
+            Self::Drop(DropObjects { names, .. })
+            | Self::Truncate { tables: names, .. }
+            | Self::Maintain { tables: names, .. } => names,
+        }
+    }
+
     /// Returns the name of the command if it cannot run inside a transaction block (25001).
     pub fn get_non_transactional_command(&self) -> Option<&'static str> {
         match self {
@@ -227,6 +254,7 @@ pub struct CreateIndex {
 #[derive(Clone, Debug, PartialEq)]
 pub struct IndexKeyDefinition {
     pub value: Expr,
+    pub has_collation: bool,
     pub operator_class: Option<String>,
     pub is_descending: bool,
     pub is_nulls_first: bool,

@@ -115,7 +115,7 @@ impl Parser<'_> {
         }
         if self.accept("type") || self.accept_sequence(&["set", "data", "type"]) {
             let type_name = self.parse_type_name()?;
-            self.parse_clause(&["collate"], Self::parse_collation)?;
+            self.parse_column_collation(&type_name)?;
             let using = self.parse_clause(&["using"], Self::parse_expression)?;
             Ok(ColumnChange::SetType { type_name, using })
         } else if self.accept_sequence(&["set", "default"]) {

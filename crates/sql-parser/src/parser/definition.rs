@@ -151,12 +151,18 @@ impl Parser<'_> {
             false if self.peek_category(0).is_none() => Err(self.create_syntax_error()),
             false => self.parse_primary(),
         }?;
-        self.parse_clause(&["collate"], Self::parse_collation)?;
+        let has_collation = self.parse_clause(&["collate"], Self::parse_collation)?.is_some();
         let has_operator_class = self.is_at_identifier() && !self.is_at("nulls");
         let operator_class = has_operator_class.then(|| self.parse_name()).transpose()?;
         let operator_class = operator_class.map(|class| class.name);
         let (is_descending, is_nulls_first) = self.parse_sort_direction();
-        Ok(IndexKeyDefinition { value, operator_class, is_descending, is_nulls_first })
+        Ok(IndexKeyDefinition {
+            value,
+            has_collation,
+            operator_class,
+            is_descending,
+            is_nulls_first,
+        })
     }
 
     pub(super) fn parse_included_columns(&mut self) -> SqlResult<Vec<String>> {

@@ -6,7 +6,7 @@ use super::Parser;
 use crate::ast::{
     ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
     CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, LikeProperty,
-    QualifiedName, ReferentialAction, TableElement,
+    QualifiedName, ReferentialAction, TableElement, TypeName,
 };
 
 const REFERENTIAL_ACTIONS: &[(&[&str], ReferentialAction)] = &[
@@ -114,12 +114,24 @@ impl Parser<'_> {
         } else if let Some(default) = self.parse_column_default()? {
             column.default.replace(default).map(|_| "multiple default values specified")
         } else {
-            return Ok(self.parse_clause(&["collate"], Self::parse_collation)?.is_some());
+            return self.parse_column_collation(&column.type_name);
         };
         problem.map_or(Ok(true), |problem| {
             let error = sql_error!(SYNTAX_ERROR, "{problem} for column \"{}\"", column.name);
             Err(error.with_position(position.0))
         })
+    }
+
+    /// Parses an optional `COLLATE` for a column of `type_name`, and returns whether there is one.
+    pub(super) fn parse_column_collation(&mut self, type_name: &TypeName) -> SqlResult<bool> {
+        let has_collation = self.parse_clause(&["collate"], Self::parse_collation)?.is_some();
+        let QualifiedName { name, position, .. } = &type_name.name;
+        if has_collation && !matches!(name.as_str(), "text" | "varchar" | "bpchar" | "name") {
+            let error =
+                sql_error!(DATATYPE_MISMATCH, "collations are not supported by type {name}");
+            return Err(error.with_position(position.0));
+        }
+        Ok(has_collation)
     }
 
     fn parse_column_default(&mut self) -> SqlResult<Option<ColumnDefault>> {

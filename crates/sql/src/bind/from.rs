@@ -112,6 +112,7 @@ impl Binder<'_> {
         }
         let relation = self.catalog.resolve_relation(name)?;
         self.findings.usage.object_ids.insert(relation.get_id());
+        self.findings.usage.uses_search_path |= name.schema.is_none();
         match relation {
             Relation::Table(table) => {
                 let id = self.allocate_source_id();
@@ -136,7 +137,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn record_table_scan(&mut self, table: &Table) {
-        self.findings.has_literal_sensitive_index |= table
+        self.findings.needs_literals |= table
             .indexes
             .iter()
             .any(|index| index.predicate.is_some() || index.get_column_ids().is_none());

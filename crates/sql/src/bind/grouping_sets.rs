@@ -102,6 +102,7 @@ impl Binder<'_> {
         grouping: Grouping,
         sets: &[Vec<usize>],
     ) -> SqlResult<()> {
+        self.findings.needs_literals = true;
         let Grouping { keys, mut having } = grouping;
         let input = Select {
             from: std::mem::take(&mut select.from),

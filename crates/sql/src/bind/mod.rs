@@ -60,8 +60,9 @@ pub(crate) struct Binder<'a> {
 pub(crate) struct Findings {
     pub usage: Usage,
     pub locks_rows: bool,
-    /// A table has a partial or an expression index, whose use depends on the literals.
-    pub has_literal_sensitive_index: bool,
+    /// Parameters cannot replace the literals, because expressions must be recognized as equal: for
+    /// a partial or an expression index, or as the keys of grouping sets.
+    pub needs_literals: bool,
     /// Calls on constants and parameters that may fail. PostgreSQL computes them while planning,
     /// so it raises their errors even if no row needs their values.
     pub eager_calls: Vec<Expr>,
@@ -73,6 +74,8 @@ pub(crate) struct Usage {
     /// Relations and enums.
     pub object_ids: BTreeSet<Oid>,
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
+    /// The name of a user's relation has no schema.
+    pub uses_search_path: bool,
 }
 
 impl<'a> Binder<'a> {

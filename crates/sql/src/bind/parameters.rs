@@ -47,8 +47,10 @@ impl Parameters {
             self.entries.resize(index + 1, Entry::new(Type::Unknown));
         }
         let entry = &mut self.entries[index];
-        entry.untyped_count += usize::from(entry.data_type == Type::Unknown);
-        Ok(Expr::new(ExprKind::Parameter(index), entry.data_type))
+        // `BETWEEN` binds its operand twice, and a literal is untyped both times.
+        let data_type = if entry.is_literal { Type::Unknown } else { entry.data_type };
+        entry.untyped_count += usize::from(data_type == Type::Unknown);
+        Ok(Expr::new(ExprKind::Parameter(index), data_type))
     }
 
     /// Casts an untyped reference to `data_type`.

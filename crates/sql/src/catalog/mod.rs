@@ -37,14 +37,16 @@ pub struct Catalog {
     objects: BTreeMap<Oid, Rc<Entry>>,
     /// The object that is, or has an index, called by each name.
     relation_owners: HashMap<String, Oid>,
+    /// See [`Catalog::restrict_enum_labels`].
+    restricted_enums: BTreeMap<Oid, EnumType>,
     next_id: Oid,
     hash: u128,
 }
 
 impl Default for Catalog {
     fn default() -> Self {
-        let (objects, relation_owners) = Default::default();
-        Self { objects, relation_owners, next_id: FIRST_USER_OID, hash: 0 }
+        let (objects, relation_owners, restricted_enums) = Default::default();
+        Self { objects, relation_owners, restricted_enums, next_id: FIRST_USER_OID, hash: 0 }
     }
 }
 
@@ -103,7 +105,20 @@ impl Catalog {
     }
 
     pub fn find_enum(&self, id: Oid) -> Option<&EnumType> {
-        Some(&self.get_object(id)?.as_enum()?.definition)
+        self.restricted_enums.get(&id).or_else(|| Some(&self.get_object(id)?.as_enum()?.definition))
+    }
+
+    /// Returns a private copy in which the use of any of `labels`, each an enum and a rank, is 55P04.
+    pub(crate) fn restrict_enum_labels(&self, labels: &[(Oid, i64)]) -> Self {
+        let mut catalog = self.clone();
+        for &(id, rank) in labels {
+            if let Some(definition) = self.find_enum(id) {
+                let restricted =
+                    catalog.restricted_enums.entry(id).or_insert_with(|| definition.clone());
+                restricted.uncommitted_ranks.push(rank);
+            }
+        }
+        catalog
     }
 
     pub fn find_enum_by_name(&self, name: &str) -> Option<&Enum> {

@@ -53,6 +53,11 @@ impl SchemaEditor<'_> {
                         error,
                     );
                 }
+                let labels =
+                    user_enum.definition.get_labels().iter().filter(|other| other.text == *label);
+                let new_labels =
+                    &mut self.connection.transaction_state.borrow_mut().new_enum_labels;
+                new_labels.extend(labels.map(|label| (user_enum.id, label.rank)));
             }
             AlterAction::RenameEnumLabel { label, new_label } => {
                 self.check_unused_by_views(user_enum.id, None, "renaming a label of an enum")?;

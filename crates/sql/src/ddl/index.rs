@@ -1,6 +1,6 @@
 //! `CREATE INDEX`.
 
-use celldb_sql_parser::ast::{CreateIndex, ExprKind, IndexKeyDefinition, QualifiedName};
+use celldb_sql_parser::ast::{CreateIndex, Expr, ExprKind, IndexKeyDefinition, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::SchemaEditor;
@@ -66,6 +66,13 @@ impl SchemaEditor<'_> {
                 Type::Text,
             )?),
         };
+        if definition.has_collation {
+            let collated = Expr {
+                kind: ExprKind::Collate(Box::new(definition.value.clone())),
+                position: definition.value.position,
+            };
+            bind_table_expression(&collated, table, &self.catalog)?;
+        }
         let IndexKeyDefinition { is_descending, is_nulls_first, .. } = *definition;
         Ok(IndexKey {
             value,

@@ -140,6 +140,7 @@ fn copy_index_key(source: &Table, key: &IndexKey) -> SqlResult<IndexKeyDefinitio
     };
     let IndexKey { is_descending, is_nulls_first, .. } = *key;
     Ok(IndexKeyDefinition {
+        has_collation: false,
         value,
         operator_class: key.operator_class.clone(),
         is_descending,

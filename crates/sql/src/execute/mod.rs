@@ -8,15 +8,17 @@ mod foreign_key;
 mod program;
 mod search;
 mod table_writer;
+mod transaction_state;
 mod write;
 
 use std::borrow::Cow;
+use std::rc::Rc;
 
 use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
-pub use foreign_key::ConstraintTiming;
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use program::Program;
+pub use transaction_state::TransactionState;
 
 use crate::environment::Environment;
 use crate::plan::{Plan, PlanKind};
@@ -42,6 +44,8 @@ pub fn execute(
     host: &dyn Host,
     sink: &mut dyn RowSink,
 ) -> SqlResult<CommandTag> {
+    let restricted_plan = restrict_new_enum_labels(plan, connection)?;
+    let plan = restricted_plan.as_deref().unwrap_or(plan);
     let catalog = plan.get_catalog();
     let environment = &Environment::new(catalog, host);
     let executor = Executor { connection, environment };
@@ -71,6 +75,16 @@ pub fn execute(
         PlanKind::LockTables => None,
     };
     Ok(CommandTag { command: plan.get_command(), row_count })
+}
+
+/// Returns a plan that cannot use the enum labels that the transaction has added, if there are any.
+fn restrict_new_enum_labels(
+    plan: &Plan,
+    connection: &SqlConnection,
+) -> SqlResult<Option<Rc<Plan>>> {
+    let labels = &connection.transaction_state.borrow().new_enum_labels;
+    let recompile = || plan.recompile(&Rc::new(plan.get_catalog().restrict_enum_labels(labels)));
+    (!labels.is_empty()).then(recompile).transpose()
 }
 
 /// Completes the input of the parameter types that the wire codecs cannot read without a catalog.

@@ -72,7 +72,8 @@ pub struct Plan {
     returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
-    has_literal_sensitive_index: bool,
+    needs_literals: bool,
+    uses_search_path: bool,
 }
 
 /// What a plan is compiled from.
@@ -123,7 +124,8 @@ impl Plan {
             returns_rows: false,
             writes_rows,
             locks_rows: false,
-            has_literal_sensitive_index: false,
+            needs_literals: false,
+            uses_search_path: get_object_names(&statement).iter().any(|name| name.schema.is_none()),
         };
         let command = match &*statement {
             Statement::Query(_) => "SELECT",
@@ -168,7 +170,8 @@ impl Plan {
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
             locks_rows: findings.locks_rows,
-            has_literal_sensitive_index: findings.has_literal_sensitive_index,
+            uses_search_path: findings.usage.uses_search_path,
+            needs_literals: findings.needs_literals,
             ..create(PlanKind::Program(program), command, writes_rows)
         })
     }
@@ -226,6 +229,11 @@ impl Plan {
         self.writes_rows && !matches!(self.kind, PlanKind::Program(_))
     }
 
+    /// Returns whether the statement names one of the user's objects without the schema `public`.
+    pub fn uses_search_path(&self) -> bool {
+        self.uses_search_path
+    }
+
     /// Returns the SQLite queries that find the statement's rows, for inspection of their plans.
     pub fn get_sqlite_queries(&self) -> Vec<&str> {
         let PlanKind::Program(program) = &self.kind else { return Vec::new() };
@@ -236,8 +244,18 @@ impl Plan {
         &self.kind
     }
 
-    pub(crate) fn has_literal_sensitive_index(&self) -> bool {
-        self.has_literal_sensitive_index
+    pub(crate) fn needs_literals(&self) -> bool {
+        self.needs_literals
+    }
+}
+
+/// Returns the names of the objects that a statement other than a data statement works on.
+fn get_object_names(statement: &Statement) -> &[QualifiedName] {
+    match statement {
+        Statement::Definition(definition) => definition.get_object_names(),
+        Statement::SetConstraints { names, .. } => names,
+        Statement::Lock(lock) => &lock.tables,
+        _ => &[],
     }
 }
 

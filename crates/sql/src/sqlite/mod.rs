@@ -20,7 +20,7 @@ pub(crate) use table_function::MAX_COLUMN_COUNT as MAX_FUNCTION_COLUMN_COUNT;
 use crate::Host;
 use crate::catalog::Catalog;
 use crate::environment::Environment;
-use crate::execute::ForeignKeyState;
+use crate::execute::{ForeignKeyState, TransactionState};
 
 /// A SQLite connection on which plans can run.
 ///
@@ -33,6 +33,7 @@ pub struct SqlConnection {
     sqlite: rusqlite::Connection,
     callback_state: Rc<CallbackState>,
     pub(crate) foreign_keys: ForeignKeyState,
+    pub(crate) transaction_state: RefCell<TransactionState>,
 }
 
 impl SqlConnection {
@@ -43,6 +44,7 @@ impl SqlConnection {
             sqlite,
             callback_state: Rc::default(),
             foreign_keys: ForeignKeyState::default(),
+            transaction_state: RefCell::default(),
         };
         for (option, is_enabled) in [
             (DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false),

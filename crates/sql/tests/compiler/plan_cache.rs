@@ -68,6 +68,8 @@ fn declines_if_literals_matter() {
     for sql in [
         "SELECT * FROM jobs WHERE state = 'ready'",
         "SELECT id + 1 FROM t GROUP BY id + 1",
+        "SELECT id + 1 FROM t GROUP BY ROLLUP (id, id + 1)",
+        "SELECT '2024-01-01 12:00' BETWEEN current_date AND now()",
         "SELECT * FROM t WHERE id = 'x'",
         "SELECT * FROM t WHERE id = $1",
         "SELECT 't'::regclass",

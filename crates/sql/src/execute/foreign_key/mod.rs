@@ -62,13 +62,12 @@ pub(crate) struct ForeignKeyState {
     /// The transaction's deferred checks. Each holds only a key value and is true of a consistent
     /// database, so it stays valid through rollbacks to savepoints.
     deferred_events: RefCell<KeyEvents>,
-    timing: RefCell<ConstraintTiming>,
     helpers: HelperCache,
 }
 
-/// The part of a transaction's constraint state that a rollback to a savepoint restores.
+/// When a transaction checks its deferrable constraints.
 #[derive(Clone, Default)]
-pub struct ConstraintTiming {
+pub(crate) struct ConstraintTiming {
     /// The transaction's `SET CONSTRAINTS` statements, oldest first. `None` is `ALL`.
     overrides: Vec<(Option<Oid>, bool)>,
     /// The constraints with a deferred check that `SET CONSTRAINTS` has not run, each with the
@@ -91,8 +90,14 @@ impl ConstraintTiming {
 }
 
 impl ForeignKeyState {
+    pub(super) fn discard_deferred_checks(&self) {
+        self.deferred_events.take();
+    }
+}
+
+impl SqlConnection {
     fn is_deferred(&self, constraint: &ForeignKey) -> bool {
-        let overrides = &self.timing.borrow().overrides;
+        let overrides = &self.transaction_state.borrow().constraints.overrides;
         let latest = overrides.iter().rfind(|(id, _)| id.is_none_or(|id| id == constraint.id));
         match constraint.deferral {
             Deferral::NotDeferrable => false,
@@ -100,9 +105,7 @@ impl ForeignKeyState {
                 .map_or(initial == Deferral::InitiallyDeferred, |&(_, is_deferred)| is_deferred),
         }
     }
-}
 
-impl SqlConnection {
     /// Checks the deferred foreign keys, as a transaction must before it commits. The checks stay
     /// pending until [`SqlConnection::reset_transaction_state`].
     pub fn check_deferred_constraints(
@@ -116,23 +119,14 @@ impl SqlConnection {
         )
     }
 
-    /// Forgets the deferred checks and the `SET CONSTRAINTS` statements of a finished transaction.
-    pub fn reset_transaction_state(&self) {
-        self.foreign_keys.deferred_events.take();
-        self.foreign_keys.timing.take();
-    }
-
-    pub fn get_constraint_timing(&self) -> ConstraintTiming {
-        self.foreign_keys.timing.borrow().clone()
-    }
-
-    pub fn restore_constraint_timing(&self, timing: &ConstraintTiming) {
-        self.foreign_keys.timing.borrow_mut().clone_from(timing);
-    }
-
     /// Returns whether a write to the table `table_id` still waits for a deferred check.
     pub(crate) fn has_deferred_checks(&self, table_id: Oid) -> bool {
-        self.foreign_keys.timing.borrow().unchecked_writes.iter().any(|&(_, id)| id == table_id)
+        self.transaction_state
+            .borrow()
+            .constraints
+            .unchecked_writes
+            .iter()
+            .any(|&(_, id)| id == table_id)
     }
 }
 
@@ -142,9 +136,9 @@ pub(super) fn set_constraints(
     constraint_ids: Option<&[Oid]>,
     is_deferred: bool,
 ) -> SqlResult<()> {
-    let state = &executor.connection.foreign_keys;
-    state.timing.borrow_mut().set_deferred(constraint_ids, is_deferred);
-    check_deferred(executor, |constraint| !state.is_deferred(constraint))
+    let connection = executor.connection;
+    connection.transaction_state.borrow_mut().constraints.set_deferred(constraint_ids, is_deferred);
+    check_deferred(executor, |constraint| !connection.is_deferred(constraint))
 }
 
 fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> SqlResult<()> {
@@ -167,7 +161,7 @@ pub(super) fn process_events(
     mut events: KeyEvents,
     postpones_self_references: bool,
 ) -> SqlResult<()> {
-    let state = &executor.connection.foreign_keys;
+    let connection = executor.connection;
     let mut event_count = 0;
     while let Some(event) = events.queue.pop_front() {
         event_count += 1;
@@ -180,20 +174,21 @@ pub(super) fn process_events(
             (Side::Referenced, Some(_)) => reference.constraint.on_update,
         };
         match action {
-            ReferentialAction::NoAction if state.is_deferred(reference.constraint) => {
+            ReferentialAction::NoAction if connection.is_deferred(reference.constraint) => {
                 let (written_table, _) = reference.get_side(event.side);
-                state
-                    .timing
+                connection
+                    .transaction_state
                     .borrow_mut()
+                    .constraints
                     .unchecked_writes
                     .insert((event.constraint_id, written_table.id));
-                state.deferred_events.borrow_mut().push(event)?;
+                connection.foreign_keys.deferred_events.borrow_mut().push(event)?;
             }
             ReferentialAction::NoAction
                 if postpones_self_references
                     && reference.table.id == reference.referenced_table.id =>
             {
-                state.deferred_events.borrow_mut().push(event)?;
+                connection.foreign_keys.deferred_events.borrow_mut().push(event)?;
             }
             ReferentialAction::NoAction => check_key(reference, &event)?,
             ReferentialAction::Restrict => check_unreferenced(reference, &event)?,
