@@ -131,7 +131,7 @@ fn convert_message(message: &str) -> SqlError {
         )
     } else if has("offset must be a non-negative") {
         sql_error!(INVALID_PRECEDING_OR_FOLLOWING_SIZE, "{message}")
-    } else if ["too many", "too large", "too deep", "at most", "Recursion limit"]
+    } else if ["too many", "too large", "too deep", "at most", "variable number", "Recursion limit"]
         .into_iter()
         .any(has)
     {

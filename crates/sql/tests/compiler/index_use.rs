@@ -242,3 +242,13 @@ fn finds_rows_to_modify_through_indexes() {
         ),
     ]);
 }
+
+/// Expression indexes on disk hold descriptors, and match queries only by their text.
+#[test]
+fn descriptors_keep_their_format() {
+    let database =
+        Database::new("CREATE TABLE payments (key text PRIMARY KEY, note text, amount numeric)");
+    let plan = database.compile("SELECT amount * 2 FROM payments WHERE key = $1").unwrap();
+    let expected = "SELECT call('operator * 1700,1700 1700 ', s2.c3, '2') AS column1 FROM t16384 AS s2 WHERE (s2.c1 = ?1)";
+    assert_eq!(plan.get_sqlite_queries(), [expected]);
+}

@@ -1,6 +1,6 @@
 //! Statements at and beyond the limits on size and nesting.
 
-use celldb_sql_types::SqlState;
+use celldb_sql_types::{SqlState, Value};
 
 use crate::database::Database;
 
@@ -127,4 +127,16 @@ fn writes_outside_sqlite_can_be_canceled() {
     database.host.is_canceled = true;
     let error = database.run("INSERT INTO t SELECT generate_series(1, 1000)").unwrap_err();
     assert_eq!(error.state, SqlState::QUERY_CANCELED);
+}
+
+#[test]
+fn query_with_too_many_parameters_is_too_complex() {
+    const PARAMETER_COUNT: usize = 32_767;
+    let database = Database::new(SCHEMA);
+    let references: Vec<_> = (1..=PARAMETER_COUNT).map(|number| format!("${number}")).collect();
+    let plan = database
+        .compile(&format!("SELECT n FROM t WHERE n IN ({})", references.join(", ")))
+        .unwrap();
+    let error = database.execute(&plan, &vec![Value::Int(1); PARAMETER_COUNT]).unwrap_err();
+    assert_eq!(error.state, SqlState::STATEMENT_TOO_COMPLEX);
 }
