@@ -1,0 +1,220 @@
+"""Checks the history of one database. Each check yields one message per violation."""
+
+import bisect
+import graphlib
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from history import APPEND_KINDS, BULK_KEY, BULK_ROW_COUNT, History, Step, Transaction
+
+FAILOVER_LIMIT_SECONDS = 30
+# The codes of docs/clients.md, and the 23505 of the step `insert`.
+EXPECTED_SQLSTATES = (None, "40001", "40P01", "53000", "57P03", "08007", "23505")
+CONFLICT_MESSAGE = "could not serialize"
+REPEATED_FAILOVER_MESSAGE = "Several compute"
+
+
+def get_final_elements(history: History) -> Counter[tuple[int, str]]:
+    lists = history.final_lists.items()
+    return Counter((key, element) for key, items in lists for element in items.split())
+
+
+def check_writes(history: History) -> Iterator[str]:
+    """P1, P4, I1, I4, I8: a transaction is stored once if committed, never if aborted."""
+    stored = get_final_elements(history)
+    expected_counts = {"committed": [{1}], "aborted": [{0}], "unknown": [{0}, {1}]}
+    for transaction in history.transactions:
+        counts = {stored.pop((step.key, step.element), 0) for step in transaction.get_appends()}
+        if counts and counts not in expected_counts[transaction.outcome]:
+            yield f"appends are stored {sorted(counts)} times: {transaction}"
+    for key, element in stored:
+        yield f"key {key} holds element {element}, which was rolled back or never sent"
+
+
+def iterate_reads(transaction: Transaction) -> Iterator[tuple[Step, int, list[str], list[str]]]:
+    """Yields (step, key, elements read, the transaction's earlier appends to that key)."""
+    own_elements: dict[int, list[str]] = defaultdict(list)
+    for step in transaction.steps:
+        for key, items in step.lists.items():
+            yield step, key, items.split(), own_elements[key]
+        if step.kind in APPEND_KINDS:
+            own_elements[step.key].append(step.element)
+
+
+def check_reads(history: History) -> Iterator[str]:
+    """P2, P4, I2: every read, even in an aborted transaction, is a prefix of the final list."""
+    for transaction in history.transactions:
+        for _, key, elements, own_elements in iterate_reads(transaction):
+            final = history.final_lists.get(key, "").split()
+            if elements != final[: max(0, len(elements) - len(own_elements))] + own_elements:
+                yield f"read of key {key} is no prefix of {final}: {transaction}"
+
+
+def check_bulk_reads(history: History) -> Iterator[str]:
+    """P4: the table `bulk` holds all rows of the last bulk transaction, and no others."""
+    for transaction in history.transactions:
+        step = transaction.steps[0]
+        if step.bulk_row_counts is not None:
+            expected = dict.fromkeys(step.lists[BULK_KEY].split()[-1:], BULK_ROW_COUNT)
+            if step.bulk_row_counts != expected:
+                yield f"expected bulk_row_counts {expected}: {transaction}"
+
+
+def check_inserts(history: History) -> Iterator[str]:
+    """I2: an INSERT succeeds only as a key's first write, and gets 23505 only after another."""
+    for transaction in history.transactions:
+        step = transaction.steps[0]
+        final = history.final_lists.get(step.key, "").split()
+        if step.kind == "insert" and step.element in final[1:]:
+            yield f"INSERT into an existing key succeeded: {transaction}"
+        if transaction.sqlstate == "23505" and (step.kind != "insert" or not final):
+            yield f"23505 without a duplicate key: {transaction}"
+
+
+def check_sequence(history: History) -> Iterator[str]:
+    """`nextval` never returns a value twice."""
+    counts = Counter(step.sequence_value for t in history.transactions for step in t.steps)
+    for value, count in counts.items():
+        if value is not None and count > 1:
+            yield f"nextval returned {value} {count} times"
+
+
+@dataclass
+class Graph:
+    predecessors: dict[str, set[str]]
+    times: dict[str, tuple[float, float]]
+
+    def add_edge(self, source: str, target: str) -> None:
+        if source != target:
+            self.predecessors[target].add(source)
+
+    def add_real_time_edges(self) -> None:
+        """Orders nodes that do not overlap, through a chain of one node per end time."""
+        end_times = sorted(end_time for _, end_time in self.times.values())
+        for index in range(1, len(end_times)):
+            self.add_edge(f"@{index - 1}", f"@{index}")
+        for node, (start_time, end_time) in self.times.items():
+            self.add_edge(node, f"@{bisect.bisect_left(end_times, end_time)}")
+            if ended_count := bisect.bisect_left(end_times, start_time):
+                self.add_edge(f"@{ended_count - 1}", node)
+
+
+def check_serializability(history: History) -> Iterator[str]:
+    """P2, I2, I3, F2: the graph of data dependencies and real-time order has no cycle.
+
+    A read is a node of its own if its transaction did not commit, or if it is an unlocked read at
+    READ COMMITTED.
+    """
+    graph = Graph(defaultdict(set), {})
+    stored = get_final_elements(history)
+    writers = {
+        key: [element.split(".")[0] for element in items.split()]
+        for key, items in history.final_lists.items()
+    }
+    for key_writers in writers.values():
+        for source, target in itertools.pairwise(key_writers):
+            graph.add_edge(source, target)
+    for transaction in history.transactions:
+        is_stored = any((step.key, step.element) in stored for step in transaction.get_appends())
+        is_committed = transaction.outcome == "committed"
+        end_time = transaction.end_time if is_committed else float("inf")
+        graph.times[str(transaction.id)] = (transaction.start_time, end_time)
+        for step, key, elements, own_elements in iterate_reads(transaction):
+            node = str(transaction.id)
+            is_isolated = not transaction.is_read_committed or step.kind == "lock"
+            if not (is_isolated and (is_committed or is_stored)):
+                node = step.element
+                graph.times[node] = (transaction.start_time, transaction.end_time)
+                if own_elements:
+                    continue
+            length = len(elements) - len(own_elements)
+            key_writers = writers.get(key, [])
+            if 0 < length <= len(key_writers):
+                graph.add_edge(key_writers[length - 1], node)
+            if 0 <= length < len(key_writers):
+                graph.add_edge(node, key_writers[length])
+    graph.add_real_time_edges()
+    try:
+        graphlib.TopologicalSorter(graph.predecessors).prepare()
+    except graphlib.CycleError as error:
+        cycle = ["real time" if node.startswith("@") else node for node in error.args[1]]
+        yield "cycle: " + " -> ".join(node for node, _ in itertools.groupby(cycle))
+
+
+def check_errors(history: History) -> Iterator[str]:
+    """P4, I4: within the budget, only a killed gateway ends a session or leaves a commit in doubt."""
+    for transaction in history.transactions:
+        if transaction.sqlstate not in EXPECTED_SQLSTATES:
+            yield f"undocumented SQLSTATE: {transaction}"
+        # In a pipeline, psycopg reports a fatal 08007 or 57P03 as a lost connection.
+        elif transaction.error is not None and transaction.sqlstate in (None, "08007", "57P03"):
+            intervals = [i for i in history.intervals if i.overlaps(transaction)]
+            is_past_budget = any(interval.kind == "stopped" for interval in intervals)
+            is_gateway_killed = transaction.sqlstate is None and any(
+                interval.name == transaction.gateway for interval in intervals
+            )
+            if not (is_past_budget or is_gateway_killed):
+                yield f"a running gateway ended the session: {transaction}"
+
+
+def check_serialization_failures(history: History) -> Iterator[str]:
+    """40001 reaches only the transactions for which docs/clients.md announces it."""
+    for transaction in history.transactions:
+        if transaction.sqlstate != "40001" or transaction.error is None:
+            continue
+        kinds = {step.kind for step in transaction.steps}
+        if CONFLICT_MESSAGE in transaction.error:
+            is_expected = (
+                not transaction.is_read_committed
+                and transaction.mode == "interactive"
+                and not kinds <= {"read", "nextval"}
+            )
+        else:
+            # A pipeline may arrive as several requests, and `read_bulk` has several replies.
+            is_expected = (
+                transaction.mode in ("interactive", "pipeline")
+                or "read_bulk" in kinds
+                or REPEATED_FAILOVER_MESSAGE in transaction.error
+            )
+        if not is_expected:
+            yield f"unexpected 40001: {transaction}"
+
+
+def check_deadlocks(history: History) -> Iterator[str]:
+    """Rows are locked in key order, so only bulk transactions' database locks can deadlock."""
+    if BULK_KEY not in history.final_lists:
+        for transaction in history.transactions:
+            if transaction.sqlstate == "40P01":
+                yield f"40P01 where PostgreSQL would queue: {transaction}"
+
+
+def check_availability(history: History) -> Iterator[str]:
+    """P3, I5: writes resume within 30 s. I2: a cell without a quorum answers nothing."""
+    committed = [t for t in history.transactions if t.outcome == "committed"]
+    for interval in history.intervals:
+        answered = [transaction for transaction in committed if interval.contains(transaction)]
+        deadline = interval.start_time + FAILOVER_LIMIT_SECONDS
+        if interval.kind == "stopped" and answered:
+            yield f"answer during {interval}: {answered[0]}"
+        if interval.kind == "available" and not any(
+            transaction.get_appends() and transaction.end_time <= deadline
+            for transaction in answered
+        ):
+            yield f"no write committed within {FAILOVER_LIMIT_SECONDS} s during {interval}"
+
+
+Check = Callable[[History], Iterator[str]]
+CHECKS: list[Check] = [
+    check_writes,
+    check_reads,
+    check_bulk_reads,
+    check_inserts,
+    check_sequence,
+    check_serializability,
+    check_errors,
+    check_serialization_failures,
+    check_deadlocks,
+    check_availability,
+]

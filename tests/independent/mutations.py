@@ -1,0 +1,62 @@
+"""Shows that each check can fail, by changing one fact of a valid recorded history."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Any
+
+import checker
+from history import BULK_KEY, History, Interval, Step, StepKind, Transaction
+
+
+def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, History]]:
+    """Yields (anomaly, the check that must report it, a history with that anomaly)."""
+    committed = [t for t in history.transactions if t.outcome == "committed"]
+    write = next(t for t in committed if t.mode == "autocommit" and t.steps[0].kind == "update")
+    key, element = write.steps[0].key, write.steps[0].element
+    elements = history.final_lists[key].split()
+    earlier_items = " ".join(elements[: elements.index(element)])
+    value = next(s.sequence_value for t in committed for s in t.steps if s.sequence_value)
+
+    def with_list(items: str) -> History:
+        return replace(history, final_lists=history.final_lists | {key: items})
+
+    def with_write(**changes: Any) -> History:
+        others = [transaction for transaction in history.transactions if transaction is not write]
+        return replace(history, transactions=[*others, replace(write, **changes)])
+
+    def with_later_step(kind: StepKind, step_element: str = "-1.0", **results: Any) -> History:
+        steps, time = [Step(kind, key, step_element, **results)], write.end_time + 1e-6
+        later = Transaction(-1, "", "", "autocommit", False, steps, time, time, "committed")
+        return replace(history, transactions=[*history.transactions, later])
+
+    def with_interval(interval: Interval) -> History:
+        return replace(history, intervals=[interval])
+
+    yield "lost write", checker.check_writes, with_list(earlier_items)
+    yield "duplicate commit", checker.check_writes, with_list(" ".join([*elements, element]))
+    yield "rolled-back write", checker.check_writes, with_list(" ".join([*elements, "-1.0"]))
+    yield "commit after 40001", checker.check_writes, with_write(outcome="aborted")
+    yield "dirty read", checker.check_reads, with_later_step("read", lists={key: "-1.0"})
+    stale_read = with_later_step("read", lists={key: earlier_items})
+    yield "stale read", checker.check_serializability, stale_read
+    partial_copy = with_later_step("read_bulk", lists={BULK_KEY: "1.0"}, bulk_row_counts={"1.0": 9})
+    yield "partial COPY", checker.check_bulk_reads, partial_copy
+    yield "false 23505", checker.check_inserts, with_write(sqlstate="23505")
+    yield "repeated value", checker.check_sequence, with_later_step("nextval", sequence_value=value)
+    yield "false deadlock", checker.check_deadlocks, with_write(sqlstate="40P01")
+    unknown_outcome = replace(with_write(sqlstate="08007", error=""), intervals=[])
+    yield "08007 without a fault", checker.check_errors, unknown_outcome
+    visible_conflict = with_write(sqlstate="40001", error=checker.CONFLICT_MESSAGE)
+    yield "40001 in autocommit", checker.check_serialization_failures, visible_conflict
+    yield (
+        "answer without quorum",
+        checker.check_availability,
+        with_interval(Interval("stopped", "", write.start_time)),
+    )
+    yield "slow failover", checker.check_availability, with_interval(Interval("available", "", -99))
+
+
+def check_mutants(history: History) -> Iterator[str]:
+    for anomaly, check, mutant in iterate_mutants(history):
+        if next(check(mutant), None) is None:
+            yield f"{check.__name__} does not detect the injected anomaly: {anomaly}"
