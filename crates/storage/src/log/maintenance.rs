@@ -71,6 +71,7 @@ pub struct MaintenanceJob {
 enum Task {
     PrepareSpare { header: SegmentHeader, released_segment: Option<SegmentNumber> },
     RemoveSegment(SegmentNumber),
+    ReportError(Arc<io::Error>),
     ReadRuns { runs: Vec<ChunkRun>, is_copy: bool },
 }
 
@@ -109,23 +110,25 @@ impl MaintenanceJob {
             },
             Task::ReadRuns { runs, is_copy } => {
                 let mut reader = ChunkReader::new(self.disk);
-                let runs = runs.into_iter().map(|run| read_run(&mut reader, run)).collect();
-                Ok(Outcome::Read { runs, is_copy })
+                let runs: io::Result<_> =
+                    runs.into_iter().map(|run| read_run(&mut reader, run)).collect();
+                runs.map(|runs| Outcome::Read { runs, is_copy })
             }
+            Task::ReportError(error) => Err(io::Error::other(error)),
         })
     }
 }
 
-fn read_run(reader: &mut ChunkReader, run: ChunkRun) -> ReadRun {
+fn read_run(reader: &mut ChunkReader, run: ChunkRun) -> io::Result<ReadRun> {
     let (mut records, mut damaged_chunks) = (Vec::new(), Vec::new());
     for &(range, location) in &run.chunks {
         match reader.read_chunk(run.group, range, location) {
             Ok(chunk) => records.extend(chunk),
             Err(ChunkError::Damaged) => damaged_chunks.push((range, location)),
-            Err(ChunkError::Unavailable) => {}
+            Err(ChunkError::Io(error)) => return Err(error),
         }
     }
-    ReadRun { run, records, damaged_chunks }
+    Ok(ReadRun { run, records, damaged_chunks })
 }
 
 impl LogStore {
@@ -140,8 +143,8 @@ impl LogStore {
             .next_power_of_two()
             .clamp(self.options.min_segment_bytes, self.options.max_segment_bytes);
         self.rotate_idle_segment(target_length);
-        let task = self
-            .plan_spare(target_length)
+        let task = (self.read_error.clone().map(Task::ReportError))
+            .or_else(|| self.plan_spare(target_length))
             .or_else(|| self.plan_removal(target_length))
             .or_else(|| self.plan_copy())
             .or_else(|| self.plan_scrub())?;

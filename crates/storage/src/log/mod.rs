@@ -116,6 +116,8 @@ pub struct LogStore {
     write_position: LogPosition,
     durable_position: LogPosition,
     flush: FlushState,
+    /// Ends all flushing, so that nothing concluded from a short read becomes durable.
+    read_error: Option<Arc<std::io::Error>>,
     maintenance: MaintenanceState,
 }
 
@@ -148,6 +150,7 @@ impl LogStore {
             write_position: LogPosition(0),
             durable_position: LogPosition(0),
             flush: FlushState::Idle,
+            read_error: None,
             maintenance: MaintenanceState::default(),
             disk,
             options,
@@ -220,7 +223,8 @@ impl LogStore {
     }
 
     /// Returns consecutive records from `first` up to `last`, a hole, or the record with which the
-    /// payloads reach `max_bytes`. Damaged records become a hole.
+    /// payloads reach `max_bytes`. Damaged records become a hole. An I/O error ends the read
+    /// early, and the next maintenance job reports it.
     pub fn read_records(
         &mut self,
         group: GroupId,
@@ -242,7 +246,10 @@ impl LogStore {
             let chunk = match result {
                 Ok(chunk) => chunk,
                 Err(ChunkError::Damaged) => return Err(self.remove_damaged_records(group, range)),
-                Err(ChunkError::Unavailable) => break,
+                Err(ChunkError::Io(error)) => {
+                    self.read_error = Some(Arc::new(error));
+                    break;
+                }
             };
             for record in chunk {
                 byte_count += record.payload.len();
@@ -281,7 +288,10 @@ impl LogStore {
     /// Returns a job that makes all mutations so far durable, unless there are none or a flush is
     /// running or has failed.
     pub fn start_flush(&mut self) -> Option<FlushJob> {
-        if !matches!(self.flush, FlushState::Idle) || self.write_position == self.durable_position {
+        if !matches!(self.flush, FlushState::Idle)
+            || self.read_error.is_some()
+            || self.write_position == self.durable_position
+        {
             return None;
         }
         for group in std::mem::take(&mut self.unwritten_commit_lsns) {

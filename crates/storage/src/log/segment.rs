@@ -73,8 +73,17 @@ impl WritableSegment {
 
 pub enum ChunkError {
     Damaged,
-    /// The file could not be opened for a reason that says nothing about its content.
-    Unavailable,
+    /// A failure that says nothing about the content, which may be the only copy.
+    Io(io::Error),
+}
+
+impl From<io::Error> for ChunkError {
+    fn from(error: io::Error) -> ChunkError {
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => ChunkError::Damaged,
+            _ => ChunkError::Io(error),
+        }
+    }
 }
 
 /// Reads chunks through a bounded number of open files.
@@ -94,12 +103,9 @@ impl ChunkReader {
         range: LsnRange,
         location: Location,
     ) -> Result<Vec<Record>, ChunkError> {
-        let file = self.open_segment(location.segment).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => ChunkError::Damaged,
-            _ => ChunkError::Unavailable,
-        })?;
+        let file = self.open_segment(location.segment)?;
         let mut bytes = vec![0; location.length as usize];
-        file.read_at(location.offset, &mut bytes).map_err(|_| ChunkError::Damaged)?;
+        file.read_at(location.offset, &mut bytes)?;
         decode_chunk(&bytes, group, range).ok_or(ChunkError::Damaged)
     }
 

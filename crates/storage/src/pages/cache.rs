@@ -75,7 +75,7 @@ impl PageCache {
             frame.key = Some(key);
             self.frame_indexes.insert(key, index);
             if !is_overwrite {
-                read_slots(&*self.files[&group], key, &mut *frame.page);
+                read_slots(&*self.files[&group], slot, &mut *frame.page)?;
             }
         }
         (frame.is_dirty, frame.is_referenced) = (true, cached_index.is_some());
@@ -93,7 +93,12 @@ impl PageCache {
             let mut buffer = vec![0; run.len() * PAGE_SIZE];
             match find_frame(run[0]) {
                 Some(index) => buffer.copy_from_slice(&*self.frames[*index].page),
-                None => read_slots(&*self.files[&group], (group, run[0]), &mut buffer),
+                None => {
+                    if let Err(error) = read_slots(&*self.files[&group], run[0], &mut buffer) {
+                        tracing::warn!(%group, slot = run[0], %error, "cannot read from a page file");
+                        buffer.fill(0);
+                    }
+                }
             }
             let mut buffer = Bytes::from(buffer);
             pages.extend(run.iter().map(|_| buffer.split_to(PAGE_SIZE)));
@@ -147,10 +152,14 @@ impl PageCache {
     }
 }
 
-/// An unreadable page becomes zeros, which fail verification and are repaired from a peer.
-fn read_slots(file: &dyn DiskFile, (group, slot): (GroupId, Slot), buffer: &mut [u8]) {
-    if let Err(error) = file.read_at(get_slot_offset(slot), buffer) {
-        tracing::warn!(%group, slot, %error, "cannot read from a page file");
-        buffer.fill(0);
+/// Pages past the end of the file become zeros, which fail verification and are repaired from a
+/// peer. Any other error is returned: writing such a page back could destroy the only copy.
+fn read_slots(file: &dyn DiskFile, slot: Slot, buffer: &mut [u8]) -> io::Result<()> {
+    match file.read_at(get_slot_offset(slot), buffer) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            buffer.fill(0);
+            Ok(())
+        }
+        result => result,
     }
 }

@@ -355,3 +355,16 @@ fn locks_directory_and_reopens_real_files() {
     assert_eq!(report, OpenReport::default());
     assert_eq!(store.read_records(GROUP, Lsn(1), Lsn(1), 1).unwrap(), records);
 }
+
+#[test]
+fn stops_without_discarding_records_after_read_error() {
+    let disk = SimulatedDisk::new();
+    let mut harness = write_single_frames(&disk, 5);
+    disk.fail_after(1, DiskFailure::Transient);
+    assert_eq!(harness.store.read_records(GROUP, Lsn(1), Lsn(5), usize::MAX), Ok(Vec::new()));
+    harness.store.remove_suffix(GROUP, Lsn::ZERO);
+    assert!(harness.store.start_flush().is_none());
+    let job = harness.store.start_maintenance(Duration::ZERO).unwrap();
+    assert!(matches!(harness.store.finish_maintenance(job.run()), Err(StorageError::Io(_))));
+    assert_eq!(Harness::reopen(&disk, 0).store.get_ranges(GROUP), [Lsn(1)..=Lsn(5)]);
+}

@@ -97,7 +97,6 @@ fn replay_mends_pages_after_power_loss_at_every_operation() {
 #[test]
 fn keeps_checkpoint_after_error_at_every_operation() {
     let history = History::generate(2, 60);
-    let mut peer = Replica::from_history(1, &history);
     let disk = SimulatedDisk::new();
     apply_until_failure(&disk, &history);
     for operation_index in 0..disk.get_operation_count() {
@@ -110,11 +109,6 @@ fn keeps_checkpoint_after_error_at_every_operation() {
         let mut replica = Replica::open(0, &disk).unwrap();
         assert!(reported_lsn >= checkpoint_lsn && replica.progress.applied_lsn >= reported_lsn);
         replica.apply(&history, usize::MAX).unwrap();
-        // A page whose read failed needs a peer.
-        replica.verify_pages(&history);
-        for _ in 0..3 {
-            exchange_messages(&mut replica, &mut peer).unwrap();
-        }
         assert_eq!(replica.verify_pages(&history), 0, "operation_index={operation_index}");
     }
 }
