@@ -193,8 +193,7 @@ impl FaultSchedule {
             FaultKind::Cut => Fault::Cut { senders: nodes, recipients: self.choose_nodes(cell) },
             FaultKind::StallDisk => Fault::StallDisk { node: log_node },
             FaultKind::FailDisk => {
-                // A read error that the node survives costs it data.
-                let is_transient = self.lossy_nodes.contains(&log_node) && random.random();
+                let is_transient = random.random();
                 let failure =
                     if is_transient { DiskFailure::Transient } else { DiskFailure::Persistent };
                 Fault::FailDisk {

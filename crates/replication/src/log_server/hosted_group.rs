@@ -125,6 +125,10 @@ impl HostedGroup {
         self.replica.get_state() == ReplicaState::Voting
     }
 
+    pub fn is_retired(&self) -> bool {
+        self.replica.get_state() == ReplicaState::Retired
+    }
+
     pub fn is_recovering(&self) -> bool {
         matches!(self.replica.get_state(), ReplicaState::Recovering | ReplicaState::Incomplete)
     }
@@ -188,7 +192,7 @@ impl HostedGroup {
             environment.page_commands.push(PageCommand::RemoveGroup { group: self.group });
             self.replica.set_has_pages(false, &mut environment.store);
         }
-        let is_retired = self.replica.get_state() == ReplicaState::Retired;
+        let is_retired = self.is_retired();
         if is_retired {
             environment.store.remove_group(self.group);
         }
@@ -232,6 +236,28 @@ impl HostedGroup {
         false
     }
 
+    /// Requests the records that a former member's pages need next. Those pages may be the only
+    /// copy, and a restart leaves them unreadable until they have replayed all that they had applied,
+    /// which can be more than the replica had stored. Returns whether it sent a request.
+    pub fn advance_retired_pages(
+        &mut self,
+        health: &HealthView,
+        environment: &mut Environment,
+    ) -> bool {
+        let Some(first_lsn) = self.pages.as_ref().and_then(PageFeed::get_next_lsn) else {
+            return false;
+        };
+        let sources =
+            self.peers.iter().copied().filter(|peer| health.get_heartbeat(*peer).is_some());
+        // The replica's history says nothing about records past its commit LSN.
+        let (lsns, history) = (first_lsn..=Lsn(u64::MAX), EpochHistory::default());
+        self.backfill.is_ready(environment.now)
+            && matches!(
+                self.backfill.request_records(self.group, lsns, &history, sources, environment),
+                BackfillStep::Requested
+            )
+    }
+
     /// Returns committed records only: those that this replica knows to be, and those in its tail
     /// that are in `history`. A former member never learns that its last records committed, yet it
     /// may hold their only copy.
@@ -259,9 +285,16 @@ impl HostedGroup {
         environment: &mut Environment,
     ) {
         let commit_lsn = self.replica.get_commit_lsn();
+        let is_retired = self.is_retired();
         let is_valid = are_records_valid(self.group, first_lsn, records)
-            && records.last().is_some_and(|record| record.lsn <= commit_lsn);
-        if is_valid {
+            && records.last().is_some_and(|record| record.lsn <= commit_lsn || is_retired);
+        if is_valid && is_retired {
+            if let Some(pages) =
+                self.pages.as_mut().filter(|pages| pages.get_next_lsn() == Some(first_lsn))
+            {
+                pages.apply_records(self.group, records.to_vec(), environment);
+            }
+        } else if is_valid {
             environment.store.append_records(self.group, records, commit_lsn);
             self.removed_lsn = self.removed_lsn.min(first_lsn.previous());
         }

@@ -1,6 +1,6 @@
 //! Passing a full replica's committed records to its page service.
 
-use celldb_protocol::{GroupId, Lsn, NodeId};
+use celldb_protocol::{GroupId, Lsn, NodeId, Record};
 use celldb_storage::{PageCommand, PageProgress};
 
 use super::environment::Environment;
@@ -66,6 +66,16 @@ impl PageFeed {
         };
         let records = environment.read_records(group, first_lsn, commit_lsn, max_bytes);
         self.is_blocked = records.is_empty();
+        self.apply_records(group, records, environment)
+    }
+
+    /// Passes on committed `records` that start at the next LSN. Returns their size.
+    pub fn apply_records(
+        &mut self,
+        group: GroupId,
+        records: Vec<Record>,
+        environment: &mut Environment,
+    ) -> usize {
         let Some(last_record) = records.last() else { return 0 };
         self.fed_lsn = last_record.lsn;
         let byte_count = records.iter().map(|record| record.payload.len()).sum();

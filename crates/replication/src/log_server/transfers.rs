@@ -83,10 +83,15 @@ impl LogServer {
                 feed_budget = feed_budget
                     .saturating_sub(hosted_group.feed_pages(FEED_BYTES_PER_GROUP, environment));
             }
-            if request_budget > 0
-                && hosted_group.advance_backfill(self.map_owner.owner.get_health(), environment)
-            {
-                request_budget -= 1;
+            if request_budget > 0 {
+                let health = self.map_owner.owner.get_health();
+                let has_sent_request = if hosted_group.is_retired() {
+                    !self.has_page_backlog
+                        && hosted_group.advance_retired_pages(health, environment)
+                } else {
+                    hosted_group.advance_backfill(health, environment)
+                };
+                request_budget -= usize::from(has_sent_request);
             }
             hosted_group.truncate_log(environment);
         }

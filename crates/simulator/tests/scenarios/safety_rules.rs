@@ -343,3 +343,31 @@ fn barrier_of_replaced_owner_is_not_confirmed() {
     group.exchange_with_writer(0, &[0, 1, 2, 3, 4, 5]);
     assert!(!group.writers[0].has_confirmed(Lsn::ZERO, round));
 }
+
+#[test]
+fn former_member_keeps_its_pages_current() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.hold_messages(|it| {
+        it.recipient.0 >= 6 && it.recipient < OWNER && matches!(it.message, Message::Transfer(_))
+    });
+    let cut = cut_links(&mut cell, &[OWNER.0], &[6]);
+    write_page(&mut cell)?;
+    cell.end_fault(&cut);
+    cell.run_for(SECOND / 2)?;
+    change_members(&mut cell, [0, 1, 3, 4, 8, 7])?;
+    cell.run_for(SECOND / 2)?;
+    let get_status = |cell: &Cell| cell.get_replica_status(NodeId(6), GROUP).unwrap();
+    assert_eq!(get_status(&cell).state, ReplicaState::Retired);
+    assert_eq!(get_status(&cell).missing_record_count, 1);
+    // The new member still gets no pages, so the former one must keep its own.
+    cell.take_held_messages();
+    cell.hold_messages(|it| {
+        it.recipient == NodeId(8) && matches!(it.message, Message::Transfer(_))
+    });
+    write_page(&mut cell)?;
+    cell.run_for(SECOND / 2)?;
+    let commit_lsn = cell.get_replica_status(NodeId(0), GROUP).unwrap().commit_lsn;
+    cell.wait_until("the former member has applied the log", |cell| {
+        get_status(cell).applied_lsn == Some(commit_lsn)
+    })
+}
