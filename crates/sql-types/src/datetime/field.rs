@@ -37,35 +37,42 @@ pub(super) enum Field {
 
 use Field::*;
 
-const FIELD_NAMES: &[(Field, &str)] = &[
-    (Microsecond, "microsecond microseconds us usec usecs usecond useconds"),
-    (Millisecond, "millisecond milliseconds ms msec msecs msecond mseconds"),
-    (Second, "second seconds s sec secs"),
-    (Minute, "minute minutes m min mins"),
-    (Hour, "hour hours h hr hrs"),
-    (Day, "day days d"),
-    (Week, "week weeks w"),
-    (Month, "month months mon mons"),
-    (Quarter, "quarter qtr"),
-    (Year, "year years y yr yrs"),
-    (Decade, "decade decades dec decs"),
-    (Century, "century centuries c cent"),
-    (Millennium, "millennium millennia mil mils"),
-    (Timezone, "timezone"),
-    (TimezoneHour, "timezone_hour"),
-    (TimezoneMinute, "timezone_minute"),
-    (Epoch, "epoch"),
-    (DayOfWeek, "dow"),
-    (IsoDayOfWeek, "isodow"),
-    (DayOfYear, "doy"),
-    (IsoYear, "isoyear"),
-    (Julian, "julian j jd"),
-];
+const MAX_FIELD_NAME_BYTES: usize = "timezone_minute".len();
 
 impl Field {
+    /// Runs once for each row of `date_trunc` or `extract`.
     fn find(name: &str) -> Option<Self> {
-        let is_listed = |names: &str| names.split(' ').any(|word| word.eq_ignore_ascii_case(name));
-        FIELD_NAMES.iter().find(|(_, names)| is_listed(names)).map(|(field, _)| *field)
+        let mut buffer = [0; MAX_FIELD_NAME_BYTES];
+        let lowercase_name = buffer.get_mut(..name.len())?;
+        lowercase_name.copy_from_slice(name.as_bytes());
+        lowercase_name.make_ascii_lowercase();
+        Some(match &*lowercase_name {
+            b"microsecond" | b"microseconds" | b"us" | b"usec" | b"usecs" | b"usecond"
+            | b"useconds" => Microsecond,
+            b"millisecond" | b"milliseconds" | b"ms" | b"msec" | b"msecs" | b"msecond"
+            | b"mseconds" => Millisecond,
+            b"second" | b"seconds" | b"s" | b"sec" | b"secs" => Second,
+            b"minute" | b"minutes" | b"m" | b"min" | b"mins" => Minute,
+            b"hour" | b"hours" | b"h" | b"hr" | b"hrs" => Hour,
+            b"day" | b"days" | b"d" => Day,
+            b"week" | b"weeks" | b"w" => Week,
+            b"month" | b"months" | b"mon" | b"mons" => Month,
+            b"quarter" | b"qtr" => Quarter,
+            b"year" | b"years" | b"y" | b"yr" | b"yrs" => Year,
+            b"decade" | b"decades" | b"dec" | b"decs" => Decade,
+            b"century" | b"centuries" | b"c" | b"cent" => Century,
+            b"millennium" | b"millennia" | b"mil" | b"mils" => Millennium,
+            b"timezone" => Timezone,
+            b"timezone_hour" => TimezoneHour,
+            b"timezone_minute" => TimezoneMinute,
+            b"epoch" => Epoch,
+            b"dow" => DayOfWeek,
+            b"isodow" => IsoDayOfWeek,
+            b"doy" => DayOfYear,
+            b"isoyear" => IsoYear,
+            b"julian" | b"j" | b"jd" => Julian,
+            _ => return None,
+        })
     }
 
     /// Finds a field that is not derived from others.
