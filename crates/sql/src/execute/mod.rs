@@ -5,6 +5,7 @@
 
 mod evaluate;
 mod foreign_key;
+mod hash_grouping;
 mod program;
 mod search;
 mod table_writer;

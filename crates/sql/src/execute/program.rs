@@ -7,6 +7,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value};
 use super::Executor;
 use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
+use super::hash_grouping::HashGrouping;
 use super::write::{WritePlan, WriteState};
 use crate::RowSink;
 use crate::catalog::Catalog;
@@ -21,6 +22,8 @@ pub(crate) struct Program {
     /// In order of execution.
     steps: Vec<(Step, Destination)>,
     stored_table_count: usize,
+    /// Is tried before `steps`, and replaces them if it succeeds.
+    hash_grouping: Option<Box<HashGrouping>>,
     /// All steps read the state before the statement, so no write may precede the last read.
     defers_writes: bool,
     /// A foreign key from the table to itself is checked with the deferred ones.
@@ -49,6 +52,12 @@ impl Program {
         let tree::Statement { common_tables, stored_tables, main } = statement;
         let lowering = Lowering { catalog, common_tables: &common_tables };
         let stored_table_count = stored_tables.len();
+        let hash_grouping = match &main {
+            tree::Step::Query(query) if stored_tables.is_empty() => {
+                HashGrouping::new(query, lowering)?.map(Box::new)
+            }
+            _ => None,
+        };
         // PostgreSQL runs the modifications that nothing reads last, in reverse order.
         let (mut steps, mut final_steps) = (Vec::new(), Vec::new());
         for (index, tree::StoredTable { step, is_referenced }) in
@@ -74,6 +83,7 @@ impl Program {
             eager_calls,
             steps,
             stored_table_count,
+            hash_grouping,
             defers_writes,
             postpones_self_references: false,
         })
@@ -115,6 +125,11 @@ impl Program {
         let inputs = &Inputs { parameters, ..Inputs::default() };
         for call in &self.eager_calls {
             executor.evaluate(call, inputs)?;
+        }
+        if let Some(grouping) = &self.hash_grouping
+            && let Some(row_count) = grouping.run(executor, inputs, sink)?
+        {
+            return Ok(row_count);
         }
         let stored_rows = &executor.environment.stored_rows;
         if self.stored_table_count > 0 {
@@ -196,11 +211,7 @@ impl Executor<'_> {
         let mut cursor = self.open_query(query, inputs)?;
         let (mut row, mut row_count) = (Vec::new(), 0);
         while cursor.advance()? {
-            row.clear();
-            row.reserve(query.column_types.len());
-            for (index, &data_type) in query.column_types.iter().enumerate() {
-                row.push(cursor.read(index, data_type)?);
-            }
+            cursor.read_row(&query.column_types, &mut row)?;
             sink.write_row(&row)?;
             row_count += 1;
         }

@@ -145,6 +145,16 @@ impl<'a> Cursor<'a> {
         })
     }
 
+    /// Replaces the content of `row` with the current row, whose columns have `types`.
+    pub fn read_row(&self, types: &[Type], row: &mut Vec<Value>) -> SqlResult<()> {
+        row.clear();
+        row.reserve(types.len());
+        for (index, &data_type) in types.iter().enumerate() {
+            row.push(self.read(index, data_type)?);
+        }
+        Ok(())
+    }
+
     /// Returns the column `index` of the current row.
     pub fn read(&self, index: usize, data_type: Type) -> SqlResult<Value> {
         // SAFETY: `handle` is valid, and only this thread uses the connection, so the unprotected

@@ -2,6 +2,7 @@
 //! and the sharing of plans.
 
 mod database;
+mod grouping;
 mod index_use;
 mod limits;
 mod locks;

@@ -1,0 +1,171 @@
+//! Divides a grouped query into the part before the grouping and the part after it.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use celldb_sql_types::{Collation, Type, Value};
+
+use super::Fold;
+use crate::routine::{Callee, internal};
+use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
+use crate::tree::{
+    Aggregate, AggregateFunction, Expr, ExprKind, Field, FromItem, Grouping, Select, SourceId,
+};
+
+/// The only source of [`Split::output`].
+const GROUPS: SourceId = SourceId(0);
+/// The aggregates of this crate whose state does not grow with the number of rows.
+const FIXED_SIZE_AGGREGATES: [&str; 7] =
+    ["sum", "avg", "min", "max", "bool_and", "bool_or", "every"];
+
+pub(super) struct Split {
+    /// Returns the ungrouped rows, with the keys first.
+    pub input: Select,
+    pub key_count: usize,
+    /// Starts with one column for each key.
+    pub columns: Vec<GroupColumn>,
+    /// Computes the result from the stored table 0, which has `columns`.
+    pub output: Select,
+}
+
+/// A value that is computed for each group, from the columns of [`Split::input`].
+#[derive(Debug)]
+pub(super) struct GroupColumn {
+    pub fold: Fold,
+    pub arguments: Range<usize>,
+    pub filter: Option<usize>,
+}
+
+/// Returns `None` if `select` has no `GROUP BY`, or if SQLite must do the grouping.
+pub(super) fn split_select(select: &Select) -> Option<Split> {
+    let Grouping { keys, having } = select.grouping.as_ref()?;
+    if keys.is_empty() || may_skip_groups(select, keys, having.as_ref()) {
+        return None;
+    }
+    let mut splitter = Splitter::default();
+    for key in keys {
+        is_comparable(key.data_type).then_some(())?;
+        splitter.add_column(key, Fold::First, std::slice::from_ref(key), None);
+    }
+    let mut output = Select {
+        is_distinct: select.is_distinct,
+        outputs: select.outputs.clone(),
+        filter: having.clone(),
+        order_by: select.order_by.clone(),
+        limit: select.limit.clone(),
+        offset: select.offset.clone(),
+        ..Select::default()
+    };
+    output.get_projection_mut().try_for_each(|expr| splitter.replace_grouped_values(expr))?;
+    let mut others = output.filter.iter_mut().chain(&mut output.limit).chain(&mut output.offset);
+    others.try_for_each(|expr| splitter.replace_grouped_values(expr))?;
+
+    let Splitter { inputs, columns, values } = splitter;
+    let types = values.iter().map(|value| value.data_type).collect();
+    let callee = Callee::from_builtin(&internal::STORED_ROWS, Vec::new(), types);
+    let callee = Rc::new(callee.with_options(vec![0]));
+    output.from = vec![FromItem::Computed { id: GROUPS, callee }];
+    let (from, filter) = (select.from.clone(), select.filter.clone());
+    let input = Select { outputs: inputs, from, filter, ..Select::default() };
+    (columns.len() <= MAX_FUNCTION_COLUMN_COUNT).then_some(Split {
+        input,
+        key_count: keys.len(),
+        columns,
+        output,
+    })
+}
+
+/// Returns whether SQLite may avoid reading some groups: it moves a `HAVING` condition on the keys
+/// to `WHERE`, and it stops at the limit if an index has the order of the keys.
+fn may_skip_groups(select: &Select, keys: &[Expr], having: Option<&Expr>) -> bool {
+    let has_aggregate = |expr: &Expr| expr.contains(&Expr::is_aggregate);
+    let may_stop_early = select.limit.is_some()
+        && keys.iter().all(|key| key.skip_relabeling().as_column().is_some())
+        && !select.order_by.first().is_some_and(|key| has_aggregate(&key.expr));
+    may_stop_early || !having.into_iter().flat_map(Expr::get_conjuncts).all(has_aggregate)
+}
+
+/// Only SQLite's collation knows the types of the fields of a record.
+fn is_comparable(data_type: Type) -> bool {
+    data_type.get_collation() != Collation::Composite
+}
+
+#[derive(Default)]
+struct Splitter {
+    inputs: Vec<Expr>,
+    columns: Vec<GroupColumn>,
+    /// The expression that each of `columns` computes.
+    values: Vec<Expr>,
+}
+
+impl Splitter {
+    /// Makes `expr` read its keys, columns and aggregates from [`GROUPS`].
+    fn replace_grouped_values(&mut self, expr: &mut Expr) -> Option<()> {
+        if self.columns.len() > MAX_FUNCTION_COLUMN_COUNT || expr.get_query().is_some() {
+            return None;
+        }
+        let index = match (self.values.iter().position(|value| value == expr), &expr.kind) {
+            // A constant key may also be an operand of `LIMIT`, which cannot read a column.
+            (Some(_), _) if !expr.is_row_dependent() => return Some(()),
+            (Some(index), _) => index,
+            // The binder has checked that the keys determine the column.
+            (None, ExprKind::Column(_)) => {
+                self.add_column(expr, Fold::First, std::slice::from_ref(expr), None)
+            }
+            (None, ExprKind::Aggregate(call)) if call.window.is_none() => {
+                let fold = select_fold(call, expr.data_type)?;
+                self.add_column(expr, fold, &call.arguments, call.filter.as_ref())
+            }
+            (None, _) => {
+                let mut operands = expr.get_operands_mut().into_iter();
+                return operands.try_for_each(|operand| self.replace_grouped_values(operand));
+            }
+        };
+        *expr = Expr::from_column(GROUPS, Field::Output(index), expr.data_type, true);
+        Some(())
+    }
+
+    /// Adds the column that computes `value`, and returns its index.
+    fn add_column(
+        &mut self,
+        value: &Expr,
+        fold: Fold,
+        arguments: &[Expr],
+        filter: Option<&Expr>,
+    ) -> usize {
+        let start = self.inputs.len();
+        self.inputs.extend(arguments.iter().map(|argument| evaluate_if(filter, argument)));
+        let arguments = start..self.inputs.len();
+        self.inputs.extend(filter.cloned());
+        self.columns.push(GroupColumn { fold, filter: filter.map(|_| arguments.end), arguments });
+        self.values.push(value.clone());
+        self.columns.len() - 1
+    }
+}
+
+/// An argument may fail for the rows that `filter` rejects.
+fn evaluate_if(filter: Option<&Expr>, argument: &Expr) -> Expr {
+    let Some(filter) = filter else { return argument.clone() };
+    let branches = vec![(filter.clone(), argument.clone())];
+    let otherwise = Box::new(Expr::from_constant(Value::Null, argument.data_type));
+    Expr::new(ExprKind::Case { operand: None, branches, otherwise }, argument.data_type)
+}
+
+fn select_fold(call: &Aggregate, result_type: Type) -> Option<Fold> {
+    match &call.function {
+        AggregateFunction::Native { name: "count", is_distinct: false } => Some(Fold::Count),
+        AggregateFunction::Native { name: "min", .. } if is_comparable(result_type) => {
+            Some(Fold::Min)
+        }
+        AggregateFunction::Native { name: "max", .. } if is_comparable(result_type) => {
+            Some(Fold::Max)
+        }
+        // With `DISTINCT` or `ORDER BY`, a call has options and keeps its rows.
+        AggregateFunction::Custom(callee)
+            if callee.options.is_empty() && FIXED_SIZE_AGGREGATES.contains(&callee.get_name()) =>
+        {
+            Some(Fold::Aggregate(Rc::clone(callee)))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,47 @@
+//! Grouping with a hash table, compared with SQLite's sort, which subqueries always use.
+
+use crate::database::Database;
+
+const SCHEMA: &str = "
+    CREATE TYPE level AS ENUM ('low', 'high');
+    CREATE TABLE t (id integer PRIMARY KEY, n integer, amount numeric, code bpchar, level level,
+                    ratio float8, note text);
+    INSERT INTO t
+    SELECT i, nullif(i % 7, 3), round(i % 5 * 1.0, i % 3), 'c' || i % 3 || repeat(' ', i % 2),
+           (ARRAY['low', 'high'])[i % 3]::level, (ARRAY['NaN', '0', '-0', '2'])[i % 5]::float8, md5(i::text)
+    FROM generate_series(1, 500) i";
+
+#[test]
+fn hashing_gives_the_rows_of_sorting() {
+    let mut database = Database::new(SCHEMA);
+    for query in [
+        "SELECT n, count(*), count(level), sum(amount), avg(id), min(note), max(note) FROM t GROUP BY n",
+        "SELECT amount, code, count(*) FROM t GROUP BY 1, 2",
+        "SELECT n, min(level), max(level), max(ratio), min(amount), max(code) FROM t GROUP BY n",
+        "SELECT level, ratio, count(*) FROM t GROUP BY 1, 2",
+        "SELECT id, note, count(*) FROM t GROUP BY id",
+        "SELECT n + 1, (n + 1) * sum(id) FROM t GROUP BY n + 1 HAVING count(*) > 71",
+        "SELECT code, sum(id / n) FILTER (WHERE n <> 0), count(*) FILTER (WHERE n > 4) FROM t GROUP BY 1",
+        "SELECT n, rank() OVER (ORDER BY sum(id)), sum(count(*)) OVER () FROM t GROUP BY n ORDER BY n",
+        "SELECT DISTINCT count(*) FROM t GROUP BY n ORDER BY 1",
+        "SELECT 2::bigint, n % 4, sum(id) FROM t GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 2 OFFSET 2",
+        "WITH c AS (SELECT n FROM t) SELECT n, bool_or(n > 2) FROM c GROUP BY n",
+        "SELECT n, count(*) FROM t WHERE id < 0 GROUP BY n",
+    ] {
+        let mut run_query = |query: &str| {
+            let mut rows = database.run(query).unwrap();
+            rows.sort();
+            rows
+        };
+        assert_eq!(run_query(query), run_query(&format!("SELECT * FROM ({query}) s")), "{query}");
+    }
+}
+
+#[test]
+fn too_many_groups_are_sorted_instead() {
+    let mut database = Database::new(SCHEMA);
+    let query = "SELECT n / 2, count(*) FROM generate_series(0, 199999) n GROUP BY 1 ORDER BY 1";
+    let rows = database.run(query).unwrap();
+    let expected_rows = database.run("SELECT n, 2 FROM generate_series(0, 99999) n").unwrap();
+    assert!(rows == expected_rows);
+}
