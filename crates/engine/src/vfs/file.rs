@@ -69,13 +69,7 @@ pub(super) unsafe extern "C" fn open_file(
         (*vfs.cast::<Vfs>()).view.clone()
     };
     let is_temporary = flags & ffi::SQLITE_OPEN_MAIN_DB == 0;
-    let temporary = match is_temporary.then(|| TemporaryFile::create(view.clone())).transpose() {
-        Ok(temporary) => temporary,
-        Err(error) => {
-            view.set_failure(error);
-            return ffi::SQLITE_CANTOPEN;
-        }
-    };
+    let temporary = is_temporary.then(|| TemporaryFile::new(view.clone()));
     let handle = FileHandle { base: sqlite3_file { pMethods: &METHODS }, view, temporary };
     // SAFETY: `file` is 8-byte aligned with room for a `FileHandle`; `output_flags` is optional.
     unsafe {
