@@ -39,6 +39,13 @@ impl Snapshot {
             .or_else(|| self.store.get_cached_page(page_number)))
     }
 
+    /// Starts fetching the missing pages among `page_number` and the next `read_ahead`.
+    pub fn start_fetch(&self, page_number: PageNumber, read_ahead: u32) {
+        let read_ahead = read_ahead.min((self.store.cache.get_capacity() / 8) as u32);
+        let end = page_number.saturating_add(read_ahead + 1).min(self.version.page_count);
+        self.store.start_fetch(page_number..end);
+    }
+
     /// Blocks to fetch a page that [`find_page`](Self::find_page) has just missed. The same fetch
     /// includes the missing pages among the next `read_ahead`.
     pub fn fetch_page(
@@ -47,9 +54,7 @@ impl Snapshot {
         read_ahead: u32,
         interrupt: &Interrupt,
     ) -> SqlResult<Rc<Page>> {
-        let read_ahead = read_ahead.min((self.store.cache.get_capacity() / 8) as u32);
-        let end = page_number.saturating_add(read_ahead + 1).min(self.version.page_count);
-        self.store.start_fetch(page_number..end);
+        self.start_fetch(page_number, read_ahead);
         let fetch = self.store.fetches.borrow().get(&page_number).cloned();
         let mut page = None;
         if let Some(fetch) = fetch {

@@ -3,6 +3,7 @@
 //! Each connection has a VFS of its own, so that every file it opens belongs to its [`View`].
 
 mod file;
+mod read_ahead;
 mod temporary_file;
 #[cfg(test)]
 mod tests;

@@ -8,6 +8,7 @@ use celldb_protocol::page::PAGE_CONTENT_SIZE;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
+use super::read_ahead::{MAX_READ_AHEAD, ReadAhead};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, copy_page};
@@ -18,10 +19,6 @@ const FILE_VERSION_BYTES: Range<u64> = 24..40;
 /// SQLite's first page without the two copies of its change counter, which every commit increments
 /// and nothing here needs. Most commits change nothing else in it.
 const FIRST_PAGE_CONTENT: [Range<usize>; 3] = [0..24, 28..92, 96..PAGE_CONTENT_SIZE];
-/// A miss continues a scan if it is at most this many pages past the previous fetch. The pages of a
-/// table are interleaved with those of its indexes and of other tables.
-const MAX_SCAN_GAP: u32 = 16;
-const MAX_READ_AHEAD: u32 = 255;
 /// A scan that executes few instructions per page, such as `count(*)`, yields by this count.
 const PAGES_PER_INTERRUPT_CHECK: u32 = 64;
 
@@ -34,8 +31,7 @@ pub(crate) struct View {
     pub(super) options: Rc<EngineOptions>,
     attachment: RefCell<Option<Attachment>>,
     pub overlay: RefCell<Overlay>,
-    /// The first page and the read-ahead of the last fetch.
-    last_fetch: Cell<Option<(PageNumber, u32)>>,
+    read_ahead: ReadAhead,
     read_count: Cell<u32>,
     pub(super) temporary_bytes: Cell<u64>,
     /// The cause of the last error code that a callback returned to SQLite.
@@ -49,7 +45,7 @@ impl View {
             attachment: RefCell::default(),
             overlay: RefCell::default(),
 
-            last_fetch: Cell::new(None),
+            read_ahead: ReadAhead::default(),
             read_count: Cell::new(0),
             temporary_bytes: Cell::new(0),
             failure: Cell::new(None),
@@ -60,7 +56,7 @@ impl View {
     pub fn attach(&self, snapshot: Rc<Snapshot>, interrupt: Rc<Interrupt>) {
         self.overlay.replace(Overlay::new(snapshot.version.page_count));
         self.attachment.replace(Some(Attachment { snapshot, interrupt }));
-        self.last_fetch.set(None);
+        self.read_ahead.reset();
         self.failure.set(None);
     }
 
@@ -149,28 +145,18 @@ impl View {
             if self.read_count.get().is_multiple_of(PAGES_PER_INTERRUPT_CHECK) {
                 interrupt.check()?;
             }
-            match snapshot.find_page(page_number)? {
-                Some(page) => Ok(Some(page)),
+            let page = match snapshot.find_page(page_number)? {
+                Some(page) => page,
                 None => {
-                    let read_ahead = self.choose_read_ahead(page_number);
-                    snapshot.fetch_page(page_number, read_ahead, interrupt).map(Some)
+                    let read_ahead = self.read_ahead.record_miss(page_number);
+                    snapshot.fetch_page(page_number, read_ahead, interrupt)?
                 }
+            };
+            if let Some(first_page) = self.read_ahead.record_read(page_number) {
+                snapshot.start_fetch(first_page, MAX_READ_AHEAD);
             }
+            Ok(Some(page))
         })
-    }
-
-    /// Returns 0 for an isolated miss, and a window that quadruples while misses ascend.
-    fn choose_read_ahead(&self, page_number: PageNumber) -> u32 {
-        let read_ahead = match self.last_fetch.get() {
-            Some((first, read_ahead))
-                if page_number > first && page_number - first <= read_ahead + MAX_SCAN_GAP =>
-            {
-                (read_ahead * 4 + 3).min(MAX_READ_AHEAD)
-            }
-            _ => 0,
-        };
-        self.last_fetch.set(Some((page_number, read_ahead)));
-        read_ahead
     }
 
     pub(super) fn write(&self, bytes: &[u8], offset: u64) -> SqlResult<()> {
