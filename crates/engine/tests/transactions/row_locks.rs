@@ -314,3 +314,29 @@ fn duplicate_insert_neither_waits_for_locker_nor_blocks_deleter() {
         assert_eq!(locker.run("DELETE FROM accounts WHERE id = 1"), "DELETE 1");
     });
 }
+
+#[test]
+fn upsert_that_waits_for_a_row_does_not_block_the_holder_of_that_row() {
+    const UPSERT: &str = "INSERT INTO accounts VALUES (1, 1) \
+        ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING balance";
+    run_at_both_levels(|fixture, begin| {
+        let [holder, waiter] = fixture.begin(begin);
+        holder.run_all(LOCK_FIRST);
+        let upsert = waiter.start_blocked(UPSERT);
+        assert_eq!(holder.run(UPSERT), "101");
+        holder.run_all("COMMIT");
+        assert_eq!(upsert.finish(), "102");
+    });
+}
+
+#[test]
+fn insert_that_waits_for_a_deleter_lets_it_insert_the_key_again() {
+    run_at_both_levels(|fixture, begin| {
+        let [deleter, inserter] = fixture.begin(begin);
+        deleter.run_all("DELETE FROM accounts WHERE id = 1");
+        let insert = inserter.start_blocked("INSERT INTO accounts VALUES (1, 2)");
+        assert_eq!(deleter.run("INSERT INTO accounts VALUES (1, 1)"), "INSERT 0 1");
+        deleter.run_all("COMMIT");
+        assert_eq!(insert.finish(), "23505");
+    });
+}

@@ -233,7 +233,8 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Locks the unique keys that `row` has and `old_row` has not.
+    /// Locks the unique keys that `row` has and `old_row` has not. A key that another row has is
+    /// left alone: the statement will wait for that row, whose holder may itself need the key.
     pub fn lock_new_keys(
         &self,
         executor: Executor,
@@ -248,7 +249,9 @@ impl TableWriter {
             let Some(key) = index.compute_key(executor, row)? else { continue };
             let old_key =
                 old_row.map(|old_row| index.compute_key(executor, old_row)).transpose()?;
-            if old_key.flatten().as_ref() != Some(&key) {
+            if old_key.flatten().as_ref() != Some(&key)
+                && index.find_conflict(executor, row)?.is_none()
+            {
                 host.lock_key(index.get_key_id(&key))?;
             }
         }

@@ -67,14 +67,18 @@ fn foreign_keys_lock_the_other_table() {
 }
 
 #[test]
-fn equal_keys_get_the_same_lock_even_if_they_conflict() {
+fn equal_keys_get_the_same_lock() {
     let mut database = Database::new(SCHEMA);
     let mut get_key_locks = |values| {
         let insert = format!(
             "INSERT INTO accounts (id, balance, code) VALUES {values} ON CONFLICT DO NOTHING"
         );
         database.run(&insert).unwrap();
-        database.host.key_locks.take()
+        let key_locks = database.host.key_locks.take();
+        database.run(&insert).unwrap();
+        assert_eq!(database.host.key_locks.take(), [], "a key that a row has is not locked");
+        database.run("DELETE FROM accounts WHERE id = 8").unwrap();
+        key_locks
     };
     let first_locks = get_key_locks("(8, 0, 1.5)");
     assert_eq!(first_locks.len(), 2);

@@ -178,9 +178,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
         }
         writer.compute_generated_columns(executor, &mut row)?;
         writer.check_row(executor, self.table, &row)?;
-        writer.lock_new_keys(executor, &row, None)?;
         let rowid = match (self.find_conflict(insert, &row, own_rows)?, &insert.conflict_update) {
             (None, _) => {
+                writer.lock_new_keys(executor, &row, None)?;
                 insert.keys.record(executor, None, Some(&row), self.state.events)?;
                 self.finish_row(writer, Change::Insert { row }, inputs)?
             }
