@@ -26,6 +26,12 @@ pub struct LocalCellArgs {
     /// Gateways in each zone [default: depends on the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=16))]
     gateways: Option<u16>,
+    /// The cell's `group_count`: the number of logs, each of which is taken over as a unit
+    #[arg(long, value_name = "COUNT")]
+    group_count: Option<u16>,
+    /// The cell's `failure_timeout_ms`: heartbeat silence after which a successor takes over
+    #[arg(long, value_name = "MS")]
+    failure_timeout_ms: Option<u64>,
 }
 
 impl LocalCellArgs {
@@ -69,8 +75,11 @@ impl LocalCellArgs {
         let mut layout = LocalLayout::default();
         layout.gateways_per_zone = self.gateways.unwrap_or(layout.gateways_per_zone);
         layout.compute_nodes_per_zone = self.compute_nodes.unwrap_or(layout.compute_nodes_per_zone);
-        layout.settings.compute_cache_mib =
-            self.cache_mib.unwrap_or(layout.settings.compute_cache_mib);
+        let settings = &mut layout.settings;
+        settings.compute_cache_mib = self.cache_mib.unwrap_or(settings.compute_cache_mib);
+        settings.group_count = self.group_count.unwrap_or(settings.group_count);
+        settings.failure_timeout_ms =
+            self.failure_timeout_ms.unwrap_or(settings.failure_timeout_ms);
         Ok(CellOptions {
             executable: std::env::current_exe()?,
             parent_directory: self.data_dir.clone().unwrap_or_else(std::env::temp_dir),
