@@ -17,7 +17,8 @@ const HOLD_TIMEOUT: Duration = Duration::from_millis(100);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a group with a long transaction is left alone before the next attempt.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// A drained node aborts open transactions at this attempt. Other handoffs never abort any.
+/// A drained node aborts open transactions at this attempt. A slow node does so at the first, since
+/// its transactions outlast the hold. Other handoffs never abort any.
 const FORCED_ATTEMPT_COUNT: u32 = 6;
 
 pub(crate) async fn run_handoffs(node: NodeId, client: Rc<LogClient>, sessions: Rc<SessionServer>) {
@@ -36,7 +37,9 @@ pub(crate) async fn run_handoffs(node: NodeId, client: Rc<LogClient>, sessions: 
         let attempt_count = failed_attempts.get(&group).map_or(0, |(count, _)| *count) + 1;
         let is_drained = client.get_map().nodes.get(&node).is_some_and(|entry| entry.is_drained);
         sessions.hold_group(group);
-        let is_due = wait_until_idle(&sessions, group).await
+        let is_slow = client.borrow_owner().is_slow();
+        let is_due = is_slow
+            || wait_until_idle(&sessions, group).await
             || (is_drained && attempt_count >= FORCED_ATTEMPT_COUNT);
         if is_due && client.borrow_owner().hand_off(group, &mut client.borrow_outbox()) {
             client.wake_driver();

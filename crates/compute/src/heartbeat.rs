@@ -7,7 +7,7 @@ use std::time::Duration;
 use celldb_protocol::NodeId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, LogHeartbeat, OwnerHeartbeat};
 use celldb_protocol::map::Role;
-use celldb_transport::{Channel, Event, Network, spawn_event_loop};
+use celldb_transport::{Channel, Event, Network, Sender, spawn_event_loop};
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -97,7 +97,7 @@ impl Exchange {
                 }
                 change = self.own_heartbeat.changed() => if change.is_err() { return },
                 event = receiver.recv() => {
-                    if self.receive_heartbeat(event) {
+                    if self.receive_heartbeat(event, &sender) {
                         gateway_silence = Duration::ZERO;
                     }
                     continue;
@@ -111,13 +111,17 @@ impl Exchange {
     }
 
     /// Returns whether `event` shows that a gateway can reach this node.
-    fn receive_heartbeat(&self, event: Event<Heartbeat>) -> bool {
+    fn receive_heartbeat(&self, event: Event<Heartbeat>, sender: &Sender<Heartbeat>) -> bool {
         match event {
             Event::Message(_, Heartbeat::Gateway(heartbeat)) => {
                 heartbeat.reachable_nodes.contains(&self.node)
             }
             Event::Message(log_node, Heartbeat::Log(heartbeat)) => {
                 self.log_heartbeats.try_send((log_node, heartbeat)).ok();
+                false
+            }
+            Event::Message(log_node, Heartbeat::Probe(sent_at)) => {
+                sender.send(log_node, &Heartbeat::ProbeReply(sent_at));
                 false
             }
             _ => false,

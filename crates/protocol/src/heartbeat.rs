@@ -16,6 +16,10 @@ pub enum Heartbeat {
     Owner(OwnerHeartbeat),
     Log(LogHeartbeat),
     Gateway(GatewayHeartbeat),
+    /// Sent by a log node, with its own time, to every compute node and log node.
+    Probe(u64),
+    /// Returns the value of a probe at once. A compute node sends it from its heartbeat thread.
+    ProbeReply(u64),
 }
 
 /// Sent by a compute node to every log node and gateway, also at once when its claims change.
@@ -49,6 +53,8 @@ pub struct LogHeartbeat {
     pub is_log_long: bool,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,
+    /// The nodes that keep answering the sender's probes much later than others of their role.
+    pub slow_nodes: Vec<NodeId>,
     /// One entry per voting replica, in ascending group order.
     pub replicas: Vec<ReplicaReport>,
 }

@@ -86,6 +86,10 @@ impl ComputeProcess {
         for (sender, message) in inbox.drain(..) {
             match message {
                 Message::Map(MapMessage::Map(map)) => self.owner.update_map(map),
+                Message::Heartbeat(Heartbeat::Probe(sent_at)) => {
+                    let reply = Message::Heartbeat(Heartbeat::ProbeReply(sent_at));
+                    self.outbox.messages.push((sender, reply));
+                }
                 message => self.owner.handle_message(sender, message, &mut self.outbox),
             }
             self.handle_events(environment)?;

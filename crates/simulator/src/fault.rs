@@ -7,6 +7,7 @@ use celldb_storage::{DiskFailure, DiskSnapshot};
 use rand::seq::IndexedRandom;
 
 use crate::cell::Process;
+use crate::time::Step;
 use crate::{Cell, Envelope};
 
 /// What a node's disks hold after it has stopped.
@@ -24,7 +25,7 @@ pub enum Crash {
     PageRollback,
 }
 
-/// The first five last until [`Cell::end_fault`]. The others have no duration.
+/// The first six last until [`Cell::end_fault`]. The others have no duration.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
     Stop {
@@ -42,6 +43,11 @@ pub enum Fault {
     Cut {
         senders: Vec<NodeId>,
         recipients: Vec<NodeId>,
+    },
+    /// Delays the messages between `nodes` and all others, by `delay` in each direction.
+    Delay {
+        nodes: Vec<NodeId>,
+        delay: Step,
     },
     StallDisk {
         node: NodeId,
@@ -106,6 +112,7 @@ impl Cell {
             Fault::Pause { .. }
             | Fault::Isolate { .. }
             | Fault::Cut { .. }
+            | Fault::Delay { .. }
             | Fault::StallDisk { .. } => {}
         }
     }
@@ -139,6 +146,9 @@ impl Cell {
             }
             Fault::Cut { senders, recipients } => {
                 network.change_cut_counts(senders, recipients, change)
+            }
+            Fault::Delay { nodes, delay } => {
+                network.change_link_delays(nodes, delay.cast_signed() * i64::from(change))
             }
             Fault::StallDisk { node } => self.nodes[node.0 as usize].machine.stall_count += change,
             _ => {}

@@ -38,6 +38,8 @@ pub(crate) struct Network {
     queues: VecDeque<Vec<Envelope>>,
     /// The number of active faults that cut each link, by sender and then recipient.
     cut_counts: Vec<Vec<i32>>,
+    /// The delay that active faults add to each link, indexed like `cut_counts`.
+    link_delays: Vec<Vec<Step>>,
     hold_filters: Vec<Filter>,
     held_messages: Vec<Envelope>,
 }
@@ -48,6 +50,7 @@ impl Network {
             conditions: NetworkConditions::default(),
             queues: VecDeque::new(),
             cut_counts: vec![vec![0; node_count]; node_count],
+            link_delays: vec![vec![0; node_count]; node_count],
             hold_filters: Vec::new(),
             held_messages: Vec::new(),
         }
@@ -67,7 +70,9 @@ impl Network {
         }
         let is_late = random.random_bool(self.conditions.delay_probability);
         let max_delay = if is_late { MAX_DELAY } else { self.conditions.jitter };
-        self.enqueue(envelope, random.random_range(0..=max_delay));
+        let link_delay =
+            self.link_delays[envelope.sender.0 as usize][envelope.recipient.0 as usize];
+        self.enqueue(envelope, link_delay + random.random_range(0..=max_delay));
     }
 
     /// Advances by one step and returns the messages that arrive in it.
@@ -83,6 +88,17 @@ impl Network {
         for sender in senders {
             for recipient in recipients {
                 self.cut_counts[sender.0 as usize][recipient.0 as usize] += change;
+            }
+        }
+    }
+
+    /// Adds `change` to the delay between `nodes` and all others, in both directions.
+    pub fn change_link_delays(&mut self, nodes: &[NodeId], change: i64) {
+        for (delays, sender) in self.link_delays.iter_mut().zip((0..).map(NodeId)) {
+            for (delay, recipient) in delays.iter_mut().zip((0..).map(NodeId)) {
+                if nodes.contains(&sender) != nodes.contains(&recipient) {
+                    *delay = delay.strict_add_signed(change);
+                }
             }
         }
     }

@@ -8,6 +8,7 @@ mod disk_clock;
 mod environment;
 mod hosted_group;
 mod inventory;
+mod latency;
 mod map_editor;
 mod map_follower;
 mod map_owner;
@@ -36,6 +37,7 @@ use self::environment::Environment;
 pub use self::environment::LogServerOptions;
 use self::hosted_group::HostedGroup;
 use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
+use self::latency::{LatencyMonitor, PROBE_TICKS};
 use self::map_follower::MapFollower;
 use self::map_owner::MapOwner;
 use self::witness::OwnerWitness;
@@ -72,6 +74,7 @@ pub struct LogServer {
     map: Option<Arc<CellMap>>,
     map_owner: MapOwner,
     witness: OwnerWitness,
+    latency: LatencyMonitor,
     pending_fetches: BTreeMap<FetchToken, (GroupId, Epoch)>,
     has_page_backlog: bool,
     is_heartbeat_due: bool,
@@ -97,6 +100,7 @@ impl LogServer {
             map: None,
             pending_fetches: BTreeMap::new(),
             has_page_backlog: false,
+            latency: LatencyMonitor::default(),
             is_heartbeat_due: true,
             is_flush_due: true,
         };
@@ -162,6 +166,12 @@ impl LogServer {
                 );
                 self.map_owner.owner.handle_message(sender, message, &mut self.environment.outbox);
             }
+            Message::Heartbeat(Heartbeat::Probe(sent_at)) => {
+                self.environment.outbox.send_heartbeat(sender, Heartbeat::ProbeReply(sent_at))
+            }
+            Message::Heartbeat(Heartbeat::ProbeReply(sent_at)) => {
+                self.latency.record_reply(sender, sent_at, self.environment.now)
+            }
             Message::Heartbeat(Heartbeat::Gateway(_)) => {}
         }
     }
@@ -184,6 +194,9 @@ impl LogServer {
             hosted_group.drive_replica(&mut self.environment, Replica::tick);
         }
         self.advance_transfers();
+        if self.environment.now.is_multiple_of(PROBE_TICKS) {
+            self.send_probes();
+        }
         if self.environment.now.is_multiple_of(HEARTBEAT_TICKS) {
             let is_recovering =
                 self.map.is_none() || self.groups.values().any(HostedGroup::is_recovering);
@@ -391,6 +404,14 @@ impl LogServer {
         });
     }
 
+    fn send_probes(&mut self) {
+        let Some(map) = &self.map else { return };
+        self.latency.update_scores(map);
+        for node in map.list_nodes(Role::Log).chain(map.list_nodes(Role::Compute)) {
+            self.environment.outbox.send_heartbeat(node, Heartbeat::Probe(self.environment.now));
+        }
+    }
+
     fn send_heartbeats(&mut self) {
         let is_disk_stalled = self.environment.is_disk_stalled();
         let voting_groups =
@@ -401,6 +422,7 @@ impl LogServer {
             is_healthy: self.map.is_some() && !is_disk_stalled,
             is_log_long: self.environment.is_log_long(),
             healthy_owners: self.witness.list_healthy_owners(),
+            slow_nodes: self.latency.list_slow_nodes(),
             replicas: voting_groups.map(|group| group.build_report(&self.witness)).collect(),
         });
         let owner_heartbeat = Heartbeat::Owner(self.map_owner.owner.build_heartbeat());

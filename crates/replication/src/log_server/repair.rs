@@ -149,10 +149,16 @@ impl RepairCoordinator {
         if now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
             return None;
         }
-        let expired_nodes = self.list_failed_nodes(self.replace_delay, now);
+        let slow_nodes: BTreeSet<_> = (map.list_nodes(Role::Log))
+            .filter(|node| {
+                health.get_slow_since(*node).is_some_and(|since| now - since >= self.replace_delay)
+            })
+            .collect();
+        let expired_nodes = &self.list_failed_nodes(self.replace_delay, now) | &slow_nodes;
         let has_expired_member = members.iter().any(|member| expired_nodes.contains(&member.node));
-        let replacement =
-            has_expired_member.then(|| plan_replacement(group, map, &failed_nodes)).flatten();
+        let replacement = has_expired_member
+            .then(|| plan_replacement(group, map, &(&failed_nodes | &slow_nodes)))
+            .flatten();
         let change = replacement.or_else(|| plan_demotion(group, placement, health))?;
         self.voluntary_change_at = now;
         Some(change)

@@ -13,31 +13,55 @@ pub(crate) struct HealthView {
     failure_timeout: Tick,
     /// The latest heartbeat of each log node that has not timed out, and when it arrived.
     heartbeats: BTreeMap<NodeId, (LogHeartbeat, Tick)>,
-    /// The owners that most log nodes hear from, and since when without interruption.
+    /// The owners that most log nodes hear from and that are not slow, and since when.
     healthy_owners: BTreeMap<NodeId, Tick>,
+    /// The nodes that most log nodes report as slow, and since when.
+    slow_nodes: BTreeMap<NodeId, Tick>,
 }
 
 impl HealthView {
     pub fn new(failure_timeout: Tick) -> Self {
-        Self { failure_timeout, heartbeats: BTreeMap::new(), healthy_owners: BTreeMap::new() }
+        Self {
+            failure_timeout,
+            heartbeats: BTreeMap::new(),
+            healthy_owners: BTreeMap::new(),
+            slow_nodes: BTreeMap::new(),
+        }
     }
 
     pub fn record_heartbeat(&mut self, log_node: NodeId, heartbeat: LogHeartbeat, now: Tick) {
         self.heartbeats.insert(log_node, (heartbeat, now));
     }
 
-    /// Expires heartbeats and recounts the votes on each owner's health.
+    /// Expires heartbeats and recounts the votes on each node's health.
     pub fn update(&mut self, now: Tick) {
         self.heartbeats.retain(|_, (_, received_at)| now - *received_at <= self.failure_timeout);
+        self.slow_nodes = self
+            .list_majority_votes(|heartbeat| &heartbeat.slow_nodes)
+            .map(|node| (node, self.get_slow_since(node).unwrap_or(now)))
+            .collect();
+        self.healthy_owners = self
+            .list_majority_votes(|heartbeat| &heartbeat.healthy_owners)
+            .filter(|owner| !self.slow_nodes.contains_key(owner))
+            .map(|owner| (owner, self.get_healthy_since(owner).unwrap_or(now)))
+            .collect();
+    }
+
+    /// Iterates over the nodes that are in `get_votes` of more than half of the heartbeats.
+    fn list_majority_votes(
+        &self,
+        get_votes: fn(&LogHeartbeat) -> &[NodeId],
+    ) -> impl Iterator<Item = NodeId> {
         let mut vote_counts = BTreeMap::<NodeId, usize>::new();
-        for owner in self.heartbeats.values().flat_map(|(heartbeat, _)| &heartbeat.healthy_owners) {
-            *vote_counts.entry(*owner).or_default() += 1;
+        for node in self.heartbeats.values().flat_map(|(heartbeat, _)| get_votes(heartbeat)) {
+            *vote_counts.entry(*node).or_default() += 1;
         }
         vote_counts.retain(|_, vote_count| *vote_count * 2 > self.heartbeats.len());
-        self.healthy_owners.retain(|owner, _| vote_counts.contains_key(owner));
-        for owner in vote_counts.into_keys() {
-            self.healthy_owners.entry(owner).or_insert(now);
-        }
+        vote_counts.into_keys()
+    }
+
+    pub fn get_slow_since(&self, node: NodeId) -> Option<Tick> {
+        self.slow_nodes.get(&node).copied()
     }
 
     pub fn get_healthy_since(&self, owner: NodeId) -> Option<Tick> {

@@ -201,6 +201,11 @@ impl Owner {
             .filter(|group| self.find_successor(*group).is_some())
     }
 
+    /// Returns whether most log nodes report this node as slow, which makes all its handoffs due.
+    pub fn is_slow(&self) -> bool {
+        self.succession.is_slow(&self.health)
+    }
+
     /// Gives `group` up and asks its successor to take over at once. Returns false, and does
     /// nothing, if the handoff is no longer due.
     pub fn hand_off(&mut self, group: GroupId, outbox: &mut Outbox) -> bool {
@@ -208,7 +213,7 @@ impl Owner {
         let Some((epoch, successor)) = epoch.zip(self.find_successor(group)) else { return false };
         tracing::info!(%group, %successor, "handing off");
         self.remove_writer(group, true);
-        self.succession.record_handoff(group, self.now);
+        self.succession.record_handoff(group, &self.health, self.now);
         outbox.send_log(successor, group, LogBody::Handoff { epoch });
         true
     }
@@ -235,6 +240,7 @@ impl Owner {
         };
         if is_current && self.can_start_writer(group) {
             self.highest_epochs.insert(group, epoch);
+            self.succession.record_received_handoff(group);
             self.start_writer(group, outbox);
         }
     }

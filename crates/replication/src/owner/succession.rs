@@ -15,6 +15,8 @@ use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 const PREDECESSOR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 10;
 /// A node that has lost a group waits this long for the heartbeats that name the new owner.
 const REPORT_DELAY_TICKS: Tick = 3 * HEARTBEAT_TICKS;
+/// A slow node's view of a vacancy is out of date, so it waits this much longer than others.
+const SLOW_NODE_DELAY_TICKS: Tick = 2 * TICKS_PER_SECOND;
 /// For this long after its start a node assumes that its predecessors are starting too.
 const STARTUP_TICKS: Tick = TICKS_PER_SECOND;
 /// A node must have been healthy for this long before it gets groups back.
@@ -24,11 +26,18 @@ const MAX_HYSTERESIS_TICKS: Tick = 600 * TICKS_PER_SECOND;
 const HANDOFF_PROBATION_TICKS: Tick = 60 * TICKS_PER_SECOND;
 
 #[derive(Debug)]
+struct Handoff {
+    sent_at: Tick,
+    /// Whether the reason was that this node was slow.
+    was_slow: bool,
+}
+
+#[derive(Debug)]
 pub(super) struct Succession {
     node: NodeId,
     vacant_since: BTreeMap<GroupId, Tick>,
     released_at: BTreeMap<GroupId, Tick>,
-    last_handoff_at: BTreeMap<GroupId, Tick>,
+    last_handoffs: BTreeMap<GroupId, Handoff>,
     hysteresis: Tick,
     /// No handoff starts before this time.
     handoff_allowed_at: Tick,
@@ -40,7 +49,7 @@ impl Succession {
             node,
             vacant_since: BTreeMap::new(),
             released_at: BTreeMap::new(),
-            last_handoff_at: BTreeMap::new(),
+            last_handoffs: BTreeMap::new(),
             hysteresis: MIN_HYSTERESIS_TICKS,
             handoff_allowed_at: 0,
         }
@@ -64,13 +73,14 @@ impl Succession {
             return false;
         }
         let vacant_since = *self.vacant_since.entry(group).or_insert(now);
-        let predecessor_count = list_candidates(map, placement)
-            .take_while(|candidate| *candidate != self.node)
+        let predecessor_count = self
+            .list_predecessors(placement, map, health)
             .filter(|candidate| {
                 now < STARTUP_TICKS || health.get_healthy_since(*candidate).is_some()
             })
             .count();
-        now - vacant_since >= predecessor_count as Tick * PREDECESSOR_DELAY_TICKS
+        let extra_delay = if self.is_slow(health) { SLOW_NODE_DELAY_TICKS } else { 0 };
+        now - vacant_since >= predecessor_count as Tick * PREDECESSOR_DELAY_TICKS + extra_delay
     }
 
     /// Returns the node that should own the group instead of this one, if a handoff is due.
@@ -81,34 +91,58 @@ impl Succession {
         health: &HealthView,
         now: Tick,
     ) -> Option<NodeId> {
-        list_candidates(map, placement).take_while(|candidate| *candidate != self.node).find(
-            |candidate| {
-                now >= self.handoff_allowed_at
-                    && health
-                        .get_healthy_since(*candidate)
-                        .is_some_and(|since| now - since >= MIN_HYSTERESIS_TICKS)
-            },
-        )
+        self.list_predecessors(placement, map, health).find(|candidate| {
+            now >= self.handoff_allowed_at
+                && health
+                    .get_healthy_since(*candidate)
+                    .is_some_and(|since| now - since >= MIN_HYSTERESIS_TICKS)
+        })
     }
 
     pub fn record_release(&mut self, group: GroupId, now: Tick) {
         self.released_at.insert(group, now);
     }
 
-    pub fn record_handoff(&mut self, group: GroupId, now: Tick) {
-        self.last_handoff_at.insert(group, now);
+    pub fn is_slow(&self, health: &HealthView) -> bool {
+        health.get_slow_since(self.node).is_some()
+    }
+
+    pub fn record_handoff(&mut self, group: GroupId, health: &HealthView, now: Tick) {
+        self.last_handoffs.insert(group, Handoff { sent_at: now, was_slow: self.is_slow(health) });
+    }
+
+    /// A group that is handed back after this node was slow must not delay its next such handoff.
+    pub fn record_received_handoff(&mut self, group: GroupId) {
+        self.last_handoffs.retain(|key, handoff| *key != group || !handoff.was_slow);
     }
 
     /// Doubles the pause before further handoffs if `group` came back soon after one.
     pub fn record_takeover(&mut self, group: GroupId, now: Tick) {
         self.vacant_since.remove(&group);
-        let Some(handoff_at) = self.last_handoff_at.remove(&group) else { return };
-        if now - handoff_at >= HANDOFF_PROBATION_TICKS {
+        let Some(handoff) = self.last_handoffs.remove(&group) else { return };
+        if now - handoff.sent_at >= HANDOFF_PROBATION_TICKS {
             self.hysteresis = MIN_HYSTERESIS_TICKS;
         } else if now >= self.handoff_allowed_at {
             self.hysteresis = (self.hysteresis * 2).min(MAX_HYSTERESIS_TICKS);
             self.handoff_allowed_at = now + self.hysteresis;
         }
+    }
+
+    /// Iterates over the nodes that rank before this one. A drained node ranks after all that are
+    /// not drained, and so does this node while it is slow.
+    fn list_predecessors(
+        &self,
+        placement: &GroupPlacement,
+        map: &CellMap,
+        health: &HealthView,
+    ) -> impl Iterator<Item = NodeId> {
+        let slow_node = self.is_slow(health).then_some(self.node);
+        let is_drained = |node: &NodeId| map.nodes.get(node).is_some_and(|entry| entry.is_drained);
+        let nodes = placement.succession.iter().copied();
+        let preferred_nodes =
+            nodes.clone().filter(move |node| !is_drained(node) && Some(*node) != slow_node);
+        let candidates = preferred_nodes.chain(slow_node).chain(nodes.filter(is_drained));
+        candidates.take_while(|candidate| *candidate != self.node)
     }
 
     /// The pre-vote: a write quorum that this node can reach sees no live owner other than it.
@@ -125,11 +159,4 @@ impl Succession {
             && is_placement_current
             && vacancy_reports.count() >= get_write_quorum(placement.members.len())
     }
-}
-
-/// Iterates over the succession order with the drained nodes moved to its end.
-fn list_candidates(map: &CellMap, placement: &GroupPlacement) -> impl Iterator<Item = NodeId> {
-    let is_drained = |node: &NodeId| map.nodes.get(node).is_some_and(|entry| entry.is_drained);
-    let nodes = placement.succession.iter().copied();
-    nodes.clone().filter(move |node| !is_drained(node)).chain(nodes.filter(is_drained))
 }

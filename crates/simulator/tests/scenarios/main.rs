@@ -5,3 +5,4 @@ mod incidents;
 mod known_mistakes;
 mod outages;
 mod safety_rules;
+mod slow_nodes;
