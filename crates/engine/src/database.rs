@@ -79,6 +79,11 @@ impl Database {
         self.0.tenant.cancellation.check().is_err()
     }
 
+    /// Returns whether so many statements wait for the thread that no transaction should begin.
+    pub fn is_run_queue_full(&self) -> bool {
+        self.0.tenant.is_run_queue_full()
+    }
+
     pub fn open_session(&self, context: Rc<dyn SessionContext>) -> Session {
         Session::new(self.0.clone(), context)
     }
@@ -125,6 +130,7 @@ impl DatabaseState {
         interrupt.wait_for_share()?;
         let (pool, get_schema) = (&self.engine.pool, || self.header.borrow().schema);
         if !pool.has_idle_connection(get_schema()) {
+            let _waiter_token = self.tenant.register_waiter();
             interrupt.wait(pool.wait_for_connection(get_schema()))?;
         }
         pool.acquire_connection(self.store.open_snapshot(), get_schema(), interrupt)

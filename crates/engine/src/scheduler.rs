@@ -17,6 +17,9 @@ use crate::interrupt::Cancellation;
 /// the thread never waits.
 const SLICES_PER_WINDOW: u32 = 4;
 
+/// A database with this many coroutines waiting for the thread should begin no more transactions.
+const MAX_WAITER_COUNT: usize = 128;
+
 pub(crate) struct Scheduler {
     time_slice: Duration,
     run_queue: Mutex<()>,
@@ -34,6 +37,8 @@ impl Scheduler {
 pub(crate) struct Tenant {
     scheduler: Rc<Scheduler>,
     run_queue: Mutex<()>,
+    /// Each coroutine that waits for a turn holds a clone.
+    waiter_token: Rc<()>,
     window_start: Cell<Instant>,
     used_time: Cell<Duration>,
     /// Triggered when the database is closed.
@@ -45,6 +50,7 @@ impl Tenant {
         Self {
             scheduler,
             run_queue: Mutex::new(()),
+            waiter_token: Rc::default(),
             window_start: Cell::new(Instant::now()),
             used_time: Cell::default(),
             cancellation: Cancellation::default(),
@@ -71,8 +77,18 @@ impl Tenant {
         self.used_time.get() >= self.scheduler.time_slice
     }
 
+    /// Counts a coroutine as waiting for the thread, until the result is dropped.
+    pub fn register_waiter(&self) -> Rc<()> {
+        Rc::clone(&self.waiter_token)
+    }
+
+    pub fn is_run_queue_full(&self) -> bool {
+        Rc::strong_count(&self.waiter_token) > MAX_WAITER_COUNT
+    }
+
     /// The first waiter obtains a new time slice, and those behind it run until that is used up.
     pub async fn wait_for_turn(&self) {
+        let _waiter_token = self.register_waiter();
         let _tenant_turn = self.run_queue.lock().await;
         if self.has_exceeded_share() {
             let _node_turn = self.scheduler.run_queue.lock().await;

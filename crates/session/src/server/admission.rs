@@ -1,7 +1,8 @@
 //! The queue in which requests wait to begin a transaction, as a state machine without clocks.
 //!
 //! Databases take turns, so a tenant's backlog delays only that tenant. A session has at most one
-//! request, so the gateways' connection limits bound the queue.
+//! request, so the gateways' connection limits bound the queue. A request stays here, without a
+//! coroutine, until its database can run it or it is refused.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -58,26 +59,32 @@ impl<Job> AdmissionQueue<Job> {
         queue.push_back(Waiting { job, group, arrival_tick: self.current_tick });
     }
 
-    pub fn pop(&mut self) -> Option<Admission<Job>> {
-        loop {
+    /// Skips the databases whose first job is neither expired nor accepted by `can_start`.
+    pub fn pop(&mut self, can_start: impl Fn(&Job) -> bool) -> Option<Admission<Job>> {
+        let current_tick = self.current_tick;
+        let is_expired = |arrival_tick| current_tick - arrival_tick > MAX_WAIT_TICK_COUNT;
+        let mut skipped_count = 0;
+        while skipped_count < self.turns.len() {
             let database = self.turns.pop_front()?;
             let Entry::Occupied(mut queue) = self.queues.entry(database) else { continue };
-            let Some(Waiting { job, group, arrival_tick }) = queue.get_mut().pop_front() else {
-                continue;
-            };
+            let first = queue
+                .get_mut()
+                .pop_front_if(|first| is_expired(first.arrival_tick) || can_start(&first.job));
             if queue.get().is_empty() {
                 queue.remove();
             } else {
                 self.turns.push_back(database);
             }
+            let Some(Waiting { job, group, arrival_tick }) = first else {
+                skipped_count += 1;
+                continue;
+            };
             match self.held_groups.get_mut(&group) {
                 Some(held_jobs) => held_jobs.push((database, job)),
-                None => {
-                    let is_refused = self.current_tick - arrival_tick > MAX_WAIT_TICK_COUNT;
-                    return Some(Admission { job, is_refused });
-                }
+                None => return Some(Admission { job, is_refused: is_expired(arrival_tick) }),
             }
         }
+        None
     }
 
     pub fn handle_tick(&mut self) {
@@ -101,7 +108,7 @@ mod tests {
     use super::*;
 
     fn drain_queue(queue: &mut AdmissionQueue<&'static str>) -> Vec<(&'static str, bool)> {
-        std::iter::from_fn(|| queue.pop())
+        std::iter::from_fn(|| queue.pop(|job| !job.starts_with("blocked")))
             .map(|admission| (admission.job, admission.is_refused))
             .collect()
     }
@@ -117,6 +124,16 @@ mod tests {
             drain_queue(&mut queue),
             [("a1", true), ("b1", false), ("a2", true), ("a3", false)]
         );
+    }
+
+    #[test]
+    fn request_that_cannot_start_delays_no_other_database_and_is_refused() {
+        let mut queue = AdmissionQueue::new();
+        queue.push(GroupId(1), DatabaseId(1), "blocked");
+        ["b1", "b2"].into_iter().for_each(|job| queue.push(GroupId(1), DatabaseId(2), job));
+        assert_eq!(drain_queue(&mut queue), [("b1", false), ("b2", false)]);
+        (0..=MAX_WAIT_TICK_COUNT).for_each(|_| queue.handle_tick());
+        assert_eq!(drain_queue(&mut queue), [("blocked", true)]);
     }
 
     #[test]

@@ -77,6 +77,12 @@ struct QueuedJob {
     predecessor: Option<Rc<Attachment>>,
 }
 
+impl QueuedJob {
+    fn can_start(&self) -> bool {
+        !self.slot.attachment.database.is_run_queue_full()
+    }
+}
+
 pub struct SessionServer {
     directory: Rc<dyn DatabaseDirectory>,
     shared: Rc<SharedState>,
@@ -133,7 +139,9 @@ impl SessionServer {
                 self.handle_event(&sender, event);
             }
             for _ in 0..self.admission_credits.get() {
-                let Some(admission) = self.queue.borrow_mut().pop() else { break };
+                let Some(admission) = self.queue.borrow_mut().pop(QueuedJob::can_start) else {
+                    break;
+                };
                 self.start_job(admission);
             }
         }
@@ -268,7 +276,7 @@ impl SessionServer {
             Job { sequence: request.sequence, data, arrival_round, restoration, is_refused: false };
         let is_continuation = session.has_open_transaction();
         let job = QueuedJob { slot, session, job, predecessor };
-        if is_continuation || self.take_admission_credit(group) {
+        if is_continuation || (job.can_start() && self.take_admission_credit(group)) {
             self.start_job(Admission { job, is_refused: false });
         } else {
             self.queue.borrow_mut().push(group, database, job);

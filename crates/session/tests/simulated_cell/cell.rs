@@ -162,16 +162,19 @@ pub struct ComputeNode {
 }
 
 impl ComputeNode {
-    fn start(node: NodeId, network: &Rc<Network>, mutation: Option<Mutation>) -> Rc<Self> {
+    fn start(
+        node: NodeId,
+        network: &Rc<Network>,
+        mutation: Option<Mutation>,
+        time_slice: Duration,
+    ) -> Rc<Self> {
         let (endpoint, inbox) = network.add_node(node);
         let is_epoch_ignored = mutation == Some(Mutation::IgnoreEpoch);
         let directory = Rc::new(Directory { served: RefCell::default(), is_epoch_ignored });
         let server = SessionServer::new(Rc::clone(&directory) as _, &CellSettings::default());
         let task_server = Rc::clone(&server);
         spawn_local(async move { task_server.serve(Rc::new(endpoint), inbox).await });
-        // Time slices are measured in real time, which would make runs differ.
-        let engine =
-            Engine::new(EngineOptions { time_slice: Duration::MAX, ..EngineOptions::default() });
+        let engine = Engine::new(EngineOptions { time_slice, ..EngineOptions::default() });
         Rc::new(Self { engine, directory, server })
     }
 
@@ -205,13 +208,14 @@ pub struct SimulatedCell {
 }
 
 impl SimulatedCell {
-    fn start(seed: u64, mutation: Option<Mutation>) -> Rc<Self> {
+    fn start(seed: u64, mutation: Option<Mutation>, time_slice: Duration) -> Rc<Self> {
         let environment =
             Rc::new(Environment { random: RefCell::new(StdRng::seed_from_u64(seed)), mutation });
         let network = Network::new(Rc::clone(&environment));
         let cell = Self {
             gateways: GATEWAYS.map(|node| Gateway::start(node, &network)),
-            compute_nodes: COMPUTE_NODES.map(|node| ComputeNode::start(node, &network, mutation)),
+            compute_nodes: COMPUTE_NODES
+                .map(|node| ComputeNode::start(node, &network, mutation, time_slice)),
             epoch: Cell::new(Epoch { node: COMPUTE_NODES[0], ..Epoch::default() }),
             log: RefCell::new(EpochLog::start(Rc::clone(&environment), MemoryLog::new())),
             environment,
@@ -269,13 +273,23 @@ pub fn simulate<T>(
     mutation: Option<Mutation>,
     scenario: impl AsyncFnOnce(Rc<SimulatedCell>) -> T,
 ) -> T {
+    // Time slices are measured in real time, which would make runs differ.
+    simulate_with_time_slice(seed, mutation, Duration::MAX, scenario)
+}
+
+pub fn simulate_with_time_slice<T>(
+    seed: u64,
+    mutation: Option<Mutation>,
+    time_slice: Duration,
+    scenario: impl AsyncFnOnce(Rc<SimulatedCell>) -> T,
+) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
         .build()
         .unwrap();
     LocalSet::new().block_on(&runtime, async {
-        let run = scenario(SimulatedCell::start(seed, mutation));
+        let run = scenario(SimulatedCell::start(seed, mutation, time_slice));
         tokio::time::timeout(Duration::from_secs(3600), run).await.expect("the scenario is stuck")
     })
 }

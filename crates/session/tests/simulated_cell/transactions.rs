@@ -1,8 +1,10 @@
 //! Transaction blocks, savepoints, conflicts, timeouts and cancellation.
 
+use std::time::Duration;
+
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 
-use crate::cell::{GROUP, run_scenario, sleep_millis};
+use crate::cell::{GROUP, run_scenario, simulate_with_time_slice, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -194,5 +196,35 @@ fn a_conflict_is_retried_unseen_while_the_output_fits_one_reply() {
             Some("INSERT 0 1; idle"),
             "{reply}"
         );
+    });
+}
+
+#[test]
+fn database_with_full_run_queue_refuses_further_statements() {
+    simulate_with_time_slice(0, None, Duration::ZERO, async |cell| {
+        let mut clients = Vec::new();
+        for _ in 0..400 {
+            let mut client = Client::connect(&cell, 1).await;
+            client.query("SET statement_timeout = '1s'").await;
+            clients.push(client);
+        }
+        for client in &mut clients {
+            client.submit(
+                Messages::new().query("SELECT sum(i) FROM generate_series(1, 2000000000) i"),
+            );
+        }
+        // Virtual time stands still while tasks are ready.
+        while clients.iter().any(|client| client.count_unread_replies() == 0) {
+            tokio::time::advance(HEARTBEAT_INTERVAL / 50).await;
+        }
+        let mut admitted_count = 0;
+        for client in &mut clients {
+            match client.receive().await.trim_start_matches("<sum>; ") {
+                "ERROR 57014; idle" => admitted_count += 1,
+                answer => assert_eq!(answer, "ERROR 53000; idle"),
+            }
+        }
+        // Transactions are admitted in batches, so the limit of 128 is not exact.
+        assert!((128..256).contains(&admitted_count), "{admitted_count} statements ran");
     });
 }
