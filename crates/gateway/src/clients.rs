@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::mailbox::Mailbox;
 use crate::multiplexer::Delivery;
+use crate::throttle::RequestThrottle;
 
 pub struct Client {
     pub database: DatabaseId,
@@ -18,10 +19,17 @@ pub struct Client {
     pub mailbox: Rc<Mailbox>,
 }
 
+/// What the clients of one database share.
+#[derive(Default)]
+struct DatabaseClients {
+    count: u32,
+    throttle: Rc<RequestThrottle>,
+}
+
 pub struct ClientTable {
     clients: FxHashMap<SessionId, Client>,
     sessions_by_key: FxHashMap<CancelKey, SessionId>,
-    database_counts: FxHashMap<DatabaseId, u32>,
+    databases: FxHashMap<DatabaseId, DatabaseClients>,
     max_count: u32,
     max_database_count: u32,
 }
@@ -31,7 +39,7 @@ impl ClientTable {
         Self {
             clients: FxHashMap::default(),
             sessions_by_key: FxHashMap::default(),
-            database_counts: FxHashMap::default(),
+            databases: FxHashMap::default(),
             max_count: settings.max_client_connections,
             max_database_count: settings.max_database_connections,
         }
@@ -45,7 +53,11 @@ impl ClientTable {
     pub fn check_limits(&self, database: DatabaseId) -> SqlResult<()> {
         let (subject, setting, limit) = if self.clients.len() >= self.max_count as usize {
             ("gateway", "max_client_connections", self.max_count)
-        } else if self.database_counts.get(&database) >= Some(&self.max_database_count) {
+        } else if self
+            .databases
+            .get(&database)
+            .is_some_and(|clients| clients.count >= self.max_database_count)
+        {
             ("database", "max_database_connections", self.max_database_count)
         } else {
             return Ok(());
@@ -56,19 +68,22 @@ impl ClientTable {
         ))
     }
 
-    pub fn insert(&mut self, id: SessionId, client: Client) {
-        *self.database_counts.entry(client.database).or_default() += 1;
+    /// Returns the throttle of the client's database.
+    pub fn insert(&mut self, id: SessionId, client: Client) -> Rc<RequestThrottle> {
+        let database_clients = self.databases.entry(client.database).or_default();
+        database_clients.count += 1;
         self.sessions_by_key.insert(client.cancel_key, id);
         self.clients.insert(id, client);
+        Rc::clone(&database_clients.throttle)
     }
 
     pub fn remove(&mut self, id: SessionId) {
         let Some(client) = self.clients.remove(&id) else { return };
         self.sessions_by_key.remove(&client.cancel_key);
-        if let Entry::Occupied(mut count) = self.database_counts.entry(client.database) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
+        if let Entry::Occupied(mut clients) = self.databases.entry(client.database) {
+            clients.get_mut().count -= 1;
+            if clients.get().count == 0 {
+                clients.remove();
             }
         }
     }

@@ -14,6 +14,7 @@ use crate::handshake::authenticate_client;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::Delivery;
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
+use crate::throttle::RequestThrottle;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -49,9 +50,9 @@ async fn run_session(
             sql_error!(CONNECTION_FAILURE, "authentication took longer than {HANDSHAKE_TIMEOUT:?}")
         })??;
     let mut output = std::mem::take(&mut client.output);
-    let (id, key, mailbox) = gateway.register_client(client)?;
+    let (id, key, mailbox, throttle) = gateway.register_client(client)?;
     backend::write_backend_key(&mut output, key.process_id, key.secret);
-    let mut connection = Connection { gateway, stream, id, mailbox };
+    let mut connection = Connection { gateway, stream, id, mailbox, throttle };
     connection.stream.write_output(&output).await?;
     drop(output);
     connection.relay_requests().await
@@ -63,6 +64,7 @@ struct Connection<'a> {
     stream: &'a mut ClientStream,
     id: SessionId,
     mailbox: Rc<Mailbox>,
+    throttle: Rc<RequestThrottle>,
 }
 
 impl Connection<'_> {
@@ -114,6 +116,7 @@ impl Connection<'_> {
         let Some(length) = scanner.take_request(self.stream.get_input())? else {
             return if scanner.is_terminated() { Err(ConnectionEnd::Closed) } else { Ok(false) };
         };
+        self.throttle.wait_for_turn().await;
         if length > SMALL_INPUT_BYTES {
             Box::pin(self.gateway.wait_for_link_capacity(self.id)).await;
         }

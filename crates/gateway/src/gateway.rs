@@ -23,6 +23,7 @@ use crate::databases::DatabaseIndex;
 use crate::handshake::AuthenticatedClient;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOptions};
+use crate::throttle::RequestThrottle;
 
 /// Wake-ups are coalesced from this many sessions with a request in one tick.
 const MIN_CONCURRENT_SESSION_COUNT: usize = 128;
@@ -109,7 +110,7 @@ impl Gateway {
     pub fn register_client(
         &self,
         AuthenticatedClient { startup, database, entry, .. }: AuthenticatedClient,
-    ) -> SqlResult<(SessionId, CancelKey, Rc<Mailbox>)> {
+    ) -> SqlResult<(SessionId, CancelKey, Rc<Mailbox>, Rc<RequestThrottle>)> {
         self.check_connection_limits(database)?;
         if !self.databases.contains_database(database) {
             return Err(sql_error!(DATABASE_DROPPED, "the database was deleted"));
@@ -126,10 +127,11 @@ impl Gateway {
         };
         let id = self.multiplexer.borrow_mut().open_session(entry.group, database, state);
         let mailbox = Rc::<Mailbox>::default();
-        self.clients
+        let throttle = self
+            .clients
             .borrow_mut()
             .insert(id, Client { database, cancel_key, mailbox: Rc::clone(&mailbox) });
-        Ok((id, cancel_key, mailbox))
+        Ok((id, cancel_key, mailbox, throttle))
     }
 
     pub fn unregister_client(&self, id: SessionId) {

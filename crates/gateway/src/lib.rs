@@ -14,6 +14,7 @@ mod mailbox;
 pub mod multiplexer;
 mod scram;
 mod stream;
+mod throttle;
 
 use std::rc::Rc;
 use std::sync::Arc;

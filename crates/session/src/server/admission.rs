@@ -12,6 +12,12 @@ use rustc_hash::FxHashMap;
 
 /// A request that has waited for more than this many ticks is refused.
 const MAX_WAIT_TICK_COUNT: u64 = 5;
+/// At most this many transactions begin per turn of the event loop, so replies from log nodes and
+/// statements of open transactions go first.
+const ADMISSIONS_PER_TURN: usize = 48;
+/// One database's part of that while others are active. Each request of theirs needs several turns,
+/// so a backlog must not make turns long. See `journal/tenant-isolation.md`.
+const DATABASE_ADMISSIONS_PER_TURN: usize = 4;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Admission<Job> {
@@ -25,11 +31,44 @@ struct Waiting<Job> {
     arrival_tick: u64,
 }
 
+/// Counts the transactions that begin in one turn of the event loop.
+#[derive(Default)]
+struct TurnBudget {
+    total_count: usize,
+    database_counts: FxHashMap<DatabaseId, usize>,
+    last_database: Option<DatabaseId>,
+    /// Until this tick, more than one database counts as active.
+    shared_until_tick: u64,
+}
+
+impl TurnBudget {
+    fn is_exhausted(&self) -> bool {
+        self.total_count >= ADMISSIONS_PER_TURN
+    }
+
+    /// Counts a transaction of `database`, unless that would exceed a limit.
+    fn try_charge(&mut self, database: DatabaseId, current_tick: u64) -> bool {
+        let is_exhausted = self.is_exhausted();
+        let count = self.database_counts.entry(database).or_default();
+        let is_shared = current_tick < self.shared_until_tick;
+        if is_exhausted || (is_shared && *count >= DATABASE_ADMISSIONS_PER_TURN) {
+            return false;
+        }
+        *count += 1;
+        self.total_count += 1;
+        if self.last_database.replace(database).is_some_and(|last| last != database) {
+            self.shared_until_tick = current_tick + 2;
+        }
+        true
+    }
+}
+
 pub struct AdmissionQueue<Job> {
     queues: FxHashMap<DatabaseId, VecDeque<Waiting<Job>>>,
     /// The keys of `queues`, in the order of their turns.
     turns: VecDeque<DatabaseId>,
     held_groups: BTreeMap<GroupId, Vec<(DatabaseId, Job)>>,
+    budget: TurnBudget,
     current_tick: u64,
 }
 
@@ -39,6 +78,7 @@ impl<Job> AdmissionQueue<Job> {
             queues: FxHashMap::default(),
             turns: VecDeque::new(),
             held_groups: BTreeMap::new(),
+            budget: TurnBudget::default(),
             current_tick: 0,
         }
     }
@@ -47,8 +87,17 @@ impl<Job> AdmissionQueue<Job> {
         self.turns.is_empty()
     }
 
-    pub fn is_held(&self, group: GroupId) -> bool {
-        self.held_groups.contains_key(&group)
+    /// Begins a turn of the event loop.
+    pub fn reset_budget(&mut self) {
+        self.budget.total_count = 0;
+        self.budget.database_counts.clear();
+    }
+
+    /// Returns whether a request may skip the queue, because nothing waits in it.
+    pub fn try_bypass(&mut self, group: GroupId, database: DatabaseId) -> bool {
+        self.is_empty()
+            && !self.held_groups.contains_key(&group)
+            && self.budget.try_charge(database, self.current_tick)
     }
 
     pub fn push(&mut self, group: GroupId, database: DatabaseId, job: Job) {
@@ -59,17 +108,19 @@ impl<Job> AdmissionQueue<Job> {
         queue.push_back(Waiting { job, group, arrival_tick: self.current_tick });
     }
 
-    /// Skips the databases whose first job is neither expired nor accepted by `can_start`.
+    /// Skips the databases that have used their budget, and those whose first job is neither
+    /// expired nor accepted by `can_start`.
     pub fn pop(&mut self, can_start: impl Fn(&Job) -> bool) -> Option<Admission<Job>> {
         let current_tick = self.current_tick;
         let is_expired = |arrival_tick| current_tick - arrival_tick > MAX_WAIT_TICK_COUNT;
         let mut skipped_count = 0;
-        while skipped_count < self.turns.len() {
+        while skipped_count < self.turns.len() && !self.budget.is_exhausted() {
             let database = self.turns.pop_front()?;
             let Entry::Occupied(mut queue) = self.queues.entry(database) else { continue };
-            let first = queue
-                .get_mut()
-                .pop_front_if(|first| is_expired(first.arrival_tick) || can_start(&first.job));
+            let first = queue.get_mut().pop_front_if(|first| {
+                (is_expired(first.arrival_tick) || can_start(&first.job))
+                    && self.budget.try_charge(database, current_tick)
+            });
             if queue.get().is_empty() {
                 queue.remove();
             } else {
@@ -108,6 +159,7 @@ mod tests {
     use super::*;
 
     fn drain_queue(queue: &mut AdmissionQueue<&'static str>) -> Vec<(&'static str, bool)> {
+        queue.reset_budget();
         std::iter::from_fn(|| queue.pop(|job| !job.starts_with("blocked")))
             .map(|admission| (admission.job, admission.is_refused))
             .collect()
@@ -134,6 +186,19 @@ mod tests {
         assert_eq!(drain_queue(&mut queue), [("b1", false), ("b2", false)]);
         (0..=MAX_WAIT_TICK_COUNT).for_each(|_| queue.handle_tick());
         assert_eq!(drain_queue(&mut queue), [("blocked", true)]);
+    }
+
+    #[test]
+    fn database_gets_the_whole_budget_only_while_no_other_is_active() {
+        let mut queue = AdmissionQueue::new();
+        (0..200).for_each(|_| queue.push(GroupId(1), DatabaseId(1), "a"));
+        assert_eq!(drain_queue(&mut queue).len(), ADMISSIONS_PER_TURN);
+        queue.push(GroupId(1), DatabaseId(2), "b");
+        assert_eq!(drain_queue(&mut queue).len(), DATABASE_ADMISSIONS_PER_TURN + 1);
+        queue.handle_tick();
+        assert_eq!(drain_queue(&mut queue).len(), DATABASE_ADMISSIONS_PER_TURN);
+        queue.handle_tick();
+        assert_eq!(drain_queue(&mut queue).len(), ADMISSIONS_PER_TURN);
     }
 
     #[test]

@@ -29,10 +29,6 @@ use crate::link::{Link, LinkTable, MessageSender};
 use crate::receipt::SessionKey;
 use crate::session::{Job, Restoration, Session, SharedState};
 
-/// At most this many transactions begin per turn of the event loop. The rest wait in the fair
-/// queue, so replies from log nodes and statements of open transactions go first.
-const ADMISSIONS_PER_TURN: usize = 48;
-
 /// The databases that a compute node serves.
 pub trait DatabaseDirectory {
     fn list_served_groups(&self) -> Vec<ServedGroup>;
@@ -93,8 +89,6 @@ pub struct SessionServer {
     /// The slots that have an admitted request or a transaction block.
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
-    /// How many more transactions may begin in this turn of the event loop.
-    admission_credits: Cell<usize>,
     request_counter: metrics::Counter,
     refusal_counter: metrics::Counter,
 }
@@ -109,7 +103,6 @@ impl SessionServer {
             slots: RefCell::default(),
             active_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
-            admission_credits: Cell::new(0),
             request_counter: metrics::counter!("celldb_compute_requests_total"),
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
         })
@@ -129,7 +122,7 @@ impl SessionServer {
     ) {
         tokio::task::spawn_local(Rc::clone(self).run_ticks());
         loop {
-            self.admission_credits.set(ADMISSIONS_PER_TURN);
+            self.queue.borrow_mut().reset_budget();
             if self.queue.borrow().is_empty() {
                 self.handle_event(&sender, events.receive().await);
             } else {
@@ -138,7 +131,7 @@ impl SessionServer {
             while let Some(event) = events.try_receive() {
                 self.handle_event(&sender, event);
             }
-            for _ in 0..self.admission_credits.get() {
+            loop {
                 let Some(admission) = self.queue.borrow_mut().pop(QueuedJob::can_start) else {
                     break;
                 };
@@ -276,19 +269,13 @@ impl SessionServer {
             Job { sequence: request.sequence, data, arrival_round, restoration, is_refused: false };
         let is_continuation = session.has_open_transaction();
         let job = QueuedJob { slot, session, job, predecessor };
-        if is_continuation || (job.can_start() && self.take_admission_credit(group)) {
+        if is_continuation
+            || (job.can_start() && self.queue.borrow_mut().try_bypass(group, database))
+        {
             self.start_job(Admission { job, is_refused: false });
         } else {
             self.queue.borrow_mut().push(group, database, job);
         }
-    }
-
-    /// Returns whether a request may skip the queue, because nothing waits in it.
-    fn take_admission_credit(&self, group: GroupId) -> bool {
-        let queue = self.queue.borrow();
-        let is_free = self.admission_credits.get() > 0 && queue.is_empty() && !queue.is_held(group);
-        self.admission_credits.update(|credits| credits - usize::from(is_free));
-        is_free
     }
 
     fn create_slot(
