@@ -13,6 +13,7 @@ use celldb_transport::{Channel, ConcurrencyMeter, Event, Network, Receiver, Send
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use crate::free_space::FreeSpaceMonitor;
 use crate::page_thread::PageThread;
 use crate::worker::Worker;
 
@@ -35,6 +36,7 @@ pub(crate) struct Driver {
     heartbeat_channel: (Sender<Heartbeat>, Receiver<Heartbeat>),
     map_channel: (Sender<MapMessage>, Receiver<MapMessage>),
     page_thread: PageThread,
+    free_space: FreeSpaceMonitor,
     flush_worker: Worker<FlushJob>,
     maintenance_worker: Worker<MaintenanceJob>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
@@ -44,7 +46,12 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(network: &Network, server: LogServer, page_thread: PageThread) -> io::Result<Self> {
+    pub fn new(
+        network: &Network,
+        server: LogServer,
+        page_thread: PageThread,
+        free_space: FreeSpaceMonitor,
+    ) -> io::Result<Self> {
         let (flush_results, job_results) = mpsc::unbounded_channel();
         let maintenance_results = flush_results.clone();
         Ok(Self {
@@ -55,6 +62,7 @@ impl Driver {
             heartbeat_channel: network.open_channel(Channel::Heartbeat),
             map_channel: network.open_channel(Channel::Map),
             page_thread,
+            free_space,
             flush_worker: Worker::start("flush", move |job: FlushJob| {
                 flush_results.send(JobResult::Flush(job.run())).ok();
             })?,
@@ -79,7 +87,10 @@ impl Driver {
             let mut is_tick = false;
             tokio::select! {
                 biased;
-                _ = meter_ticker.tick() => self.update_concurrency(),
+                _ = meter_ticker.tick() => {
+                    self.update_concurrency();
+                    self.server.set_space_low(self.free_space.is_space_low()?);
+                }
                 () = &mut flush_timer, if is_flush_delayed => {}
                 _ = ticker.tick() => is_tick = true,
                 Some(result) = self.job_results.recv() => match result {

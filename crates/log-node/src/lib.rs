@@ -4,6 +4,7 @@
 //! one for group commits, one for log maintenance, one for pages and one for checkpoints.
 
 mod driver;
+mod free_space;
 mod page_thread;
 mod worker;
 
@@ -17,6 +18,7 @@ use celldb_storage::{FileDisk, LogOptions, LogStore, PageOptions, PageService};
 use celldb_transport::Network;
 
 use crate::driver::Driver;
+use crate::free_space::FreeSpaceMonitor;
 use crate::page_thread::PageThread;
 
 /// Runs the log node named `node_name` on the current `LocalSet`. It returns only an error, which
@@ -49,5 +51,6 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
     let server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
-    Driver::new(&network, server, PageThread::start(pages)?)?.run().await
+    let free_space = FreeSpaceMonitor::open(&node.data_dir)?;
+    Driver::new(&network, server, PageThread::start(pages)?, free_space)?.run().await
 }

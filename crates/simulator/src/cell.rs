@@ -199,6 +199,15 @@ impl Cell {
         }
     }
 
+    /// Tells every running log node whether its file system is nearly full.
+    pub fn set_space_low(&mut self, is_space_low: bool) {
+        for node in &mut self.nodes {
+            if let Process::Log(process) = &mut node.process {
+                process.server.set_space_low(is_space_low);
+            }
+        }
+    }
+
     pub fn get_log_disk(&self, node: NodeId) -> &SimulatedDisk {
         &self.nodes[node.0 as usize].machine.disks[0]
     }

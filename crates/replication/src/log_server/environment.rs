@@ -34,6 +34,8 @@ pub(super) struct Environment {
     pub damaged_records: Vec<DamagedRecords>,
     /// The size of the log at the last tick.
     pub log_bytes: u64,
+    /// Whether the file system is nearly full, whatever has filled it.
+    pub is_space_low: bool,
     pub flush_started_at: Option<Tick>,
     pub now: Tick,
 }
@@ -48,6 +50,7 @@ impl Environment {
             outbox: Outbox::default(),
             page_commands: Vec::new(),
             damaged_records: Vec::new(),
+            is_space_low: false,
             flush_started_at: None,
             now: 0,
         })
@@ -68,7 +71,7 @@ impl Environment {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.log_bytes >= self.options.log_limit_bytes
+        self.is_space_low || self.log_bytes >= self.options.log_limit_bytes
     }
 
     /// A quarter of the limit leaves room for the log to grow while pages are copied.

@@ -181,6 +181,11 @@ impl LogServer {
         self.is_heartbeat_due |= self.witness.remove_owner(peer);
     }
 
+    /// While `is_space_low`, the node reports a full disk, as it does at the limit of its log.
+    pub fn set_space_low(&mut self, is_space_low: bool) {
+        self.environment.is_space_low = is_space_low;
+    }
+
     pub fn tick(&mut self) {
         self.environment.now += 1;
         self.environment.log_bytes = self.environment.store.get_used_bytes();

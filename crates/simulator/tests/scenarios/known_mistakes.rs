@@ -252,6 +252,22 @@ fn full_disks_refuse_writes_but_not_reads_or_takeovers() -> TestResult {
     Ok(())
 }
 
+/// The mistake: a limit on the log alone, while pages or other files fill the disk.
+#[test]
+fn full_file_system_refuses_writes_until_space_is_freed() -> TestResult {
+    let mut cell = start_cell()?;
+    let write_count = read_write_count(&mut cell)?;
+    cell.set_space_low(true);
+    cell.run_for(SECOND)?;
+    let ticket = cell.submit_request(OWNER, DATABASE, Access::Write(0));
+    cell.run_for(SECOND)?;
+    assert_eq!(cell.get_outcome(ticket), None);
+    assert_eq!(read_write_count(&mut cell)?, write_count);
+    cell.set_space_low(false);
+    write_page(&mut cell)?;
+    cell.verify_replicas()
+}
+
 /// The mistake: a restarted leader resumes its epoch, so one position names two records.
 #[test]
 fn owner_that_restarts_before_its_timeout_takes_new_epoch() -> TestResult {
