@@ -10,6 +10,7 @@ mod computed_key;
 mod condition;
 
 mod expression;
+mod extremes;
 mod from;
 mod query;
 mod selectivity;

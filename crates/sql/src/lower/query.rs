@@ -84,6 +84,9 @@ impl Writer<'_> {
     }
 
     fn write_select(&mut self, select: &Select, role: Role) -> SqlResult<()> {
+        if let Some(separated) = self.separate_extremes(select) {
+            return self.write_select(&separated, role);
+        }
         for item in select.from.iter().flat_map(FromItem::get_leaves) {
             if let FromItem::Table { id, table_id } = *item {
                 self.tables.insert(id, self.catalog.get_table(table_id)?);

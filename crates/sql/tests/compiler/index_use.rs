@@ -252,3 +252,23 @@ fn descriptors_keep_their_format() {
     let expected = "SELECT call('operator * 1700,1700 1700 ', s2.c3, '2') AS column1 FROM t16384 AS s2 WHERE (s2.c1 = ?1)";
     assert_eq!(plan.get_sqlite_queries(), [expected]);
 }
+
+#[test]
+fn reads_extremes_from_the_ends_of_an_index() {
+    assert_plans(&[
+        ("SELECT min(amount), max(amount) FROM payments", "search by_amount, search by_amount"),
+        (
+            "SELECT max(created_at) - min(created_at) FROM payments WHERE account_id = $1",
+            "search by_account, search by_account",
+        ),
+        ("SELECT min(amount), max(details ->> 'x') FROM payments", "scan payments"),
+    ]);
+    let mut database = Database::new(
+        "CREATE TABLE t (k integer, n numeric); CREATE INDEX ON t (k, n);
+         INSERT INTO t VALUES (1, NULL), (1, 10), (1, 9.5), (2, NULL), (3, -1)",
+    );
+    let query =
+        "SELECT (SELECT array[min(n), max(n)] FROM t WHERE k = s) FROM generate_series(1, 4) s";
+    assert_eq!(database.run(query).unwrap(), ["{9.5,10}", "{NULL,NULL}", "{-1,-1}", "{NULL,NULL}"]);
+    assert_eq!(explain(&database, "SELECT max(n) FROM t WHERE k = 1"), "search t_k_n_idx");
+}
