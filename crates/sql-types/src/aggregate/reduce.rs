@@ -14,19 +14,38 @@ struct Reduction {
     /// Converts an input to the type of the state.
     convert: fn(&Value) -> Value,
     combine: fn(&Value, &Value) -> SqlResult<Value>,
+    is_sum: bool,
     is_average: bool,
 }
 
 impl Reduction {
     fn new(combine: fn(&Value, &Value) -> SqlResult<Value>) -> Self {
-        Self { state: Value::Null, count: 0, convert: Value::clone, combine, is_average: false }
+        let (state, convert) = (Value::Null, Value::clone);
+        Self { state, count: 0, convert, combine, is_sum: false, is_average: false }
+    }
+
+    fn new_sum() -> Self {
+        Self { is_sum: true, ..Self::new(add_values) }
+    }
+
+    /// The common case of a sum, which copies no value. Returns whether it has added `input`.
+    fn try_add_in_place(&mut self, input: &Value) -> bool {
+        match (self.is_sum, &mut self.state, input) {
+            (true, Value::Numeric(sum), Value::Numeric(addend)) => sum.try_add_in_place(addend),
+            (true, Value::Numeric(sum), &Value::Int(addend)) => {
+                sum.try_add_in_place(&addend.into())
+            }
+            _ => false,
+        }
     }
 }
 
 impl Accumulator for Reduction {
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         let [input] = get_arguments(arguments)?;
-        if !input.is_null() {
+        if self.try_add_in_place(input) {
+            self.count += 1;
+        } else if !input.is_null() {
             let input = (self.convert)(input);
             self.state = if self.count == 0 { input } else { (self.combine)(&self.state, &input)? };
             self.count += 1;
@@ -105,10 +124,10 @@ pub(super) fn register_functions(registry: &mut Registry) {
         (Float8, Float8),
         (Interval, Interval),
     ] {
-        registry.add_aggregate("sum", &[input], result, || Box::new(Reduction::new(add_values)));
+        registry.add_aggregate("sum", &[input], result, || Box::new(Reduction::new_sum()));
     }
     registry.add_aggregate("sum", &[Int8], Numeric, || {
-        Box::new(Reduction { convert: widen, ..Reduction::new(add_values) })
+        Box::new(Reduction { convert: widen, ..Reduction::new_sum() })
     });
     for (input, result) in [
         (Int2, Numeric),
@@ -118,7 +137,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
         (Interval, Interval),
     ] {
         registry.add_aggregate("avg", &[input], result, || {
-            Box::new(Reduction { convert: widen, is_average: true, ..Reduction::new(add_values) })
+            Box::new(Reduction { convert: widen, is_average: true, ..Reduction::new_sum() })
         });
     }
     for data_type in [Bool, Int2, Int4, Int8] {

@@ -184,6 +184,19 @@ impl Numeric {
         }
     }
 
+    /// Adds `other` if that needs no rescaling and no allocation, as in the sum of a money column.
+    /// Returns whether it did.
+    pub(crate) fn try_add_in_place(&mut self, other: &Self) -> bool {
+        if let (Finite(left), Finite(right)) = (&mut self.0, &other.0)
+            && left.scale == right.scale
+            && let (Coefficient::Small(sum), Coefficient::Small(addend)) =
+                (&mut left.coefficient, &right.coefficient)
+        {
+            return sum.checked_add(*addend).map(|new_sum| *sum = new_sum).is_some();
+        }
+        false
+    }
+
     pub fn subtract(&self, other: &Self) -> SqlResult<Self> {
         self.add(&other.negate())
     }
