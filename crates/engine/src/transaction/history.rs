@@ -1,10 +1,11 @@
 //! What a transaction has done, in a form that can be repeated on a newer snapshot.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
 use celldb_sql::{CommandTag, Plan, RowSink, TransactionState};
 use celldb_sql_types::{SqlResult, Value};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::inputs::Inputs;
 use super::row_changes::RowChange;
@@ -103,13 +104,13 @@ impl History {
 
 /// Hashes the rows of a statement and passes them on.
 pub(super) struct HashingSink<'a> {
-    hasher: DefaultHasher,
+    hasher: Xxh3Default,
     output: Option<&'a mut dyn RowSink>,
 }
 
 impl<'a> HashingSink<'a> {
     pub fn new(output: Option<&'a mut dyn RowSink>) -> Self {
-        Self { hasher: DefaultHasher::new(), output }
+        Self { hasher: Xxh3Default::new(), output }
     }
 
     pub fn get_row_hash(&self) -> u64 {
