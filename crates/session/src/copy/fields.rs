@@ -16,11 +16,14 @@ pub struct Field {
 pub fn read_text_field(line: &mut &[u8], options: &CopyOptions, content: &mut Vec<u8>) -> Field {
     let start = *line;
     let is_last = loop {
+        let is_special = |&byte: &u8| byte == options.delimiter || byte == b'\\';
+        let (plain, rest) = line.split_at(line.iter().position(is_special).unwrap_or(line.len()));
+        content.extend_from_slice(plain);
+        *line = rest;
         match line.split_off_first() {
             None => break true,
             Some(&byte) if byte == options.delimiter => break false,
-            Some(b'\\') => content.extend(read_escape(line)),
-            Some(&byte) => content.push(byte),
+            Some(_) => content.extend(read_escape(line)),
         }
     };
     let source = &start[..start.len() - line.len() - usize::from(!is_last)];

@@ -43,7 +43,7 @@ pub(crate) fn fit_length(
         text.truncate(end);
     }
     if data_type == Type::Bpchar {
-        text.extend(std::iter::repeat_n(' ', length - text.chars().count()));
+        text.push_str(&" ".repeat(length - text.chars().count()));
     }
     Ok(())
 }

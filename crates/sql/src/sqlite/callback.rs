@@ -91,8 +91,18 @@ pub(super) unsafe fn read_value(
     data_type: Type,
     environment: &Environment,
 ) -> SqlResult<Value> {
-    // SAFETY: The caller guarantees `value`, and `stored` does not outlive this call.
-    let stored = unsafe {
+    // SAFETY: The caller guarantees `value`, and the stored value does not outlive this call.
+    decode_storage(unsafe { read_stored_value(value) }?, data_type, environment)
+}
+
+/// # Safety
+/// `value` must be valid and unchanged for `'a`.
+#[inline]
+pub(super) unsafe fn read_stored_value<'a>(
+    value: *mut ffi::sqlite3_value,
+) -> SqlResult<StoredValue<'a>> {
+    // SAFETY: The caller guarantees `value`.
+    Ok(unsafe {
         match ffi::sqlite3_value_type(value) {
             ffi::SQLITE_INTEGER => StoredValue::Integer(ffi::sqlite3_value_int64(value)),
             ffi::SQLITE_FLOAT => StoredValue::Real(ffi::sqlite3_value_double(value)),
@@ -102,10 +112,9 @@ pub(super) unsafe fn read_value(
                     .map_err(|error| sql_error!(DATA_CORRUPTED, "stored text has an {error}"))?;
                 StoredValue::Text(Cow::Borrowed(text))
             }
-            _ => return Ok(Value::Null),
+            _ => StoredValue::Null,
         }
-    };
-    decode_storage(stored, data_type, environment)
+    })
 }
 
 /// Encodes `value` as the result of a callback.
