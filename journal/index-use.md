@@ -38,8 +38,8 @@ has a default on the status column; without any, the time stays as before.
 ## Still slow
 
 - `FULL JOIN` without an index took over 5 s, against 37-48 ms. SQLite builds no temporary index on the
-  right side of such a join.
-- `GROUP BY` sorts, and took 2 to 8 times PostgreSQL's hash aggregation.
+  right side of such a join. Since then fixed where one side is a table: see [daily-workloads.md](daily-workloads.md).
+- `GROUP BY` sorts, and took 2 to 8 times PostgreSQL's hash aggregation. The outermost query now hashes.
 - A `LATERAL` subquery encodes its rows as an array, and took 10 to 14 times as long.
 - SQLite does not discount an ordered scan for `LIMIT`. A queue query whose partial index gives the order
   can lose to another index on one of the predicate's columns, followed by a sort.

@@ -232,7 +232,8 @@ impl Writer<'_> {
             return self.write_binding(binding_index, expr);
         }
         if self.qualifies_columns {
-            write!(self, "s{}.", column.source.0)?;
+            let prefix = if self.matching_sources.contains(&column.source) { 'm' } else { 's' };
+            write!(self, "{prefix}{}.", column.source.0)?;
         }
         match column.field {
             Field::Table { id, .. } => write!(self, "c{id}"),

@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
 use super::query::Role;
+use super::right_join::swap_operands;
 use crate::routine::Callee;
 use crate::tree::{Expr, FromItem, Join, QueryBody, Select, SourceId};
 
@@ -96,13 +97,21 @@ impl Writer<'_> {
     }
 
     fn write_join(&mut self, join: &Join, filter: Option<&Expr>) -> SqlResult<()> {
+        if let Some(swapped) = swap_operands(join) {
+            return self.write_join(&swapped, filter);
+        }
         self.write_from_item(&join.left, false, filter)?;
+        let matched_source = self.write_matching_join(join)?;
         self.push(match join.kind {
             JoinKind::Inner => " JOIN ",
             JoinKind::Left => " LEFT JOIN ",
             JoinKind::Right => " RIGHT JOIN ",
             JoinKind::Full => " FULL JOIN ",
         })?;
+        if let Some(SourceId(id)) = matched_source {
+            self.write_from_item(&join.right, true, filter)?;
+            return write!(self, " ON s{id}.rowid = m{id}.rowid");
+        }
         if let Some(join) = self.find_computed_key(join, filter) {
             return self.write_computed_key_join(join);
         }

@@ -13,6 +13,7 @@ mod expression;
 mod extremes;
 mod from;
 mod query;
+mod right_join;
 mod selectivity;
 mod window;
 
@@ -91,6 +92,8 @@ struct Writer<'a> {
     is_repeating: bool,
     /// The table of each source that has been in scope most recently.
     tables: FxHashMap<SourceId, &'a Table>,
+    /// The tables whose columns are now those of their second reference. See [`right_join`].
+    matching_sources: Vec<SourceId>,
     text: String,
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
@@ -106,6 +109,7 @@ impl<'a> Writer<'a> {
             qualifies_columns: true,
             is_repeating: false,
             tables,
+            matching_sources: Vec::new(),
             text,
             bindings,
             parameter_bindings,

@@ -272,3 +272,23 @@ fn reads_extremes_from_the_ends_of_an_index() {
     assert_eq!(database.run(query).unwrap(), ["{9.5,10}", "{NULL,NULL}", "{-1,-1}", "{NULL,NULL}"]);
     assert_eq!(explain(&database, "SELECT max(n) FROM t WHERE k = 1"), "search t_k_n_idx");
 }
+
+#[test]
+fn indexes_a_table_of_a_right_or_full_join() {
+    let mut database = Database::new(
+        "CREATE TABLE a (k text, n integer); INSERT INTO a VALUES ('x', 1), ('y', 2), (NULL, 3);
+         CREATE TABLE b (k text, n integer);
+         INSERT INTO b VALUES ('x', 4), ('x', 5), ('z', 6), (NULL, 7), ('y', 0)",
+    );
+    let right_rows = ["1,4", "1,5", "NULL,0", "NULL,6", "NULL,7"];
+    let full_rows = ["1,4", "1,5", "2,NULL", "3,NULL", "NULL,0", "NULL,6", "NULL,7"];
+    for (kind, expected_rows) in [("RIGHT", &right_rows[..]), ("FULL", &full_rows)] {
+        for right in ["b", "(SELECT DISTINCT * FROM b) b"] {
+            let query = format!(
+                "SELECT a.n, b.n FROM a {kind} JOIN {right} ON a.k = b.k AND a.n < b.n ORDER BY 1, 2"
+            );
+            assert_eq!(database.run(&query).unwrap(), expected_rows, "{query}");
+            assert!(explain(&database, &query).contains("index "), "{query}");
+        }
+    }
+}
