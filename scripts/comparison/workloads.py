@@ -57,7 +57,7 @@ WHERE p.status = 'settled' GROUP BY 1, 2 ORDER BY 1, 2"""
 
 RECONCILIATION = """
 SELECT count(*), count(l.reference), sum(p.amount - l.amount)
-FROM payments p LEFT JOIN statement_lines l ON l.reference = p.reference"""
+FROM payments p FULL JOIN statement_lines l ON l.reference = p.reference"""
 
 LARGEST_PAYMENTS = "SELECT id, amount FROM payments ORDER BY amount DESC, id LIMIT 100"
 
@@ -179,8 +179,8 @@ def look_up_payments(client: Client) -> object:
     return [client.fetch_rows("SELECT * FROM payments WHERE id = %s", id_) for id_ in ids]
 
 
-def repeat_query(query: str) -> Workload:
-    return lambda client: [client.fetch_rows(query) for _ in range(5)]
+def repeat_query(query: str, repeat_count: int = 5) -> Workload:
+    return lambda client: [client.fetch_rows(query) for _ in range(repeat_count)]
 
 
 def update_in_bulk(client: Client) -> object:
@@ -249,6 +249,7 @@ CACHED_SUITE: dict[str, Workload] = {
     "join": repeat_query(COUNTRY_TOTALS),
     "join, no index": repeat_query(RECONCILIATION),
     "top 100": repeat_query(LARGEST_PAYMENTS),
+    "min and max": repeat_query("SELECT min(created_at), max(created_at) FROM payments", 1000),
     "bulk UPDATE": update_in_bulk,
     "large rows": store_large_rows,
     "queue": process_queue,
