@@ -259,12 +259,12 @@ fn full_file_system_refuses_writes_until_space_is_freed() -> TestResult {
     let write_count = read_write_count(&mut cell)?;
     cell.set_space_low(true);
     cell.run_for(SECOND)?;
+    assert_eq!(read_write_count(&mut cell)?, write_count);
     let ticket = cell.submit_request(OWNER, DATABASE, Access::Write(0));
     cell.run_for(SECOND)?;
     assert_eq!(cell.get_outcome(ticket), None);
-    assert_eq!(read_write_count(&mut cell)?, write_count);
     cell.set_space_low(false);
-    write_page(&mut cell)?;
+    assert_eq!(read_write_count(&mut cell)?, write_count + 1);
     cell.verify_replicas()
 }
 
