@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Tests moving an application in: a pg_dump restore, SQLAlchemy and Django.
+"""Tests moving an application in and out: a pg_dump restore, SQLAlchemy, Django and an export.
 
 Each scenario runs on a new PostgreSQL database and on a new celldb database, and the two outputs
 must be equal. The PostgreSQL URL must allow CREATE DATABASE.
@@ -7,6 +7,7 @@ must be equal. The PostgreSQL URL must allow CREATE DATABASE.
 
 import argparse
 import difflib
+import re
 import subprocess
 import sys
 import uuid
@@ -69,6 +70,23 @@ def restore_dump(servers: Servers, url: str) -> str:
     return restore_output + servers.run_psql(url, (DIRECTORY / "inspect_restore.sql").read_text())
 
 
+def export_database(servers: Servers, url: str) -> str:
+    """Copies the database into PostgreSQL with its server's own tool, and describes the copy."""
+    for file_name in ("payments_schema.sql", "export_cases.sql"):
+        servers.run_psql(url, (DIRECTORY / file_name).read_text())
+    parts = urlsplit(url)
+    if parts.netloc == urlsplit(servers.postgres_url).netloc:
+        dump = run_command(servers.postgres_bin / "pg_dump", url)
+    else:
+        name = parts.path.removeprefix("/")
+        dump = run_command(servers.celldb, "db", "export", "--config", servers.config, name)
+    with servers.create_postgres_database() as copy_url:
+        servers.run_psql(copy_url, dump)
+        description = run_command(servers.postgres_bin / "pg_dump", copy_url)
+    # pg_dump puts a random key on these lines.
+    return re.sub(r"^\\(un)?restrict .*$", "", description, flags=re.MULTILINE)
+
+
 def run_sqlalchemy(_: Servers, url: str) -> str:
     return run_command(sys.executable, DIRECTORY / "sqlalchemy_application.py", url)
 
@@ -95,7 +113,7 @@ def main() -> int:
     parser.add_argument("--postgres-bin", type=Path, required=True, help="holds psql and pg_dump")
     parser.add_argument("--postgres-url", required=True, help="of a running PostgreSQL server")
     servers = Servers(**vars(parser.parse_args()))
-    scenarios = (restore_dump, run_sqlalchemy, run_django)
+    scenarios = (restore_dump, run_sqlalchemy, run_django, export_database)
     results = [compare_outputs(servers, scenario) for scenario in scenarios]
     return 0 if all(results) else 1
 

@@ -7,6 +7,7 @@ use celldb_config::RegionConfig;
 use celldb_control::{MAX_NAMES_PER_REQUEST, Operation, apply_operation, list_databases};
 
 use crate::config_option::ConfigOption;
+use crate::export;
 use crate::restore::{self, RestoreArgs};
 
 #[derive(clap::Args)]
@@ -41,6 +42,11 @@ enum DbCommand {
     RotatePassword(Names),
     /// Create a database from the archive of another, and print its URL
     Restore(RestoreArgs),
+    /// Print a consistent SQL dump of a database, which PostgreSQL loads
+    Export {
+        /// The database name
+        name: String,
+    },
 }
 
 #[derive(clap::Args)]
@@ -55,6 +61,7 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
     let (operation, Names { names }) = match arguments.command {
         DbCommand::List { cell } => return print_names(&config, cell).await,
         DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
+        DbCommand::Export { name } => return export::run(&config, &name).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
         DbCommand::Delete(names) => (Operation::Delete, names),
         DbCommand::Url(names) => (Operation::GetUrl, names),

@@ -6,8 +6,10 @@ mod config_option;
 mod db;
 mod dev;
 mod drain;
+mod export;
 mod node;
 mod plan;
+mod progress;
 mod restore;
 mod status;
 mod table;
@@ -37,7 +39,7 @@ enum Command {
     Demo(celldb_bench::DemoArgs),
     /// Run one node of a region
     Node(node::NodeArgs),
-    /// Create, list and delete databases
+    /// Create, list, restore, export and delete databases
     Db(db::DbArgs),
     /// Show nodes, zones, headroom and owners; works while control is down
     Status(status::StatusArgs),

@@ -2,7 +2,6 @@
 
 use std::io::{Write, stdout};
 use std::slice;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use celldb_archive::{DatabaseImage, RestoreTarget, Timestamp, import_image, rebuild_database};
@@ -10,7 +9,7 @@ use celldb_config::RegionConfig;
 use celldb_control::{Operation, apply_operation, create_databases, list_databases};
 use celldb_protocol::Lsn;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+use crate::progress::ProgressReporter;
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
@@ -67,11 +66,6 @@ async fn find_cell(config: &RegionConfig, name: &str) -> anyhow::Result<Option<S
 }
 
 fn create_progress_reporter(unit: &str) -> impl FnMut(usize, usize) {
-    let mut last_time = Instant::now();
-    move |count, total_count| {
-        if last_time.elapsed() >= PROGRESS_INTERVAL {
-            last_time = Instant::now();
-            eprintln!("{count} of {total_count} {unit}");
-        }
-    }
+    let mut reporter = ProgressReporter::new();
+    move |count, total_count| reporter.report(format_args!("{count} of {total_count} {unit}"))
 }

@@ -44,5 +44,5 @@ pub use network::{Channel, Network, NetworkError};
 pub use request::RequestError;
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
 pub use tls::{
-    TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,
+    TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls, load_gateway_client_tls,
 };

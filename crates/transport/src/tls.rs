@@ -33,11 +33,7 @@ pub struct TlsContext {
 
 impl TlsContext {
     pub fn load(files: &TlsFiles) -> Result<Self, TlsError> {
-        let mut roots = RootCertStore::empty();
-        for certificate in load_certificates(&files.ca_certificate)? {
-            roots.add(certificate)?;
-        }
-        let roots = Arc::new(roots);
+        let roots = load_roots(files)?;
         let (chain, key) = load_certificate_and_key(files)?;
 
         let verifier =
@@ -88,6 +84,14 @@ pub fn load_client_facing_tls(
     Ok(Some(Arc::new(server)))
 }
 
+/// Returns the configuration of a PostgreSQL client that verifies a gateway's certificate.
+pub fn load_gateway_client_tls(files: &TlsFiles) -> Result<ClientConfig, TlsError> {
+    Ok(ClientConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(load_roots(files)?)
+        .with_no_client_auth())
+}
+
 /// Returns the cryptography that all TLS connections use.
 #[expect(
     deprecated,
@@ -95,6 +99,14 @@ pub fn load_client_facing_tls(
 )]
 pub fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
+}
+
+fn load_roots(files: &TlsFiles) -> Result<Arc<RootCertStore>, TlsError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in load_certificates(&files.ca_certificate)? {
+        roots.add(certificate)?;
+    }
+    Ok(Arc::new(roots))
 }
 
 fn load_certificate_and_key(
