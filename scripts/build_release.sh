@@ -10,7 +10,7 @@ cargo install --locked --no-track --path crates/celldb --root "$staging_director
 version=$("$staging_directory/package/bin/celldb" --version | cut -d ' ' -f 2)
 name="celldb-$version-$(rustc --print host-tuple)"
 strip --strip-debug "$staging_directory/package/bin/celldb"
-cp -r LICENSE README.md deploy docs "$staging_directory/package"
+cp -r CHANGELOG.md LICENSE README.md deploy docs "$staging_directory/package"
 mv "$staging_directory/package" "$staging_directory/$name"
 
 mkdir -p dist
