@@ -128,7 +128,7 @@ impl Driver {
         for event in events {
             match event {
                 OwnerEvent::Acquired(group, epoch) => {
-                    metrics::counter!("celldb_takeovers_total").increment(1);
+                    celldb_transport::record_takeover();
                     self.directory.add_group(group, epoch);
                     self.heartbeats.publish(self.client.borrow_owner().build_heartbeat());
                 }

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+use crate::DatabaseId;
+
+pub const MAX_BUSIEST_DATABASE_COUNT: usize = 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
     GetStatus,
     Status(ProcessStatus),
@@ -18,11 +22,26 @@ pub enum AdminMessage {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProcessStatus {
     pub release: String,
     pub uptime: Duration,
     /// CPU time of all threads during the last second, in percent of one core.
     pub cpu_percent: u32,
     pub resident_bytes: u64,
+    /// Only compute nodes have one.
+    pub activity: Option<Activity>,
+}
+
+/// The requests that a compute node has finished in the last few seconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    pub requests_per_second: f64,
+    /// From a request's arrival on the node until its reply, which includes the wait for a quorum.
+    pub median_latency: Duration,
+    pub p99_latency: Duration,
+    /// Requests per second of at most [`MAX_BUSIEST_DATABASE_COUNT`] databases, highest first.
+    pub busiest_databases: Vec<(DatabaseId, f64)>,
+    /// The groups that the process has acquired since it started, by takeover or by handoff.
+    pub takeover_count: u64,
 }

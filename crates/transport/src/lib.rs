@@ -13,6 +13,7 @@
 //!
 //! The kernel detects a dead connection. A peer that is merely paused stays connected.
 
+mod activity;
 mod admin;
 mod channel;
 mod coalescing;
@@ -20,6 +21,7 @@ mod connection;
 mod endpoint;
 mod event_loop;
 mod handshake;
+mod http;
 mod inbox;
 mod link;
 mod map_client;
@@ -31,11 +33,13 @@ mod request;
 mod socket;
 mod tls;
 
+pub use activity::{ActivityMeter, record_takeover};
 pub use channel::{Message, Receiver, Sender};
 pub use coalescing::{ConcurrencyMeter, set_coalescing};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use endpoint::SOLE_NODE_ID;
 pub use event_loop::{build_runtime, run_on_event_loop, spawn_event_loop};
+pub use http::{HttpResponse, answer_http_request};
 pub use inbox::Event;
 pub use map_client::{MapClient, MapClientError};
 pub use map_subscription::MapSubscription;
@@ -44,5 +48,6 @@ pub use network::{Channel, Network, NetworkError};
 pub use request::RequestError;
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
 pub use tls::{
-    TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls, load_gateway_client_tls,
+    TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,
+    load_gateway_client_tls,
 };

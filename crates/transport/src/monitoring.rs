@@ -13,13 +13,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 
-use crate::socket;
+use crate::{HttpResponse, answer_http_request, socket};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// `/health` fails once the main event loop has not run for this long.
 const MAX_EVENT_LOOP_STALL: Duration = Duration::from_secs(5);
-const MAX_REQUEST_BYTES: u64 = 8 << 10;
-const MAX_HEADER_COUNT: usize = 64;
+const MAX_RESPONSE_BYTES: u64 = 8 << 10;
 const STATUS_OK: &str = "200 OK";
 
 static MONITOR: OnceLock<Monitor> = OnceLock::new();
@@ -63,7 +62,7 @@ pub async fn check_health(address: &Address) -> io::Result<()> {
     let mut socket = socket::connect(address, None).await?;
     socket.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
     let mut response = String::new();
-    socket.take(MAX_REQUEST_BYTES).read_to_string(&mut response).await?;
+    socket.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;
     match response.lines().next().unwrap_or_default() {
         status_line if status_line.ends_with(STATUS_OK) => Ok(()),
         status_line => Err(io::Error::other(format!("/health answered {status_line:?}"))),
@@ -77,9 +76,12 @@ pub(crate) async fn is_http_request(socket: &TcpStream) -> io::Result<bool> {
     Ok(first_byte == *b"G")
 }
 
-pub(crate) async fn answer_request(mut socket: TcpStream) -> io::Result<()> {
-    let path = read_request_path(&mut socket).await?;
-    let (status, body) = match (path.as_str(), MONITOR.get()) {
+pub(crate) async fn answer_request(socket: TcpStream) -> io::Result<()> {
+    answer_http_request(socket, build_response).await
+}
+
+fn build_response(path: &str) -> HttpResponse {
+    let (status, body) = match (path, MONITOR.get()) {
         ("/metrics", Some(monitor)) => (STATUS_OK, monitor.recorder.render()),
         ("/health", Some(monitor)) if monitor.is_stalled() => {
             ("503 Service Unavailable", "the event loop is stalled\n".to_owned())
@@ -87,12 +89,7 @@ pub(crate) async fn answer_request(mut socket: TcpStream) -> io::Result<()> {
         ("/health", _) => (STATUS_OK, "ok\n".to_owned()),
         _ => ("404 Not Found", "use /metrics or /health\n".to_owned()),
     };
-    let response = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n\
-         Connection: close\r\n\r\n{body}",
-        body.len()
-    );
-    socket.write_all(response.as_bytes()).await
+    HttpResponse { status, content_type: "text/plain; version=0.0.4", body }
 }
 
 impl Monitor {
@@ -100,16 +97,4 @@ impl Monitor {
         let last_tick = Duration::from_millis(self.last_tick_ms.load(Ordering::Relaxed));
         self.start_time.elapsed() > last_tick + MAX_EVENT_LOOP_STALL
     }
-}
-
-async fn read_request_path(socket: &mut TcpStream) -> io::Result<String> {
-    let (mut reader, mut input) = (socket.take(MAX_REQUEST_BYTES), Vec::new());
-    while reader.read_buf(&mut input).await? > 0 {
-        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-        let mut request = httparse::Request::new(&mut headers);
-        if request.parse(&input).map_err(io::Error::other)?.is_complete() {
-            return Ok(request.path.unwrap_or_default().to_owned());
-        }
-    }
-    Err(io::ErrorKind::UnexpectedEof.into())
 }

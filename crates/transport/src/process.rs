@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use celldb_protocol::admin::ProcessStatus;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::activity::get_activity;
+
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct ProcessMonitor {
@@ -38,6 +40,7 @@ impl ProcessMonitor {
             uptime: self.start_time.elapsed(),
             cpu_percent: self.cpu_percent,
             resident_bytes: read_resident_bytes(),
+            activity: get_activity(),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! A small region, and helpers to call the command line and to connect.
 
 use std::ffi::OsStr;
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -131,4 +132,9 @@ pub async fn read_value(url: &str) -> Result<i32, String> {
 pub fn replace_hosts(url: &str, address: &Address) -> String {
     let (credentials, rest) = url.split_once('@').unwrap();
     format!("{credentials}@{address}/{}", rest.split_once('/').unwrap().1)
+}
+
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }

@@ -3,6 +3,7 @@
 mod clients;
 mod databases;
 mod dev;
+mod formats;
 mod harness;
 mod maintenance;
 mod offline;

@@ -164,6 +164,32 @@ async fn adds_machines_to_running_cell() {
 }
 
 #[tokio::test]
+async fn shows_busiest_database_in_status_and_on_page_without_control() {
+    let region = TestRegion::start(1).await;
+    let client =
+        connect(region.create_database("busy idle").await.lines().next().unwrap()).await.unwrap();
+    region.region.kill_node("control").unwrap();
+    let port = PortReservation::reserve(1).unwrap();
+    let address = Address::new("127.0.0.1", port.get_base_port());
+    let _server = build_command(["status", "--listen", &address.to_string(), "--config"])
+        .arg(region.region.get_config_path())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    wait_until("the server listens", async || TcpStream::connect(address.as_tuple()).await.is_ok())
+        .await;
+    wait_until("the text and the page list only the busy database", async || {
+        client.batch_execute("SELECT 1").await.unwrap();
+        let (text, page) =
+            (region.run("status").await.unwrap(), fetch_page(&address, "/cell1").await);
+        assert!(!text.contains("idle") && !page.contains("idle"), "{text}{page}");
+        text.contains("REQUESTS/S\nbusy ") && page.contains("<tr><td>busy</td>")
+    })
+    .await;
+    assert!(fetch_page(&address, "/cell2").await.starts_with("HTTP/1.1 404 "));
+}
+
+#[tokio::test]
 async fn exports_health_and_every_metric_that_alerts_use() {
     let region = TestRegion::start_with(1, crate::restore::enable_archive).await;
     write_value(&region.create_database("shop").await, 1).await;

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use celldb_archive::Timestamp;
@@ -10,7 +10,7 @@ use celldb_config::{ArchiveLocation, RegionConfig};
 use celldb_control::get_status;
 use tokio_postgres::Client;
 
-use crate::harness::{TestRegion, build_failure, connect, get_sqlstate, wait_until};
+use crate::harness::{TestRegion, build_failure, connect, get_sqlstate, list_files, wait_until};
 
 const SCHEMA: &str = "
     CREATE TABLE entries (id serial PRIMARY KEY, amount numeric(12, 2), note text);
@@ -75,11 +75,6 @@ async fn wait_until_archived(region: &TestRegion, count: i32) {
         }
     })
     .await;
-}
-
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }
 
 #[tokio::test]

@@ -3,16 +3,12 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::Arc;
 
 use celldb_config::{RegionConfig, Secret};
 use celldb_control::{create_certificates, get_status, list_databases};
 use celldb_protocol::map::Role;
-use celldb_transport::bind_listener;
+use celldb_transport::{bind_listener, load_gateway_client_tls};
 use tokio_postgres_rustls::MakeRustlsConnect;
-use tokio_rustls::rustls::pki_types::CertificateDer;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::harness::{TestRegion, read_value, replace_hosts, wait_until, write_value};
 
@@ -23,12 +19,8 @@ fn enable_tls(config: &mut RegionConfig, directory: &Path) {
 
 /// Verifies the certificate and the host name, like `sslmode=verify-full`.
 fn build_connector(config: &RegionConfig) -> MakeRustlsConnect {
-    let path = config.security.get_tls_files("control").unwrap().ca_certificate;
-    let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(path).unwrap()).unwrap();
-    let builder = ClientConfig::builder_with_provider(celldb_transport::create_provider());
-    let builder = builder.with_safe_default_protocol_versions().unwrap();
-    MakeRustlsConnect::new(builder.with_root_certificates(Arc::new(roots)).with_no_client_auth())
+    let files = config.security.get_tls_files("control").unwrap();
+    MakeRustlsConnect::new(load_gateway_client_tls(&files).unwrap())
 }
 
 async fn get_refusal(config: &RegionConfig) -> String {
@@ -51,6 +43,7 @@ async fn requires_tls_and_secret() {
         tokio::spawn(connection);
         assert_eq!(client.query_one("SELECT 6 * 7", &[]).await.unwrap().get::<_, i32>(0), 42);
     }
+    assert!(region.run("db export shop").await.unwrap().ends_with("\nCOMMIT;\n"));
     assert_eq!(region.run("certs create").await.unwrap(), "");
 
     let mut wrong_config = config.clone();

@@ -31,6 +31,27 @@ pub struct CellStatus {
     pub zones: Vec<ZoneStatus>,
     /// Includes group 0, which holds the cell map.
     pub groups: Vec<GroupStatus>,
+    /// One entry per compute node that answered.
+    pub activities: Vec<ActivityStatus>,
+    /// Highest rate first.
+    pub busiest_databases: Vec<DatabaseLoad>,
+}
+
+/// The requests that a compute node has finished in the last few seconds.
+#[derive(Debug, Serialize)]
+pub struct ActivityStatus {
+    pub node: String,
+    pub requests_per_second: f64,
+    pub median_latency_ms: f64,
+    pub p99_latency_ms: f64,
+    /// The groups that the node has acquired since it started.
+    pub takeover_count: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct DatabaseLoad {
+    pub name: String,
+    pub requests_per_second: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
+use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
@@ -10,8 +11,8 @@ use celldb_protocol::{GroupId, NodeId, ZoneId};
 
 use super::collect::{CellReport, ProcessReport};
 use super::{
-    CellStatus, DatabaseStatus, GroupStatus, Health, LogStatus, NodeStatus, RegionStatus,
-    ZoneStatus,
+    ActivityStatus, CellStatus, DatabaseLoad, DatabaseStatus, GroupStatus, Health, LogStatus,
+    NodeStatus, RegionStatus, ZoneStatus,
 };
 use crate::compute_database_limit;
 
@@ -49,6 +50,8 @@ pub(super) fn add_cell(
         database_limit: compute_database_limit(config, cell).database_count,
         zones: zones.map(|(zone, name)| summarizer.summarize_zone(zone, name)).collect(),
         groups,
+        activities: summarizer.list_activities().map(summarize_activity).collect(),
+        busiest_databases: summarizer.list_busiest_databases(),
     });
 }
 
@@ -184,6 +187,30 @@ impl Summarizer<'_> {
         Some(100 - survivor_loads.iter().max()? - moved_load / survivor_loads.len() as i64)
     }
 
+    fn list_activities(&self) -> impl Iterator<Item = (&NodeConfig, &Activity)> {
+        self.cell.nodes.iter().filter_map(|node| {
+            Some((node, self.report.processes[&node.id].as_ref().ok()?.activity.as_ref()?))
+        })
+    }
+
+    /// A database that has just changed its owner is in the lists of two nodes.
+    fn list_busiest_databases(&self) -> Vec<DatabaseLoad> {
+        let mut rates = BTreeMap::<_, f64>::new();
+        for (database, rate) in
+            self.list_activities().flat_map(|(_, activity)| &activity.busiest_databases)
+        {
+            *rates.entry(database).or_default() += rate;
+        }
+        let add_name = |(database, requests_per_second)| {
+            let name = self.report.map.as_ref()?.databases.get(database)?.name.clone();
+            Some(DatabaseLoad { name, requests_per_second })
+        };
+        let mut loads: Vec<_> = rates.into_iter().filter_map(add_name).collect();
+        loads.sort_by(|left, right| right.requests_per_second.total_cmp(&left.requests_per_second));
+        loads.truncate(MAX_BUSIEST_DATABASE_COUNT);
+        loads
+    }
+
     fn list_placements(&self) -> impl Iterator<Item = (GroupId, &GroupPlacement)> {
         self.report
             .map
@@ -216,6 +243,16 @@ impl Summarizer<'_> {
 
     fn get_name(&self, node: NodeId) -> String {
         self.cell.find_node(node).map_or_else(|| format!("node-{node}"), |node| node.name.clone())
+    }
+}
+
+fn summarize_activity((node, activity): (&NodeConfig, &Activity)) -> ActivityStatus {
+    ActivityStatus {
+        node: node.name.clone(),
+        requests_per_second: activity.requests_per_second,
+        median_latency_ms: activity.median_latency.as_secs_f64() * 1000.0,
+        p99_latency_ms: activity.p99_latency.as_secs_f64() * 1000.0,
+        takeover_count: activity.takeover_count,
     }
 }
 

@@ -6,6 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::panic::Location;
 use std::path::Path;
 use std::rc::Rc;
+use std::time::Instant;
 
 use celldb_config::CellSettings;
 use celldb_engine::Database;
@@ -17,7 +18,7 @@ use celldb_protocol::session::{
 };
 use celldb_protocol::{DatabaseId, Epoch, GroupId, NodeId};
 use celldb_sql_types::sql_error;
-use celldb_transport::{Channel, Event, Network, Receiver};
+use celldb_transport::{ActivityMeter, Channel, Event, Network, Receiver};
 use rustc_hash::FxHashMap;
 
 use tokio::time::MissedTickBehavior;
@@ -63,6 +64,8 @@ struct Slot {
     session: Cell<Option<Box<Session>>>,
     /// Whether a handoff would abort work: a request has started, or a transaction has statements.
     has_open_work: Cell<bool>,
+    /// When the latest request arrived.
+    arrival_time: Cell<Instant>,
 }
 
 struct QueuedJob {
@@ -91,6 +94,7 @@ pub struct SessionServer {
     queue: RefCell<AdmissionQueue<QueuedJob>>,
     request_counter: metrics::Counter,
     refusal_counter: metrics::Counter,
+    activity: RefCell<ActivityMeter>,
 }
 
 impl SessionServer {
@@ -105,6 +109,7 @@ impl SessionServer {
             queue: RefCell::new(AdmissionQueue::new()),
             request_counter: metrics::counter!("celldb_compute_requests_total"),
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
+            activity: RefCell::default(),
         })
     }
 
@@ -184,6 +189,7 @@ impl SessionServer {
             slot.attachment.handle_tick();
             self.remove_if_finished(&slot);
         }
+        self.activity.borrow_mut().handle_tick();
         metrics::gauge!("celldb_compute_sessions").set(self.slots.borrow().len() as f64);
     }
 
@@ -260,6 +266,7 @@ impl SessionServer {
         let Some((session, slot)) = slot.and_then(|slot| Some((slot.session.take()?, slot))) else {
             return link.send(ToGateway::Detached(id));
         };
+        slot.arrival_time.set(Instant::now());
         let attachment = &slot.attachment;
         let retry = restoration.as_ref().and_then(|restoration| restoration.retry);
         attachment.begin_request(retry.map_or(0, |retry| retry.reply_count));
@@ -297,7 +304,13 @@ impl SessionServer {
         let key = get_session_key(link, id);
         let session = Session::new(key, Rc::clone(&attachment), context, Rc::clone(&self.shared));
         let session = Cell::new(Some(Box::new(session)));
-        Some(Rc::new(Slot { key, attachment, session, has_open_work: Cell::new(false) }))
+        Some(Rc::new(Slot {
+            key,
+            attachment,
+            session,
+            has_open_work: Cell::new(false),
+            arrival_time: Cell::new(Instant::now()),
+        }))
     }
 
     fn start_job(self: &Rc<Self>, admission: Admission<QueuedJob>) {
@@ -322,6 +335,8 @@ impl SessionServer {
     }
 
     fn finish_job(&self, slot: &Rc<Slot>, session: Box<Session>) {
+        let latency = slot.arrival_time.get().elapsed();
+        self.activity.borrow_mut().record_request(slot.attachment.database.get_id(), latency);
         slot.attachment.finish_request(session.get_idle_timeout());
         slot.has_open_work.set(session.has_open_transaction());
         if session.is_idle() {

@@ -1,0 +1,95 @@
+//! The tables that the text output and the status page share.
+
+use celldb_control::status::{ActivityStatus, CellStatus, NodeStatus, ZoneStatus};
+
+const NO: &str = "NO";
+const DOWN: &str = "DOWN";
+/// The fields that the status page highlights.
+pub const ALARM_TEXTS: [&str; 2] = [NO, DOWN];
+
+pub const NODE_HEADER: [&str; 7] = ["NODE", "ROLE", "ZONE", "STATE", "CPU", "MEMORY", "DETAILS"];
+pub const ZONE_HEADER: [&str; 4] =
+    ["ZONE", "NODES UP", "SURVIVES ITS LOSS", "CPU HEADROOM WITHOUT IT"];
+pub const ACTIVITY_HEADER: [&str; 5] = ["COMPUTE NODE", "REQUESTS/S", "MEDIAN", "P99", "TAKEOVERS"];
+pub const DATABASE_HEADER: [&str; 2] = ["BUSIEST DATABASES", "REQUESTS/S"];
+
+pub fn format_summary(cell: &CellStatus) -> String {
+    let owned_count = cell.groups.iter().filter(|group| group.owner.is_some()).count();
+    let repairing_count = cell.groups.iter().filter(|group| group.is_repairing).count();
+    match cell.map_version {
+        Some(_) => format!(
+            "databases: {}/{}, groups with an owner: {owned_count}/{}, in repair: {repairing_count}",
+            cell.database_count,
+            cell.database_limit,
+            cell.groups.len()
+        ),
+        None => "no log node serves the cell map".to_owned(),
+    }
+}
+
+pub fn format_activities(cell: &CellStatus) -> impl Iterator<Item = [String; 5]> {
+    let format_activity = |activity: &ActivityStatus| {
+        [
+            activity.node.clone(),
+            format!("{:.0}", activity.requests_per_second),
+            format!("{:.1} ms", activity.median_latency_ms),
+            format!("{:.1} ms", activity.p99_latency_ms),
+            activity.takeover_count.to_string(),
+        ]
+    };
+    cell.activities.iter().map(format_activity)
+}
+
+pub fn format_busiest_databases(cell: &CellStatus) -> impl Iterator<Item = [String; 2]> {
+    let databases = cell.busiest_databases.iter();
+    databases
+        .map(|database| [database.name.clone(), format!("{:.1}", database.requests_per_second)])
+}
+
+pub fn format_zone(zone: &ZoneStatus) -> [String; 4] {
+    [
+        zone.name.clone(),
+        format!("{}/{}", zone.up_node_count, zone.node_count),
+        if zone.is_loss_survivable { "yes" } else { NO }.to_owned(),
+        zone.cpu_headroom_percent.map(|percent| format!("{percent}%")).unwrap_or_default(),
+    ]
+}
+
+pub fn format_node(node: &NodeStatus) -> [String; 7] {
+    [
+        node.name.clone(),
+        node.role.to_string(),
+        node.zone.clone(),
+        if node.is_up { "up" } else { DOWN }.to_owned(),
+        node.cpu_percent.map(|percent| format!("{percent}%")).unwrap_or_default(),
+        node.resident_bytes.map(format_bytes).unwrap_or_default(),
+        list_details(node).join(", "),
+    ]
+}
+
+fn list_details(node: &NodeStatus) -> Vec<String> {
+    let mut details = vec![node.error.clone(), node.is_drained.then(|| "drained".to_owned())];
+    match &node.log {
+        Some(log) => details.extend([
+            Some(format!(
+                "{}/{} replicas caught up",
+                log.caught_up_replica_count, log.replica_count
+            )),
+            Some(format!("log {}", format_bytes(log.log_bytes))),
+            (log.missing_record_count > 0)
+                .then(|| format!("{} records to copy", log.missing_record_count)),
+            (log.missing_page_count > 0)
+                .then(|| format!("{} pages to copy", log.missing_page_count)),
+            log.is_disk_full.then(|| "DISK FULL".to_owned()),
+            (node.owned_group_count > 0).then(|| "owns the cell map".to_owned()),
+        ]),
+        None => details.push(
+            (node.owned_group_count > 0).then(|| format!("owns {} groups", node.owned_group_count)),
+        ),
+    }
+    details.into_iter().flatten().collect()
+}
+
+fn format_bytes(byte_count: u64) -> String {
+    format!("{} MiB", byte_count >> 20)
+}
