@@ -98,6 +98,7 @@ impl Connection<'_> {
                     }
                 }
                 Delivery::Last(data) => {
+                    self.throttle.wait_for_turn().await;
                     self.stream.release_taken_input();
                     self.stream.write_output(&data).await?;
                     is_busy = false;

@@ -9,26 +9,27 @@ use std::cell::Cell;
 
 use tokio::sync::Semaphore;
 
-const REQUESTS_PER_TURN: usize = 16;
+/// A transfer is the forwarding of a request, or the writing of its last reply.
+const TRANSFERS_PER_TURN: usize = 16;
 
 /// The requests of one database, on one gateway.
 pub struct RequestThrottle {
     permits: Semaphore,
-    request_count: Cell<usize>,
+    transfer_count: Cell<usize>,
 }
 
 impl Default for RequestThrottle {
     fn default() -> Self {
-        Self { permits: Semaphore::new(REQUESTS_PER_TURN), request_count: Cell::new(0) }
+        Self { permits: Semaphore::new(TRANSFERS_PER_TURN), transfer_count: Cell::new(0) }
     }
 }
 
 impl RequestThrottle {
-    /// The last request of a batch lets all other ready tasks run, and then opens the next batch.
+    /// The last transfer of a batch lets all other ready tasks run, and then opens the next batch.
     pub async fn wait_for_turn(&self) {
         self.permits.acquire().await.expect("the semaphore is never closed").forget();
-        self.request_count.update(|count| (count + 1) % REQUESTS_PER_TURN);
-        if self.request_count.get() == 0 {
+        self.transfer_count.update(|count| (count + 1) % TRANSFERS_PER_TURN);
+        if self.transfer_count.get() == 0 {
             let _refill = Refill(&self.permits);
             tokio::task::yield_now().await;
         }
@@ -40,7 +41,7 @@ struct Refill<'a>(&'a Semaphore);
 
 impl Drop for Refill<'_> {
     fn drop(&mut self) {
-        self.0.add_permits(REQUESTS_PER_TURN);
+        self.0.add_permits(TRANSFERS_PER_TURN);
     }
 }
 
