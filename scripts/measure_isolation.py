@@ -1,0 +1,266 @@
+#!/usr/bin/env python3
+"""Measures what overload and faults cost the clients that do not cause them.
+
+Scenarios:
+  overload  goodput, takeovers and recovery at three times a cell's capacity
+  tenant    p99 of a cell's tenants while one other tenant is abusive
+  cell      p99 of one cell while another, on separate cores, is overloaded or fails
+"""
+
+import argparse
+import functools
+import itertools
+import math
+import os
+import resource
+import signal
+import statistics
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from dataclasses import dataclass
+from pathlib import Path
+
+from comparison.abuse import Clients, keep_connections_busy, reconnect, run_scans
+from comparison.region import (
+    Bench,
+    Node,
+    Region,
+    Report,
+    count_takeovers,
+    freeze_nodes,
+    replace_hosts,
+    start_bench,
+    start_region,
+)
+
+Condition = Callable[[], AbstractContextManager[object]]
+
+SCENARIOS = ["overload", "tenant", "cell"]
+CELL_A, CELL_B = "cell1", "cell2"
+DOWN_ZONE = "c"
+DATABASE_COUNT = 100
+# Cell A is small, so that the abusers can overload it.
+CPU_SHARE_BOUNDS = [0, 1, 4, 5, 6, 8]
+CONNECTION_COUNT = 1500
+NO_FAULT = "no fault"
+WARM_UP_SECONDS = 1
+OVERLOAD_SECONDS = 4
+RECOVERY_SECONDS = 6
+INTERVAL_SECONDS = 0.5
+# Longer than any condition. A background load is killed when its condition ends.
+BACKGROUND_SECONDS = 240
+
+
+@dataclass(frozen=True)
+class Experiment:
+    region: Region
+    observer_cpus: list[int]
+    abuser_cpus: list[int]
+    rate: float
+    """The normal load of a cell, in requests per second."""
+    duration: float
+    repeat_count: int
+
+    def start_observer(self, urls: list[str], **options: float) -> AbstractContextManager[Bench]:
+        defaults = {"duration": self.duration, "warm_up": WARM_UP_SECONDS, "threads": 1}
+        return start_bench(self.region.executable, self.observer_cpus, urls, **defaults | options)
+
+    def start_abuser(self, urls: list[str], **options: float) -> AbstractContextManager[Bench]:
+        """Starts clients that give a request up after 1 s, so their backlog ends with the load."""
+        options = {"warm_up": WARM_UP_SECONDS, "request_timeout": 1} | options
+        return start_bench(self.region.executable, self.abuser_cpus, urls, **options)
+
+    @contextmanager
+    def run_background_load(self, urls: list[str], **options: float) -> Iterator[None]:
+        with self.start_abuser(urls, duration=BACKGROUND_SECONDS, **options) as bench:
+            bench.wait_for_load()
+            yield
+
+
+def get_p99_ms(report: Report) -> float:
+    """Returns the higher p99 of pipelined payments and look-ups, in a report or an interval."""
+    return float(max(report["latency"][kind]["p99_ms"] for kind in ["pipelined", "lookup"]))
+
+
+def measure_peak(experiment: Experiment, urls: list[str]) -> float:
+    """Raises the offered rate until the cell is far behind, and returns the best goodput."""
+    peak, rate = 0.0, 6 * experiment.rate
+    while True:
+        with experiment.start_abuser(urls, rate=rate, duration=2) as bench:
+            goodput: float = bench.wait_for_report()["achieved_rate"]
+        print(f"  {goodput:.0f} of {rate:.0f} requests/s", file=sys.stderr)
+        peak = max(peak, goodput)
+        if goodput < 0.6 * rate:
+            return peak
+        rate *= 1.6
+
+
+def measure_overload(experiment: Experiment, urls: list[str], compute_nodes: list[Node]) -> str:
+    """Returns the figures of one row. Half of `urls` get the overload, and half a normal load."""
+    observer_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
+    with experiment.start_observer(observer_urls, rate=experiment.rate) as observer:
+        normal_p99_ms = get_p99_ms(observer.wait_for_report())
+    takeover_count = count_takeovers(compute_nodes)
+    peak = measure_peak(experiment, abuser_urls)
+    with experiment.start_abuser(abuser_urls, rate=3 * peak, duration=OVERLOAD_SECONDS) as abuser:
+        goodput = abuser.wait_for_report()["achieved_rate"]
+
+    duration = 2 * OVERLOAD_SECONDS + RECOVERY_SECONDS
+    options = {"rate": experiment.rate, "duration": duration, "interval": INTERVAL_SECONDS}
+    with experiment.start_observer(observer_urls, **options) as observer:
+        observer.wait_for_load()
+        start_time = time.monotonic() - INTERVAL_SECONDS
+        with experiment.run_background_load(abuser_urls, rate=3 * peak):
+            time.sleep(OVERLOAD_SECONDS)
+        drop_seconds = time.monotonic() - start_time
+        timeline = observer.wait_for_report()["timeline"]
+    recovery_times = (
+        f"{first['start_seconds'] - drop_seconds:.1f}"
+        for first, second in itertools.pairwise(timeline)
+        if first["start_seconds"] >= drop_seconds
+        and 0 < max(get_p99_ms(first), get_p99_ms(second)) <= 2 * normal_p99_ms
+    )
+    takeover_count = count_takeovers(compute_nodes) - takeover_count
+    recovery_time = next(recovery_times, "never")
+    return f"{peak:,.0f} | {goodput / peak:.0%} | {takeover_count} | {recovery_time}"
+
+
+def run_overload_scenario(experiment: Experiment) -> list[str]:
+    region = experiment.region
+    urls = region.create_databases(CELL_A, "overload", 2 * DATABASE_COUNT)
+    row = measure_overload(experiment, urls, region.list_nodes(cell=CELL_A, role="compute"))
+    lines = ["| 3x load | Peak/s | Goodput | Takeovers | Recovery, s |", "|---" * 5 + "|"]
+    lines.append(f"| all zones | {row} |")
+
+    def list_survivors(role: str) -> list[Node]:
+        return [it for it in region.list_nodes(cell=CELL_A, role=role) if it["zone"] != DOWN_ZONE]
+
+    urls = replace_hosts(urls, [node["address"] for node in list_survivors("gateway")])
+    with freeze_nodes(region.list_nodes(cell=CELL_A, zone=DOWN_ZONE)):
+        row = measure_overload(experiment, urls, list_survivors("compute"))
+    return [*lines, f"| zone down | {row} |"]
+
+
+def compare_conditions(
+    experiment: Experiment,
+    title: str,
+    conditions: list[tuple[str, Condition]],
+    observers: dict[str, list[str]],
+) -> list[str]:
+    """Runs the conditions in turn, and returns a table with a column for each observer's URLs."""
+    results: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    rate = experiment.rate / len(observers)
+    for name, start_condition in conditions * experiment.repeat_count:
+        with start_condition(), ExitStack() as stack:
+            benches = [
+                stack.enter_context(experiment.start_observer(urls, rate=rate))
+                for urls in observers.values()
+            ]
+            for path, bench in zip(observers, benches, strict=True):
+                results[name][path].append(get_p99_ms(bench.wait_for_report()))
+                print(f"  {name}, {path}: {results[name][path][-1]:.1f} ms", file=sys.stderr)
+
+    def format_cell(name: str, path: str) -> str:
+        values = results[name][path]
+        median, normal = statistics.median(values), statistics.median(results[NO_FAULT][path])
+        return f"{median:.1f} ({min(values):.1f}-{max(values):.1f}) {median / normal:.2f}x"
+
+    rows = [[title, *observers], ["---"] * (1 + len(observers))]
+    rows += [[name, *(format_cell(name, path) for path in observers)] for name in results]
+    return [f"| {' | '.join(row)} |" for row in rows]
+
+
+def run_tenant_scenario(experiment: Experiment) -> list[str]:
+    *urls, abuser_url = experiment.region.create_databases(CELL_B, "tenant", DATABASE_COUNT + 1)
+
+    def run_sale() -> AbstractContextManager[None]:
+        return experiment.run_background_load(
+            [abuser_url], rate=100_000, pool_size=CONNECTION_COUNT, threads=1
+        )
+
+    connection_count = math.ceil(CONNECTION_COUNT / len(experiment.abuser_cpus))
+    run_queries = functools.partial(keep_connections_busy, connection_count=connection_count)
+
+    conditions: list[tuple[str, Condition]] = [
+        ("16 scans", Clients(run_scans, [abuser_url], experiment.abuser_cpus[:1], 16).run),
+        (NO_FAULT, nullcontext),
+        ("1,500 x sale", run_sale),
+        ("1,500 x SELECT 1", Clients(run_queries, [abuser_url], experiment.abuser_cpus, 1).run),
+    ]
+    return compare_conditions(experiment, "One tenant", conditions, {"Others' p99, ms": urls})
+
+
+def run_cell_scenario(experiment: Experiment) -> list[str]:
+    region = experiment.region
+    urls = region.create_databases(CELL_A, "faulty", 2 * DATABASE_COUNT)
+    urls = replace_hosts(urls, region.list_router_addresses(None))
+    normal_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
+    routed_urls = region.create_databases(CELL_B, "routed", DATABASE_COUNT)
+    observers = {
+        "B's p99, ms: direct": region.create_databases(CELL_B, "direct", DATABASE_COUNT),
+        "router": replace_hosts(routed_urls, region.list_router_addresses(None)),
+    }
+    overload_rate = 9 * experiment.rate
+    conditions: list[tuple[str, Condition]] = [
+        ("10x load", lambda: experiment.run_background_load(abuser_urls, rate=overload_rate)),
+        (NO_FAULT, nullcontext),
+        ("reconnect storm", Clients(reconnect, abuser_urls, experiment.abuser_cpus, 32).run),
+        ("zone down", lambda: freeze_nodes(region.list_nodes(cell=CELL_A, zone=DOWN_ZONE))),
+        (NO_FAULT, nullcontext),
+        ("frozen", lambda: freeze_nodes(region.list_nodes(cell=CELL_A))),
+    ]
+    with experiment.run_background_load(normal_urls, rate=experiment.rate, threads=1):
+        return compare_conditions(experiment, "Cell A", conditions, observers)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
+    executable = Path(__file__).parent.parent / "target/release/celldb"
+    add("--celldb", type=Path, default=executable, help="default: the release build")
+    add("--rate", type=float, default=4000, help="normal load of a cell; default: %(default)s")
+    add("--duration", type=float, default=3, help="seconds per p99; default: %(default)s")
+    add("--repeats", type=int, default=3, help="runs per p99; default: %(default)s")
+    add("--base-port", type=int, default=7800, help="default: %(default)s")
+    add("--data-dir", type=Path, help="on the disk to test; default: the temporary directory")
+    return parser.parse_args()
+
+
+def split_cpus() -> list[list[int]]:
+    """Returns the CPUs of cell A, cell B, the routers, the observers and the abusers."""
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) < CPU_SHARE_BOUNDS[-1]:
+        sys.exit(f"{len(cpus)} CPUs are available; at least {CPU_SHARE_BOUNDS[-1]} are required")
+    bounds = [bound * len(cpus) // CPU_SHARE_BOUNDS[-1] for bound in CPU_SHARE_BOUNDS]
+    return [cpus[start:end] for start, end in itertools.pairwise(bounds)]
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    # Stops the servers and deletes their data, as SIGINT does.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    *cell_cpus, router_cpus, observer_cpus, abuser_cpus = split_cpus()
+    runners = [run_overload_scenario, run_tenant_scenario, run_cell_scenario]
+    executable, port = arguments.celldb.resolve(), arguments.base_port
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.data_dir) as directory,
+        start_region(executable, Path(directory).resolve(), port, cell_cpus, router_cpus) as region,
+    ):
+        options = (arguments.rate, arguments.duration, arguments.repeats)
+        experiment = Experiment(region, observer_cpus, abuser_cpus, *options)
+        for name, run_scenario in zip(SCENARIOS, runners, strict=True):
+            if name in arguments.scenarios:
+                print(*run_scenario(experiment), "", sep="\n", flush=True)
+
+
+if __name__ == "__main__":
+    main()
