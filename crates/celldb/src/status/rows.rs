@@ -16,9 +16,14 @@ pub const DATABASE_HEADER: [&str; 2] = ["BUSIEST DATABASES", "REQUESTS/S"];
 pub fn format_summary(cell: &CellStatus) -> String {
     let owned_count = cell.groups.iter().filter(|group| group.owner.is_some()).count();
     let repairing_count = cell.groups.iter().filter(|group| group.is_repairing).count();
+    let verification = match cell.verifying_node_count {
+        0 => String::new(),
+        count => format!(", log nodes verifying pages: {count}"),
+    };
     match cell.map_version {
         Some(_) => format!(
-            "databases: {}/{}, groups with an owner: {owned_count}/{}, in repair: {repairing_count}",
+            "databases: {}/{}, groups with an owner: {owned_count}/{}, \
+             in repair: {repairing_count}{verification}",
             cell.database_count,
             cell.database_limit,
             cell.groups.len()
@@ -80,6 +85,7 @@ fn list_details(node: &NodeStatus) -> Vec<String> {
                 .then(|| format!("{} records to copy", log.missing_record_count)),
             (log.missing_page_count > 0)
                 .then(|| format!("{} pages to copy", log.missing_page_count)),
+            log.has_unverified_pages.then(|| "verifying pages".to_owned()),
             log.is_disk_full.then(|| "DISK FULL".to_owned()),
             (node.owned_group_count > 0).then(|| "owns the cell map".to_owned()),
         ]),

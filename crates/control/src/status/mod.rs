@@ -28,6 +28,8 @@ pub struct CellStatus {
     pub database_count: usize,
     /// How many databases the capacity check admits.
     pub database_limit: usize,
+    /// The log nodes with [`LogStatus::has_unverified_pages`].
+    pub verifying_node_count: usize,
     pub zones: Vec<ZoneStatus>,
     /// Includes group 0, which holds the cell map.
     pub groups: Vec<GroupStatus>,

@@ -48,6 +48,11 @@ pub(super) fn add_cell(
         map_version: report.map.as_ref().map(|map| map.version),
         database_count: databases().count(),
         database_limit: compute_database_limit(config, cell).database_count,
+        verifying_node_count: report
+            .log_nodes
+            .values()
+            .filter(|log| has_unverified_pages(log))
+            .count(),
         zones: zones.map(|(zone, name)| summarizer.summarize_zone(zone, name)).collect(),
         groups,
         activities: summarizer.list_activities().map(summarize_activity).collect(),
@@ -256,12 +261,16 @@ fn summarize_activity((node, activity): (&NodeConfig, &Activity)) -> ActivitySta
     }
 }
 
+fn has_unverified_pages(log: &LogNodeStatus) -> bool {
+    log.replicas.iter().any(|replica| replica.has_unverified_pages)
+}
+
 fn summarize_log(name: &String, log: &LogNodeStatus, groups: &[GroupStatus]) -> LogStatus {
     let copies = log.replicas.iter().filter_map(|replica| replica.copy_progress);
     LogStatus {
         log_bytes: log.log_bytes,
         is_disk_full: log.is_disk_full,
-        has_unverified_pages: log.replicas.iter().any(|replica| replica.has_unverified_pages),
+        has_unverified_pages: has_unverified_pages(log),
         replica_count: groups.iter().filter(|group| group.replicas.contains(name)).count(),
         caught_up_replica_count: groups
             .iter()
