@@ -48,3 +48,18 @@ One cell on four cores; `scripts/measure_isolation.py --scenarios overload`, bef
 | A zone frozen | 20,700; 26,300 | 158%; 67% | 0; 0 | 1.1; 1.0 |
 
 Both 158% and 67% suggest that the host's other load changed between the runs. Alternating 35,000 and 90,000 offered requests a second with a zone frozen gave 84%, 101% and 98%, and the server's CPU time per request stayed the same (139-153 µs against 140-156 µs), so overload does not make requests dearer.
+
+## The script's other scenarios
+
+`--scenarios tenant`, medians of three runs: 8.6 ms without an abuser, 8.8 ms with scans, 9.3 ms with the sale on 1,500 connections, and 8.5 ms with `SELECT 1` on them.
+
+`--scenarios cell`, as ratios of cell B's p99 to the runs without a fault:
+
+| Cell A | Relay threads share 4 cores: direct | router | 2 cores per cell's relays: direct | router |
+|---|---|---|---|---|
+| 10x load | 0.87 | 1.82 | 1.41 | 1.24 |
+| Reconnect storm | 0.98 | 1.25 | 1.44 | 1.32 |
+| Zone frozen | 1.05 | 1.01 | 1.00 | 0.94 |
+| Frozen | 1.30 | 1.22 | 1.20 | 1.09 |
+
+With six relay threads on four cores, the overloaded cell doubled the other's p99 through the router, compared with the direct path. With separate cores the two paths are equal, so the script now pins them. These runs do not establish the 10% limit: the runs without a fault ranged from 5.0 to 8.4 ms, and the direct path, which shares no process with cell A, shows ratios from 0.87 to 1.44. That needs a quiet host.

@@ -49,7 +49,10 @@ class Region:
 def start_region(
     executable: Path, directory: Path, port: int, cell_cpus: list[list[int]], other_cpus: list[int]
 ) -> Iterator[Region]:
-    """Starts one cell on each of `cell_cpus`, and the routers and control on `other_cpus`."""
+    """Starts one cell on each of `cell_cpus`, and the routers and control on `other_cpus`.
+
+    The routers' relay threads of different cells get different CPUs, if there are enough.
+    """
     command: list[str | Path] = [executable, "dev", "--data-dir", directory / "region"]
     command += [f"--base-port={port}", f"--cells={len(cell_cpus)}"]
     nodes_path = directory / "region/nodes.json"
@@ -59,7 +62,10 @@ def start_region(
         region = Region(executable, directory / "region/region.toml", nodes)
         pin_nodes(nodes, other_cpus)
         for index, cpus in enumerate(cell_cpus):
-            pin_cell(region.list_nodes(cell=f"cell{index + 1}"), cpus)
+            cell = f"cell{index + 1}"
+            pin_cell(region.list_nodes(cell=cell), cpus)
+            relay_cpus = other_cpus[index :: len(cell_cpus)] or other_cpus
+            pin_nodes(region.list_nodes(role="router"), relay_cpus, thread_suffix=cell)
         yield region
 
 
@@ -72,11 +78,13 @@ def pin_cell(nodes: list[Node], cpus: list[int]) -> None:
         pin_nodes([node], [cpu])
 
 
-def pin_nodes(nodes: list[Node], cpus: list[int]) -> None:
+def pin_nodes(nodes: list[Node], cpus: list[int], thread_suffix: str = "") -> None:
+    """Pins the threads whose names end with `thread_suffix`."""
     for node in nodes:
-        for thread_id in os.listdir(f"/proc/{node['pid']}/task"):
-            with suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread_id), cpus)
+        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if (thread / "comm").read_text().strip().endswith(thread_suffix):
+                    os.sched_setaffinity(int(thread.name), cpus)
 
 
 def replace_hosts(urls: list[str], addresses: list[str]) -> list[str]:
