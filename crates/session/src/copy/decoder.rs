@@ -27,8 +27,6 @@ struct LineScan {
     length: usize,
     is_in_quotes: bool,
     is_escaped: bool,
-    /// The last byte is a carriage return.
-    has_return: bool,
 }
 
 pub struct CopyDecoder {
@@ -41,6 +39,8 @@ pub struct CopyDecoder {
     has_all_input: bool,
     section: Section,
     scan: LineScan,
+    /// The terminator of the first line, which all lines must have.
+    terminator: Option<&'static str>,
     line_number: u64,
     content: Vec<u8>,
 }
@@ -61,6 +61,7 @@ impl CopyDecoder {
             has_all_input: false,
             section: if has_header { Section::Header } else { Section::Rows },
             scan: LineScan::default(),
+            terminator: None,
             line_number: 0,
             content: Vec::new(),
         }
@@ -102,8 +103,9 @@ impl CopyDecoder {
 
     fn read_line_row(&mut self, row: &mut Vec<Value>) -> SqlResult<bool> {
         while self.section != Section::End {
-            let Some(line) = self.take_line() else { return Ok(false) };
+            let Some((line, terminator)) = self.take_line() else { return Ok(false) };
             self.line_number += 1;
+            self.check_terminator(terminator)?;
             if self.input[line.clone()] == *END_MARKER {
                 self.section = Section::End;
             } else if self.section == Section::Rows {
@@ -117,16 +119,15 @@ impl CopyDecoder {
         Ok(false)
     }
 
-    /// Returns the range of the next line in `input`, without its terminator.
-    fn take_line(&mut self) -> Option<Range<usize>> {
+    /// Returns the range of the next line in `input`, and its terminator, which is empty at the end
+    /// of the input.
+    fn take_line(&mut self) -> Option<(Range<usize>, &'static str)> {
         let CopyOptions { format, quote, escape, .. } = self.options;
         let (start, scan) = (self.offset, &mut self.scan);
-        let mut has_newline = false;
         for &byte in &self.input[start + scan.length..] {
             if std::mem::take(&mut scan.is_escaped) {
                 // The byte has no special meaning.
-            } else if byte == b'\n' && !scan.is_in_quotes {
-                has_newline = true;
+            } else if matches!(byte, b'\n' | b'\r') && !scan.is_in_quotes {
                 break;
             } else if format == CopyFormat::Text {
                 scan.is_escaped = byte == b'\\';
@@ -135,15 +136,30 @@ impl CopyDecoder {
             } else {
                 scan.is_escaped = scan.is_in_quotes && byte == escape;
             }
-            scan.has_return = byte == b'\r';
             scan.length += 1;
         }
-        if !has_newline && (!self.has_all_input || scan.length == 0) {
-            return None;
+        let terminator = match &self.input[start + scan.length..] {
+            [] | [b'\r'] if !self.has_all_input => return None,
+            [] if scan.length == 0 => return None,
+            [] => "",
+            [b'\r', b'\n', ..] => "\r\n",
+            [b'\r', ..] => "\r",
+            _ => "\n",
+        };
+        let length = std::mem::take(scan).length;
+        self.offset += length + terminator.len();
+        Some((start..start + length, terminator))
+    }
+
+    fn check_terminator(&mut self, terminator: &'static str) -> SqlResult<()> {
+        let expected = *self.terminator.get_or_insert(terminator);
+        if terminator.is_empty() || terminator == expected {
+            return Ok(());
         }
-        let LineScan { length, has_return, .. } = std::mem::take(scan);
-        self.offset += length + usize::from(has_newline);
-        Some(start..start + length - usize::from(has_newline && has_return))
+        Err(sql_error!(
+            BAD_COPY_FILE_FORMAT,
+            "the line ends with {terminator:?}, but the first line ends with {expected:?}"
+        ))
     }
 
     fn check_header(&mut self, line: Range<usize>, names: &mut Vec<Value>) -> SqlResult<()> {

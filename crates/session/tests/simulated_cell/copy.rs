@@ -36,7 +36,7 @@ async fn copy_out(client: &mut Client, options: &str) -> Vec<u8> {
 fn converts_between_text_and_csv() {
     run_scenario(async |cell| {
         let mut client = connect_with_table(&cell).await;
-        let text = b"1\ta\\tb\\\\\\101\\x42\\\nc\r\n2\t\\N\n3\t\n4\tx,\"y\"\n\\.\nignored";
+        let text = b"1\ta\\tb\\\\\\101\\x42\\\nc\n2\t\\N\n3\t\n4\tx,\"y\"\n\\.\nignored";
         assert_eq!(copy_in(&mut client, "", text, 1).await, "COPY 4; idle");
         let csv = b"id,name\n1,\"a\tb\\AB\nc\"\n2,\n3,\"\"\n4,\"x,\"\"y\"\"\"\n";
         assert_eq!(copy_out(&mut client, "CSV HEADER").await, csv);
@@ -142,6 +142,26 @@ fn random_rows_survive_a_round_trip_and_corrupt_data_fails_cleanly() {
                 "{answer} for {}",
                 data.escape_ascii()
             );
+        }
+    });
+}
+
+#[test]
+fn requires_the_line_terminator_of_the_first_line() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        for chunk_length in [1, 100] {
+            for terminator in ["\n", "\r\n", "\r"] {
+                let data = ["id,name", "1,\"a\r\nb\"", "2,c", ""].join(terminator);
+                let answer =
+                    copy_in(&mut client, "CSV HEADER", data.as_bytes(), chunk_length).await;
+                assert_eq!(answer, "COPY 2; idle", "{terminator:?}");
+                assert_eq!(copy_out(&mut client, "CSV").await, b"1,\"a\r\nb\"\n2,c\n");
+            }
+        }
+        for data in ["1,a\r\n2,b\n", "1,a\n2,b\r\n", "1,a\n2,b\rc\n"] {
+            let answer = copy_in(&mut client, "CSV", data.as_bytes(), 100).await;
+            assert!(answer.contains("22P04"), "{data:?}: {answer}");
         }
     });
 }
