@@ -194,11 +194,18 @@ impl Settings {
     }
 
     pub fn roll_back(&mut self) {
-        self.current = Rc::clone(&self.committed);
+        self.roll_back_to(Rc::clone(&self.committed));
+        self.committed = Rc::clone(&self.current);
         self.transaction_modes = None;
     }
 
-    pub fn roll_back_to(&mut self, values: Rc<Values>) {
+    /// As in PostgreSQL, a custom setting that was created since remains, with an empty value.
+    pub fn roll_back_to(&mut self, mut values: Rc<Values>) {
+        for name in self.current.session.keys() {
+            if values.find_value(name).is_none() {
+                Rc::make_mut(&mut values).session.insert(name.clone(), String::new());
+            }
+        }
         self.current = values;
     }
 

@@ -46,12 +46,22 @@ impl Binder<'_> {
         arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
         check_call_clauses(call, &resolved)?;
+        let original_types: Vec<_> = arguments.iter().map(|argument| argument.data_type).collect();
         let mut arguments = self.coerce_arguments(arguments, &resolved)?;
-        let sort_keys = match (call.within_group.first(), arguments.last()) {
+        let mut sort_keys = match (call.within_group.first(), arguments.last()) {
             (Some(key), Some(value)) => vec![create_sort_key(self.copy_expr(value)?, key)],
             _ => self.bind_sort_keys(&call.order_by)?,
         };
         if call.is_distinct {
+            // A key that matches an argument without its implicit cast sorts by the argument.
+            for (argument, original_type) in arguments.iter().zip(original_types) {
+                if let ExprKind::Cast { operand, .. } = &argument.kind
+                    && argument.data_type != original_type
+                    && let Some(key) = sort_keys.iter_mut().find(|key| key.expr == **operand)
+                {
+                    key.expr = self.copy_expr(argument)?;
+                }
+            }
             check_distinct_arguments(&arguments, &sort_keys)?;
         }
         let (window, result_type) = (self.bind_over(call)?, resolved.result_type);
