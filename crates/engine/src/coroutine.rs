@@ -9,6 +9,8 @@ use std::time::Instant;
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 
+use crate::preemption::{clear_scope, suspend_scope};
+
 /// Address space per coroutine. Only the touched part is resident: 8 KiB for a payment, and about
 /// 1.5 MiB at SQLite's nesting limits.
 const STACK_SIZE: usize = 8 << 20;
@@ -63,7 +65,7 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
         let yielder = running.yielder;
         // SAFETY: `RUNNING` is set only while its coroutine runs, and the yielder lives on the
         // stack of that coroutine.
-        let waker = unsafe { &*yielder }.suspend(());
+        let waker = suspend_scope(|| unsafe { &*yielder }.suspend(()));
         RUNNING.set(Some(Running { yielder, waker, resumed_at: Instant::now() }));
     }
 }
@@ -91,6 +93,7 @@ impl<T> Future for CoroutineFuture<T> {
         impl Drop for ClearRunning {
             fn drop(&mut self) {
                 RUNNING.set(None);
+                clear_scope();
             }
         }
 

@@ -166,6 +166,10 @@ impl DatabaseState {
             })?;
         }
         let (overlay, snapshot) = connection.finish_writing()?;
+        if !snapshot.is_head() {
+            return Ok(None);
+        }
+        let overlay = snapshot.encode_overlay(overlay, interrupt)?;
         let replaced = snapshot.fetch_replaced_pages(&overlay, interrupt)?;
 
         // Nothing below yields.

@@ -78,6 +78,7 @@ pub(crate) struct EngineState {
 
 impl Engine {
     pub fn new(options: EngineOptions) -> Self {
+        celldb_sql_types::set_interrupt_handler(crate::preemption::handle_interrupt);
         let options = Rc::new(options);
         Self(Rc::new(EngineState {
             page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),

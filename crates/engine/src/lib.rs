@@ -20,6 +20,7 @@ mod locks;
 mod log;
 mod pages;
 mod pool;
+mod preemption;
 mod receipts;
 mod recent_commits;
 mod scheduler;

@@ -13,6 +13,7 @@ use crate::advisory_locks::{AdvisoryLocks, LockScope};
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::locks::{Acquisition, Lock, LockOwner, LockTarget};
+use crate::preemption::run_preemptible;
 use crate::{Transaction, TransactionOptions};
 
 /// The settings and the identity of a client connection.
@@ -75,6 +76,12 @@ impl Session {
     /// Yields if the time slice has ended, and fails if the session is cancelled.
     pub fn check_interrupt(&self) -> SqlResult<()> {
         self.0.interrupt.check()
+    }
+
+    /// Runs `function`, which may parse and compile statements. A long one yields and can be
+    /// cancelled, so the caller must not hold a borrow of state that other sessions use.
+    pub fn run_preemptible<T>(&self, function: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
+        run_preemptible(&self.0.interrupt, function)
     }
 
     /// Returns the LSN on which everything that this session has read or committed depends.

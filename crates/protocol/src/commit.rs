@@ -11,6 +11,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use crate::page::{PAGE_CONTENT_SIZE, PAGE_TRAILER_SIZE};
 use crate::{DatabaseId, PAGE_SIZE, Page, PageNumber};
 
 const FORMAT_VERSION: u8 = 1;
@@ -57,6 +58,34 @@ impl CommitEncoder {
         self.add_ranges(before.unwrap_or(&ZERO_PAGE), after);
         let length = (self.output.len() - ranges_offset) as u16;
         self.output[ranges_offset - 2..ranges_offset].copy_from_slice(&length.to_le_bytes());
+    }
+
+    /// Adds `page` before its LSN is known. It overwrites the trailer with a placeholder, and returns
+    /// the offset for [`set_trailer`](Self::set_trailer).
+    pub fn add_unstamped_page(
+        &mut self,
+        page_number: PageNumber,
+        before: Option<&Page>,
+        page: &mut Page,
+    ) -> usize {
+        // Every byte differs, so the last range ends with the whole trailer.
+        let previous_trailer = &before.unwrap_or(&ZERO_PAGE)[PAGE_CONTENT_SIZE..];
+        for (byte, previous) in page[PAGE_CONTENT_SIZE..].iter_mut().zip(previous_trailer) {
+            *byte = !previous;
+        }
+        self.add_page(page_number, before, page);
+        self.output.len() - PAGE_TRAILER_SIZE
+    }
+
+    /// Replaces the placeholder at `offset` with the trailer of the stamped `page`.
+    pub fn set_trailer(&mut self, offset: usize, page: &Page) {
+        self.output[offset..][..PAGE_TRAILER_SIZE].copy_from_slice(&page[PAGE_CONTENT_SIZE..]);
+    }
+
+    /// Makes room for `page_count` whole pages, so that a large commit is not copied as it grows.
+    pub fn reserve_pages(&mut self, page_count: usize) {
+        const DELTA_OVERHEAD_BYTES: usize = 16;
+        self.output.reserve(page_count * (PAGE_SIZE + DELTA_OVERHEAD_BYTES));
     }
 
     pub fn finish(self) -> Bytes {

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, count_steps, sql_error};
 
 /// Longer identifiers are truncated, as in PostgreSQL.
 pub const MAX_IDENTIFIER_BYTES: usize = 63;
@@ -90,6 +90,7 @@ impl<'a> Lexer<'a> {
     }
 
     fn read_token(&mut self) -> SqlResult<Option<Token<'a>>> {
+        count_steps(1)?;
         self.skip_whitespace_and_comments()?;
         self.start_token();
         let kind = match self.get_rest().as_bytes() {

@@ -18,6 +18,9 @@ use parser::Parser;
 /// lists do not count.
 pub const MAX_NESTING_DEPTH: usize = 400;
 
+/// Bounds the memory of the tokens and the syntax trees of one text.
+pub const MAX_TOKEN_COUNT: usize = 5_000_000;
+
 /// A statement and its source text, without the terminating semicolon.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ParsedStatement<'a> {

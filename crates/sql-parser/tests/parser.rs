@@ -2,8 +2,8 @@
 
 use celldb_sql_parser::ast::{ExprKind, Literal, SessionStatement, Statement};
 use celldb_sql_parser::{
-    MAX_NESTING_DEPTH, parse_expression, parse_query, parse_statements, parse_type_name,
-    quote_identifier,
+    MAX_NESTING_DEPTH, MAX_TOKEN_COUNT, parse_expression, parse_query, parse_statements,
+    parse_type_name, quote_identifier,
 };
 
 /// Returns the SQLSTATE, the position and the message of the error for `text`.
@@ -171,4 +171,10 @@ fn limits_nesting_depth() {
     // Chains inside parentheses add up, because each one is the leftmost operand of the next.
     assert_eq!(get_error(&nest("(", &format!("{})", " + 1".repeat(100)), 5)).0, "54001");
     parse_statements(&nest("", " OR a AND b IN (1, 2)", 10_000)).unwrap();
+}
+
+#[test]
+fn limits_token_count() {
+    assert_eq!(parse_statements(&";".repeat(MAX_TOKEN_COUNT)), Ok(Vec::new()));
+    assert_eq!(get_error(&";".repeat(MAX_TOKEN_COUNT + 1)).0, "54001");
 }

@@ -9,7 +9,8 @@ use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::text::join_strings;
 use crate::{
-    Context, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, format_text, parse_text,
+    Context, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, check_value_size,
+    count_steps, format_text, parse_text,
 };
 
 pub(crate) fn parse(
@@ -33,6 +34,8 @@ pub(crate) fn parse(
     let mut has_element = !body.is_empty();
     while has_element {
         elements.push(read_element(&mut characters).ok_or_else(create_error)?);
+        check_value_size(elements.len() * size_of::<Value>())?;
+        count_steps(1)?;
         has_element = characters.next().is_some();
     }
     let parse_element = |element| match element {
@@ -113,8 +116,15 @@ fn contains_element(array: &[Value], target: &Value) -> bool {
     !target.is_null() && array.iter().any(|element| is_same(element, Some(target)))
 }
 
-fn contains_array(array: &[Value], targets: &[Value]) -> bool {
-    targets.iter().all(|target| contains_element(array, target))
+/// Returns whether one of `targets` is in `array`, or, if `is_present` is false, is missing from it.
+fn has_target(array: &[Value], targets: &[Value], is_present: bool) -> SqlResult<bool> {
+    for target in targets {
+        count_steps(array.len())?;
+        if contains_element(array, target) == is_present {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the one-based indexes of the elements that are not distinct from `target`.
@@ -176,10 +186,9 @@ fn join_elements(
 
 pub(crate) fn register_functions(registry: &mut Registry) {
     define_functions! { registry, context;
-        "@>"(left: AnyArray, right: AnyArray) -> Bool = contains_array(left, right);
-        "<@"(left: AnyArray, right: AnyArray) -> Bool = contains_array(right, left);
-        "&&"(left: AnyArray, right: AnyArray) -> Bool =
-            left.iter().any(|element| contains_element(right, element));
+        "@>"(left: AnyArray, right: AnyArray) -> Bool = !has_target(left, right, false)?;
+        "<@"(left: AnyArray, right: AnyArray) -> Bool = !has_target(right, left, false)?;
+        "&&"(left: AnyArray, right: AnyArray) -> Bool = has_target(right, left, true)?;
         "|| array_cat"(left: Nullable<AnyCompatibleArray>, right: Nullable<AnyCompatibleArray>)
             -> Nullable<AnyCompatibleArray> = concatenate(left, right);
         "|| array_append"(array: Nullable<AnyCompatibleArray>, element: Nullable<AnyCompatible>)

@@ -27,6 +27,7 @@ mod datetime;
 mod enumeration;
 mod float;
 mod integer;
+mod interrupt;
 mod json;
 mod numeric;
 mod record;
@@ -54,9 +55,12 @@ pub use function::resolve::{ResolvedCall, resolve_function, resolve_operator, se
 pub use function::{
     Function, Implementation, RowIterator, ScalarFunction, SetFunction, Volatility,
 };
+pub use interrupt::{
+    BYTES_PER_STEP, check_interrupt, count_steps, reset_step_count, set_interrupt_handler,
+};
 pub use json::Jsonb;
 pub use numeric::Numeric;
 pub use sql_state::SqlState;
 pub use text::quote::{quote_identifier, quote_literal};
 pub use typmod::{NO_TYPMOD, apply_typmod};
-pub use value::{MAX_VALUE_BYTES, Value};
+pub use value::{MAX_VALUE_BYTES, Value, check_value_size};

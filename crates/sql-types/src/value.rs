@@ -7,7 +7,7 @@ use crate::compare::compare_untyped;
 use crate::{Date, Interval, Jsonb, Numeric, SqlError, SqlResult, Timestamp, Type, hash_value};
 
 /// The largest string that a function may build. It bounds the memory of one call.
-pub const MAX_VALUE_BYTES: usize = 256 << 20;
+pub const MAX_VALUE_BYTES: usize = 64 << 20;
 
 /// A SQL value. It carries enough of its type for the text format.
 ///
@@ -125,7 +125,8 @@ impl From<&str> for Value {
 }
 
 /// Fails with 54000 if a result of `byte_count` bytes would exceed [`MAX_VALUE_BYTES`].
-pub(crate) fn check_value_size(byte_count: usize) -> SqlResult<()> {
+#[inline]
+pub fn check_value_size(byte_count: usize) -> SqlResult<()> {
     if byte_count > MAX_VALUE_BYTES {
         return Err(sql_error!(
             PROGRAM_LIMIT_EXCEEDED,

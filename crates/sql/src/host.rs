@@ -65,6 +65,12 @@ pub trait Host {
     /// yield here, or cancel the statement with an error.
     fn check_interrupt(&self) -> SqlResult<()>;
 
+    /// Calls `compile`, in which SQLite compiles a statement. The host may yield in SQLite's
+    /// allocator during the call, or fail an allocation.
+    fn run_compilation(&self, compile: &mut dyn FnMut()) {
+        compile();
+    }
+
     fn get_time_zone(&self) -> TimeZone;
     fn get_database_name(&self) -> String;
     fn get_user_name(&self) -> String;

@@ -84,6 +84,9 @@ pub(crate) fn normalize_literals(text: &str) -> Option<Normalized<'_>> {
             _ => None,
         };
         if let Some((literal, data_type)) = literal {
+            if normalized.literals.len() == MAX_LITERAL_COUNT {
+                return None;
+            }
             normalized.literals.push(literal);
             normalized.types.push(data_type);
             write!(normalized.text, "{} ${} ", &text[copied_length..start], normalized.types.len())
@@ -93,7 +96,7 @@ pub(crate) fn normalize_literals(text: &str) -> Option<Normalized<'_>> {
         previous = kind;
     }
     normalized.text.push_str(&text[copied_length..]);
-    (normalized.types.len() <= MAX_LITERAL_COUNT).then_some(normalized)
+    Some(normalized)
 }
 
 /// Returns whether a literal after `token` is an ordinary expression, unlike that in `DATE 'x'`.

@@ -6,7 +6,9 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use celldb_sql_parser::parse_statements;
-use celldb_sql_types::{SqlResult, TimeContext, Type, Value, parse_text, sql_error};
+use celldb_sql_types::{
+    SqlResult, TimeContext, Type, Value, check_interrupt, parse_text, sql_error,
+};
 
 use crate::Plan;
 use crate::catalog::Catalog;
@@ -66,18 +68,31 @@ impl PlanCache {
                 && *entry.text == *text
                 && *entry.declared_types == *declared_types
         };
-        let generations = &mut *self.generations.borrow_mut();
-        if let Some(entry) = generations.young.get(&key).filter(|entry| is_match(entry)) {
+        if let Some(entry) =
+            self.generations.borrow().young.get(&key).filter(|entry| is_match(entry))
+        {
             return entry.result.clone();
         }
-        let entry = generations.old.remove(&key).filter(is_match).unwrap_or_else(|| Entry {
-            catalog_hash,
-            text: text.into(),
-            declared_types: declared_types.into(),
-            result: compile_text(text, declared_types, catalog),
-        });
+        let old_entry = self.generations.borrow_mut().old.remove(&key).filter(is_match);
+        let entry = match old_entry {
+            Some(entry) => entry,
+            None => {
+                // Compilation may yield, so the cache is not borrowed here.
+                let result = compile_text(text, declared_types, catalog);
+                // A cancellation belongs to one session, and must not be cached for the others.
+                if result.is_err() {
+                    check_interrupt()?;
+                }
+                Entry {
+                    catalog_hash,
+                    text: text.into(),
+                    declared_types: declared_types.into(),
+                    result,
+                }
+            }
+        };
         let result = entry.result.clone();
-        generations.insert(key, entry, self.generation_capacity_bytes);
+        self.generations.borrow_mut().insert(key, entry, self.generation_capacity_bytes);
         result
     }
 

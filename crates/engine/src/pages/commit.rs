@@ -14,15 +14,57 @@ use crate::interrupt::Interrupt;
 /// Bounds the size of one request for previous versions.
 const MAX_PAGES_PER_FETCH: usize = 256;
 
+/// A commit of fewer pages never yields, so that no other commit overtakes it.
+const PAGES_PER_INTERRUPT_CHECK: usize = 1024;
+
+/// The changed pages of a transaction and their deltas, which lack only the trailers.
+pub(crate) struct EncodedOverlay {
+    encoder: CommitEncoder,
+    page_count: u32,
+    /// Each with the offset of its trailer in `encoder`.
+    pages: Vec<(PageNumber, Rc<Page>, usize)>,
+}
+
 impl Snapshot {
+    /// Computes the deltas of `overlay`, yielding if it is large. The result is valid only while
+    /// this snapshot is the head. A page that is not cached is logged whole.
+    pub fn encode_overlay(
+        &self,
+        mut overlay: Overlay,
+        interrupt: &Interrupt,
+    ) -> SqlResult<EncodedOverlay> {
+        // SQLite does not write a page that it allocates and frees in one transaction.
+        for page_number in self.version.page_count..overlay.page_count {
+            overlay.pages.entry(page_number).or_insert_with(|| Rc::new([0; PAGE_SIZE]));
+        }
+        let page_count = self.version.page_count.max(overlay.page_count);
+        let mut pages: Vec<_> =
+            overlay.pages.into_iter().map(|(number, page)| (number, page, 0)).collect();
+        pages.sort_unstable_by_key(|(page_number, ..)| *page_number);
+        let mut encoder = CommitEncoder::new(self.store.database, page_count);
+        if pages.len() > PAGES_PER_INTERRUPT_CHECK {
+            encoder.reserve_pages(pages.len() + HEADER_PAGE_COUNT as usize);
+        }
+        for (index, batch) in pages.chunks_mut(PAGES_PER_INTERRUPT_CHECK).enumerate() {
+            if index > 0 {
+                interrupt.check()?;
+            }
+            let cached_pages = self.store.pages.borrow();
+            for (page_number, page, trailer_offset) in batch {
+                let before = cached_pages.get(page_number).map(|cached| &*cached.page);
+                *trailer_offset =
+                    encoder.add_unstamped_page(*page_number, before, Rc::make_mut(page));
+            }
+        }
+        Ok(EncodedOverlay { encoder, page_count, pages })
+    }
+
     /// Returns this snapshot's version of every page that `overlay` replaces, if another reader may
     /// need it. This blocks when such a page is not cached: it was evicted after SQLite read it, or
     /// it is a free page, which SQLite overwrites unread but which an older snapshot still uses.
-    ///
-    /// With no other reader, nothing is fetched and the commit logs an uncached page whole.
     pub fn fetch_replaced_pages(
         self: &Rc<Self>,
-        overlay: &Overlay,
+        overlay: &EncodedOverlay,
         interrupt: &Interrupt,
     ) -> SqlResult<PageMap> {
         let store = &self.store;
@@ -32,8 +74,8 @@ impl Snapshot {
             return Ok(replaced);
         }
         let mut missing = Vec::new();
-        for &page_number in overlay.pages.keys().filter(|&&number| number < self.version.page_count)
-        {
+        let page_numbers = overlay.pages.iter().map(|(page_number, ..)| *page_number);
+        for page_number in page_numbers.filter(|&number| number < self.version.page_count) {
             match self.find_page(page_number)? {
                 Some(page) => drop(replaced.insert(page_number, page)),
                 None => missing.push(page_number),
@@ -58,23 +100,21 @@ impl PageStore {
     /// result of [`Snapshot::fetch_replaced_pages`], and the caller must not have yielded since.
     pub fn commit_overlay(
         self: &Rc<Self>,
-        mut overlay: Overlay,
+        overlay: EncodedOverlay,
         replaced: PageMap,
         header: Option<&[u8]>,
     ) -> SqlResult<Lsn> {
-        let head = self.head.get();
-        // SQLite does not write a page that it allocates and frees in one transaction.
-        for page_number in head.page_count..overlay.page_count {
-            overlay.pages.entry(page_number).or_insert_with(|| Rc::new([0; PAGE_SIZE]));
+        let EncodedOverlay { mut encoder, page_count, mut pages } = overlay;
+        let first_lsn = self.log.get_next_lsn();
+        for (page_number, page, trailer_offset) in &mut pages {
+            stamp_page(Rc::make_mut(page), self.database, *page_number, first_lsn);
+            encoder.set_trailer(*trailer_offset, page);
         }
-        let page_count = head.page_count.max(overlay.page_count);
-        let mut pages: Vec<_> = overlay.pages.into_iter().collect();
-        pages.sort_unstable_by_key(|(page_number, _)| *page_number);
-        let lsn = self.append_pages(page_count, header, &mut pages, &replaced)?;
+        let lsn = self.append_with_header(encoder, header)?;
 
         self.preserve_pages(&replaced);
         drop(replaced);
-        for (page_number, page) in pages {
+        for (page_number, page, _) in pages {
             self.fetches.borrow_mut().remove(&page_number);
             self.cache_page(page_number, page, lsn);
         }
@@ -84,15 +124,16 @@ impl PageStore {
 
     /// Appends a new header. The head does not change, so open transactions are not affected.
     pub fn commit_header(&self, header: &[u8]) -> SqlResult<Lsn> {
-        self.append_pages(self.head.get().page_count, Some(header), &mut [], &PageMap::default())
+        self.append_with_header(
+            CommitEncoder::new(self.database, self.head.get().page_count),
+            Some(header),
+        )
     }
 
-    fn append_pages(
+    fn append_with_header(
         &self,
-        page_count: u32,
+        mut encoder: CommitEncoder,
         header: Option<&[u8]>,
-        pages: &mut [(PageNumber, Rc<Page>)],
-        replaced: &PageMap,
     ) -> SqlResult<Lsn> {
         let mut header_pages = header.map(split_header).unwrap_or_default();
         if !self.has_header.get() {
@@ -100,13 +141,9 @@ impl PageStore {
             header_pages.extend(unused.map(|page_number| (page_number, Rc::new([0; PAGE_SIZE]))));
         }
         let first_lsn = self.log.get_next_lsn();
-        let mut encoder = CommitEncoder::new(self.database, page_count);
-        let cached_pages = self.pages.borrow();
-        for (page_number, page) in header_pages.iter_mut().chain(pages) {
+        for (page_number, page) in &mut header_pages {
             stamp_page(Rc::make_mut(page), self.database, *page_number, first_lsn);
-            let cached = cached_pages.get(page_number).map(|cached| &cached.page);
-            let before = cached.or_else(|| replaced.get(page_number));
-            encoder.add_page(*page_number, before.map(Rc::as_ref), page);
+            encoder.add_page(*page_number, None, page);
         }
         let lsn = self.log.append(encoder.finish())?;
         self.has_header.set(true);

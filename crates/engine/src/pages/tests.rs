@@ -52,6 +52,7 @@ impl Fixture {
             overlay.write_page(page_number, Rc::new([byte; PAGE_SIZE]));
         }
         let snapshot = self.store.open_snapshot();
+        let overlay = snapshot.encode_overlay(overlay, &create_interrupt()).unwrap();
         let replaced = snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
         drop(snapshot);
         self.store.commit_overlay(overlay, replaced, Some(b"header")).unwrap();

@@ -134,6 +134,10 @@ impl Host for StatementHost<'_> {
         self.transaction.session.interrupt.check()
     }
 
+    fn run_compilation(&self, compile: &mut dyn FnMut()) {
+        crate::preemption::run_compilation(compile);
+    }
+
     fn get_time_zone(&self) -> TimeZone {
         self.inputs.borrow().time_zone.clone()
     }

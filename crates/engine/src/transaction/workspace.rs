@@ -12,6 +12,7 @@ use super::host::{RunMode, StatementHost};
 use super::inputs::Inputs;
 use super::row_changes::{InsertedRows, RowChange, apply_changes, capture_changes};
 use crate::connection::Connection;
+use crate::preemption::run_preemptible;
 use crate::session::SessionState;
 use crate::vfs::RowWrite;
 
@@ -89,7 +90,8 @@ impl Workspace {
             snapshot_lsn: self.snapshot_lsn,
             is_stale: Cell::new(false),
         };
-        (self.connection.check_result(function(&host)), host.is_stale.get())
+        let result = run_preemptible(&transaction.session.interrupt, || function(&host));
+        (self.connection.check_result(result), host.is_stale.get())
     }
 
     pub fn run_statement(

@@ -2,6 +2,7 @@
 //!
 //! Each connection has a VFS of its own, so that every file it opens belongs to its [`View`].
 
+mod allocator;
 mod file;
 mod read_ahead;
 mod temporary_file;
@@ -135,13 +136,15 @@ impl Drop for VfsHandle {
     }
 }
 
-/// Sets the options of the process. SQLite ignores them if it is already in use, which costs speed.
+/// Sets the options of the process. SQLite ignores them if it is already in use, which costs speed
+/// and the limit on compilation.
 fn configure_sqlite() {
     static CONFIGURED: Once = Once::new();
     // SAFETY: the arguments have the types that the options require.
     CONFIGURED.call_once(|| unsafe {
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_PMASZ, SORT_BUFFER_PAGES);
+        allocator::install_allocator();
     });
 }
 

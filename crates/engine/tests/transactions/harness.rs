@@ -170,7 +170,8 @@ impl Client {
     }
 
     fn execute(&self, transaction: &mut Transaction, sql: &str) -> SqlResult<String> {
-        let plan = self.plans.prepare(sql, &[], &transaction.get_catalog()?)?;
+        let catalog = transaction.get_catalog()?;
+        let plan = self.session.run_preemptible(|| self.plans.prepare(sql, &[], &catalog))?;
         let mut rows = Vec::new();
         let tag = transaction.execute(&plan, &[], &mut rows)?;
         if !plan.returns_rows() {

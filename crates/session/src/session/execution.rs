@@ -63,8 +63,7 @@ impl Session {
         let mut plan = None;
         if let Some(query_text) = command.find_query_text(text) {
             let catalog = self.get_catalog()?;
-            let plan =
-                plan.insert(self.shared.plans.prepare(query_text, &parameter_types, &catalog)?);
+            let plan = plan.insert(self.prepare_plan(query_text, &parameter_types, &catalog)?);
             parameter_types = plan.get_parameter_types().to_vec();
         } else if let Some(index) =
             parameter_types.iter().position(|&data_type| data_type == Type::Unknown)
@@ -86,6 +85,17 @@ impl Session {
         }))
     }
 
+    fn prepare_plan(
+        &self,
+        text: &str,
+        parameter_types: &[Type],
+        catalog: &Rc<Catalog>,
+    ) -> SqlResult<Rc<Plan>> {
+        self.attachment
+            .engine
+            .run_preemptible(|| self.shared.plans.prepare(text, parameter_types, catalog))
+    }
+
     /// Returns the current plan of the statement's query, or `None` if it has no query.
     fn find_plan(&mut self, statement: &PreparedStatement) -> SqlResult<Option<Rc<Plan>>> {
         let Some(text) = statement.command.find_query_text(&statement.text) else {
@@ -98,7 +108,7 @@ impl Session {
         {
             return Ok(Some(plan));
         }
-        let plan = self.shared.plans.prepare(text, &statement.parameter_types, &catalog)?;
+        let plan = self.prepare_plan(text, &statement.parameter_types, &catalog)?;
         if hash_description(plan.get_columns()) != statement.description_hash {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,

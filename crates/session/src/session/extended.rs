@@ -30,7 +30,7 @@ impl Session {
     }
 
     fn add_parsed_statement(&mut self, parse: Parse<'_>) -> SqlResult<()> {
-        let command = Command::parse(parse.text)?;
+        let command = self.attachment.engine.run_preemptible(|| Command::parse(parse.text))?;
         self.check_command(&command)?;
         let declared_types =
             parse.list_parameter_oids().map(find_parameter_type).collect::<SqlResult<_>>()?;

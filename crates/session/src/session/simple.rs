@@ -28,7 +28,7 @@ impl Session {
 
     /// Runs the statements of `text` from `first_index` on, up to the end or to a `COPY FROM`.
     pub(super) fn run_query(&mut self, text: &str, first_index: u32) -> SqlResult<()> {
-        let commands = split_commands(text)?;
+        let commands = self.attachment.engine.run_preemptible(|| split_commands(text))?;
         let count = commands.len() as u32;
         for (index, (command, command_text)) in (0..).zip(&commands).skip(first_index as usize) {
             if index > first_index {
@@ -73,13 +73,16 @@ impl Session {
     /// Statements that differ only in their literals share a plan, whose parameters are returned.
     fn plan_unprepared(&mut self, text: &str) -> SqlResult<(Rc<Plan>, Vec<Value>)> {
         let (catalog, time_context) = (self.get_catalog()?, self.get_time_context());
-        if let Some(query) = self.shared.plans.prepare_with_literals(text, &catalog, &time_context)
-        {
-            return Ok(query);
-        }
-        let plan = self.shared.plans.prepare(text, &[], &catalog)?;
-        check_no_parameters(&plan)?;
-        Ok((plan, Vec::new()))
+        self.attachment.engine.run_preemptible(|| {
+            if let Some(query) =
+                self.shared.plans.prepare_with_literals(text, &catalog, &time_context)
+            {
+                return Ok(query);
+            }
+            let plan = self.shared.plans.prepare(text, &[], &catalog)?;
+            check_no_parameters(&plan)?;
+            Ok((plan, Vec::new()))
+        })
     }
 }
 

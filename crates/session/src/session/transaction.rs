@@ -11,8 +11,6 @@ use crate::context::Context;
 use crate::gate::OutputGate;
 use crate::settings::Values;
 
-const MAX_SAVEPOINT_COUNT: usize = 100_000;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
     Idle,
@@ -229,12 +227,6 @@ impl TransactionBlock {
         last_portal_id: u64,
         gate: &mut OutputGate,
     ) -> SqlResult<()> {
-        if self.savepoints.len() >= MAX_SAVEPOINT_COUNT {
-            return Err(sql_error!(
-                PROGRAM_LIMIT_EXCEEDED,
-                "a transaction can have at most {MAX_SAVEPOINT_COUNT} savepoints"
-            ));
-        }
         let engine = self.access_database(gate)?.create_savepoint()?;
         let settings = Rc::clone(self.context.settings.borrow().get_values());
         let modes = self.get_modes();

@@ -22,11 +22,11 @@ mod type_name;
 use std::fmt::Display;
 use std::str::FromStr;
 
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, count_steps, sql_error};
 
-use crate::MAX_NESTING_DEPTH;
 use crate::ast::Position;
 use crate::lexer::{Lexer, Token, TokenKind};
+use crate::{MAX_NESTING_DEPTH, MAX_TOKEN_COUNT};
 
 pub(crate) struct Parser<'a> {
     text: &'a str,
@@ -45,7 +45,17 @@ impl<'a> Parser<'a> {
         text: &'a str,
         parse: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let tokens = Lexer::new(text).collect::<SqlResult<_>>()?;
+        let tokens: Vec<_> =
+            Lexer::new(text).take(MAX_TOKEN_COUNT + 1).collect::<SqlResult<_>>()?;
+        if tokens.len() > MAX_TOKEN_COUNT {
+            let error = sql_error!(
+                STATEMENT_TOO_COMPLEX,
+                "the query has more than {MAX_TOKEN_COUNT} tokens"
+            );
+            return Err(error
+                .with_hint("Split the query, or pass its data with COPY or in array parameters.")
+                .with_position(1));
+        }
         let mut parser = Self { text, tokens, index: 0, depth: 0, deepest: 0 };
         let result = parse(&mut parser)?;
         match parser.peek(0) {
@@ -181,6 +191,7 @@ impl<'a> Parser<'a> {
 
     /// Accounts for a node that a loop puts above the subtree parsed so far.
     fn increase_height(&mut self) -> SqlResult<()> {
+        count_steps(1)?;
         self.deepest += 1;
         if self.deepest <= MAX_NESTING_DEPTH {
             return Ok(());

@@ -12,7 +12,8 @@ use super::storage::create_corruption_error;
 use super::text::collect_text;
 use crate::value::check_value_size;
 use crate::{
-    Context, SqlResult, StoredValue, Type, Value, bytea, decode_storage, encode_storage, float,
+    Context, SqlResult, StoredValue, Type, Value, bytea, count_steps, decode_storage,
+    encode_storage, float,
 };
 
 /// Marks the field names of a record, which comparisons skip.
@@ -85,6 +86,7 @@ fn write_item(
     };
     write!(output, "{class}{},{}:{payload}", data_type.get_oid(), payload.len())
         .expect("a write to a String succeeds");
+    count_steps(1)?;
     check_value_size(output.len())
 }
 
@@ -111,6 +113,7 @@ pub(super) fn decode_array(mut input: &str, context: &dyn Context) -> SqlResult<
     while !input.is_empty() {
         let (stored, data_type) =
             read_item(&mut input).ok_or_else(|| create_corruption_error(Type::AnyArray))?;
+        count_steps(1)?;
         elements.push(decode_storage(stored, data_type, context)?);
     }
     Ok(elements)

@@ -136,7 +136,7 @@ fn expand_template(
     get_item: impl Fn(&str, LetterCase) -> Option<Item>,
 ) -> SqlResult<Option<String>> {
     let mut output = String::new();
-    let mut tokens = split_template(template, PATTERNS).into_iter().peekable();
+    let mut tokens = split_template(template, PATTERNS)?.into_iter().peekable();
     let (mut is_fill_mode, mut is_translated) = (false, false);
     while let Some(token) = tokens.next() {
         match token {

@@ -73,7 +73,7 @@ fn is_numeric_pattern(token: &Token) -> bool {
 impl Fields {
     fn parse(input: &str, template: &str) -> SqlResult<Self> {
         let mut fields = Self::default();
-        let tokens = split_template(template, PATTERNS);
+        let tokens = split_template(template, PATTERNS)?;
         let mut rest = input.trim_start_matches(is_space);
         // Spaces that were skipped after a field stand in for literal text of the template.
         let mut skipped_spaces = 0;

@@ -3,7 +3,7 @@
 use super::parser::{Child, split_children, trim_whitespace};
 use super::{Jsonb, create_kind_error, find_member, parse_index, resolve_index};
 use crate::function::registry::Registry;
-use crate::{SqlResult, Value};
+use crate::{SqlResult, Value, count_steps};
 
 /// A JSON value in either representation.
 trait Node: Copy {
@@ -138,30 +138,38 @@ fn list_keys(node: impl Node) -> SqlResult<Vec<Value>> {
 }
 
 /// Implements `@>`. Only at the top level does an array contain a bare scalar.
-fn contains(outer: &Jsonb, inner: &Jsonb) -> bool {
+fn contains(outer: &Jsonb, inner: &Jsonb) -> SqlResult<bool> {
     match outer {
-        Jsonb::Array(elements) if inner.is_scalar() => elements.contains(inner),
+        Jsonb::Array(elements) if inner.is_scalar() => Ok(elements.contains(inner)),
         _ => contains_nested(outer, inner),
     }
 }
 
-fn contains_nested(outer: &Jsonb, inner: &Jsonb) -> bool {
+fn contains_nested(outer: &Jsonb, inner: &Jsonb) -> SqlResult<bool> {
+    count_steps(1)?;
     match (outer, inner) {
-        (Jsonb::Object(outer), Jsonb::Object(inner)) => inner.iter().all(|(key, value)| {
-            find_member(outer, key).is_ok_and(|index| contains_nested(&outer[index].1, value))
+        (Jsonb::Object(outer), Jsonb::Object(inner)) => try_all(inner, |(key, value)| {
+            find_member(outer, key)
+                .map_or(Ok(false), |index| contains_nested(&outer[index].1, value))
         }),
-        (Jsonb::Array(outer), Jsonb::Array(inner)) => {
-            inner.iter().all(|value| outer.iter().any(|element| contains_nested(element, value)))
-        }
-        _ => outer == inner,
+        (Jsonb::Array(outer), Jsonb::Array(inner)) => try_all(inner, |value| {
+            let is_missing = try_all(outer, |element| Ok(!contains_nested(element, value)?))?;
+            Ok(!is_missing)
+        }),
+        _ => Ok(outer == inner),
     }
+}
+
+fn try_all<T>(items: &[T], predicate: impl Fn(&T) -> SqlResult<bool>) -> SqlResult<bool> {
+    items.iter().map(predicate).find(|result| !matches!(result, Ok(true))).unwrap_or(Ok(true))
 }
 
 /// Implements `?`: `key` is a key of the object, an element of the array, or the string itself.
 fn has_key(json: &Jsonb, key: &str) -> bool {
     match json {
         Jsonb::Object(members) => find_member(members, key).is_ok(),
-        _ => contains(json, &Jsonb::String(key.to_owned())),
+        Jsonb::Array(elements) => elements.contains(&Jsonb::String(key.to_owned())),
+        _ => *json == Jsonb::String(key.to_owned()),
     }
 }
 
@@ -216,8 +224,8 @@ pub(super) fn register_functions(registry: &mut Registry) {
         "jsonb_object_keys"
     ]}
     define_functions! { registry;
-        "@> jsonb_contains"(outer: Jsonb, inner: Jsonb) -> Bool = contains(outer, inner);
-        "<@ jsonb_contained"(inner: Jsonb, outer: Jsonb) -> Bool = contains(outer, inner);
+        "@> jsonb_contains"(outer: Jsonb, inner: Jsonb) -> Bool = contains(outer, inner)?;
+        "<@ jsonb_contained"(inner: Jsonb, outer: Jsonb) -> Bool = contains(outer, inner)?;
         "? jsonb_exists"(json: Jsonb, key: Text) -> Bool = has_key(json, key);
         "?| jsonb_exists_any"(json: Jsonb, keys: TextArray) -> Bool =
             keys.iter().filter_map(Value::as_str).any(|key| has_key(json, key));

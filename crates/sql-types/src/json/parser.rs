@@ -2,7 +2,8 @@
 
 use super::{Jsonb, MAX_DEPTH, create_depth_error};
 use crate::codec::text::split_while;
-use crate::{Numeric, SqlError, SqlResult};
+use crate::value::check_value_size;
+use crate::{Numeric, SqlError, SqlResult, count_steps};
 
 /// A member of an object with its key, or an element of an array.
 pub(super) type Child<T> = (Option<String>, T);
@@ -46,11 +47,13 @@ fn create_syntax_error(detail: impl Into<String>) -> SqlError {
 struct Parser<'a> {
     input: &'a str,
     depth: usize,
+    /// The length, written out, of the numbers so far that have an exponent.
+    expanded_bytes: usize,
 }
 
 impl<'a> Parser<'a> {
     fn run<T>(text: &'a str, parse: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
-        let mut parser = Self { input: trim_whitespace(text), depth: 0 };
+        let mut parser = Self { input: trim_whitespace(text), depth: 0, expanded_bytes: 0 };
         let result = parse(&mut parser)?;
         if parser.input.is_empty() { Ok(result) } else { Err(parser.create_token_error()) }
     }
@@ -76,7 +79,19 @@ impl<'a> Parser<'a> {
         if self.consume(punctuation) { Ok(()) } else { Err(self.create_token_error()) }
     }
 
+    fn parse_number(&mut self, text: &str) -> SqlResult<Numeric> {
+        let number = Numeric::parse(text)?;
+        if let Some((_, exponent)) = text.split_once(['e', 'E']) {
+            let digit_count = exponent.parse().map_or(0, isize::unsigned_abs);
+            self.expanded_bytes += digit_count;
+            check_value_size(self.expanded_bytes)?;
+            count_steps(digit_count)?;
+        }
+        Ok(number)
+    }
+
     fn parse_value(&mut self) -> SqlResult<Jsonb> {
+        count_steps(1)?;
         if self.input.starts_with('"') {
             return unescape(self.read_string()?).map(Jsonb::String);
         } else if !self.input.starts_with(['[', '{']) {
@@ -84,7 +99,7 @@ impl<'a> Parser<'a> {
                 "null" => Jsonb::Null,
                 "true" => Jsonb::Bool(true),
                 "false" => Jsonb::Bool(false),
-                number => Jsonb::Number(Numeric::parse(number)?),
+                number => Jsonb::Number(self.parse_number(number)?),
             });
         }
         let is_array = self.input.starts_with('[');

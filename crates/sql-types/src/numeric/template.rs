@@ -45,7 +45,7 @@ impl Template {
             is_fill_mode: false,
             sign_style: SignStyle::Default,
         };
-        for token in split_template(text, PATTERNS) {
+        for token in split_template(text, PATTERNS)? {
             if let Token::Pattern { name, .. } = token {
                 template.add_pattern(name, text)?;
             }

@@ -5,7 +5,7 @@ use super::{find_character_offset, get_substring_range, join_strings};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::value::check_value_size;
-use crate::{SqlResult, Value};
+use crate::{BYTES_PER_STEP, SqlResult, Value, count_steps};
 
 fn get_substring(text: &str, start: i64, length: Option<i64>) -> SqlResult<&str> {
     let range = get_substring_range(start, length)?;
@@ -22,29 +22,37 @@ fn find_position(text: &str, pattern: &str) -> usize {
     text.find(pattern).map_or(0, |offset| text[..offset].chars().count() + 1)
 }
 
-fn split_fields<'a>(text: &'a str, delimiter: &str) -> Vec<&'a str> {
-    if delimiter.is_empty() { vec![text] } else { text.split(delimiter).collect() }
+fn split_fields<'a>(text: &'a str, delimiter: &str) -> impl Iterator<Item = &'a str> {
+    text.splitn(if delimiter.is_empty() { 1 } else { usize::MAX }, delimiter)
 }
 
 fn get_field<'a>(text: &'a str, delimiter: &str, position: i64) -> SqlResult<&'a str> {
-    let mut fields = split_fields(text, delimiter).into_iter();
-    let field = match position {
+    let index = match position {
         0 => return Err(sql_error!(INVALID_PARAMETER_VALUE, "field position must not be zero")),
-        1.. => fields.nth(position as usize - 1),
-        _ => fields.nth_back(-position as usize - 1),
+        1.. => Some(position as usize - 1),
+        _ => split_fields(text, delimiter).count().checked_sub(-position as usize),
     };
-    Ok(field.unwrap_or(""))
+    Ok(index.and_then(|index| split_fields(text, delimiter).nth(index)).unwrap_or(""))
 }
 
 /// A null `delimiter` splits into characters.
-fn split_to_values(text: &str, delimiter: Option<&str>, null_text: Option<&str>) -> Vec<Value> {
-    let fields = match delimiter {
-        _ if text.is_empty() => Vec::new(),
-        Some(delimiter) => split_fields(text, delimiter),
-        None => text.split_inclusive(|_| true).collect(),
+fn split_to_values(
+    text: &str,
+    delimiter: Option<&str>,
+    null_text: Option<&str>,
+) -> SqlResult<Vec<Value>> {
+    let mut values = Vec::new();
+    let add_field = |field| {
+        values.push(if Some(field) == null_text { Value::Null } else { Value::from(field) });
+        check_value_size(values.len() * size_of::<Value>())?;
+        count_steps(1)
     };
-    let to_value = |field| if Some(field) == null_text { Value::Null } else { Value::from(field) };
-    fields.into_iter().map(to_value).collect()
+    match delimiter {
+        _ if text.is_empty() => {}
+        Some(delimiter) => split_fields(text, delimiter).try_for_each(add_field)?,
+        None => text.split_inclusive(|_| true).try_for_each(add_field)?,
+    }
+    Ok(values)
 }
 
 /// Returns `text` cut to `length` characters, and the padding that extends it to that length.
@@ -68,12 +76,31 @@ fn repeat_text(text: &str, count: i64) -> SqlResult<String> {
     Ok(text.repeat(count.max(0) as usize))
 }
 
-fn translate_characters(text: &str, from: &str, to: &str) -> String {
-    let translate = |character| match from.chars().position(|candidate| candidate == character) {
-        Some(index) => to.chars().nth(index),
-        None => Some(character),
-    };
-    text.chars().filter_map(translate).collect()
+fn translate_characters(text: &str, from: &str, to: &str) -> SqlResult<String> {
+    let mut output = String::new();
+    for character in text.chars() {
+        count_steps(1 + from.len())?;
+        output.extend(match from.chars().position(|candidate| candidate == character) {
+            Some(index) => to.chars().nth(index),
+            None => Some(character),
+        });
+    }
+    Ok(output)
+}
+
+/// Returns the length in bytes of the leading `characters` that are in `set`.
+fn measure_run(characters: impl Iterator<Item = char>, set: &str) -> SqlResult<usize> {
+    characters.take_while(|&character| set.contains(character)).try_fold(0, |length, character| {
+        count_steps(1 + set.len() / BYTES_PER_STEP).map(|()| length + character.len_utf8())
+    })
+}
+
+fn trim_start<'a>(text: &'a str, set: &str) -> SqlResult<&'a str> {
+    Ok(&text[measure_run(text.chars(), set)?..])
+}
+
+fn trim_end<'a>(text: &'a str, set: &str) -> SqlResult<&'a str> {
+    Ok(&text[..text.len() - measure_run(text.chars().rev(), set)?])
 }
 
 fn overlay_text(text: &str, replacement: &str, start: i64, length: i64) -> SqlResult<String> {
@@ -131,13 +158,13 @@ pub(super) fn register_functions(registry: &mut Registry) {
         "btrim"(text: Text) -> Text = text.trim_matches(' ');
         "ltrim"(text: Text) -> Text = text.trim_start_matches(' ');
         "rtrim"(text: Text) -> Text = text.trim_end_matches(' ');
-        "btrim"(text: Text, set: Text) -> Text = text.trim_matches(|c| set.contains(c));
-        "ltrim"(text: Text, set: Text) -> Text = text.trim_start_matches(|c| set.contains(c));
-        "rtrim"(text: Text, set: Text) -> Text = text.trim_end_matches(|c| set.contains(c));
+        "btrim"(text: Text, set: Text) -> Text = trim_end(trim_start(text, set)?, set)?;
+        "ltrim"(text: Text, set: Text) -> Text = trim_start(text, set)?;
+        "rtrim"(text: Text, set: Text) -> Text = trim_end(text, set)?;
         "replace"(text: Text, from: Text, to: Text) -> Text =
             join_strings(split_fields(text, from), to)?;
         "translate"(text: Text, from: Text, to: Text) -> Text =
-            translate_characters(text, from, to);
+            translate_characters(text, from, to)?;
         "overlay"(text: Text, replacement: Text, start: Int4) -> Text =
             overlay_text(text, replacement, start, replacement.chars().count() as i64)?;
         "overlay"(text: Text, replacement: Text, start: Int4, length: Int4) -> Text =
@@ -148,14 +175,14 @@ pub(super) fn register_functions(registry: &mut Registry) {
         "ascii"(text: Text) -> Int4 = text.chars().next().map_or(0, u32::from);
         "chr"(code: Int4) -> Text = convert_code_point(code)?;
         "string_to_array"(text: Text, delimiter: Nullable<Text>) -> TextArray =
-            split_to_values(text, delimiter, None);
+            split_to_values(text, delimiter, None)?;
         "string_to_array"(text: Text, delimiter: Nullable<Text>, null_text: Nullable<Text>)
-            -> TextArray = split_to_values(text, delimiter, null_text);
+            -> TextArray = split_to_values(text, delimiter, null_text)?;
     }
     define_set_functions! { registry, context;
         "string_to_table"(text: Text, delimiter: Nullable<Text>) -> Text =
-            into_rows(split_to_values(text, delimiter, None));
+            into_rows(split_to_values(text, delimiter, None)?);
         "string_to_table"(text: Text, delimiter: Nullable<Text>, null_text: Nullable<Text>)
-            -> Text = into_rows(split_to_values(text, delimiter, null_text));
+            -> Text = into_rows(split_to_values(text, delimiter, null_text)?);
     }
 }

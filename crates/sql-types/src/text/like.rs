@@ -1,7 +1,7 @@
 //! `LIKE`, `ILIKE`, and the translation of `SIMILAR TO` into a regular expression.
 
 use crate::function::registry::Registry;
-use crate::{SqlError, SqlResult};
+use crate::{SqlError, SqlResult, count_steps};
 
 /// Matches without recursion: after a mismatch, the last `%` absorbs one more character.
 fn match_like(mut text: &str, mut pattern: &str, ignores_case: bool) -> SqlResult<bool> {
@@ -35,6 +35,7 @@ fn match_like(mut text: &str, mut pattern: &str, ignores_case: bool) -> SqlResul
         (text, pattern) = match retry {
             _ if is_match => (text_characters.as_str(), pattern_characters.as_str()),
             Some((retry_text, retry_pattern)) => {
+                count_steps(1 + retry_text.len() - text.len())?;
                 *retry.insert((&retry_text[retry_text.ceil_char_boundary(1)..], retry_pattern))
             }
             None => return Ok(false),

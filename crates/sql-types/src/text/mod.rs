@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use crate::function::registry::Registry;
 use crate::value::check_value_size;
-use crate::{SqlResult, Type};
+use crate::{BYTES_PER_STEP, SqlResult, Type, count_steps};
 
 /// The length limit of identifiers and enum labels.
 pub(crate) const MAX_NAME_BYTES: usize = 63;
@@ -71,6 +71,7 @@ pub(crate) fn join_strings(
     let mut output = String::new();
     for (index, part) in parts.into_iter().enumerate() {
         check_value_size(output.len() + separator.len() + part.as_ref().len())?;
+        count_steps(1 + separator.len() / BYTES_PER_STEP)?;
         output += if index > 0 { separator } else { "" };
         output += part.as_ref();
     }

@@ -16,7 +16,7 @@ use super::regex_syntax::{Translation, create_syntax_error, translate};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::value::check_value_size;
-use crate::{SqlError, SqlResult, Value};
+use crate::{BYTES_PER_STEP, SqlError, SqlResult, Value, count_steps};
 
 const CACHE_CAPACITY: usize = 32;
 /// With the capacity, this bounds the memory of a thread's cache.
@@ -106,6 +106,8 @@ fn find_matches(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<(Span,
     let (mut matches, mut start) = (Vec::new(), 0);
     while let Some((span, captures)) = pattern.find_match(text, start)? {
         matches.push((span, captures));
+        check_value_size(matches.len() * size_of::<(Span, Captures)>())?;
+        count_steps(1 + (text.len() - start) / BYTES_PER_STEP)?;
         if !flags.is_global || span.start == text.len() {
             break;
         }
@@ -174,6 +176,7 @@ fn replace_matches(
 ) -> SqlResult<String> {
     let (mut output, mut position) = (String::new(), 0);
     for (span, captures) in find_matches(text, pattern, flags)? {
+        count_steps(replacement.len())?;
         output += &text[position..span.start];
         position = span.end;
         let mut characters = replacement.chars().peekable();

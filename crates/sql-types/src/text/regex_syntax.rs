@@ -7,6 +7,8 @@ use crate::codec::text::split_while;
 use crate::{SqlError, SqlResult};
 
 const MAX_REPETITION_COUNT: u32 = 255;
+/// Bounds the time and the memory of parsing, which precedes the limit on the automaton.
+const MAX_PATTERN_BYTES: usize = 64 << 10;
 
 pub(super) struct Translation {
     pub pattern: String,
@@ -36,6 +38,9 @@ fn create_refusal(construct: &str) -> SqlError {
 }
 
 pub(super) fn translate(pattern: &str, ignores_case: bool) -> SqlResult<Translation> {
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(SqlError::unsupported("a regular expression of this size"));
+    }
     let output =
         Translation { pattern: "(?s)".to_owned(), has_greedy_part: false, has_lazy_part: false };
     let mut translator = Translator { input: pattern, ignores_case, output };

@@ -1,5 +1,9 @@
 //! The tokenizer of the templates of `to_char`, `to_number`, `to_date` and `to_timestamp`.
 
+use crate::SqlResult;
+
+const MAX_TEMPLATE_BYTES: usize = 64 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LetterCase {
     Upper,
@@ -32,7 +36,16 @@ impl LetterCase {
 
 /// Splits `template` into the first matching `patterns` and literal characters. Text in double
 /// quotes is literal.
-pub(crate) fn split_template(mut template: &str, patterns: &[&'static str]) -> Vec<Token> {
+pub(crate) fn split_template(
+    mut template: &str,
+    patterns: &[&'static str],
+) -> SqlResult<Vec<Token>> {
+    if template.len() > MAX_TEMPLATE_BYTES {
+        return Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "the template exceeds the limit of {MAX_TEMPLATE_BYTES} bytes"
+        ));
+    }
     let mut tokens = Vec::new();
     let mut is_quoted = false;
     loop {
@@ -45,7 +58,7 @@ pub(crate) fn split_template(mut template: &str, patterns: &[&'static str]) -> V
         }
         let mut characters = template.chars();
         match characters.next() {
-            None => return tokens,
+            None => return Ok(tokens),
             Some('"') => is_quoted = !is_quoted,
             Some('\\') if is_quoted || characters.as_str().starts_with('"') => {
                 tokens.push(Token::Literal(characters.next().unwrap_or('\\')));

@@ -3,7 +3,7 @@
 //! A short text can stand for an exponentially large tree, so everything that repeats a subtree
 //! is counted here.
 
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlResult, count_steps, sql_error};
 
 use super::Binder;
 use crate::tree::{Expr, Query};
@@ -84,7 +84,7 @@ impl Binder<'_> {
                 "the statement has more than {MAX_NODE_COUNT} elements, with its views and common tables"
             ));
         }
-        Ok(())
+        count_steps(node_count)
     }
 
     pub(super) fn count_copy(&mut self, query: &Query) -> SqlResult<()> {

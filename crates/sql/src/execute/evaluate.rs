@@ -3,11 +3,11 @@
 
 use std::borrow::Cow;
 
-use celldb_sql_types::{SqlError, SqlResult, Value};
+use celldb_sql_types::{BYTES_PER_STEP, SqlError, SqlResult, Value, check_value_size, count_steps};
 
 use super::Executor;
 use crate::lower::{Lowering, SqliteQuery};
-use crate::routine::{Callee, compare, is_distinct, is_null};
+use crate::routine::{Callee, collect_arguments, compare, is_distinct, is_null};
 use crate::sqlite::Cursor;
 use crate::tree::{ColumnRef, Comparison, Expr, ExprKind, Field, Query, Select, SourceId};
 
@@ -116,16 +116,21 @@ impl<'a> Executor<'a> {
 
     fn call(self, callee: &Callee, arguments: &[Expr], inputs: &Inputs) -> SqlResult<Value> {
         let compute = |argument| self.evaluate(argument, inputs).map(Cow::into_owned);
-        match arguments {
+        let result = match arguments {
             [only] => {
                 callee.call(std::slice::from_ref(&*self.evaluate(only, inputs)?), self.environment)
             }
             [left, right] => callee.call(&[compute(left)?, compute(right)?], self.environment),
-            _ => callee.call(
-                &arguments.iter().map(compute).collect::<SqlResult<Vec<_>>>()?,
-                self.environment,
-            ),
-        }
+            _ => callee.call(&collect_arguments(arguments.iter().map(compute))?, self.environment),
+        }?;
+        let byte_count = match &result {
+            Value::Text(text) | Value::Json(text) => text.len(),
+            Value::Bytea(bytes) => bytes.len(),
+            _ => 0,
+        };
+        check_value_size(byte_count)?;
+        count_steps(byte_count / BYTES_PER_STEP)?;
+        Ok(result)
     }
 
     /// Evaluates a boolean expression. `None` is null.

@@ -1,7 +1,8 @@
 //! Lowering of expressions whose value is needed.
 
 use celldb_sql_types::{
-    Collation, SqlError, SqlResult, StoredValue, Type, Value, Volatility, encode_storage,
+    Collation, SqlError, SqlResult, StoredValue, Type, Value, Volatility, count_steps,
+    encode_storage,
 };
 
 use super::Writer;
@@ -32,6 +33,7 @@ enum Inferred {
 
 impl Writer<'_> {
     pub(super) fn write_expr(&mut self, expr: &Expr) -> SqlResult<()> {
+        count_steps(1)?;
         match &expr.kind {
             ExprKind::Constant(value) => self.write_constant(value, expr.data_type),
             ExprKind::Parameter(index) => self.write_parameter(*index, expr),

@@ -11,8 +11,8 @@ mod json_record;
 mod session;
 
 use celldb_sql_types::{
-    Function, Implementation, ResolvedCall, RowIterator, SqlError, SqlResult, Type, Value,
-    Volatility, compare_values,
+    Function, Implementation, MAX_VALUE_BYTES, ResolvedCall, RowIterator, SqlError, SqlResult,
+    Type, Value, Volatility, compare_values, sql_error,
 };
 
 pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
@@ -243,4 +243,25 @@ pub(crate) fn is_distinct(
         return Ok(is_null(left) != is_null(right));
     }
     Ok(compare_values(left, right, data_type, environment)?.is_ne())
+}
+
+/// Collects the arguments of a call. Each is a copy, even if all refer to one column, so their
+/// total size is limited.
+pub(crate) fn collect_arguments(
+    arguments: impl Iterator<Item = SqlResult<Value>>,
+) -> SqlResult<Vec<Value>> {
+    const MAX_TOTAL_BYTES: usize = 4 * MAX_VALUE_BYTES;
+    let (mut values, mut total_bytes) = (Vec::with_capacity(arguments.size_hint().0), 0);
+    for argument in arguments {
+        let value = argument?;
+        total_bytes += value.get_size();
+        if total_bytes > MAX_TOTAL_BYTES {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the arguments of a call exceed the limit of {MAX_TOTAL_BYTES} bytes"
+            ));
+        }
+        values.push(value);
+    }
+    Ok(values)
 }

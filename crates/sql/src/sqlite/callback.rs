@@ -7,7 +7,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{ptr, slice};
 
 use celldb_sql_types::{
-    SqlError, SqlResult, StoredValue, Type, Value, decode_storage, encode_storage, sql_error,
+    BYTES_PER_STEP, SqlError, SqlResult, StoredValue, Type, Value, check_value_size, count_steps,
+    decode_storage, encode_storage, sql_error,
 };
 use rusqlite::ffi;
 
@@ -82,6 +83,14 @@ pub(super) unsafe fn read_bytes<'a>(value: *mut ffi::sqlite3_value) -> &'a [u8] 
     }
 }
 
+fn get_length(stored: &StoredValue) -> usize {
+    match stored {
+        StoredValue::Text(text) => text.len(),
+        StoredValue::Blob(blob) => blob.len(),
+        StoredValue::Null | StoredValue::Integer(_) | StoredValue::Real(_) => 0,
+    }
+}
+
 /// Decodes a SQLite value of `data_type`.
 ///
 /// # Safety
@@ -102,7 +111,7 @@ pub(super) unsafe fn read_stored_value<'a>(
     value: *mut ffi::sqlite3_value,
 ) -> SqlResult<StoredValue<'a>> {
     // SAFETY: The caller guarantees `value`.
-    Ok(unsafe {
+    let stored = unsafe {
         match ffi::sqlite3_value_type(value) {
             ffi::SQLITE_INTEGER => StoredValue::Integer(ffi::sqlite3_value_int64(value)),
             ffi::SQLITE_FLOAT => StoredValue::Real(ffi::sqlite3_value_double(value)),
@@ -114,7 +123,9 @@ pub(super) unsafe fn read_stored_value<'a>(
             }
             _ => StoredValue::Null,
         }
-    })
+    };
+    count_steps(get_length(&stored) / BYTES_PER_STEP)?;
+    Ok(stored)
 }
 
 /// Encodes `value` as the result of a callback.
@@ -128,6 +139,8 @@ pub(super) unsafe fn set_result(
     environment: &Environment,
 ) -> SqlResult<()> {
     let stored = encode_storage(value, data_type, environment)?;
+    check_value_size(get_length(&stored))?;
+    count_steps(get_length(&stored) / BYTES_PER_STEP)?;
     // SAFETY: The caller guarantees `context`, and SQLite copies a transient buffer.
     unsafe {
         match stored {

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::SqlConnection;
 use super::callback::read_stored_value;
+use crate::Host;
 use crate::environment::Environment;
 
 const MAX_CACHED_STATEMENTS: usize = 128;
@@ -96,7 +97,7 @@ impl<'a> Cursor<'a> {
         let entry = match cached_entry {
             Some(entry) => entry,
             None => {
-                let prepare = || prepare_statement(&text.text, connection);
+                let prepare = || prepare_statement(&text.text, connection, environment.host);
                 let statement = connection.callback_state.with_environment(environment, prepare)?;
                 CacheEntry { statement, text: text.text.as_str().into(), last_use: 0 }
             }
@@ -196,15 +197,27 @@ impl Drop for Cursor<'_> {
     }
 }
 
-fn prepare_statement(text: &str, connection: &SqlConnection) -> SqlResult<PreparedStatement> {
+fn prepare_statement(
+    text: &str,
+    connection: &SqlConnection,
+    host: &dyn Host,
+) -> SqlResult<PreparedStatement> {
     let length = c_int::try_from(text.len())
         .map_err(|_| sql_error!(PROGRAM_LIMIT_EXCEEDED, "the statement is too long"))?;
-    let mut handle = ptr::null_mut();
+    let (mut handle, mut code) = (ptr::null_mut(), ffi::SQLITE_OK);
     // SAFETY: `text` has `length` bytes, and `handle` is a valid output pointer.
-    connection.check_result(unsafe {
+    host.run_compilation(&mut || unsafe {
         let (database, flags) = (connection.get_handle(), ffi::SQLITE_PREPARE_PERSISTENT);
         let text = text.as_ptr().cast();
-        ffi::sqlite3_prepare_v3(database, text, length, flags, &raw mut handle, ptr::null_mut())
-    })?;
+        code = ffi::sqlite3_prepare_v3(
+            database,
+            text,
+            length,
+            flags,
+            &raw mut handle,
+            ptr::null_mut(),
+        );
+    });
+    connection.check_result(code)?;
     NonNull::new(handle).map(PreparedStatement).ok_or_else(|| SqlError::internal("empty statement"))
 }

@@ -12,7 +12,7 @@ use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 use super::SqlConnection;
 use super::callback::{CallbackState, read_bytes, read_value, set_result};
 use crate::environment::Environment;
-use crate::routine::{AggregateState, Callee, find_callee};
+use crate::routine::{AggregateState, Callee, collect_arguments, find_callee};
 
 const ANY_ARGUMENT_COUNT: c_int = -1;
 
@@ -106,7 +106,7 @@ impl Arguments<'_> {
         match types.len() {
             1 => consume(&[read(0)?]),
             2 => consume(&[read(0)?, read(1)?]),
-            count => consume(&(0..count).map(read).collect::<SqlResult<Vec<_>>>()?),
+            count => consume(&collect_arguments((0..count).map(read))?),
         }
     }
 }

@@ -1,0 +1,93 @@
+//! Time slices and cancellation for code that has no [`Interrupt`]: the SQL compiler, the functions
+//! of the data types, and SQLite's compiler.
+//!
+//! Such code is interrupted only inside [`run_preemptible`], whose caller is prepared for a yield.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlError, SqlResult, count_steps, reset_step_count, sql_error};
+
+use crate::interrupt::Interrupt;
+
+/// Limits the sum of SQLite's allocations for one statement. It copies a subquery's output
+/// expression to each reference, so a short text can expand exponentially.
+const MAX_COMPILATION_BYTES: usize = 512 << 20;
+/// SQLite may search a list of all constants of the statement between two allocations.
+const STEPS_PER_ALLOCATION: usize = 16;
+
+struct Scope {
+    interrupt: Rc<Interrupt>,
+    /// The first error. It is kept because SQLite's allocator and collations cannot return one.
+    error: Option<SqlError>,
+}
+
+// Both belong to the running coroutine.
+thread_local! {
+    static SCOPE: Cell<Option<Scope>> = const { Cell::new(None) };
+    /// `None` unless SQLite is compiling a statement.
+    static COMPILATION_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Runs `function`, which yields in [`count_steps`]. If that has failed, so does this.
+pub(crate) fn run_preemptible<T>(
+    interrupt: &Rc<Interrupt>,
+    function: impl FnOnce() -> SqlResult<T>,
+) -> SqlResult<T> {
+    reset_step_count();
+    let outer_scope = SCOPE.replace(Some(Scope { interrupt: interrupt.clone(), error: None }));
+    let result = function();
+    SCOPE.replace(outer_scope).and_then(|scope| scope.error).map_or(result, Err)
+}
+
+/// Runs `compile`, in which SQLite's allocations are limited and may yield.
+pub(crate) fn run_compilation(compile: &mut dyn FnMut()) {
+    let outer_bytes = COMPILATION_BYTES.replace(Some(0));
+    compile();
+    COMPILATION_BYTES.set(outer_bytes);
+}
+
+/// Hides the state of the running coroutine from those that run during `suspend`.
+pub(crate) fn suspend_scope<T>(suspend: impl FnOnce() -> T) -> T {
+    let (scope, compilation_bytes) = (SCOPE.take(), COMPILATION_BYTES.take());
+    let result = suspend();
+    SCOPE.set(scope);
+    COMPILATION_BYTES.set(compilation_bytes);
+    result
+}
+
+/// Discards the state of a coroutine that has returned or panicked.
+pub(crate) fn clear_scope() {
+    SCOPE.set(None);
+    COMPILATION_BYTES.set(None);
+}
+
+/// The handler of [`count_steps`].
+pub(crate) fn handle_interrupt() -> SqlResult<()> {
+    check_scope(Interrupt::check)
+}
+
+/// Returns whether SQLite may allocate `byte_count` bytes.
+#[inline]
+pub(crate) fn admit_allocation(byte_count: usize) -> bool {
+    let Some(total_bytes) = COMPILATION_BYTES.get().map(|bytes| bytes + byte_count) else {
+        return true;
+    };
+    COMPILATION_BYTES.set(Some(total_bytes));
+    if total_bytes <= MAX_COMPILATION_BYTES {
+        return count_steps(STEPS_PER_ALLOCATION).is_ok();
+    }
+    let error = sql_error!(
+        STATEMENT_TOO_COMPLEX,
+        "planning the statement takes more than {MAX_COMPILATION_BYTES} bytes of memory"
+    );
+    check_scope(|_| Err(error)).is_ok()
+}
+
+fn check_scope(check: impl FnOnce(&Interrupt) -> SqlResult<()>) -> SqlResult<()> {
+    let Some(mut scope) = SCOPE.take() else { return Ok(()) };
+    scope.error = scope.error.or_else(|| check(&scope.interrupt).err());
+    let result = scope.error.clone().map_or(Ok(()), Err);
+    SCOPE.set(Some(scope));
+    result
+}

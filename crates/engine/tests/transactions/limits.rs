@@ -1,0 +1,123 @@
+//! No statement holds the thread or takes memory without bound.
+
+use std::time::Duration;
+
+use celldb_engine::{EngineOptions, run_coroutine};
+use celldb_sql_types::sql_error;
+use tokio::task::spawn_local;
+
+use crate::harness::{Fixture, run_test, run_test_with_options};
+
+/// Runs `test` with time slices that end at every check.
+fn run_preempted_test(test: impl FnOnce(Fixture) + 'static) {
+    let options = EngineOptions { time_slice: Duration::ZERO, ..EngineOptions::default() };
+    run_test_with_options(options, test);
+}
+
+/// Returns the result of `sql` when another task cancels it after `yield_count` turns.
+fn run_cancelled(fixture: &Fixture, sql: &str, yield_count: usize) -> String {
+    let client = fixture.connect();
+    let session = client.session.clone();
+    spawn_local(async move {
+        for _ in 0..yield_count {
+            tokio::task::yield_now().await;
+        }
+        session.cancel(sql_error!(QUERY_CANCELED, "cancelled by the test"));
+    });
+    client.run(sql)
+}
+
+fn create_query(term_count: usize) -> String {
+    let terms: Vec<_> = (0..term_count).map(|index| format!("id + {index} > 1")).collect();
+    format!("SELECT count(*) FROM accounts WHERE {}", terms.join(" AND "))
+}
+
+#[test]
+fn cancels_compilation_at_any_point_without_caching_the_error() {
+    run_preempted_test(|fixture| {
+        for yield_count in [0, 1, 2, 3, 5, 8, 13] {
+            let query = create_query(2000 + yield_count);
+            assert_eq!(run_cancelled(&fixture, &query, yield_count), "57014");
+            assert_eq!(fixture.run(&query), "2");
+        }
+    });
+}
+
+#[test]
+fn interleaves_compilations() {
+    run_preempted_test(|fixture| {
+        let tasks = [1000, 1000, 1500].map(|term_count| {
+            let client = fixture.connect();
+            spawn_local(run_coroutine(move || client.run(&create_query(term_count))))
+        });
+        for task in tasks {
+            assert_eq!(celldb_engine::block_on(task).unwrap(), "2");
+        }
+    });
+}
+
+#[test]
+fn cancels_functions_of_quadratic_time() {
+    run_preempted_test(|fixture| {
+        for expression in [
+            "repeat('a', 20000) LIKE '%' || repeat('_', 10000) || 'b%'",
+            "translate(repeat('a', 20000), repeat('b', 10000), '')",
+            "btrim(repeat('a', 20000), repeat('b', 10000) || 'a')",
+            "regexp_replace(repeat('a', 1000), 'a', repeat('b', 10000), 'g')",
+            "string_to_array(repeat('a', 3000), NULL) && string_to_array(repeat('b', 3000), NULL)",
+            "('[' || repeat('0,', 2000) || '1]')::jsonb @> ('[' || repeat('1,', 2000) || '1]')::jsonb",
+        ] {
+            let result = run_cancelled(&fixture, &format!("SELECT {expression}"), 100);
+            assert_eq!(result, "57014", "{expression}");
+        }
+    });
+}
+
+#[test]
+fn refuses_exponential_expansion_of_subqueries() {
+    run_test(|fixture| {
+        let create_query = |depth| {
+            let (prefix, suffix) = ("(SELECT x + x AS x FROM ".repeat(depth), ") s".repeat(depth));
+            format!("SELECT max(x) FROM {prefix}(SELECT id AS x FROM accounts) s{suffix}")
+        };
+        assert_eq!(fixture.run(&create_query(40)), "54001");
+        assert_eq!(fixture.run(&create_query(10)), "3072");
+    });
+}
+
+#[test]
+fn refuses_values_that_expand() {
+    run_test(|fixture| {
+        assert_eq!(fixture.run("SELECT octet_length(repeat('a', 67108864))"), "67108864");
+        for expression in [
+            "repeat('a', 67108865)",
+            "string_to_array(repeat('a', 3000000), NULL)",
+            "encode(repeat('a', 40000000)::bytea, 'hex')",
+            "('{' || repeat('1,', 3000000) || '1}')::int[]",
+            "to_char(now(), repeat('Y', 70000))",
+            "regexp_count(repeat('a', 3000000), 'a')",
+            "('[' || repeat('1e-16000,', 5000) || '1]')::jsonb",
+        ] {
+            assert_eq!(fixture.run(&format!("SELECT {expression}")), "54000", "{expression}");
+            let insert = format!("INSERT INTO accounts VALUES (4, length(({expression})::text))");
+            assert_eq!(fixture.run(&insert), "54000", "{expression}");
+        }
+    });
+}
+
+#[test]
+fn keeps_a_snapshot_that_opens_while_a_large_commit_is_encoded() {
+    run_preempted_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE notes (body text);
+            INSERT INTO notes SELECT repeat('a', 3000) FROM generate_series(1, 4000)",
+        );
+        let [writer, reader] = fixture.begin("BEGIN");
+        writer.run_all("UPDATE notes SET body = repeat('b', 3000)");
+        let query = "SELECT count(*) FROM notes WHERE body LIKE 'b%'";
+        let task = spawn_local(run_coroutine(move || reader.run(query)));
+        writer.run_all("COMMIT");
+        assert_eq!(celldb_engine::block_on(task).unwrap(), "0");
+        assert_eq!(fixture.take_over().run(query), "4000");
+    });
+}
