@@ -18,6 +18,10 @@ use super::{CellStatus, RegionStatus};
 /// A node that takes longer to answer is reported as down.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The timeout of a second attempt if no log node has answered. It is then more likely that this
+/// process or its network was delayed than that the whole cell is down.
+const SILENT_CELL_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// A process's status, or why it did not answer.
 pub(super) type ProcessReport = Result<ProcessStatus, String>;
 
@@ -48,8 +52,12 @@ pub(crate) async fn get_cell_status(
 async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
     let regional_processes = config.list_processes().filter(|process| process.cell.is_none());
     let regional_statuses = regional_processes.map(async |process| {
-        let report =
-            query_process(&Network::connect_to_process(config, process.name)?, SOLE_NODE_ID).await;
+        let report = query_process(
+            &Network::connect_to_process(config, process.name)?,
+            SOLE_NODE_ID,
+            REPLY_TIMEOUT,
+        )
+        .await;
         Ok(summarize_process(process.name, process.role, process.zone, &report))
     });
     let (cell_reports, regional_statuses) = tokio::try_join!(
@@ -66,26 +74,32 @@ async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
 
 async fn collect_cell(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<CellReport> {
     let network = &Network::connect(config, &cell.name)?;
-    let processes =
-        cell.nodes.iter().map(async |node| (node.id, query_process(network, node.id).await));
+    let report = query_cell(network, cell, REPLY_TIMEOUT).await;
+    Ok(match report.map {
+        Some(_) => report,
+        None => query_cell(network, cell, SILENT_CELL_TIMEOUT).await,
+    })
+}
+
+async fn query_cell(network: &Network, cell: &CellConfig, timeout: Duration) -> CellReport {
+    let processes = cell
+        .nodes
+        .iter()
+        .map(async |node| (node.id, query_process(network, node.id, timeout).await));
     let log_nodes = cell.list_nodes(Role::Log).map(async |node| {
-        match network
-            .send_request(node.id, Channel::Map, &MapMessage::GetStatus, REPLY_TIMEOUT)
-            .await
-        {
+        match network.send_request(node.id, Channel::Map, &MapMessage::GetStatus, timeout).await {
             Ok(MapMessage::Status(status)) => Some((node.id, status)),
             _ => None,
         }
     });
     let (processes, log_nodes) = tokio::join!(join_all(processes), join_all(log_nodes));
     let log_nodes = log_nodes.into_iter().flatten().collect();
-    let map = fetch_newest_map(network, &log_nodes).await;
-    Ok(CellReport { map, processes: processes.into_iter().collect(), log_nodes })
+    let map = fetch_newest_map(network, &log_nodes, timeout).await;
+    CellReport { map, processes: processes.into_iter().collect(), log_nodes }
 }
 
-async fn query_process(network: &Network, node: NodeId) -> ProcessReport {
-    match network.send_request(node, Channel::Admin, &AdminMessage::GetStatus, REPLY_TIMEOUT).await
-    {
+async fn query_process(network: &Network, node: NodeId, timeout: Duration) -> ProcessReport {
+    match network.send_request(node, Channel::Admin, &AdminMessage::GetStatus, timeout).await {
         Ok(AdminMessage::Status(status)) => Ok(status),
         Ok(_) => Err("unexpected reply".to_owned()),
         Err(error) => Err(error.to_string()),
@@ -96,6 +110,7 @@ async fn query_process(network: &Network, node: NodeId) -> ProcessReport {
 async fn fetch_newest_map(
     network: &Network,
     log_nodes: &BTreeMap<NodeId, LogNodeStatus>,
+    timeout: Duration,
 ) -> Option<Arc<CellMap>> {
     let mut sources: Vec<_> =
         log_nodes.iter().map(|(&node, status)| (status.map_version, node)).collect();
@@ -103,7 +118,7 @@ async fn fetch_newest_map(
     let request = MapMessage::GetMap { known_version: 0 };
     for (_, node) in sources.into_iter().rev().take_while(|&(version, _)| version > 0) {
         if let Ok(MapMessage::Map(map)) =
-            network.send_request(node, Channel::Map, &request, REPLY_TIMEOUT).await
+            network.send_request(node, Channel::Map, &request, timeout).await
         {
             return Some(map);
         }
