@@ -380,14 +380,13 @@ impl Binder<'_> {
         mut left: NamedColumn,
         mut right: NamedColumn,
     ) -> SqlResult<NamedColumn> {
-        let (data_type, type_modifier) =
+        let [left_type, right_type] =
+            [&left.expr, &right.expr].map(|expr| (expr.data_type, expr.type_modifier));
+        let merged_type @ (data_type, type_modifier) =
             self.unify(&mut [&mut left.expr, &mut right.expr], "JOIN/USING")?;
         Ok(match kind {
-            JoinKind::Inner
-                if left.expr.as_column().is_none() && right.expr.as_column().is_some() =>
-            {
-                right
-            }
+            // PostgreSQL prefers the side that needs no conversion, not even of its type modifier.
+            JoinKind::Inner if left_type != merged_type && right_type == merged_type => right,
             JoinKind::Inner | JoinKind::Left => left,
             JoinKind::Right => right,
             JoinKind::Full => {
