@@ -23,7 +23,14 @@ These are counts, not measurements. The starting design already had groups that 
 2. **A log per group.** A record is one database's commit. There is no storm to manage, because there are only 64 logs.
 3. **A log per cell.** One owner would serve the whole cell, so this was not tried.
 
-Option 2 was built. A cell with as many groups as databases is option 1, which is how the two are compared.
+Option 2 was built. A cell with as many groups as databases approximates option 1. With 1,024 databases at 10,240 requests/s and a frozen zone, three runs each on 32 virtual cores:
+
+| Groups | Stall, s | CPU per request, µs |
+|---|---|---|
+| 64 | 0.65, 0.58, 0.61 | 492, 510, 602 |
+| 1,024 | 0.62, 0.64, 0.65 | 586, 572, 708 |
+
+The expected gain in the stall did not appear. At this size 340 takeovers share their packets and `fdatasync` calls as well as 21 do, and the failure timeout is nearly all of the stall. What groups save is 12-19% of CPU in normal operation, and the state in the table above. More than 1,024 groups were not measured.
 
 ## What it costs
 
