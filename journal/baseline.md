@@ -1,12 +1,12 @@
 # The baseline
 
-The tag `baseline` (fbf7c6d) is the reference for later speed work. This command means the same there and on later commits:
+The tag `baseline` (fbf7c6d) is the reference for later speed work. This command runs there and on later commits:
 
 ```sh
 celldb demo --databases 4000 --rate 40000 --history 30 --duration 15 --json
 ```
 
-On 32 cores both commits start 9 compute nodes, 6 gateways and 9 log nodes. On another machine, add `--compute-nodes 3 --gateways 2`.
+Each commit ran with its default layout for 32 cores: 6 compute nodes and 3 gateways at `baseline`, 9 and 6 later. Part of the gain below is therefore the larger layout ([batching.md](batching.md) measures it by itself). The workload's options mean the same in both.
 
 ## Figures
 

@@ -56,7 +56,7 @@ def draw_report(report: dict[str, Any]) -> Figure:
     for axes in (rate_axes, latency_axes):
         for event in report.get("events", []):
             axes.axvline(event["seconds"], color="black", linewidth=0.8, linestyle="--")
-        axes.legend(loc="upper right", fontsize="small")
+        axes.legend(loc="upper left", fontsize="small")
         axes.spines[["top", "right"]].set_visible(False)
     for event in report.get("events", []):
         position = (event["seconds"], 1.02)
