@@ -12,7 +12,7 @@ const VIEWS: &str = "
     WHERE relkind = 'v' AND relnamespace = 'public'::regnamespace ORDER BY c.oid";
 
 /// With one of these, a further column can change which rows a query returns.
-const ROW_COMPARING_KEYWORDS: [&str; 5] = ["distinct", "except", "intersect", "natural", "union"];
+const ROW_COMPARING_KEYWORDS: [&str; 4] = ["distinct", "except", "intersect", "union"];
 
 struct View {
     name: String,
@@ -54,19 +54,39 @@ async fn generate_statement(client: &Client, view: &View) -> anyhow::Result<Stri
     let name = quote_identifier(name);
     let column_list =
         columns.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", ");
+    let lowercase_query = query.to_lowercase();
+    ensure!(
+        !has_hidden_column_list(&lowercase_query),
+        "its rows depend on which columns its tables had; replace NATURAL or the nested * by column names"
+    );
     let statement = client.prepare(query).await?;
     if statement.columns().len() == columns.len() {
         let aliases = if columns.is_empty() { String::new() } else { format!(" ({column_list})") };
         return Ok(format!("CREATE VIEW public.{name}{aliases} AS\n{query}"));
     }
     let result_names = statement.columns().iter().map(|column| column.name());
-    let lowercase_query = query.to_lowercase();
     ensure!(
         result_names.filter(|name| columns.iter().any(|column| column == name)).eq(columns)
-            && !ROW_COMPARING_KEYWORDS.iter().any(|word| contains_word(&lowercase_query, word)),
+            && !compares_rows(&lowercase_query),
         "its query has another meaning since columns were added to its tables"
     );
     Ok(format!("CREATE VIEW public.{name} AS\nSELECT {column_list} FROM ({query}) AS {name}"))
+}
+
+/// Returns whether an added column could change the rows of `query` without changing its columns.
+/// It errs towards true.
+fn has_hidden_column_list(query: &str) -> bool {
+    let has_nested_star = query.match_indices('*').any(|(index, _)| {
+        let prefix = query[..index].trim_end();
+        let is_nested = prefix.matches('(').count() > prefix.matches(')').count();
+        is_nested
+            && ["select", "distinct", "all", ",", "."].iter().any(|token| prefix.ends_with(token))
+    });
+    contains_word(query, "natural") || (has_nested_star && compares_rows(query))
+}
+
+fn compares_rows(query: &str) -> bool {
+    ROW_COMPARING_KEYWORDS.iter().any(|word| contains_word(query, word))
 }
 
 fn contains_word(text: &str, word: &str) -> bool {
@@ -79,4 +99,17 @@ fn contains_word(text: &str, word: &str) -> bool {
 
 fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_queries_whose_rows_depend_on_unnamed_columns() {
+        assert!(has_hidden_column_list("select a from t natural join u"));
+        assert!(has_hidden_column_list("select count(*) from (select distinct * from t) as s"));
+        assert!(!has_hidden_column_list("select distinct * from t"));
+        assert!(!has_hidden_column_list("select count(distinct a), sum(a * 2), count(*) from t"));
+    }
 }
