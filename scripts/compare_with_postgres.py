@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Any
 
 from comparison.celldb import start_celldb
+from comparison.options import create_parser
 from comparison.postgres import start_postgres
 from comparison.system import Deployment, RunningSystem
 from comparison.zone_delay import measure_round_trip_ms, start_zone_delay
@@ -157,33 +158,18 @@ def print_table(results: dict[str, dict[str, list[float]]]) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    cpus = [str(cpu) for cpu in sorted(os.sched_getaffinity(0))]
-    server_count = min(8, max(1, len(cpus) * 2 // 3))
-    executable = Path(__file__).parent.parent / "target/release/celldb"
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = create_parser(__doc__)
     add = parser.add_argument
     add("scenario", choices=["cost", "rate", "hot-tenant"])
-    add("--postgres-bin", type=Path, required=True, help="directory with postgres and initdb")
-    add("--celldb", type=Path, default=executable, help="default: the release build")
     add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
-    add("--server-cpus", default=",".join(cpus[:server_count]), help="default: %(default)s")
-    client_cpus = cpus[server_count : server_count + 4] or cpus
-    add("--client-cpus", default=",".join(client_cpus), help="default: %(default)s")
-    add("--relay-cpu", type=int, default=cpus[-1], help="for the zone delay; default: %(default)s")
+    last_cpu = max(os.sched_getaffinity(0))
+    add("--relay-cpu", type=int, default=last_cpu, help="for the zone delay; default: %(default)s")
     add("--databases", type=int, default=200, help="default: %(default)s")
     add("--history", type=int, default=1000, help="payments per database; default: %(default)s")
     add("--cache-mib", type=int, default=4096, help="per server process; default: %(default)s")
     add("--rate", type=float, default=10_000, help="fixed or first rate; default: %(default)s")
     add("--duration", type=float, default=20, help="seconds per run; default: %(default)s")
-    add("--repeats", type=int, default=3, help="default: %(default)s")
-    add("--base-port", type=int, default=7800, help="default: %(default)s")
-    add("--data-dir", type=Path, help="on the disk to test; default: the temporary directory")
-    arguments = parser.parse_args()
-    arguments.celldb = arguments.celldb.resolve()
-    arguments.postgres_bin = arguments.postgres_bin.resolve()
-    return arguments
+    return parser.parse_args()
 
 
 def main() -> None:

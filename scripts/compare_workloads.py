@@ -20,6 +20,7 @@ from pathlib import Path
 import psycopg
 from comparison import workloads
 from comparison.celldb import start_celldb
+from comparison.options import create_parser
 from comparison.postgres import start_postgres
 from comparison.system import Deployment, RunningSystem, measure_cpu_seconds
 from comparison.workloads import CACHED_SUITE, LOAD, UNCACHED_SUITE, Client, Workload
@@ -86,26 +87,12 @@ def print_table(results: dict[str, dict[str, list[Measurement]]]) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    cpus = [str(cpu) for cpu in sorted(os.sched_getaffinity(0))]
-    server_count = min(8, max(1, len(cpus) * 2 // 3))
-    executable = Path(__file__).parent.parent / "target/release/celldb"
     names = list(LOAD | CACHED_SUITE | UNCACHED_SUITE)
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     add = parser.add_argument
-    add("--postgres-bin", type=Path, required=True, help="directory with postgres and pgbench")
-    add("--celldb", type=Path, default=executable, help="default: the release build")
     add("--scale", type=float, default=1, help="multiplies the data; 1 is 300,000 payments")
     add("--workloads", nargs="+", choices=names, default=names, metavar="NAME", help=str(names))
-    add("--server-cpus", default=",".join(cpus[:server_count]), help="default: %(default)s")
-    client_cpus = cpus[server_count : server_count + 4] or cpus
-    add("--client-cpus", default=",".join(client_cpus), help="default: %(default)s")
-    add("--repeats", type=int, default=3, help="default: %(default)s")
-    add("--base-port", type=int, default=7800, help="default: %(default)s")
-    add("--data-dir", type=Path, help="on the disk to test; default: the temporary directory")
-    arguments = parser.parse_args()
-    arguments.celldb = arguments.celldb.resolve()
-    arguments.postgres_bin = arguments.postgres_bin.resolve()
-    return arguments
+    return parser.parse_args()
 
 
 def main() -> None:
