@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
+use celldb_protocol::{NodeId, ZONE_COUNT};
 
 use crate::{Address, CellConfig, NodeConfig, Process, RegionConfig, Secret};
 
 /// Node identifiers from this one up are assigned to the connections of clients, such as control.
 pub const FIRST_TEMPORARY_NODE_ID: NodeId = NodeId(1 << 31);
 
-const ZONE_COUNT: usize = 3;
 const MAX_NAME_LENGTH: usize = 63;
 
 /// The cell map needs three log nodes per zone, and any zone must be able to serve.

@@ -2,9 +2,8 @@
 
 use std::fmt;
 
+use celldb_protocol::ZONE_COUNT;
 use celldb_protocol::map::Role;
-
-use crate::ZONE_COUNT;
 
 /// CPU time per request of the payment workload, with data in the cache. The log figure is per
 /// replica. docs/capacity.md gives the measurement.

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use celldb_protocol::map::{DatabaseEntry, GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
-use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZoneId};
+use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 
+use crate::MEMBERS_PER_ZONE;
 use crate::layout::assign_successions;
-use crate::{MEMBERS_PER_ZONE, ZONE_COUNT};
 
 /// PostgreSQL's limit on identifiers.
 const MAX_NAME_BYTES: usize = 63;

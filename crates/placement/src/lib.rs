@@ -15,4 +15,3 @@ pub use repair::plan_repair;
 
 /// Log replicas of a data group in each of the three zones.
 const MEMBERS_PER_ZONE: usize = 2;
-const ZONE_COUNT: usize = 3;

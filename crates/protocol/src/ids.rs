@@ -4,6 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// The number of zones of a region. Every [`ZoneId`] is below it.
+pub const ZONE_COUNT: usize = 3;
+
 macro_rules! define_identifier {
     ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
         $(#[$attribute])*

@@ -18,7 +18,7 @@ pub mod routing;
 pub mod session;
 pub mod transfer;
 
-pub use ids::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, Round, ZoneId};
+pub use ids::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, Round, ZONE_COUNT, ZoneId};
 pub use map::CellMap;
 pub use page::{PAGE_SIZE, Page, PageNumber};
 pub use record::{Record, RecordKind};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
 use celldb_protocol::map_service::{LogNodeStatus, MapChange};
-use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
+use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZONE_COUNT, ZoneId};
 use celldb_replication::{LogServerError, Message, Tick};
 use celldb_storage::SimulatedDisk;
 use rand::rngs::SmallRng;
@@ -20,7 +20,6 @@ use crate::network::Network;
 use crate::time::{STEPS_PER_TICK, Step};
 use crate::{Access, Envelope, NetworkConditions, Outcome, Statistics, Ticket, Violation};
 
-const ZONE_COUNT: u32 = 3;
 /// The socket buffers of a paused node. Further messages are lost.
 const MAX_INBOX_LENGTH: usize = 256;
 
@@ -75,7 +74,7 @@ impl Environment {
     }
 
     pub fn choose_log_node(&mut self) -> NodeId {
-        NodeId(self.random.random_range(0..ZONE_COUNT * self.options.log_nodes_per_zone))
+        NodeId(self.random.random_range(0..ZONE_COUNT as u32 * self.options.log_nodes_per_zone))
     }
 
     pub fn complete_job(&mut self) -> bool {
@@ -111,9 +110,9 @@ pub struct Cell {
 impl Cell {
     /// Creates a cell with empty disks. Its nodes start in the first step.
     pub fn new(seed: u64, options: CellOptions) -> Cell {
-        let log_zones = (0..ZONE_COUNT * options.log_nodes_per_zone)
+        let log_zones = (0..ZONE_COUNT as u32 * options.log_nodes_per_zone)
             .map(|index| (Role::Log, index / options.log_nodes_per_zone));
-        let roles = log_zones.chain((0..ZONE_COUNT).map(|zone| (Role::Compute, zone)));
+        let roles = log_zones.chain((0..ZONE_COUNT as u32).map(|zone| (Role::Compute, zone)));
         let entries: BTreeMap<_, _> = (roles.zip(0..))
             .map(|((role, zone), index)| {
                 let (name, zone) = (format!("{role}{index}"), ZoneId(zone as u8));

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::{Append, AppendReply, Incarnations, LogBody, LogSummary};
 use celldb_protocol::map::GroupPlacement;
-use celldb_protocol::{Epoch, GroupId, Lsn, NodeId, Record, RecordKind, Round, ZoneId};
+use celldb_protocol::{Epoch, GroupId, Lsn, NodeId, Record, RecordKind, Round, ZONE_COUNT, ZoneId};
 
 use self::election::Election;
 use self::follower::Follower;
@@ -29,7 +29,6 @@ use crate::time::{RETRY_TICKS, Tick};
 const MAX_RECORD_BYTES: usize = 256 << 10;
 /// A round that is unconfirmed after this long is repeated to every replica.
 const HEDGE_TICKS: Tick = 2;
-const ZONE_COUNT: usize = 3;
 
 /// Whether a writer should be given more commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
