@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use celldb_protocol::{DatabaseId, Lsn};
 use celldb_sql::catalog::Sequence;
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::connection::{Connection, SchemaFingerprint};
@@ -89,7 +89,7 @@ impl Database {
     }
 
     /// Blocks to look up whether request `sequence` of `session` has committed. `sent_after` is an
-    /// LSN that was committed before the request was first sent.
+    /// LSN that was committed before the request was first sent, plus [`Receipt::lsn_offset`].
     ///
     /// The caller must first make sure that the request can no longer commit, and must wait for
     /// [`get_last_lsn`](Self::get_last_lsn) to reach a quorum before it reports the answer.
@@ -114,7 +114,13 @@ impl Database {
 impl DatabaseState {
     async fn load(&self) -> SqlResult<()> {
         let load_header = || async {
-            if let Some(bytes) = self.store.load().await? {
+            // The epoch has ended, or the database has moved to another cell.
+            let close_if_fenced = |error: &SqlError| {
+                if error.state == SqlState::SERIALIZATION_FAILURE {
+                    self.tenant.cancellation.trigger(error.clone());
+                }
+            };
+            if let Some(bytes) = self.store.load().await.inspect_err(close_if_fenced)? {
                 self.header.replace(Header::decode(&bytes)?);
             }
             Ok(())

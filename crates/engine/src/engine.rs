@@ -90,7 +90,8 @@ impl Engine {
         }))
     }
 
-    /// Opens a database without I/O. Call it at most once per database and ownership epoch.
+    /// Opens a database without I/O. An earlier handle on it must be closed, and `log` must fetch
+    /// pages that include the commits of that handle.
     pub fn open_database(&self, id: DatabaseId, log: Rc<dyn DatabaseLog>) -> Database {
         Database::new(self.0.clone(), id, log)
     }

@@ -31,6 +31,8 @@ const CREATE_TABLE: &str = "
 pub struct Receipt {
     pub session: u128,
     pub sequence: u64,
+    /// Added to the LSN that is stored. It exceeds all LSNs that earlier cells have stored.
+    pub lsn_offset: u64,
     /// At most [`MAX_RECEIPT_RESULT_SIZE`] bytes.
     pub result: Bytes,
 }
@@ -61,9 +63,9 @@ pub(crate) fn write_receipt(
     lsn: Lsn,
 ) -> rusqlite::Result<()> {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
-    let session = receipt.session.to_be_bytes();
+    let (session, lsn) = (receipt.session.to_be_bytes(), lsn.0 + receipt.lsn_offset);
     let values =
-        params![session, receipt.sequence as i64, lsn.0 as i64, unix_time, &receipt.result[..]];
+        params![session, receipt.sequence as i64, lsn as i64, unix_time, &receipt.result[..]];
     let update = "UPDATE celldb_receipts SET sequence = ?2, lsn = ?3, unix_time = ?4, result = ?5 WHERE session = ?1";
     if sqlite.prepare_cached(update)?.execute(values)? == 0 {
         if rand::random_ratio(1, EVICTION_INTERVAL) {
@@ -125,7 +127,7 @@ mod tests {
         let sqlite = Connection::open_in_memory()?;
         create_table(&sqlite)?;
         for session in 1..=4 {
-            let receipt = Receipt { session, sequence: 7, result: "done".into() };
+            let receipt = Receipt { session, sequence: 7, lsn_offset: 0, result: "done".into() };
             write_receipt(&sqlite, &receipt, Lsn(session as u64 * 10))?;
         }
         evict_receipts(&sqlite, 0, 2)?;

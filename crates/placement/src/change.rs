@@ -9,11 +9,12 @@ use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 
 use crate::MEMBERS_PER_ZONE;
 use crate::layout::assign_successions;
+use crate::moves::{apply_move_change, remove_move_state, require_no_move};
 
 /// PostgreSQL's limit on identifiers.
 const MAX_NAME_BYTES: usize = 63;
 
-type ChangeResult<T = ()> = Result<T, MapChangeError>;
+pub(crate) type ChangeResult<T = ()> = Result<T, MapChangeError>;
 
 /// Returns `map` with `change` applied entirely.
 ///
@@ -26,7 +27,9 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::CreateDatabases(databases) => create_databases(&mut next, map, databases)?,
         MapChange::DeleteDatabases(databases) => {
             for database in databases {
+                require_no_move(map, *database)?;
                 if let Some(entry) = next.databases.remove(database) {
+                    remove_move_state(&mut next, *database);
                     next.deleted_databases.insert(*database, entry.group);
                 }
             }
@@ -54,10 +57,19 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             validate_members(map, &placement.members)?;
         }
         MapChange::SetVerifier { database, previous_salt, verifier } => {
+            require_no_move(map, *database)?;
             set_verifier(&mut next, *database, previous_salt, verifier)?;
         }
         MapChange::SetDrained { nodes, is_drained } => set_drained(&mut next, nodes, *is_drained)?,
         MapChange::NameHistory(id) => next.history_id = map.history_id.or(Some(*id)),
+        MapChange::Move(change) => apply_move_change(&mut next, map, change)?,
+        MapChange::RaiseControlTerm(term) => next.control_term = map.control_term.max(*term),
+        MapChange::CreateDatabasesInTerm { control_term, databases } => {
+            require(*control_term == map.control_term, || {
+                format!("control term {control_term} has ended")
+            })?;
+            create_databases(&mut next, map, databases)?;
+        }
         MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
     }
     next.version += u64::from(next != *map);
@@ -78,7 +90,11 @@ pub fn validate_database_name(name: &str) -> ChangeResult {
 }
 
 /// Puts each new database in the group that has the fewest.
-fn create_databases(next: &mut CellMap, map: &CellMap, databases: &[NewDatabase]) -> ChangeResult {
+pub(crate) fn create_databases(
+    next: &mut CellMap,
+    map: &CellMap,
+    databases: &[NewDatabase],
+) -> ChangeResult {
     let mut verifiers: BTreeMap<_, _> =
         map.databases.values().map(|entry| (&entry.name, &entry.verifier)).collect();
     let mut counts: BTreeMap<_, _> =
@@ -198,10 +214,10 @@ fn validate_members(map: &CellMap, members: &[Member]) -> ChangeResult {
     })
 }
 
-fn require(condition: bool, get_reason: impl FnOnce() -> String) -> ChangeResult {
+pub(crate) fn require(condition: bool, get_reason: impl FnOnce() -> String) -> ChangeResult {
     if condition { Ok(()) } else { Err(reject(get_reason())) }
 }
 
-fn reject(reason: String) -> MapChangeError {
+pub(crate) fn reject(reason: String) -> MapChangeError {
     MapChangeError::Invalid { reason }
 }

@@ -5,6 +5,7 @@
 pub mod capacity;
 mod change;
 mod layout;
+mod moves;
 mod rebalance;
 mod repair;
 

@@ -12,6 +12,7 @@ pub mod import;
 pub mod log;
 pub mod map;
 pub mod map_service;
+pub mod moves;
 pub mod page;
 mod record;
 pub mod routing;
@@ -24,4 +25,4 @@ pub use page::{PAGE_SIZE, Page, PageNumber};
 pub use record::{Record, RecordKind};
 
 /// Version of every message between nodes. The transport handshake refuses any other version.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;

@@ -5,10 +5,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::moves::Moves;
 use crate::{DatabaseId, GroupId, NodeId, ZoneId};
 
 /// Version of the stored encoding of [`CellMap`].
-pub const MAP_FORMAT_VERSION: u8 = 1;
+pub const MAP_FORMAT_VERSION: u8 = 2;
 
 /// The map is stored as pages and replicated as byte-range deltas. The large, append-only field
 /// comes first, so that a change to a later field moves few bytes.
@@ -27,6 +28,10 @@ pub struct CellMap {
     pub version: u64,
     /// A random number that tells this cell's archive from that of an earlier cell of the same name.
     pub history_id: Option<u64>,
+    /// Format 1 lacks this field and the following ones. Their defaults are encoded as zero bytes.
+    pub moves: Moves,
+    /// Control raises it to fence off its changes that may still be in flight.
+    pub control_term: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,6 +91,14 @@ pub struct Member {
 }
 
 impl CellMap {
+    /// Returns whether `database` has been deleted or has left the cell. That is false for a
+    /// database that is newer than this map, and for a copy that is still being loaded.
+    pub fn is_removed(&self, database: DatabaseId) -> bool {
+        database <= self.last_database_id
+            && !self.databases.contains_key(&database)
+            && !self.moves.incoming.contains_key(&database)
+    }
+
     pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(move |(_, entry)| entry.role == role).map(|(node, _)| *node)
     }

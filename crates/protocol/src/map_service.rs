@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::ReplicaState;
 use crate::map::{Member, NodeEntry, ScramVerifier};
+use crate::moves::MoveChange;
 use crate::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -89,6 +90,14 @@ pub enum MapChange {
     AddNodes(BTreeMap<NodeId, NodeEntry>),
     /// Sets `CellMap::history_id`, unless it is set.
     NameHistory(u64),
+    Move(MoveChange),
+    /// Sets `CellMap::control_term`, unless it is higher.
+    RaiseControlTerm(u64),
+    /// `CreateDatabases`, if the map has `control_term`.
+    CreateDatabasesInTerm {
+        control_term: u64,
+        databases: Vec<NewDatabase>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -80,6 +80,15 @@ pub struct Envelope<Body> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
+/// Identifies a session in the whole region, and across gateway restarts.
+pub type SessionKey = u128;
+
+impl SessionId {
+    pub fn get_key(self, gateway_boot: BootId) -> SessionKey {
+        SessionKey::from(gateway_boot.0) << 64 | SessionKey::from(self.0)
+    }
+}
+
 /// One attachment of a session to an owner. Messages for earlier attachments are ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttachmentId {
@@ -154,6 +163,7 @@ pub struct Attachment {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retry {
     /// An LSN that was committed before the first attempt, so any commit of the request follows it.
+    /// It includes [`SessionState::lsn_offset`] as of that attempt.
     pub sent_after: Lsn,
     /// The number of replies that the gateway has received.
     pub reply_count: u32,
@@ -275,6 +285,10 @@ pub struct SessionState {
     pub has_session_locks: bool,
     pub phase: Phase,
     pub transaction: TransactionState,
+    /// The key of the session's receipts, if a gateway of another cell has handed it over.
+    pub original_key: Option<SessionKey>,
+    /// The database's [`MovedTo::lsn_offset`](crate::moves::MovedTo::lsn_offset), or 0.
+    pub lsn_offset: u64,
 }
 
 impl SessionState {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus};
 use celldb_protocol::encoding;
-use celldb_protocol::session::{Progress, Retry};
+use celldb_protocol::session::{Progress, Retry, SessionKey};
 use celldb_sql_types::{SqlResult, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,12 @@ use crate::output::Output;
 
 const RECEIPT_FORMAT_VERSION: u8 = 1;
 
-/// Identifies a session in the whole cell, and across gateway restarts.
-pub type SessionKey = u128;
+/// Where a session's receipts are stored.
+#[derive(Clone, Copy)]
+pub struct ReceiptKey {
+    pub session: SessionKey,
+    pub lsn_offset: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 struct StoredReply<'a, P> {
@@ -42,19 +46,20 @@ pub fn encode_reply(output: &Output) -> Option<Bytes> {
 }
 
 /// Without a `reply`, the receipt still prevents a second run, and a retry ends with 08007.
-pub fn create_receipt(session: SessionKey, sequence: u64, reply: Option<Bytes>) -> Receipt {
-    Receipt { session, sequence, result: reply.unwrap_or_default() }
+pub fn create_receipt(key: ReceiptKey, sequence: u64, reply: Option<Bytes>) -> Receipt {
+    let ReceiptKey { session, lsn_offset } = key;
+    Receipt { session, sequence, lsn_offset, result: reply.unwrap_or_default() }
 }
 
 /// Returns the committed reply that the gateway lacks, if there is one. Fails with 08007 if that
 /// cannot be established. The answer depends on database state, so it is subject to the gate.
 pub fn find_missing_reply(
     attachment: &Attachment,
-    session: SessionKey,
+    key: ReceiptKey,
     sequence: u64,
     retry: Retry,
 ) -> SqlResult<Option<(Vec<u8>, Progress)>> {
-    let result = match attachment.database.find_receipt(session, sequence, retry.sent_after) {
+    let result = match attachment.database.find_receipt(key.session, sequence, retry.sent_after) {
         Ok(ReceiptStatus::NotCommitted) => return Ok(None),
         Ok(ReceiptStatus::Committed(result)) => result,
         Ok(ReceiptStatus::Unknown) => {

@@ -187,6 +187,7 @@ impl Workload {
         }
         let result = bytes::Bytes::from_static(&[1; 150]);
         transaction.commit(Some(&Receipt {
+            lsn_offset: 0,
             session: payment.payer as u128 % 4,
             sequence: payment.number,
             result,

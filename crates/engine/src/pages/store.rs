@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
+use celldb_protocol::moves::MovedTo;
 use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
@@ -11,7 +12,7 @@ use tokio::sync::SetOnce;
 use super::buffer::{prefetch_page, recycle_page};
 use super::header::join_header;
 use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, Version, copy_page};
-use crate::log::DatabaseLog;
+use crate::log::{DatabaseLog, LogError};
 
 /// The SQLite pages that the first fetch includes. SQLite allocates the schema and the root of each
 /// table and index first, so they spare the first statements one serial fetch per B-tree.
@@ -66,6 +67,9 @@ impl PageStore {
         let (page_count, mut pages) =
             self.fetch_pages([0].into_iter().chain(first_pages).collect()).await?;
         let Some(first_page) = pages.remove(&0) else { return Ok(None) };
+        if MovedTo::from_page(&*first_page).is_some() {
+            return Err(LogError::Fenced.into());
+        }
         let header = match join_header(&[first_page]) {
             Some(header) => header,
             None => self.fetch_long_header().await?,

@@ -93,7 +93,12 @@ fn receipt_commits_atomically_with_its_transaction() {
             );
             fixture.log.set_commits_paused(sequence == 2);
             client
-                .commit_with_receipt(&Receipt { session: 7, sequence, result: "result".into() })
+                .commit_with_receipt(&Receipt {
+                    session: 7,
+                    sequence,
+                    lsn_offset: 0,
+                    result: "result".into(),
+                })
                 .unwrap();
         }
         let fixture = fixture.take_over();

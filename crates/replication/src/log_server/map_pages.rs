@@ -10,6 +10,9 @@ use celldb_protocol::{CellMap, DatabaseId, Lsn, PAGE_SIZE, Page};
 
 use super::LogServerError;
 
+/// The encoding of the fields that format 1 lacks. The next change stores the current format.
+const FORMAT_1_PADDING: [u8; 32] = [0; 32];
+
 #[derive(Debug, Default)]
 pub(super) struct MapPages(Vec<Page>);
 
@@ -25,6 +28,7 @@ impl MapPages {
         match content.split_first() {
             None => Ok(None),
             Some((&MAP_FORMAT_VERSION, encoded_map)) => Ok(Some(decode(encoded_map)?)),
+            Some((1, encoded_map)) => Ok(Some(decode(&[encoded_map, &FORMAT_1_PADDING].concat())?)),
             Some((&version, _)) => Err(LogServerError::UnsupportedMapVersion(version)),
         }
     }

@@ -13,8 +13,8 @@ use celldb_engine::Database;
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{
-    self as messages, AttachmentId, Envelope, Request, ServedGroup, SessionMessage, ToCompute,
-    ToGateway, count_ticks,
+    self as messages, AttachmentId, Envelope, Request, ServedGroup, SessionKey, SessionMessage,
+    ToCompute, ToGateway, count_ticks,
 };
 use celldb_protocol::{DatabaseId, Epoch, GroupId, NodeId};
 use celldb_sql_types::sql_error;
@@ -27,7 +27,7 @@ use self::admission::{Admission, AdmissionQueue};
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::link::{Link, LinkTable, MessageSender};
-use crate::receipt::SessionKey;
+use crate::receipt::ReceiptKey;
 use crate::session::{Job, Restoration, Session, SharedState};
 
 /// The databases that a compute node serves.
@@ -302,7 +302,12 @@ impl SessionServer {
         let attachment =
             Rc::new(Attachment::new(id, Rc::clone(link), request.group, database, engine));
         let key = get_session_key(link, id);
-        let session = Session::new(key, Rc::clone(&attachment), context, Rc::clone(&self.shared));
+        let receipt_key = ReceiptKey {
+            session: request.state.original_key.unwrap_or(key),
+            lsn_offset: request.state.lsn_offset,
+        };
+        let session =
+            Session::new(receipt_key, Rc::clone(&attachment), context, Rc::clone(&self.shared));
         let session = Cell::new(Some(Box::new(session)));
         Some(Rc::new(Slot {
             key,
@@ -406,7 +411,7 @@ impl Drop for PanicGuard<'_> {
 }
 
 fn get_session_key(link: &Link, id: AttachmentId) -> SessionKey {
-    SessionKey::from(link.id.gateway_boot.0) << 64 | SessionKey::from(id.session.0)
+    id.session.get_key(link.id.gateway_boot)
 }
 
 /// Removes `slot` from `slots`, unless a later attachment has replaced it.

@@ -33,7 +33,7 @@ use self::transaction::{Status, TransactionBlock, create_takeover_error};
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::output::{Output, OutputMark};
-use crate::receipt::{self, SessionKey};
+use crate::receipt::{self, ReceiptKey};
 use crate::spool::SpoolBudget;
 
 const PLAN_CACHE_BYTES: usize = 128 << 20;
@@ -73,7 +73,7 @@ struct RestartPoint {
 }
 
 pub struct Session {
-    key: SessionKey,
+    key: ReceiptKey,
     sequence: u64,
     attachment: Rc<Attachment>,
     context: Rc<Context>,
@@ -92,7 +92,7 @@ pub struct Session {
 
 impl Session {
     pub fn new(
-        key: SessionKey,
+        key: ReceiptKey,
         attachment: Rc<Attachment>,
         context: Rc<Context>,
         shared: Rc<SharedState>,

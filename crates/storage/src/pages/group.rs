@@ -6,6 +6,7 @@ use std::io;
 use bytes::Bytes;
 use celldb_protocol::commit::{Commit, CommitError};
 use celldb_protocol::encoding::encode;
+use celldb_protocol::moves::MovedTo;
 use celldb_protocol::{DatabaseId, Lsn, NodeId, PageNumber, Record, RecordKind};
 
 use super::copy::PageCopy;
@@ -152,6 +153,10 @@ impl GroupPages {
         if commit.page_count == 0 {
             self.remove_database(database);
             return Ok(());
+        }
+        if MovedTo::from_commit(&commit).is_some() {
+            // Its only page replaces all others, whose extents become free.
+            self.remove_database(database);
         }
         let layout = self.state.layout.resize_database(database, commit.page_count, lsn);
         for delta in commit {

@@ -1,0 +1,138 @@
+//! Applies the steps of a move between cells to the map of the source or the destination.
+
+use celldb_protocol::map_service::{MapChangeError, NewDatabase};
+use celldb_protocol::moves::{
+    Forward, IncomingMove, MoveAttempt, MoveChange, MoveState, OutgoingMove,
+};
+use celldb_protocol::{CellMap, DatabaseId, Epoch};
+
+use crate::change::{ChangeResult, create_databases, reject, require};
+
+/// `next` is a copy of `map`. Every step may arrive again after any later step.
+pub(crate) fn apply_move_change(
+    next: &mut CellMap,
+    map: &CellMap,
+    change: &MoveChange,
+) -> ChangeResult {
+    match change {
+        MoveChange::Begin { database, destination } => begin_move(next, *database, destination)?,
+        MoveChange::Cancel { database } => {
+            if let Some(outgoing) = next.moves.outgoing.get_mut(database)
+                && outgoing.is_active()
+            {
+                outgoing.state = MoveState::Cancelling;
+            }
+        }
+        MoveChange::Claim(attempt) => get_claimable_move(next, attempt)?.attempt = *attempt,
+        MoveChange::Abort { attempt, reason } => {
+            get_claimable_move(next, attempt)?.state =
+                MoveState::Aborted { reason: reason.clone() };
+        }
+        MoveChange::Prepare(incoming) => prepare_copy(next, map, incoming)?,
+        MoveChange::Activate { database, lsn_offset } => {
+            if let Some(incoming) = next.moves.incoming.remove(database) {
+                next.databases.insert(*database, incoming.entry);
+                next.moves.lsn_offsets.insert(*database, *lsn_offset);
+            }
+        }
+        MoveChange::Finish { database, target } => {
+            if let Some(entry) = next.databases.remove(database) {
+                remove_move_state(next, *database);
+                next.moves.forwards.insert(*database, Forward { entry, target: target.clone() });
+            }
+        }
+        MoveChange::Discard { database } => discard_copy(next, *database),
+        MoveChange::UpdateForward { database, forward: Some(forward) } => {
+            if let Some(current) = next.moves.forwards.get_mut(database) {
+                current.target = forward.target.clone();
+                current.entry.verifier = forward.entry.verifier.clone();
+            }
+        }
+        MoveChange::UpdateForward { database, forward: None } => {
+            if let Some(forward) = next.moves.forwards.remove(database) {
+                next.deleted_databases.insert(*database, forward.entry.group);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The destination has a copy of a moving database's entry, which must stay valid.
+pub(crate) fn require_no_move(map: &CellMap, database: DatabaseId) -> ChangeResult {
+    match map.databases.get(&database).zip(map.moves.find_active_move(database)) {
+        Some((entry, outgoing)) => Err(reject(format!(
+            "database {:?} is being moved to {}",
+            entry.name, outgoing.destination
+        ))),
+        None => Ok(()),
+    }
+}
+
+pub(crate) fn remove_move_state(map: &mut CellMap, database: DatabaseId) {
+    map.moves.outgoing.remove(&database);
+    map.moves.lsn_offsets.remove(&database);
+}
+
+fn begin_move(map: &mut CellMap, database: DatabaseId, destination: &str) -> ChangeResult {
+    require(map.databases.contains_key(&database), || {
+        format!("database {database} does not exist")
+    })?;
+    let active_move = map.moves.find_active_move(database);
+    if active_move.is_some_and(|outgoing| outgoing.destination == destination) {
+        return Ok(());
+    }
+    require_no_move(map, database)?;
+    let attempt = MoveAttempt { database, begin_version: map.version + 1, epoch: Epoch::default() };
+    let destination = destination.to_owned();
+    let outgoing = OutgoingMove { destination, attempt, state: MoveState::Running };
+    map.moves.outgoing.insert(database, outgoing);
+    Ok(())
+}
+
+fn get_claimable_move<'a>(
+    map: &'a mut CellMap,
+    attempt: &MoveAttempt,
+) -> ChangeResult<&'a mut OutgoingMove> {
+    let outgoing = map.moves.outgoing.get_mut(&attempt.database).filter(|outgoing| {
+        outgoing.is_active()
+            && outgoing.attempt.is_same_move(attempt)
+            && outgoing.attempt.epoch <= attempt.epoch
+    });
+    outgoing.ok_or_else(|| reject_attempt(attempt))
+}
+
+fn prepare_copy(next: &mut CellMap, map: &CellMap, incoming: &IncomingMove) -> ChangeResult {
+    let IncomingMove { source_cell, attempt, entry } = incoming;
+    let previous = map.moves.incoming.iter().find(|(_, other)| {
+        other.source_cell == *source_cell && other.attempt.is_same_move(attempt)
+    });
+    match previous {
+        Some((_, other)) if other.attempt.epoch > attempt.epoch => {
+            return Err(reject_attempt(attempt));
+        }
+        Some((_, other)) if other.attempt.epoch == attempt.epoch => return Ok(()),
+        Some((&database, _)) => discard_copy(next, database),
+        None => {}
+    }
+    let (name, user, verifier) = (entry.name.clone(), entry.user.clone(), entry.verifier.clone());
+    create_databases(next, map, &[NewDatabase { name, user, verifier }])?;
+    let database = next.last_database_id;
+    let created = next.databases.remove(&database).filter(|_| database > map.last_database_id);
+    let entry =
+        created.ok_or_else(|| reject(format!("database {:?} has already arrived", entry.name)))?;
+    next.moves.incoming.insert(database, IncomingMove { entry, ..incoming.clone() });
+    Ok(())
+}
+
+fn discard_copy(map: &mut CellMap, database: DatabaseId) {
+    if let Some(incoming) = map.moves.incoming.remove(&database) {
+        map.deleted_databases.insert(database, incoming.entry.group);
+    }
+}
+
+fn reject_attempt(attempt: &MoveAttempt) -> MapChangeError {
+    reject(format!(
+        "the move of database {} has ended, or has an epoch above {}",
+        attempt.database, attempt.epoch
+    ))
+}
