@@ -13,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
+use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 
 pub(crate) struct Driver {
@@ -108,6 +109,9 @@ impl Driver {
         }
         owner.set_available(self.heartbeats.is_reachable());
         owner.tick(&mut outbox);
+        if self.client.uses_leases {
+            owner.renew_leases(read_lease_clock(), &mut outbox);
+        }
         self.heartbeats.publish(owner.build_heartbeat());
         Some(())
     }

@@ -11,6 +11,7 @@ use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, PageNumber, Round};
 use celldb_replication::{Capacity, Writer};
 use tokio::sync::oneshot;
 
+use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 
 /// A task at the output gate. Dropping `sender` tells it that the epoch has ended.
@@ -150,7 +151,11 @@ impl DatabaseLog for DatabaseLogHandle {
     /// After the epoch has ended the value does not matter, because no wait succeeds.
     fn get_round(&self) -> Round {
         self.group_log.client.pacer.record_request(self.database);
-        self.group_log.use_writer(|writer| writer.get_next_round()).unwrap_or_default()
+        let get_round = |writer: &mut Writer| match self.group_log.client.uses_leases {
+            true => writer.get_leased_round(read_lease_clock()),
+            false => writer.get_next_round(),
+        };
+        self.group_log.use_writer(get_round).unwrap_or_default()
     }
 
     async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {

@@ -10,6 +10,7 @@ mod group_log;
 mod handoff;
 mod heartbeat;
 mod import;
+mod lease_clock;
 mod log_client;
 mod pacing;
 
@@ -52,7 +53,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         count_ticks(settings.get_failure_timeout()),
         map,
     );
-    let client = Rc::new(LogClient::new(owner));
+    let client = Rc::new(LogClient::new(owner, settings.read_leases));
     let directory = Rc::new(Directory::new(engine, client.clone()));
     let sessions = SessionServer::new(directory.clone(), settings);
     let driver = Driver::new(

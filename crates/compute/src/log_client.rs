@@ -15,6 +15,7 @@ use crate::pacing::RoundPacer;
 
 pub(crate) struct LogClient {
     pub pacer: RoundPacer,
+    pub uses_leases: bool,
     owner: RefCell<Owner>,
     outbox: RefCell<Outbox>,
     fetches: RefCell<FxHashMap<FetchId, (GroupId, oneshot::Sender<FetchedPages>)>>,
@@ -23,8 +24,9 @@ pub(crate) struct LogClient {
 }
 
 impl LogClient {
-    pub fn new(owner: Owner) -> Self {
+    pub fn new(owner: Owner, uses_leases: bool) -> Self {
         Self {
+            uses_leases,
             pacer: RoundPacer::new(),
             owner: owner.into(),
             outbox: RefCell::default(),

@@ -14,6 +14,11 @@ pub struct CellSettings {
     pub group_count: u16,
     /// Heartbeat silence after which a successor takes over a compute node's groups.
     pub failure_timeout_ms: u64,
+    /// Whether compute nodes answer reads under a lease, which saves a quorum round per read. It is
+    /// off because a clock that stops or jumps can then cause a stale read, and because a takeover
+    /// after a crash waits for the lease. Turn it on where read latency matters more, and no
+    /// hypervisor stops a machine's clock. See `journal/read-leases.md`.
+    pub read_leases: bool,
     /// How long a log node may be down before it is replaced, while its groups keep a quorum.
     pub replace_delay_ms: u64,
     /// Page cache size of each compute node.
@@ -45,6 +50,7 @@ impl Default for CellSettings {
         Self {
             group_count: 64,
             failure_timeout_ms: 600,
+            read_leases: false,
             replace_delay_ms: 600_000,
             compute_cache_mib: 1024,
             log_disk_limit_mib: 16 * 1024,

@@ -1,9 +1,15 @@
 //! Messages of the replication protocol (the `Log` channel). `docs/protocol.md` gives the rules.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::history::EpochHistory;
 use crate::{BootId, Epoch, GroupId, Lsn, NodeId, Record, Round};
+
+/// How long a replica withholds promises after a [`LogBody::LeaseGrant`]. It is part of the
+/// protocol and no setting, because a restarted replica must know it without its disk.
+pub const LEASE_DURATION: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogMessage {
@@ -46,6 +52,20 @@ pub enum LogBody {
     RecoverReply(Box<RecoverReply>),
     /// An owner has stopped writing in `epoch` and asks the recipient to take the group over.
     Handoff {
+        epoch: Epoch,
+    },
+    /// A writer asks for a read lease, which it will use until its own clock shows `expires_at`.
+    LeaseRequest {
+        epoch: Epoch,
+        expires_at: Duration,
+    },
+    /// Repeats the request. The replica sends no promise of a higher epoch for [`LEASE_DURATION`].
+    LeaseGrant {
+        epoch: Epoch,
+        expires_at: Duration,
+    },
+    /// The writer of `epoch` has stopped for good, and no longer uses its lease.
+    LeaseRelease {
         epoch: Epoch,
     },
 }

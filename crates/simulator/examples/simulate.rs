@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use celldb_simulator::{Statistics, run_seed};
+use celldb_simulator::{Statistics, run_seed, run_seed_with_leases};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
@@ -16,10 +16,13 @@ struct Arguments {
     seed_count: u64,
     #[arg(long, default_value_t = 1)]
     threads: usize,
+    /// Turn `read_leases` on, on some or all compute nodes
+    #[arg(long)]
+    read_leases: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, threads } = Arguments::parse();
+    let Arguments { first_seed, seed_count, threads, read_leases } = Arguments::parse();
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).init();
     }
@@ -31,7 +34,7 @@ fn main() -> ExitCode {
             scope.spawn(|| {
                 let indexes = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
                 for index in indexes.take_while(|index| *index < seed_count) {
-                    let statistics = run_and_report(first_seed + index);
+                    let statistics = run_and_report(first_seed + index, read_leases);
                     let mut totals = totals.lock().expect("no thread panics with the lock");
                     statistics
                         .into_iter()
@@ -49,8 +52,9 @@ fn main() -> ExitCode {
 
 const FAILURES: &str = "failures";
 
-fn run_and_report(seed: u64) -> Statistics {
-    match std::panic::catch_unwind(|| run_seed(seed)) {
+fn run_and_report(seed: u64, has_leases: bool) -> Statistics {
+    let run = if has_leases { run_seed_with_leases } else { run_seed };
+    match std::panic::catch_unwind(|| run(seed)) {
         Ok(Ok(statistics)) => return statistics,
         Ok(Err(violation)) => println!("seed {seed}: {violation}"),
         Err(_) => println!("seed {seed}: panicked"),

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
 use celldb_protocol::map_service::{LogNodeStatus, MapChange};
-use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZONE_COUNT, ZoneId};
-use celldb_replication::{LogServerError, Message, Tick};
+use celldb_protocol::{
+    CellMap, DatabaseId, Epoch, GroupId, NodeId, PageNumber, ZONE_COUNT, ZoneId,
+};
+use celldb_replication::{LogServerError, Message, TICK_INTERVAL, Tick};
 use celldb_storage::SimulatedDisk;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -33,6 +36,8 @@ pub struct CellOptions {
     pub log_limit_bytes: u64,
     /// The probability that a disk job or the page thread makes progress in a step.
     pub job_probability: f64,
+    /// The compute nodes that have `read_leases` set.
+    pub lease_nodes: Vec<NodeId>,
 }
 
 impl Default for CellOptions {
@@ -45,6 +50,7 @@ impl Default for CellOptions {
             checkpoint_interval_ticks: 50,
             log_limit_bytes: 1 << 30,
             job_probability: 1.0,
+            lease_nodes: Vec::new(),
         }
     }
 }
@@ -71,6 +77,11 @@ impl Environment {
             self.network.send(Envelope { sender, recipient, message }, &mut self.random);
         }
         Ok(())
+    }
+
+    /// Returns the time on a clock that also runs while its node is paused.
+    pub fn read_clock(&self) -> Duration {
+        TICK_INTERVAL / STEPS_PER_TICK as u32 * self.now as u32
     }
 
     pub fn choose_log_node(&mut self) -> NodeId {
@@ -188,6 +199,10 @@ impl Cell {
         }
         epochs.sort();
         epochs.into_iter().map(|epoch| epoch.node).collect()
+    }
+
+    pub fn is_page_cached(&self, node: NodeId, database: DatabaseId, page: PageNumber) -> bool {
+        matches!(&self.nodes[node.0 as usize].process, Process::Compute(process) if process.is_page_cached(database, page))
     }
 
     /// Returns the status of a log node that is running.

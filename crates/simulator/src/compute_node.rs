@@ -45,7 +45,7 @@ struct OpenDatabase {
     last_lsn: Lsn,
     cached_pages: BTreeSet<PageNumber>,
     fetch: Option<(FetchId, Vec<PageNumber>)>,
-    /// With the first round that was unsent when each arrived.
+    /// With the round that confirms the epoch at the arrival of each.
     requests: VecDeque<(Request, Round)>,
     responses: Vec<Response>,
 }
@@ -71,6 +71,10 @@ impl ComputeProcess {
             outbox: Outbox::default(),
             now: 0,
         }
+    }
+
+    pub fn is_page_cached(&self, database: DatabaseId, page_number: PageNumber) -> bool {
+        self.databases.get(&database).is_some_and(|it| it.cached_pages.contains(&page_number))
     }
 
     /// Accepts new requests before it reads old replies, as a node that was paused may.
@@ -115,6 +119,9 @@ impl ComputeProcess {
     fn tick(&mut self, environment: &mut Environment) {
         self.now += 1;
         self.owner.tick(&mut self.outbox);
+        if environment.options.lease_nodes.contains(&self.node) {
+            self.owner.renew_leases(environment.read_clock(), &mut self.outbox);
+        }
         if self.now.is_multiple_of(HEARTBEAT_TICKS) {
             let heartbeat = Message::Heartbeat(Heartbeat::Owner(self.owner.build_heartbeat()));
             let log_nodes = environment.initial_map.list_nodes(Role::Log);
@@ -139,7 +146,11 @@ impl ComputeProcess {
                 let history = &environment.checker.databases[&request.database];
                 database.evict_pages(history, writer.get_commit_lsn());
             }
-            database.requests.push_back((request, writer.get_next_round()));
+            let round = writer.get_leased_round(environment.read_clock());
+            if round == Round(0) {
+                environment.checker.count_event("requests under a lease");
+            }
+            database.requests.push_back((request, round));
         } else {
             environment.checker.outcomes[request.ticket.0] = Some(Outcome::Fenced);
         }

@@ -27,6 +27,6 @@ pub use checker::{Statistics, Ticket};
 pub use database::{Access, Outcome};
 pub use fault::{Crash, Fault};
 pub use network::{Envelope, NetworkConditions};
-pub use run::run_seed;
+pub use run::{run_seed, run_seed_with_leases};
 pub use time::{SECOND, Step};
 pub use violation::Violation;

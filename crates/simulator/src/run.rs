@@ -13,6 +13,20 @@ use crate::{Cell, CellOptions, Crash, Fault, NetworkConditions, Statistics, Viol
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     let mut random = SmallRng::seed_from_u64(seed);
     let options = choose_options(&mut random);
+    run_cell(options, random)
+}
+
+/// Like [`run_seed`], with `read_leases` on some or all compute nodes.
+pub fn run_seed_with_leases(seed: u64) -> Result<Statistics, Violation> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut options = choose_options(&mut random);
+    let first_node = 3 * options.log_nodes_per_zone;
+    let node_count = [1, 2, 3, 3][random.random_range(0..4)];
+    options.lease_nodes = (first_node..first_node + node_count).map(NodeId).collect();
+    run_cell(options, random)
+}
+
+fn run_cell(options: CellOptions, mut random: SmallRng) -> Result<Statistics, Violation> {
     let mut cell = Cell::new(random.random(), options.clone());
     let budget = FaultBudget::choose(&cell, &mut random);
     let conditions = choose_conditions(&mut random);
@@ -65,6 +79,7 @@ fn choose_options(random: &mut SmallRng) -> CellOptions {
         checkpoint_interval_ticks: [10, 30, 100][random.random_range(0..3)],
         log_limit_bytes: if random.random_bool(0.2) { 2 << 20 } else { defaults.log_limit_bytes },
         job_probability: [1.0, 0.8, 0.5][random.random_range(0..3)],
+        lease_nodes: Vec::new(),
     }
 }
 

@@ -202,6 +202,13 @@ impl FaultSchedule {
                     failure,
                 }
             }
+            // Leases assume that no log node's clock runs much faster than an owner's.
+            FaultKind::JumpClock
+                if !cell.environment.options.lease_nodes.is_empty()
+                    && cell.get_map().nodes[&nodes[0]].role == Role::Log =>
+            {
+                return;
+            }
             FaultKind::JumpClock => {
                 Fault::JumpClock { node: nodes[0], tick_count: random.random_range(1..150) }
             }

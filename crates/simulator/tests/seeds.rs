@@ -1,8 +1,11 @@
 //! The simulator on fixed seeds. Replay one with `cargo run -p celldb-simulator --example simulate SEED`.
 
-use celldb_simulator::{Statistics, run_seed};
+use celldb_simulator::{Statistics, Violation, run_seed, run_seed_with_leases};
 
-fn check_seeds(seeds: std::ops::Range<u64>) {
+fn check_seeds(
+    seeds: std::ops::Range<u64>,
+    run_seed: fn(u64) -> Result<Statistics, Violation>,
+) -> Statistics {
     let mut totals = Statistics::new();
     for seed in seeds {
         let statistics =
@@ -22,16 +25,22 @@ fn check_seeds(seeds: std::ops::Range<u64>) {
     for name in expected_events {
         assert!(totals.get(name).is_some_and(|count| *count > 0), "the seeds caused no {name}");
     }
+    totals
 }
 
 #[test]
 fn passes_seeds_0_to_99() {
-    check_seeds(0..100);
+    check_seeds(0..100, run_seed);
 }
 
 #[test]
 fn passes_seeds_100_to_199() {
-    check_seeds(100..200);
+    check_seeds(100..200, run_seed);
+}
+
+#[test]
+fn passes_seeds_200_to_299_with_leases() {
+    assert!(check_seeds(200..300, run_seed_with_leases)["requests under a lease"] > 0);
 }
 
 #[test]

@@ -32,6 +32,9 @@ pub struct LocalCellArgs {
     /// The cell's `failure_timeout_ms`: heartbeat silence after which a successor takes over
     #[arg(long, value_name = "MS")]
     failure_timeout_ms: Option<u64>,
+    /// The cell's `read_leases`: answer reads without a quorum round, trusting the clocks
+    #[arg(long)]
+    read_leases: bool,
 }
 
 impl LocalCellArgs {
@@ -80,6 +83,7 @@ impl LocalCellArgs {
         settings.group_count = self.group_count.unwrap_or(settings.group_count);
         settings.failure_timeout_ms =
             self.failure_timeout_ms.unwrap_or(settings.failure_timeout_ms);
+        settings.read_leases = self.read_leases;
         Ok(CellOptions {
             executable: std::env::current_exe()?,
             parent_directory: self.data_dir.clone().unwrap_or_else(std::env::temp_dir),

@@ -54,6 +54,11 @@ fn history_is_valid_when_disks_return_empty_old_or_corrupt() -> TestResult {
 }
 
 #[test]
+fn history_is_valid_with_read_leases() -> TestResult {
+    verify_faults("kill-owner,freeze-owner,zone-plus-one", &["--read-leases"]).map(drop)
+}
+
+#[test]
 fn history_is_valid_across_cold_starts() -> TestResult {
     verify_faults("cold-start,cold-start-without-zone", &[]).map(drop)
 }

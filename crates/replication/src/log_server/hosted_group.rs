@@ -37,7 +37,11 @@ pub(super) struct HostedGroup {
 }
 
 impl HostedGroup {
-    pub fn new(group: GroupId, replica: Replica) -> Self {
+    pub fn new(group: GroupId, mut replica: Replica, uptime: Tick) -> Self {
+        // The owner of the cell map asks for no lease.
+        if group != GroupId::MAP {
+            replica.assume_lease(uptime);
+        }
         Self {
             group,
             replica,
@@ -74,7 +78,7 @@ impl HostedGroup {
             replica.mark_incomplete(&mut environment.store);
             environment.store.remove_suffix(group, last_lsn);
         }
-        Self::new(group, replica)
+        Self::new(group, replica, environment.now)
     }
 
     pub fn drive_replica(

@@ -384,7 +384,7 @@ impl LogServer {
                 }
                 Some(_) => Replica::create(node, boot, group),
             };
-            self.groups.insert(group, HostedGroup::new(group, replica));
+            self.groups.insert(group, HostedGroup::new(group, replica, self.environment.now));
         }
         if let Some(hosted_group) = self.groups.get_mut(&group) {
             hosted_group.update_placement(map, placement, &mut self.environment);

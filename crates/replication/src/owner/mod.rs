@@ -5,6 +5,7 @@
 
 mod fetcher;
 mod health;
+mod leases;
 mod succession;
 
 use std::collections::BTreeMap;
@@ -52,6 +53,8 @@ pub struct Owner {
     fetcher: Fetcher,
     fetch_count: u64,
     events: Vec<OwnerEvent>,
+    /// The messages with which removed writers give up their read leases.
+    lease_releases: Outbox,
     now: Tick,
 }
 
@@ -71,6 +74,7 @@ impl Owner {
             fetcher: Fetcher::default(),
             fetch_count: 0,
             events: Vec::new(),
+            lease_releases: Outbox::default(),
             now: 0,
         };
         owner.update_map(map);
@@ -213,6 +217,7 @@ impl Owner {
         let Some((epoch, successor)) = epoch.zip(self.find_successor(group)) else { return false };
         tracing::info!(%group, %successor, "handing off");
         self.remove_writer(group, true);
+        self.send_lease_releases(outbox);
         self.succession.record_handoff(group, &self.health, self.now);
         outbox.send_log(successor, group, LogBody::Handoff { epoch });
         true
@@ -295,7 +300,9 @@ impl Owner {
     }
 
     fn remove_writer(&mut self, group: GroupId, was_serving: bool) {
-        self.writers.remove(&group);
+        if let Some(writer) = self.writers.remove(&group) {
+            writer.release_lease(&mut self.lease_releases);
+        }
         self.fetcher.cancel_group(group);
         self.succession.record_release(group, self.now);
         self.events.extend(was_serving.then_some(OwnerEvent::Lost(group)));

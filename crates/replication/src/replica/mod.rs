@@ -6,6 +6,7 @@
 //! - **LOG-3** A record is removed from the tail only if a later writer's history excludes it.
 //! - **LOG-4** After a restart the replica votes only once it has recovered from its peers.
 
+mod lease;
 mod log;
 mod recovery;
 
@@ -20,6 +21,7 @@ use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::LogPosition;
 
+use self::lease::Lease;
 pub use self::log::{ReplicaLog, ReplicaMetadata};
 pub(crate) use self::log::{decode_metadata, encode_metadata};
 use self::recovery::Recovery;
@@ -66,6 +68,7 @@ pub struct Replica {
     acknowledged: Option<(Epoch, Lsn)>,
     pending_replies: VecDeque<PendingReply>,
     last_request: RecoveryRequestId,
+    lease: Lease,
 }
 
 impl Replica {
@@ -91,6 +94,7 @@ impl Replica {
             acknowledged: None,
             pending_replies: VecDeque::new(),
             last_request: RecoveryRequestId { boot, sequence: 0 },
+            lease: Lease::default(),
         }
     }
 
@@ -191,12 +195,21 @@ impl Replica {
             LogBody::Barrier { epoch, round } if self.admit_epoch(sender, epoch, context) => {
                 context.outbox.send_log(sender, self.group, LogBody::BarrierReply { epoch, round });
             }
+            LogBody::LeaseRequest { epoch, expires_at } => {
+                self.grant_lease(sender, epoch, expires_at, context)
+            }
+            LogBody::LeaseRelease { epoch } => self.release_lease(epoch, context),
             LogBody::Recover { request, incarnations } => {
                 self.handle_recover(sender, request, &incarnations, context)
             }
             LogBody::RecoverReply(reply) => self.handle_recover_reply(sender, *reply, context),
             _ => {}
         }
+    }
+
+    pub fn tick(&mut self, context: &mut ReplicaContext) {
+        self.tick_lease(context);
+        self.tick_recovery(context);
     }
 
     /// Sends the replies whose writes are covered by `durable_position` (LOG-1).
@@ -221,8 +234,15 @@ impl Replica {
         context: &mut ReplicaContext,
     ) {
         self.merge_incarnations(incarnations, context);
-        if self.admit_epoch(writer, epoch, context) {
-            self.promise_epoch(epoch, context.log);
+        self.send_promise(writer, epoch, context);
+    }
+
+    fn send_promise(&mut self, writer: NodeId, epoch: Epoch, context: &mut ReplicaContext) {
+        if !self.admit_epoch(writer, epoch, context) {
+            return;
+        }
+        self.promise_epoch(epoch, context.log);
+        if !self.lease.defer_promise(writer, epoch) {
             let promise = LogBody::Promise {
                 epoch,
                 incarnations: self.metadata.incarnations.clone(),

@@ -75,7 +75,7 @@ impl Replica {
         self.start_phase(None, 0, context);
     }
 
-    pub fn tick(&mut self, context: &mut ReplicaContext) {
+    pub(super) fn tick_recovery(&mut self, context: &mut ReplicaContext) {
         let Mode::Recovering(recovery) = &mut self.mode else { return };
         recovery.elapsed += 1;
         if recovery.elapsed % (2 * GRACE_TICKS) == 0 {
@@ -172,6 +172,10 @@ impl Replica {
         self.adopt_history(&log.history, context.log);
         self.extend_log(log.commit_lsn, &log.tail, log.commit_lsn, context.log);
         self.advance_truncation(log.truncate_lsn, context.log);
+        // No epoch has committed a marker in a new group, so none has asked for a lease.
+        if self.get_last_lsn() == Lsn::ZERO {
+            self.end_lease(context);
+        }
         self.start_voting(incarnation, context);
         tracing::debug!(group = %self.group, last_lsn = %self.get_last_lsn(), "recovered");
     }

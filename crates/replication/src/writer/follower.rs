@@ -1,5 +1,7 @@
 //! What a writer knows about one replica.
 
+use std::time::Duration;
+
 use celldb_protocol::map::Member;
 use celldb_protocol::{Lsn, Round};
 
@@ -23,6 +25,8 @@ pub(super) struct Follower {
     pub checkpoint_lsn: Lsn,
     pub has_current_pages: bool,
     pub is_disk_full: bool,
+    /// The end of the latest read lease that it has granted, on the owner's clock.
+    pub lease_expires_at: Duration,
 }
 
 impl Follower {
@@ -36,6 +40,7 @@ impl Follower {
             checkpoint_lsn: Lsn::ZERO,
             has_current_pages: false,
             is_disk_full: false,
+            lease_expires_at: Duration::ZERO,
         }
     }
 

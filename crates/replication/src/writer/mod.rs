@@ -7,9 +7,11 @@
 
 mod election;
 mod follower;
+mod lease;
 mod tail;
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_protocol::history::EpochHistory;
@@ -64,6 +66,8 @@ pub struct Writer {
     broadcast_at: Tick,
     /// The last tick at which every round and released record had been acknowledged.
     idle_at: Tick,
+    /// The end of the read lease of a write quorum. `None` if the writer has never asked for one.
+    lease_expires_at: Option<Duration>,
     now: Tick,
 }
 
@@ -104,6 +108,7 @@ impl Writer {
             confirmed_at: 0,
             broadcast_at: 0,
             idle_at: 0,
+            lease_expires_at: None,
             now: 0,
         };
         writer.broadcast(outbox);
@@ -243,6 +248,9 @@ impl Writer {
                 if let Some(index) = self.find_follower(replica) {
                     self.confirm_round(index, round);
                 }
+            }
+            LogBody::LeaseGrant { epoch, expires_at } if epoch == self.epoch => {
+                self.handle_lease_grant(replica, expires_at)
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 mod harness;
 mod incidents;
 mod known_mistakes;
+mod leases;
 mod outages;
 mod safety_rules;
 mod slow_nodes;
