@@ -5,6 +5,7 @@
 pub mod admin;
 pub mod commit;
 pub mod encoding;
+pub mod experiment;
 pub mod heartbeat;
 pub mod history;
 mod ids;
