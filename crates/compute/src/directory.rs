@@ -34,16 +34,6 @@ impl Directory {
         self.groups.borrow_mut().insert(group, OpenGroup { log, databases: FxHashMap::default() });
     }
 
-    pub fn load_databases(&self, group: GroupId, epoch: Epoch) {
-        for (id, _) in
-            self.client.get_map().databases.iter().filter(|(_, entry)| entry.group == group)
-        {
-            if let Some(database) = self.open_database(group, epoch, *id) {
-                tokio::task::spawn_local(async move { database.load().await });
-            }
-        }
-    }
-
     /// Fails everything that waits for the group, and discards its cached state.
     pub fn remove_group(&self, group: GroupId) {
         let Some(open_group) = self.groups.borrow_mut().remove(&group) else { return };
@@ -107,19 +97,9 @@ impl DatabaseDirectory for Directory {
             return None;
         }
         let open = || {
-            if let Some(entry) = self.client.get_map().databases.get(&database) {
-                celldb_protocol::experiment::trace_event(format_args!(
-                    "open {database} {group} {}",
-                    entry.name
-                ));
-            }
             self.engine.open_database(
                 database,
-                Rc::new(DatabaseLogHandle {
-                    group_log: log.clone(),
-                    database,
-                    has_request: false.into(),
-                }),
+                Rc::new(DatabaseLogHandle { group_log: log.clone(), database }),
             )
         };
         Some(databases.entry(database).or_insert_with(open).clone())

@@ -50,10 +50,7 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                _ = meter_ticker.tick() => {
-                    self.client.pacer.update_concurrency();
-                    self.trace_counts();
-                }
+                _ = meter_ticker.tick() => self.client.pacer.update_concurrency(),
                 () = &mut round_timer, if is_round_delayed => {}
                 _ = ticker.tick() => self.tick().context("the heartbeat thread has stopped")?,
                 event = self.log_channel.1.recv() => self.handle_event(event, Message::Log),
@@ -98,37 +95,20 @@ impl Driver {
         deadline
     }
 
-    fn trace_counts(&self) {
-        let [commit_count, byte_count, warm_count, fetched_count] = self.client.counts.take();
-        celldb_protocol::experiment::trace_event(format_args!(
-            "counts {commit_count} {byte_count} {warm_count} {fetched_count}"
-        ));
-    }
-
     fn tick(&mut self) -> Option<()> {
         let (mut owner, mut outbox) = (self.client.borrow_owner(), self.client.borrow_outbox());
         for (log_node, heartbeat) in self.heartbeats.take_log_heartbeats()? {
-            if celldb_protocol::experiment::Variant::WarmSuccessors.is_enabled() {
-                for report in &heartbeat.replicas {
-                    self.client.warm.borrow_mut().observe_epoch(report.group, report.promised);
-                }
-            }
             owner.handle_message(
                 log_node,
                 Message::Heartbeat(Heartbeat::Log(heartbeat)),
                 &mut outbox,
             );
-            if celldb_protocol::experiment::Variant::LateConnect.is_enabled() {
-                continue;
-            }
             // A takeover then finds its connections open.
             self.log_channel.0.connect(log_node);
             self.page_channel.0.connect(log_node);
         }
         owner.set_available(self.heartbeats.is_reachable());
         owner.tick(&mut outbox);
-        self.client.warm.borrow_mut().tick(&mut outbox);
-        self.client.warm_progress.notify_waiters();
         if self.client.uses_leases {
             owner.renew_leases(read_lease_clock(), &mut outbox);
         }
@@ -139,23 +119,9 @@ impl Driver {
     /// The protocol repairs lost messages by itself, so a disconnection needs no action.
     fn handle_event<M>(&self, event: Event<M>, wrap: fn(M) -> Message) {
         if let Event::Message(sender, message) = event {
-            let message = match wrap(message) {
-                Message::Transfer(message) => {
-                    let message = self
-                        .client
-                        .warm
-                        .borrow_mut()
-                        .handle_message(message, &mut self.client.borrow_outbox());
-                    let Some(message) = message else {
-                        return self.client.warm_progress.notify_waiters();
-                    };
-                    Message::Transfer(message)
-                }
-                message => message,
-            };
             self.client.borrow_owner().handle_message(
                 sender,
-                message,
+                wrap(message),
                 &mut self.client.borrow_outbox(),
             );
         }
@@ -168,18 +134,6 @@ impl Driver {
                 OwnerEvent::Acquired(group, epoch) => {
                     celldb_transport::record_takeover();
                     self.directory.add_group(group, epoch);
-                    celldb_protocol::experiment::trace_event(format_args!("serving {group}"));
-                    if let Some(writer) = self.client.borrow_owner().get_writer(group) {
-                        self.client.warm.borrow_mut().take_over(
-                            group,
-                            writer.get_marker_lsn(),
-                            writer.get_history().clone(),
-                            &mut self.client.borrow_outbox(),
-                        );
-                    }
-                    if celldb_protocol::experiment::Variant::EagerOpen.is_enabled() {
-                        self.directory.load_databases(group, epoch);
-                    }
                     self.heartbeats.publish(self.client.borrow_owner().build_heartbeat());
                 }
                 OwnerEvent::Lost(group) => {

@@ -25,7 +25,6 @@ pub(crate) struct GroupLog {
     client: Rc<LogClient>,
     group: GroupId,
     epoch: Epoch,
-    started_at: std::time::Instant,
     /// The last known commit LSN, which stays valid after the epoch has ended.
     committed_lsn: Cell<Lsn>,
     /// The last record of a restore. The engine does not know that its fetches must reflect it.
@@ -39,7 +38,6 @@ impl GroupLog {
             client,
             group,
             epoch,
-            started_at: std::time::Instant::now(),
             committed_lsn: Cell::default(),
             imported_lsn: Cell::default(),
             waiters: RefCell::default(),
@@ -71,9 +69,6 @@ impl GroupLog {
     }
 
     pub fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
-        self.client.counts.borrow_mut()[0] += 1;
-        self.client.counts.borrow_mut()[1] += payload.len();
-        self.client.warm.borrow_mut().invalidate_pages(self.group, &payload);
         self.client.request_round();
         self.use_writer(|writer| writer.append(payload))
     }
@@ -109,7 +104,6 @@ impl GroupLog {
 pub(crate) struct DatabaseLogHandle {
     pub group_log: Rc<GroupLog>,
     pub database: DatabaseId,
-    pub has_request: Cell<bool>,
 }
 
 #[async_trait(?Send)]
@@ -151,23 +145,11 @@ impl DatabaseLog for DatabaseLogHandle {
         let min_lsn = min_lsn.max(self.group_log.imported_lsn.get());
         self.group_log.wait_for_quorum(min_lsn, Round(0)).await?;
         self.group_log.use_writer(|_| ())?;
-        let start = std::time::Instant::now();
-        let result = client.fetch_pages(*group, self.database, pages, min_lsn).await;
-        if self.group_log.epoch.counter > 1 && (start - self.group_log.started_at).as_secs() < 2 {
-            celldb_protocol::experiment::trace_event(format_args!(
-                "fetch {} {}",
-                self.database,
-                start.elapsed().as_secs_f64()
-            ));
-        }
-        result
+        client.fetch_pages(*group, self.database, pages, min_lsn).await
     }
 
     /// After the epoch has ended the value does not matter, because no wait succeeds.
     fn get_round(&self) -> Round {
-        if !self.has_request.replace(true) {
-            celldb_protocol::experiment::trace_event(format_args!("request {}", self.database));
-        }
         self.group_log.client.pacer.record_request(self.database);
         let get_round = |writer: &mut Writer| match self.group_log.client.uses_leases {
             true => writer.get_leased_round(read_lease_clock()),

@@ -13,7 +13,6 @@ mod import;
 mod lease_clock;
 mod log_client;
 mod pacing;
-mod warm;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -54,14 +53,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         count_ticks(settings.get_failure_timeout()),
         map,
     );
-    let client = Rc::new(LogClient::new(
-        owner,
-        settings.read_leases || celldb_protocol::experiment::Variant::Leases.is_enabled(),
-    ));
-    if celldb_protocol::experiment::Variant::WarmSuccessors.is_enabled() {
-        let capacity_bytes = 2 * settings.get_compute_cache_bytes() as usize;
-        client.warm.replace(warm::WarmCache::new(node.id, &client.get_map(), capacity_bytes));
-    }
+    let client = Rc::new(LogClient::new(owner, settings.read_leases));
     let directory = Rc::new(Directory::new(engine, client.clone()));
     let sessions = SessionServer::new(directory.clone(), settings);
     let driver = Driver::new(

@@ -16,10 +16,6 @@ use crate::pacing::RoundPacer;
 pub(crate) struct LogClient {
     pub pacer: RoundPacer,
     pub uses_leases: bool,
-    pub warm: RefCell<crate::warm::WarmCache>,
-    pub warm_progress: Notify,
-    /// Since the last trace: commits, their bytes, pages from the warm cache and from log nodes.
-    pub counts: RefCell<[usize; 4]>,
     owner: RefCell<Owner>,
     outbox: RefCell<Outbox>,
     fetches: RefCell<FxHashMap<FetchId, (GroupId, oneshot::Sender<FetchedPages>)>>,
@@ -32,9 +28,6 @@ impl LogClient {
         Self {
             uses_leases,
             pacer: RoundPacer::new(),
-            warm: RefCell::default(),
-            warm_progress: Notify::new(),
-            counts: RefCell::default(),
             owner: owner.into(),
             outbox: RefCell::default(),
             fetches: RefCell::default(),
@@ -75,37 +68,6 @@ impl LogClient {
         page_numbers: Vec<PageNumber>,
         min_lsn: Lsn,
     ) -> Result<FetchedPages, LogError> {
-        while self.warm.borrow().is_catching_up(group) {
-            self.warm_progress.notified().await;
-        }
-        let warm_pages = self.warm.borrow_mut().take_pages(group, database, &page_numbers);
-        let Some(mut result) = warm_pages else {
-            return self.fetch_remote_pages(group, database, page_numbers, min_lsn).await;
-        };
-        self.counts.borrow_mut()[2] += result.pages.iter().flatten().count();
-        let is_missing = |index: &usize| {
-            result.pages[*index].is_none() && page_numbers[*index] < result.page_count
-        };
-        let missing: Vec<_> = (0..page_numbers.len()).filter(is_missing).collect();
-        if !missing.is_empty() {
-            let numbers = missing.iter().map(|index| page_numbers[*index]).collect();
-            let reply = self.fetch_remote_pages(group, database, numbers, min_lsn).await?;
-            missing
-                .into_iter()
-                .zip(reply.pages)
-                .for_each(|(index, page)| result.pages[index] = page);
-        }
-        Ok(result)
-    }
-
-    async fn fetch_remote_pages(
-        &self,
-        group: GroupId,
-        database: DatabaseId,
-        page_numbers: Vec<PageNumber>,
-        min_lsn: Lsn,
-    ) -> Result<FetchedPages, LogError> {
-        self.counts.borrow_mut()[3] += page_numbers.len();
         let id = self.borrow_owner().fetch_pages(
             group,
             database,

@@ -95,7 +95,7 @@ impl CellSettings {
     /// Returns each setting's name, value and permitted range, for validation.
     pub(crate) fn list_ranges(&self) -> Vec<(&'static str, u64, std::ops::RangeInclusive<u64>)> {
         vec![
-            ("group_count", self.group_count.into(), 2..=4096),
+            ("group_count", self.group_count.into(), 2..=1024),
             ("failure_timeout_ms", self.failure_timeout_ms, 100..=60_000),
             ("replace_delay_ms", self.replace_delay_ms, 100..=7 * 86_400_000),
             ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),

@@ -35,7 +35,6 @@ pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics};
 pub use log::{DatabaseLog, LogError};
 pub use pages::HEADER_PAGE_COUNT;
-pub use pages::list_initial_pages;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext};
 pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions};

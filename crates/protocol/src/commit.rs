@@ -15,26 +15,6 @@ use crate::page::{PAGE_CONTENT_SIZE, PAGE_TRAILER_SIZE};
 use crate::{DatabaseId, PAGE_SIZE, Page, PageNumber};
 
 const FORMAT_VERSION: u8 = 1;
-/// Adds `copy = (offset | COPY_FLAG):u16 length:u16 source:u16`, which reads the previous version.
-const COPY_VERSION: u8 = 2;
-const COPY_FLAG: usize = 0x8000;
-/// A shorter range is not searched for copies.
-const MIN_COPY_RANGE_SIZE: usize = 32;
-const MIN_COPY_SIZE: usize = 12;
-type WordIndex = [u16; 1024];
-
-fn hash_word(bytes: &[u8]) -> usize {
-    let word = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
-    (word.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 54) as usize
-}
-
-fn build_word_index(page: &Page) -> WordIndex {
-    let mut index = [0; 1024];
-    for offset in (0..PAGE_CONTENT_SIZE).step_by(WORD_SIZE) {
-        index[hash_word(&page[offset..])] = offset as u16;
-    }
-    index
-}
 /// Pages are compared in words, and in blocks of words to skip unchanged regions quickly.
 const WORD_SIZE: usize = 8;
 const BLOCK_SIZE: usize = 64;
@@ -63,11 +43,7 @@ impl CommitEncoder {
     /// database must add every new page. A `page_count` of 0 deletes the database.
     pub fn new(database: DatabaseId, page_count: u32) -> Self {
         let mut output = Vec::with_capacity(PAGE_SIZE);
-        output.put_u8(if crate::experiment::Variant::CopyDeltas.is_enabled() {
-            COPY_VERSION
-        } else {
-            FORMAT_VERSION
-        });
+        output.put_u8(FORMAT_VERSION);
         output.put_u64_le(database.0);
         output.put_u32_le(page_count);
         Self { output }
@@ -120,7 +96,6 @@ impl CommitEncoder {
         let (before_blocks, after_blocks) =
             (before.as_chunks::<BLOCK_SIZE>().0, after.as_chunks::<BLOCK_SIZE>().0);
         let mut range = 0..0;
-        let mut index = None;
         for (block_index, (before_block, after_block)) in
             before_blocks.iter().zip(after_blocks).enumerate()
         {
@@ -137,62 +112,13 @@ impl CommitEncoder {
             {
                 let offset = block_index * BLOCK_SIZE + word_index * WORD_SIZE;
                 if offset != range.end {
-                    self.add_change(range, before, after, &mut index);
+                    self.add_range(range.start, &after[range]);
                     range = offset..offset;
                 }
                 range.end += WORD_SIZE;
             }
         }
-        self.add_change(range, before, after, &mut index);
-    }
-
-    /// Encodes `range` of `after` as copies from `before` and as literal ranges.
-    fn add_change(
-        &mut self,
-        range: std::ops::Range<usize>,
-        before: &Page,
-        after: &Page,
-        index: &mut Option<WordIndex>,
-    ) {
-        let mut literal_start = range.start;
-        if self.output[0] == COPY_VERSION
-            && range.len() >= MIN_COPY_RANGE_SIZE
-            && !std::ptr::eq(before, &ZERO_PAGE)
-        {
-            let index = index.get_or_insert_with(|| build_word_index(before));
-            let (mut offset, end) = (range.start, range.end.min(PAGE_CONTENT_SIZE));
-            while offset + WORD_SIZE <= end {
-                let source = usize::from(index[hash_word(&after[offset..])]);
-                if before[source..][..WORD_SIZE] == after[offset..][..WORD_SIZE] {
-                    let is_equal = |(left, right): &(&u8, &u8)| left == right;
-                    let forward_length = before[source..PAGE_CONTENT_SIZE]
-                        .iter()
-                        .zip(&after[offset..end])
-                        .take_while(is_equal)
-                        .count();
-                    let backward_length = before[..source]
-                        .iter()
-                        .rev()
-                        .zip(after[literal_start..offset].iter().rev())
-                        .take_while(is_equal)
-                        .count();
-                    if forward_length + backward_length >= MIN_COPY_SIZE {
-                        self.add_range(
-                            literal_start,
-                            &after[literal_start..offset - backward_length],
-                        );
-                        self.output.put_u16_le(((offset - backward_length) | COPY_FLAG) as u16);
-                        self.output.put_u16_le((forward_length + backward_length) as u16);
-                        self.output.put_u16_le((source - backward_length) as u16);
-                        offset += forward_length;
-                        literal_start = offset;
-                        continue;
-                    }
-                }
-                offset += 1;
-            }
-        }
-        self.add_range(literal_start, &after[literal_start..range.end]);
+        self.add_range(range.start, &after[range]);
     }
 
     fn add_range(&mut self, offset: usize, bytes: &[u8]) {
@@ -216,7 +142,7 @@ pub struct Commit<'a> {
 impl<'a> Commit<'a> {
     pub fn decode(mut payload: &'a [u8]) -> Result<Self, CommitError> {
         let version = payload.try_get_u8()?;
-        if version != FORMAT_VERSION && version != COPY_VERSION {
+        if version != FORMAT_VERSION {
             return Err(CommitError::UnknownVersion(version));
         }
         let database = DatabaseId(payload.try_get_u64_le()?);
@@ -248,43 +174,14 @@ pub struct PageDelta<'a> {
 }
 
 impl PageDelta<'_> {
-    pub fn has_copies(&self) -> bool {
-        let mut ranges = self.ranges;
-        while crate::experiment::Variant::CopyDeltas.is_enabled()
-            && let Ok(offset) = ranges.try_get_u16_le()
-        {
-            if usize::from(offset) & COPY_FLAG != 0 {
-                return true;
-            }
-            if take_prefixed_bytes(&mut ranges).is_err() {
-                break;
-            }
-        }
-        false
-    }
-
     pub fn apply(&self, page: &mut Page) -> Result<(), CommitError> {
         if self.is_reset {
             page.fill(0);
         }
         let mut ranges = self.ranges;
-        let previous_page;
-        let before = if self.has_copies() {
-            previous_page = *page;
-            &previous_page
-        } else {
-            &ZERO_PAGE
-        };
         while !ranges.is_empty() {
-            let mut offset = usize::from(ranges.try_get_u16_le()?);
-            let bytes = if offset & COPY_FLAG == 0 {
-                take_prefixed_bytes(&mut ranges)?
-            } else {
-                offset ^= COPY_FLAG;
-                let length = usize::from(ranges.try_get_u16_le()?);
-                let source = usize::from(ranges.try_get_u16_le()?);
-                before.get(source..source + length).ok_or(CommitError::Malformed)?
-            };
+            let offset = usize::from(ranges.try_get_u16_le()?);
+            let bytes = take_prefixed_bytes(&mut ranges)?;
             page.get_mut(offset..offset + bytes.len())
                 .ok_or(CommitError::Malformed)?
                 .copy_from_slice(bytes);

@@ -5,7 +5,6 @@
 pub mod admin;
 pub mod commit;
 pub mod encoding;
-pub mod experiment;
 pub mod heartbeat;
 pub mod history;
 mod ids;

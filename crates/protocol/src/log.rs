@@ -68,8 +68,6 @@ pub enum LogBody {
     LeaseRelease {
         epoch: Epoch,
     },
-    /// A fetch or its reply, on the connection of the appends.
-    Transfer(Box<crate::transfer::TransferMessage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

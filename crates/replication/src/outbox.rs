@@ -27,11 +27,6 @@ impl Outbox {
     }
 
     pub(crate) fn send_transfer(&mut self, recipient: NodeId, message: TransferMessage) {
-        if celldb_protocol::experiment::Variant::SharedConnection.is_enabled()
-            && matches!(message, TransferMessage::Fetch(_) | TransferMessage::FetchReply { .. })
-        {
-            return self.send_log(recipient, GroupId::MAP, LogBody::Transfer(Box::new(message)));
-        }
         self.messages.push((recipient, Message::Transfer(message)));
     }
 

@@ -177,7 +177,6 @@ impl Demo<'_> {
         let mut sale =
             Sale::prepare(self.args.options.clone(), self.cell.urls.clone(), dark_gateways).await?;
         let status_before = self.cell.wait_until_healthy().await?;
-        celldb_protocol::experiment::announce_load();
         let (start, mut observer) = (Instant::now(), self);
         let (load, events) = tokio::try_join!(
             sale.run_load(start, &mut observer),
@@ -221,9 +220,6 @@ impl Demo<'_> {
         };
         tokio::time::sleep_until((start + options.warm_up + options.duration / 3).into()).await;
         let others = cell.find_nodes(|node| node.zone != *zone);
-        if *fault != DemoFault::None {
-            celldb_protocol::experiment::trace_event(format_args!("fault"));
-        }
         let description = match fault {
             DemoFault::None => return Ok(Vec::new()),
             DemoFault::Node => {

@@ -64,13 +64,6 @@ impl Recorder {
     ) {
         self.pending_count.update(|count| count - 1);
         let latency = (self.get_start() + request.offset).elapsed();
-        if request.operation.is_payment() && !tenant.uses_dark_gateway && latency.as_millis() > 40 {
-            celldb_protocol::experiment::trace_event(format_args!(
-                "payment {} {}",
-                tenant.name,
-                latency.as_secs_f64()
-            ));
-        }
         let is_measured = request.offset >= self.warm_up;
         for (statistics, includes_latency) in [(&self.interval, true), (&self.total, is_measured)] {
             let statistics = &mut *statistics.borrow_mut();

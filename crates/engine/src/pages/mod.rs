@@ -42,5 +42,3 @@ pub(crate) struct Version {
     /// The size of the database, header pages included.
     pub page_count: u32,
 }
-
-pub use store::list_initial_pages;

@@ -18,15 +18,6 @@ use crate::log::{DatabaseLog, LogError};
 /// table and index first, so they spare the first statements one serial fetch per B-tree.
 const INITIAL_PAGE_COUNT: u32 = 16;
 
-pub fn list_initial_pages() -> impl Iterator<Item = PageNumber> {
-    let count = if celldb_protocol::experiment::Variant::SinglePageFetch.is_enabled() {
-        0
-    } else {
-        INITIAL_PAGE_COUNT
-    };
-    [0].into_iter().chain(HEADER_PAGE_COUNT..HEADER_PAGE_COUNT + count)
-}
-
 /// The reply to a fetch, shared by all readers that wait for one of its pages.
 pub(super) type Fetch = SetOnce<SqlResult<PageMap>>;
 
@@ -72,7 +63,9 @@ impl PageStore {
     /// Fetches the size and the first pages of the database. It must precede any other use.
     /// Returns the header, or `None` if the database has never been written.
     pub async fn load(self: &Rc<Self>) -> SqlResult<Option<Vec<u8>>> {
-        let (page_count, mut pages) = self.fetch_pages(list_initial_pages().collect()).await?;
+        let first_pages = HEADER_PAGE_COUNT..HEADER_PAGE_COUNT + INITIAL_PAGE_COUNT;
+        let (page_count, mut pages) =
+            self.fetch_pages([0].into_iter().chain(first_pages).collect()).await?;
         let Some(first_page) = pages.remove(&0) else { return Ok(None) };
         if MovedTo::from_page(&*first_page).is_some() {
             return Err(LogError::Fenced.into());
@@ -83,7 +76,6 @@ impl PageStore {
         };
         self.head.update(|head| Version { page_count, ..head });
         self.has_header.set(true);
-        celldb_protocol::experiment::trace_event(format_args!("loaded {}", self.database));
         for (page_number, page) in pages {
             self.cache_page(page_number, page, Lsn::ZERO);
         }

@@ -25,8 +25,6 @@ const BACKFILL_BYTES: usize = 512 << 10;
 pub(super) struct HostedGroup {
     group: GroupId,
     pub replica: Replica,
-    /// Whether an owner has fetched pages since the load began.
-    pub has_fetched: bool,
     pages: Option<PageFeed>,
     backfill: Backfill,
     /// The other log nodes, in the order in which to ask them for records and pages. Former
@@ -47,7 +45,6 @@ impl HostedGroup {
         Self {
             group,
             replica,
-            has_fetched: false,
             pages: None,
             backfill: Backfill::default(),
             peers: Vec::new(),
@@ -161,12 +158,6 @@ impl HostedGroup {
 
     /// Passes committed records to the page service, and returns their size.
     pub fn feed_pages(&mut self, max_bytes: usize, environment: &mut Environment) -> usize {
-        if celldb_protocol::experiment::Variant::DeferredApply.is_enabled_under_load()
-            && !self.has_fetched
-            && self.group != GroupId::MAP
-        {
-            return 0;
-        }
         let commit_lsn = self.replica.get_commit_lsn();
         self.pages
             .as_mut()

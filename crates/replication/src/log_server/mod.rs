@@ -77,24 +77,9 @@ pub struct LogServer {
     latency: LatencyMonitor,
     pending_fetches: BTreeMap<FetchToken, (GroupId, Epoch)>,
     has_page_backlog: bool,
-    /// Takeover messages, of which each flush gets one.
-    takeover_queue: std::collections::VecDeque<(NodeId, LogMessage)>,
-    has_unflushed_takeover: bool,
     is_heartbeat_due: bool,
     /// Writes that no reply waits for are flushed once per heartbeat interval.
     is_flush_due: bool,
-}
-
-fn is_takeover_message(message: &LogMessage) -> bool {
-    message.group != GroupId::MAP
-        && match &message.body {
-            LogBody::Prepare { .. } => true,
-            LogBody::Append(append) => append
-                .records
-                .iter()
-                .any(|record| record.kind == celldb_protocol::RecordKind::Marker),
-            _ => false,
-        }
 }
 
 impl LogServer {
@@ -115,8 +100,6 @@ impl LogServer {
             map: None,
             pending_fetches: BTreeMap::new(),
             has_page_backlog: false,
-            takeover_queue: Default::default(),
-            has_unflushed_takeover: false,
             latency: LatencyMonitor::default(),
             is_heartbeat_due: true,
             is_flush_due: true,
@@ -168,22 +151,6 @@ impl LogServer {
 
     pub fn handle_message(&mut self, sender: NodeId, message: Message) {
         match message {
-            Message::Log(LogMessage { body: LogBody::Transfer(message), .. }) => {
-                self.handle_transfer(sender, *message)
-            }
-            Message::Log(message)
-                if celldb_protocol::experiment::Variant::SerialPrepare.is_enabled_under_load()
-                    && is_takeover_message(&message) =>
-            {
-                match self
-                    .takeover_queue
-                    .iter_mut()
-                    .find(|(_, queued)| queued.group == message.group)
-                {
-                    Some(queued) => *queued = (sender, message),
-                    None => self.takeover_queue.push_back((sender, message)),
-                }
-            }
             Message::Log(message) => self.handle_log_message(sender, message),
             Message::Transfer(message) => self.handle_transfer(sender, message),
             Message::Map(message) => self.handle_map_message(sender, message),
@@ -243,7 +210,6 @@ impl LogServer {
                 self.map_follower.request_version(map_owner, &mut self.environment);
             }
             self.remove_unneeded_data();
-            celldb_protocol::experiment::poll_load();
             (self.is_heartbeat_due, self.is_flush_due) = (true, true);
         }
     }
@@ -280,7 +246,6 @@ impl LogServer {
             return None;
         }
         self.is_flush_due = false;
-        self.has_unflushed_takeover = false;
         self.environment
             .store
             .start_flush()
@@ -304,12 +269,6 @@ impl LogServer {
     }
 
     fn advance_state(&mut self) {
-        if !self.has_unflushed_takeover
-            && let Some((sender, message)) = self.takeover_queue.pop_front()
-        {
-            (self.has_unflushed_takeover, self.is_flush_due) = (true, true);
-            self.handle_log_message(sender, message);
-        }
         if let Some(map) = self.map_owner.poll(&mut self.environment.outbox) {
             self.map_follower.store_map(map);
         }

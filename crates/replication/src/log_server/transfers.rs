@@ -111,8 +111,6 @@ impl LogServer {
         if self.pending_fetches.insert((owner, id), (group, epoch)).is_some() {
             return;
         }
-        hosted_group.has_fetched =
-            celldb_protocol::experiment::Variant::DeferredApply.is_enabled_under_load();
         hosted_group.replica.observe_commit(epoch, min_lsn, &mut environment.store);
         if hosted_group.get_page_progress().applied_lsn < min_lsn && !self.has_page_backlog {
             hosted_group.feed_pages(FEED_BYTES_PER_GROUP, environment);

@@ -141,9 +141,6 @@ impl Owner {
             Message::Log(LogMessage { group, body: LogBody::Handoff { epoch } }) => {
                 self.accept_handoff(group, epoch, outbox)
             }
-            Message::Log(LogMessage { body: LogBody::Transfer(message), .. }) => {
-                self.handle_message(sender, Message::Transfer(*message), outbox)
-            }
             Message::Log(LogMessage { group, body }) => {
                 self.drive_writer(group, |writer| writer.handle_reply(sender, body, outbox))
             }
@@ -278,7 +275,6 @@ impl Owner {
         tracing::debug!(%group, %epoch, "starting takeover");
         self.highest_epochs.insert(group, epoch);
         self.succession.record_takeover(group, self.now);
-        celldb_protocol::experiment::trace_event(format_args!("prepare {group}"));
         self.writers.insert(group, Writer::start(group, epoch, placement, outbox));
     }
 

@@ -135,10 +135,6 @@ impl Writer {
         self.election.is_none() && self.find_durable_lsn() >= self.marker_lsn
     }
 
-    pub fn get_history(&self) -> &EpochHistory {
-        &self.history
-    }
-
     pub fn get_marker_lsn(&self) -> Lsn {
         self.marker_lsn
     }

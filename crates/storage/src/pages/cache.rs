@@ -14,16 +14,11 @@ use rustc_hash::FxHashMap;
 use super::layout::{Slot, get_slot_offset};
 use crate::DiskFile;
 
-const DOUBLEWRITE_BYTES: u64 = 64 << 20;
-const DOUBLEWRITE_BATCH_SIZE: usize = 256;
-
 struct Frame {
     key: Option<(GroupId, Slot)>,
     is_dirty: bool,
     /// Whether the page changed again since the clock hand last passed it.
     is_referenced: bool,
-    /// Whether the doublewrite file has this content.
-    is_protected: bool,
     page: Box<Page>,
 }
 
@@ -33,8 +28,6 @@ pub struct PageCache {
     frame_indexes: FxHashMap<(GroupId, Slot), usize>,
     clock_hand: usize,
     capacity: usize,
-    /// The doublewrite file, and the offset of its next batch.
-    pub doublewrite: Option<(Arc<dyn DiskFile>, u64)>,
 }
 
 impl PageCache {
@@ -45,7 +38,6 @@ impl PageCache {
             frame_indexes: FxHashMap::default(),
             clock_hand: 0,
             capacity: capacity.max(1),
-            doublewrite: None,
         }
     }
 
@@ -87,7 +79,6 @@ impl PageCache {
             }
         }
         (frame.is_dirty, frame.is_referenced) = (true, cached_index.is_some());
-        frame.is_protected = false;
         Ok(&mut frame.page)
     }
 
@@ -130,48 +121,7 @@ impl PageCache {
             .map_or(Ok(()), |index| self.write_frame(index))
     }
 
-    pub fn protect_slots(&mut self, group: GroupId, slots: &[Slot]) -> io::Result<()> {
-        let indexes = slots.iter().filter_map(|slot| self.frame_indexes.get(&(group, *slot)));
-        self.protect_frames(indexes.copied().collect())
-    }
-
-    /// Makes the frames durable in the doublewrite file before they are overwritten in place. The
-    /// file is a ring, which starts again once the page files have been synced.
-    fn protect_frames(&mut self, indexes: Vec<usize>) -> io::Result<()> {
-        let Some((file, offset)) = &mut self.doublewrite else { return Ok(()) };
-        if *offset >= DOUBLEWRITE_BYTES {
-            self.files.values().try_for_each(|file| file.sync_data())?;
-            self.frames.iter_mut().for_each(|frame| frame.is_protected = false);
-            *offset = 0;
-        }
-        let (mut directory, mut batch) =
-            (Vec::new(), Vec::with_capacity((indexes.len() + 1) * PAGE_SIZE));
-        for index in indexes {
-            let frame = &mut self.frames[index];
-            if frame.is_dirty && !std::mem::replace(&mut frame.is_protected, true) {
-                directory.push(frame.key);
-                batch.extend_from_slice(&*frame.page);
-            }
-        }
-        if directory.is_empty() {
-            return Ok(());
-        }
-        batch.extend(celldb_protocol::encoding::encode(&directory));
-        batch.resize(batch.len().next_multiple_of(PAGE_SIZE), 0);
-        file.write_at(*offset, &batch)?;
-        *offset += batch.len() as u64;
-        file.sync_data()
-    }
-
     fn write_frame(&mut self, index: usize) -> io::Result<()> {
-        if self.doublewrite.is_some()
-            && self.frames[index].is_dirty
-            && !self.frames[index].is_protected
-        {
-            let victims = (index..self.frames.len())
-                .filter(|it| *it == index || !self.frames[*it].is_referenced);
-            self.protect_frames(victims.take(DOUBLEWRITE_BATCH_SIZE).collect())?;
-        }
         let frame = &mut self.frames[index];
         if frame.is_dirty
             && let Some((group, slot)) = frame.key
@@ -185,13 +135,7 @@ impl PageCache {
     fn allocate_frame(&mut self) -> io::Result<usize> {
         if self.frames.len() < self.capacity {
             let page = Box::new([0; PAGE_SIZE]);
-            self.frames.push(Frame {
-                key: None,
-                is_dirty: false,
-                is_referenced: false,
-                is_protected: false,
-                page,
-            });
+            self.frames.push(Frame { key: None, is_dirty: false, is_referenced: false, page });
             return Ok(self.frames.len() - 1);
         }
         loop {

@@ -82,19 +82,13 @@ impl CheckpointSchedule {
 
 impl PageService {
     pub(super) fn advance_checkpoint(&mut self) -> io::Result<()> {
-        if self.checkpoints.running.is_none()
-            && !celldb_protocol::experiment::Variant::NoCheckpoint.is_enabled()
-        {
+        if self.checkpoints.running.is_none() {
             self.checkpoints.running = self.start_checkpoint()?;
         }
         let Some(checkpoint) = &mut self.checkpoints.running else { return Ok(()) };
         let Some(group) = checkpoint.group else { return Ok(()) };
         let slots = &mut checkpoint.unwritten_slots;
-        let batch: Vec<_> = slots
-            .drain(..slots.len().min(self.context.options.checkpoint_pages_per_tick))
-            .collect();
-        self.context.cache.protect_slots(group, &batch)?;
-        for slot in batch {
+        for slot in slots.drain(..slots.len().min(self.context.options.checkpoint_pages_per_tick)) {
             self.context.cache.write_back(group, slot)?;
         }
         if slots.is_empty() {

@@ -61,10 +61,7 @@ impl PageService {
     pub fn open(disk: Arc<dyn Disk>, options: PageOptions) -> Result<PageService, StorageError> {
         // The previous process may have stopped before it synced its new files.
         disk.sync_directory()?;
-        let mut cache = PageCache::new(options.cache_page_count);
-        if celldb_protocol::experiment::Variant::Doublewrite.is_enabled() {
-            cache.doublewrite = Some((disk.create_file("doublewrite")?, 0));
-        }
+        let cache = PageCache::new(options.cache_page_count);
         Ok(PageService {
             disk,
             groups: BTreeMap::new(),
