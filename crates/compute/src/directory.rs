@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_engine::{Database, Engine};
 use celldb_protocol::session::ServedGroup;
@@ -54,6 +55,14 @@ impl Directory {
                 .borrow()
                 .get(&group)
                 .is_none_or(|open| !open.databases.contains_key(&database))
+    }
+
+    /// Returns how long the statements of each group have run since the last call.
+    pub fn take_running_times(&self) -> Vec<(GroupId, Epoch, Duration)> {
+        let measure = |(group, OpenGroup { log, databases }): (&GroupId, &OpenGroup)| {
+            (*group, log.get_epoch(), databases.values().map(Database::take_running_time).sum())
+        };
+        self.groups.borrow().iter().map(measure).collect()
     }
 
     pub fn release_waiters(&self) {

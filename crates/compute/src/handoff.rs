@@ -1,9 +1,11 @@
-//! Returning groups to the nodes that should own them, one at a time.
+//! Passing groups to the nodes that should own them, one at a time.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_protocol::{GroupId, NodeId};
+use celldb_placement::balance::Balancer;
+use celldb_protocol::{CellMap, GroupId, NodeId};
 use celldb_session::SessionServer;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
@@ -21,27 +23,34 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// its transactions outlast the hold. Other handoffs never abort any.
 const FORCED_ATTEMPT_COUNT: u32 = 6;
 
-pub(crate) async fn run_handoffs(node: NodeId, client: Rc<LogClient>, sessions: Rc<SessionServer>) {
+pub(crate) async fn run_handoffs(
+    node: NodeId,
+    balancer: Rc<RefCell<Balancer>>,
+    client: Rc<LogClient>,
+    sessions: Rc<SessionServer>,
+) {
     let mut failed_attempts = FxHashMap::<GroupId, (u32, Instant)>::default();
     loop {
         sleep(HANDOFF_INTERVAL).await;
-        let due_groups: Vec<_> = client.borrow_owner().list_due_handoffs().collect();
-        failed_attempts.retain(|group, _| due_groups.contains(group));
-        let is_ready = |group: &GroupId| {
+        let is_drained = is_drained(&client.get_map(), node);
+        let is_slow = client.borrow_owner().is_slow();
+        let handoffs = list_handoffs(&balancer.borrow(), &client, is_drained || is_slow);
+        failed_attempts.retain(|_, (_, failed_at)| failed_at.elapsed() < 4 * RETRY_DELAY);
+        let is_ready = |(group, _): &(GroupId, NodeId)| {
             failed_attempts
                 .get(group)
-                .is_none_or(|(_, failed_at)| failed_at.elapsed() >= RETRY_DELAY)
+                .is_none_or(|(_, failed_at)| is_slow || failed_at.elapsed() >= RETRY_DELAY)
         };
-        let Some(group) = due_groups.into_iter().find(is_ready) else { continue };
+        let Some((group, target)) = handoffs.into_iter().find(is_ready) else { continue };
 
-        let attempt_count = failed_attempts.get(&group).map_or(0, |(count, _)| *count) + 1;
-        let is_drained = client.get_map().nodes.get(&node).is_some_and(|entry| entry.is_drained);
+        let previous_count = failed_attempts.remove(&group).map_or(0, |(count, _)| count);
+        let attempt_count = previous_count + u32::from(is_drained);
         sessions.hold_group(group);
-        let is_slow = client.borrow_owner().is_slow();
         let is_due = is_slow
             || wait_until_idle(&sessions, group).await
             || (is_drained && attempt_count >= FORCED_ATTEMPT_COUNT);
-        if is_due && client.borrow_owner().hand_off(group, &mut client.borrow_outbox()) {
+        if is_due && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox()) {
+            balancer.borrow_mut().record_handoff(group, target);
             client.wake_driver();
         } else {
             sessions.release_group(group);
@@ -50,10 +59,37 @@ pub(crate) async fn run_handoffs(node: NodeId, client: Rc<LogClient>, sessions: 
     }
 }
 
+/// A node that `must_vacate` gives every group away. Any other sheds groups while it is busy, and
+/// returns a group only to the first node of its succession order, once that has room.
+fn list_handoffs(
+    balancer: &Balancer,
+    client: &LogClient,
+    must_vacate: bool,
+) -> Vec<(GroupId, NodeId)> {
+    let owner = client.borrow_owner();
+    let map = owner.get_map();
+    let due_handoffs =
+        owner.list_due_handoffs().filter_map(|group| Some((group, owner.find_successor(group)?)));
+    if must_vacate {
+        return due_handoffs.collect();
+    }
+    let returns = due_handoffs.filter(|(group, target)| {
+        map.groups[group].succession.iter().find(|node| !is_drained(map, **node)) == Some(target)
+            && balancer.can_return_group(*group, *target)
+    });
+    let shedding = balancer.plan_shedding().into_iter().filter(|_| owner.is_handoff_allowed());
+    returns.chain(shedding).collect()
+}
+
+fn is_drained(map: &CellMap, node: NodeId) -> bool {
+    map.nodes.get(&node).is_some_and(|entry| entry.is_drained)
+}
+
+/// Returns whether no session of `group` would notice a handoff now.
 async fn wait_until_idle(sessions: &SessionServer, group: GroupId) -> bool {
     let deadline = Instant::now() + HOLD_TIMEOUT;
     while sessions.count_open_transactions(group) > 0 && Instant::now() < deadline {
         sleep(HOLD_POLL_INTERVAL).await;
     }
-    sessions.count_open_transactions(group) == 0
+    sessions.count_open_transactions(group) == 0 && !sessions.has_immovable_session(group)
 }

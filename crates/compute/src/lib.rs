@@ -11,15 +11,18 @@ mod handoff;
 mod heartbeat;
 mod import;
 mod lease_clock;
+mod load;
 mod log_client;
 mod pacing;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_engine::{Engine, EngineOptions};
+use celldb_placement::balance::Balancer;
 use celldb_protocol::BootId;
 use celldb_replication::{Owner, count_ticks};
 use celldb_session::SessionServer;
@@ -64,7 +67,21 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         heartbeats,
         maps,
     );
-    tokio::task::spawn_local(handoff::run_handoffs(node.id, client.clone(), sessions.clone()));
+    let busy_load = settings.busy_cpu_percent as f32 / 100.0;
+    let balancer = Rc::new(RefCell::new(Balancer::new(node.id, busy_load)));
+    tokio::task::spawn_local(load::exchange_loads(
+        node.id,
+        network.clone(),
+        balancer.clone(),
+        client.clone(),
+        directory.clone(),
+    ));
+    tokio::task::spawn_local(handoff::run_handoffs(
+        node.id,
+        balancer,
+        client.clone(),
+        sessions.clone(),
+    ));
     tokio::task::spawn_local(import::run_imports(network.clone(), directory.clone()));
     tokio::task::spawn_local(deletion::run_deletions(network.clone(), client, directory));
     tokio::task::spawn_local(async move { sessions.run(&network).await });

@@ -21,6 +21,8 @@ pub struct CellSettings {
     pub read_leases: bool,
     /// How long a log node may be down before it is replaced, while its groups keep a quorum.
     pub replace_delay_ms: u64,
+    /// Use of its core at which a compute node passes groups to less busy nodes.
+    pub busy_cpu_percent: u32,
     /// Page cache size of each compute node.
     pub compute_cache_mib: u64,
     /// Log size on each log node at which writes are refused.
@@ -52,6 +54,7 @@ impl Default for CellSettings {
             failure_timeout_ms: 600,
             read_leases: false,
             replace_delay_ms: 600_000,
+            busy_cpu_percent: 80,
             compute_cache_mib: 1024,
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,
@@ -98,6 +101,7 @@ impl CellSettings {
             ("group_count", self.group_count.into(), 2..=1024),
             ("failure_timeout_ms", self.failure_timeout_ms, 100..=60_000),
             ("replace_delay_ms", self.replace_delay_ms, 100..=7 * 86_400_000),
+            ("busy_cpu_percent", self.busy_cpu_percent.into(), 1..=1000),
             ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),
             ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
             ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),

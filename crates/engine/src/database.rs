@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, Lsn};
 use celldb_sql::catalog::Sequence;
@@ -82,6 +83,11 @@ impl Database {
     /// Returns whether so many statements wait for the thread that no transaction should begin.
     pub fn is_run_queue_full(&self) -> bool {
         self.0.tenant.is_run_queue_full()
+    }
+
+    /// Returns how long statements have run since the last call.
+    pub fn take_running_time(&self) -> Duration {
+        self.0.tenant.running_time.take()
     }
 
     pub fn open_session(&self, context: Rc<dyn SessionContext>) -> Session {

@@ -41,6 +41,8 @@ pub(crate) struct Tenant {
     waiter_token: Rc<()>,
     window_start: Cell<Instant>,
     used_time: Cell<Duration>,
+    /// Grows until the node reads it, to compare the load of its databases.
+    pub running_time: Cell<Duration>,
     /// Triggered when the database is closed.
     pub cancellation: Cancellation,
 }
@@ -53,6 +55,7 @@ impl Tenant {
             waiter_token: Rc::default(),
             window_start: Cell::new(Instant::now()),
             used_time: Cell::default(),
+            running_time: Cell::default(),
             cancellation: Cancellation::default(),
         }
     }
@@ -67,6 +70,7 @@ impl Tenant {
         if start - self.window_start.get() > time_slice.saturating_mul(SLICES_PER_WINDOW) {
             self.start_window(start);
         }
+        self.running_time.update(|total| total + (now - start));
         let has_used_slice = now - resumed_at >= *time_slice;
         self.used_time
             .update(|used| if has_used_slice { *time_slice } else { used + (now - start) });

@@ -1,7 +1,8 @@
-//! Pure functions that create and change the cell map.
+//! Pure functions that create and change the cell map, and choose owners by load.
 //!
 //! Every function is deterministic, so nodes that start from the same input agree on the result.
 
+pub mod balance;
 pub mod capacity;
 mod change;
 mod layout;

@@ -9,6 +9,7 @@ pub mod heartbeat;
 pub mod history;
 mod ids;
 pub mod import;
+pub mod load;
 pub mod log;
 pub mod map;
 pub mod map_service;

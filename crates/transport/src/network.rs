@@ -23,7 +23,7 @@ use crate::{
     spawn_event_loop,
 };
 
-const CHANNEL_COUNT: usize = Channel::Control as usize + 1;
+const CHANNEL_COUNT: usize = Channel::Load as usize + 1;
 /// Bounds the connections that await their preamble, and those that await each channel's thread.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
 
@@ -39,6 +39,8 @@ pub enum Channel {
     Admin,
     /// The API of the control process, and the routing tables that it pushes to routers.
     Control,
+    /// Between compute nodes.
+    Load,
 }
 
 #[derive(Debug, thiserror::Error)]

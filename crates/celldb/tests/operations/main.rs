@@ -5,6 +5,7 @@ mod databases;
 mod dev;
 mod formats;
 mod harness;
+mod load;
 mod maintenance;
 mod offline;
 mod restore;

@@ -13,13 +13,14 @@ use std::sync::Arc;
 
 use celldb_protocol::heartbeat::{GroupClaim, Heartbeat, LogHeartbeat, OwnerHeartbeat};
 use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::map::Role;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
 use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber};
 
 use self::fetcher::Fetcher;
 pub(crate) use self::health::HealthView;
-use self::succession::Succession;
+use self::succession::{Succession, is_fit};
 use crate::time::{RETRY_TICKS, Tick};
 use crate::{Message, Outbox, Writer};
 
@@ -139,7 +140,7 @@ impl Owner {
     pub fn handle_message(&mut self, sender: NodeId, message: Message, outbox: &mut Outbox) {
         match message {
             Message::Log(LogMessage { group, body: LogBody::Handoff { epoch } }) => {
-                self.accept_handoff(group, epoch, outbox)
+                self.accept_handoff(sender, group, epoch, outbox)
             }
             Message::Log(LogMessage { group, body }) => {
                 self.drive_writer(group, |writer| writer.handle_reply(sender, body, outbox))
@@ -213,21 +214,51 @@ impl Owner {
     /// Gives `group` up and asks its successor to take over at once. Returns false, and does
     /// nothing, if the handoff is no longer due.
     pub fn hand_off(&mut self, group: GroupId, outbox: &mut Outbox) -> bool {
+        self.find_successor(group)
+            .is_some_and(|successor| self.hand_off_to(group, successor, outbox))
+    }
+
+    /// Gives `group` up and asks `successor` to take over at once. Returns false, and does nothing,
+    /// if the group is not being served or `successor` is no longer healthy.
+    pub fn hand_off_to(&mut self, group: GroupId, successor: NodeId, outbox: &mut Outbox) -> bool {
         let epoch = self.get_writer(group).map(|writer| writer.get_epoch());
-        let Some((epoch, successor)) = epoch.zip(self.find_successor(group)) else { return false };
+        let Some(epoch) = epoch.filter(|_| is_fit(successor, &self.health, self.now)) else {
+            return false;
+        };
         tracing::info!(%group, %successor, "handing off");
         self.remove_writer(group, true);
         self.send_lease_releases(outbox);
-        self.succession.record_handoff(group, &self.health, self.now);
+        self.succession.record_handoff(group, self.now);
         outbox.send_log(successor, group, LogBody::Handoff { epoch });
         true
+    }
+
+    /// Returns false during the pause that follows a handoff that did not last.
+    pub fn is_handoff_allowed(&self) -> bool {
+        self.succession.is_handoff_allowed(self.now)
+    }
+
+    /// Returns the other compute nodes that are not drained and have been healthy for some time.
+    pub fn list_fit_peers(&self) -> Vec<NodeId> {
+        let peers = self.map.list_nodes(Role::Compute).filter(|node| *node != self.node);
+        peers
+            .filter(|node| {
+                !self.map.nodes[node].is_drained && is_fit(*node, &self.health, self.now)
+            })
+            .collect()
+    }
+
+    /// Sets, per group, the nodes that go before its succession order if it becomes vacant.
+    pub fn set_preferred_owners(&mut self, preferred_owners: BTreeMap<GroupId, [NodeId; 2]>) {
+        self.succession.preferred_owners = preferred_owners;
     }
 
     pub(crate) fn get_health(&self) -> &HealthView {
         &self.health
     }
 
-    fn find_successor(&self, group: GroupId) -> Option<NodeId> {
+    /// Returns the first fit node that precedes this one in the succession order of `group`.
+    pub fn find_successor(&self, group: GroupId) -> Option<NodeId> {
         self.succession.find_successor(
             self.map.groups.get(&group)?,
             &self.map,
@@ -236,7 +267,13 @@ impl Owner {
         )
     }
 
-    fn accept_handoff(&mut self, group: GroupId, epoch: Epoch, outbox: &mut Outbox) {
+    fn accept_handoff(
+        &mut self,
+        sender: NodeId,
+        group: GroupId,
+        epoch: Epoch,
+        outbox: &mut Outbox,
+    ) {
         let is_current = self.eligible_groups.contains(&group) && {
             let placement = &self.map.groups[&group];
             placement.generation == epoch.generation
@@ -245,7 +282,9 @@ impl Owner {
         };
         if is_current && self.can_start_writer(group) {
             self.highest_epochs.insert(group, epoch);
-            self.succession.record_received_handoff(group);
+            if self.health.get_healthy_since(sender).is_some() {
+                self.succession.forget_handoff(group);
+            }
             self.start_writer(group, outbox);
         }
     }

@@ -25,19 +25,19 @@ const MAX_HYSTERESIS_TICKS: Tick = 600 * TICKS_PER_SECOND;
 /// A handoff counts as failed if the group returns within this time.
 const HANDOFF_PROBATION_TICKS: Tick = 60 * TICKS_PER_SECOND;
 
-#[derive(Debug)]
-struct Handoff {
-    sent_at: Tick,
-    /// Whether the reason was that this node was slow.
-    was_slow: bool,
+/// Returns whether `node` has been healthy for long enough to receive groups by handoff.
+pub(super) fn is_fit(node: NodeId, health: &HealthView, now: Tick) -> bool {
+    health.get_healthy_since(node).is_some_and(|since| now - since >= MIN_HYSTERESIS_TICKS)
 }
 
 #[derive(Debug)]
 pub(super) struct Succession {
     node: NodeId,
+    /// Per group, its last known owner and the successor that this owner chose by load.
+    pub preferred_owners: BTreeMap<GroupId, [NodeId; 2]>,
     vacant_since: BTreeMap<GroupId, Tick>,
     released_at: BTreeMap<GroupId, Tick>,
-    last_handoffs: BTreeMap<GroupId, Handoff>,
+    handed_off_at: BTreeMap<GroupId, Tick>,
     hysteresis: Tick,
     /// No handoff starts before this time.
     handoff_allowed_at: Tick,
@@ -47,9 +47,10 @@ impl Succession {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
+            preferred_owners: BTreeMap::new(),
             vacant_since: BTreeMap::new(),
             released_at: BTreeMap::new(),
-            last_handoffs: BTreeMap::new(),
+            handed_off_at: BTreeMap::new(),
             hysteresis: MIN_HYSTERESIS_TICKS,
             handoff_allowed_at: 0,
         }
@@ -73,8 +74,13 @@ impl Succession {
             return false;
         }
         let vacant_since = *self.vacant_since.entry(group).or_insert(now);
+        let mut order = placement.succession.clone();
+        let preferred_owners = self.preferred_owners.get(&group).map_or(&[][..], |nodes| nodes);
+        order.sort_by_key(|node| {
+            preferred_owners.iter().position(|preferred| preferred == node).unwrap_or(usize::MAX)
+        });
         let predecessor_count = self
-            .list_predecessors(placement, map, health)
+            .list_predecessors(&order, map, health)
             .filter(|candidate| {
                 now < STARTUP_TICKS || health.get_healthy_since(*candidate).is_some()
             })
@@ -91,12 +97,12 @@ impl Succession {
         health: &HealthView,
         now: Tick,
     ) -> Option<NodeId> {
-        self.list_predecessors(placement, map, health).find(|candidate| {
-            now >= self.handoff_allowed_at
-                && health
-                    .get_healthy_since(*candidate)
-                    .is_some_and(|since| now - since >= MIN_HYSTERESIS_TICKS)
-        })
+        self.list_predecessors(&placement.succession, map, health)
+            .find(|candidate| self.is_handoff_allowed(now) && is_fit(*candidate, health, now))
+    }
+
+    pub fn is_handoff_allowed(&self, now: Tick) -> bool {
+        now >= self.handoff_allowed_at
     }
 
     pub fn record_release(&mut self, group: GroupId, now: Tick) {
@@ -107,22 +113,22 @@ impl Succession {
         health.get_slow_since(self.node).is_some()
     }
 
-    pub fn record_handoff(&mut self, group: GroupId, health: &HealthView, now: Tick) {
-        self.last_handoffs.insert(group, Handoff { sent_at: now, was_slow: self.is_slow(health) });
+    pub fn record_handoff(&mut self, group: GroupId, now: Tick) {
+        self.handed_off_at.insert(group, now);
     }
 
-    /// A group that is handed back after this node was slow must not delay its next such handoff.
-    pub fn record_received_handoff(&mut self, group: GroupId) {
-        self.last_handoffs.retain(|key, handoff| *key != group || !handoff.was_slow);
+    /// A handoff has not failed if a healthy node hands the group back, so no pause must follow.
+    pub fn forget_handoff(&mut self, group: GroupId) {
+        self.handed_off_at.remove(&group);
     }
 
     /// Doubles the pause before further handoffs if `group` came back soon after one.
     pub fn record_takeover(&mut self, group: GroupId, now: Tick) {
         self.vacant_since.remove(&group);
-        let Some(handoff) = self.last_handoffs.remove(&group) else { return };
-        if now - handoff.sent_at >= HANDOFF_PROBATION_TICKS {
+        let Some(handed_off_at) = self.handed_off_at.remove(&group) else { return };
+        if now - handed_off_at >= HANDOFF_PROBATION_TICKS {
             self.hysteresis = MIN_HYSTERESIS_TICKS;
-        } else if now >= self.handoff_allowed_at {
+        } else if self.is_handoff_allowed(now) {
             self.hysteresis = (self.hysteresis * 2).min(MAX_HYSTERESIS_TICKS);
             self.handoff_allowed_at = now + self.hysteresis;
         }
@@ -132,13 +138,13 @@ impl Succession {
     /// not drained, and so does this node while it is slow.
     fn list_predecessors(
         &self,
-        placement: &GroupPlacement,
+        order: &[NodeId],
         map: &CellMap,
         health: &HealthView,
     ) -> impl Iterator<Item = NodeId> {
         let slow_node = self.is_slow(health).then_some(self.node);
         let is_drained = |node: &NodeId| map.nodes.get(node).is_some_and(|entry| entry.is_drained);
-        let nodes = placement.succession.iter().copied();
+        let nodes = order.iter().copied();
         let preferred_nodes =
             nodes.clone().filter(move |node| !is_drained(node) && Some(*node) != slow_node);
         let candidates = preferred_nodes.chain(slow_node).chain(nodes.filter(is_drained));

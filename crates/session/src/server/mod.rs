@@ -174,6 +174,16 @@ impl SessionServer {
             .count()
     }
 
+    /// Returns whether an idle session of `group` has advisory locks or a cursor `WITH HOLD`.
+    pub fn has_immovable_session(&self, group: GroupId) -> bool {
+        self.slots.borrow().values().filter(|slot| slot.attachment.group == group).any(|slot| {
+            let session = slot.session.take();
+            let is_immovable = session.as_deref().is_some_and(Session::is_immovable);
+            slot.session.set(session);
+            is_immovable
+        })
+    }
+
     /// Detaches every session of `group`, which the node no longer serves, and ends any hold.
     pub fn drop_group(&self, group: GroupId) {
         self.detach_sessions(|attachment| attachment.group == group);

@@ -123,6 +123,11 @@ impl Session {
         self.block.has_open_transaction()
     }
 
+    /// Returns whether the session has state outside transactions that no other owner can restore.
+    pub fn is_immovable(&self) -> bool {
+        self.has_session_locks || self.portals.has_held_cursor()
+    }
+
     pub fn get_idle_timeout(&self) -> Option<Duration> {
         let timeout = self.context.settings.borrow().get_values().idle_in_transaction_timeout;
         timeout.filter(|_| !self.is_idle())

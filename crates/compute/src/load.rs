@@ -1,0 +1,79 @@
+//! Measures the load of each served group, and exchanges it with the other compute nodes.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use celldb_placement::balance::{Balancer, GroupUsage};
+use celldb_protocol::NodeId;
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use celldb_protocol::load::LoadReport;
+use celldb_protocol::map::Role;
+use celldb_transport::{Channel, Event, Network};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::MissedTickBehavior;
+
+use crate::directory::Directory;
+use crate::log_client::LogClient;
+
+pub(crate) async fn exchange_loads(
+    node: NodeId,
+    network: Network,
+    balancer: Rc<RefCell<Balancer>>,
+    client: Rc<LogClient>,
+    directory: Rc<Directory>,
+) {
+    let (sender, mut receiver) = network.open_channel::<LoadReport>(Channel::Load);
+    let mut recipients = network.list_peers(Role::Compute);
+    recipients.retain(|recipient| *recipient != node);
+    let mut meter = ThreadMeter::start();
+    let mut ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticker.tick().await;
+        let (mut balancer, mut owner) = (balancer.borrow_mut(), client.borrow_owner());
+        while let Some(event) = receiver.try_recv() {
+            if let Event::Message(_, report) = event {
+                balancer.handle_report(report);
+            }
+        }
+        let usages = apportion_load(meter.take_load(), &directory);
+        let report = balancer.handle_tick(&usages, owner.list_fit_peers(), owner.get_map());
+        owner.set_preferred_owners(balancer.list_preferred_owners().collect());
+        recipients.iter().for_each(|recipient| sender.send(*recipient, &report));
+    }
+}
+
+/// Divides the thread's `load`, which includes sockets and replication, in proportion to the time
+/// for which each group's statements have run.
+fn apportion_load(load: f32, directory: &Directory) -> Vec<GroupUsage> {
+    let running_times = directory.take_running_times();
+    let total_time: Duration = running_times.iter().map(|(.., time)| *time).sum();
+    let total_time = total_time.max(Duration::from_nanos(1));
+    let describe = |(group, epoch, time): (_, _, Duration)| GroupUsage {
+        group,
+        epoch,
+        load: load * time.div_duration_f32(total_time),
+    };
+    running_times.into_iter().map(describe).collect()
+}
+
+/// Measures the CPU time of the calling thread.
+struct ThreadMeter {
+    start_time: Instant,
+    start_cpu_time: Duration,
+}
+
+impl ThreadMeter {
+    fn start() -> Self {
+        let cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        Self { start_time: Instant::now(), start_cpu_time: cpu_time }
+    }
+
+    /// Returns the part of a core that the thread has used since the last call.
+    fn take_load(&mut self) -> f32 {
+        let previous = std::mem::replace(self, Self::start());
+        let elapsed = (self.start_time - previous.start_time).max(HEARTBEAT_INTERVAL / 2);
+        self.start_cpu_time.saturating_sub(previous.start_cpu_time).div_duration_f32(elapsed)
+    }
+}

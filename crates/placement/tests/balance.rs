@@ -1,0 +1,195 @@
+//! A model of a cell's compute nodes, each with a real balancer, under scripted demand.
+
+use std::collections::BTreeMap;
+
+use celldb_placement::balance::{Balancer, GroupUsage};
+use celldb_placement::create_map;
+use celldb_protocol::map::{NodeEntry, Role};
+use celldb_protocol::{CellMap, Epoch, GroupId, NodeId, ZoneId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const GROUP_COUNT: u16 = 64;
+const DATABASE_COUNT: u16 = 4000;
+const BUSY_LOAD: f32 = 0.8;
+const TICKS_PER_SECOND: u32 = 10;
+const TICKS_PER_HANDOFF: u32 = 3;
+
+struct Cell {
+    map: CellMap,
+    balancers: BTreeMap<NodeId, Balancer>,
+    epochs: BTreeMap<GroupId, Epoch>,
+    demands: BTreeMap<GroupId, f32>,
+    handoff_count: u32,
+}
+
+impl Cell {
+    /// Returns a cell with two compute nodes per zone.
+    fn new() -> Self {
+        let create_node = |id: u32| {
+            let role = if id < 6 { Role::Compute } else { Role::Log };
+            let zone = ZoneId((id % 3) as u8);
+            (NodeId(id), NodeEntry { name: id.to_string(), role, zone, is_drained: false })
+        };
+        let map = create_map((0..15).map(create_node).collect(), GROUP_COUNT);
+        let balancers =
+            map.list_nodes(Role::Compute).map(|node| (node, Balancer::new(node, BUSY_LOAD)));
+        let epochs = map.groups.range(GroupId(1)..).map(|(group, placement)| {
+            (*group, Epoch { node: placement.succession[0], ..Epoch::default() })
+        });
+        let (balancers, epochs) = (balancers.collect(), epochs.collect());
+        Self { map, balancers, epochs, demands: BTreeMap::new(), handoff_count: 0 }
+    }
+
+    /// Spreads `total_load` over the databases by Zipf's law, with the busiest in `hot_group`.
+    fn set_demand(&mut self, total_load: f32, hot_group: u16) {
+        let get_weight = |rank: u16| 1.0 / f32::from(rank + 1);
+        let scale = total_load / (0..DATABASE_COUNT).map(get_weight).sum::<f32>();
+        let mut random = StdRng::seed_from_u64(hot_group.into());
+        self.demands.clear();
+        for rank in 0..DATABASE_COUNT {
+            let group = if rank == 0 { hot_group } else { random.random_range(1..=GROUP_COUNT) };
+            *self.demands.entry(GroupId(group)).or_default() += scale * get_weight(rank);
+        }
+    }
+
+    fn get_demand(&self, node: NodeId) -> f32 {
+        self.list_groups(node).map(|group| self.demands[&group]).sum()
+    }
+
+    fn get_max_demand(&self) -> f32 {
+        self.balancers.keys().map(|node| self.get_demand(*node)).fold(0.0, f32::max)
+    }
+
+    fn list_groups(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        self.epochs.iter().filter(move |(_, epoch)| epoch.node == node).map(|(group, _)| *group)
+    }
+
+    fn is_at_home(&self, group: GroupId) -> bool {
+        self.epochs[&group].node == self.map.groups[&group].succession[0]
+    }
+
+    fn run(&mut self, seconds: u32) {
+        let nodes: Vec<_> = self.balancers.keys().copied().collect();
+        for tick in 0..seconds * TICKS_PER_SECOND {
+            for &node in &nodes {
+                self.report_load(node);
+                if tick % TICKS_PER_HANDOFF == 0 {
+                    self.hand_off_group(node);
+                }
+            }
+        }
+    }
+
+    /// A saturated node uses one core, whatever the demand.
+    fn report_load(&mut self, node: NodeId) {
+        let saturation = self.get_demand(node).max(1.0);
+        let measure = |group| GroupUsage {
+            group,
+            epoch: self.epochs[&group],
+            load: self.demands[&group] / saturation,
+        };
+        let usages: Vec<_> = self.list_groups(node).map(measure).collect();
+        let peers = self.balancers.keys().copied().filter(|peer| *peer != node).collect();
+        let report = self.balancers.get_mut(&node).unwrap().handle_tick(&usages, peers, &self.map);
+        for (_, balancer) in self.balancers.iter_mut().filter(|(peer, _)| **peer != node) {
+            balancer.handle_report(report.clone());
+        }
+    }
+
+    fn hand_off_group(&mut self, node: NodeId) {
+        let balancer = &self.balancers[&node];
+        let homes =
+            self.list_groups(node).map(|group| (group, self.map.groups[&group].succession[0]));
+        let returns = homes.filter(|&(group, home)| {
+            home != node
+                && self.balancers.contains_key(&home)
+                && balancer.can_return_group(group, home)
+        });
+        let Some((group, target)) = returns.chain(balancer.plan_shedding()).next() else { return };
+        self.balancers.get_mut(&node).unwrap().record_handoff(group, target);
+        self.set_owner(group, target);
+        self.handoff_count += 1;
+    }
+
+    fn set_owner(&mut self, group: GroupId, node: NodeId) {
+        let epoch = self.epochs.get_mut(&group).unwrap();
+        (epoch.counter, epoch.node) = (epoch.counter + 1, node);
+    }
+
+    /// Removes the nodes of `zone`, after checking that the survivors agree on each successor.
+    fn remove_zone(&mut self, zone: ZoneId) {
+        self.balancers.retain(|node, _| self.map.nodes[node].zone != zone);
+        let views = self.balancers.values().map(|it| it.list_preferred_owners().collect());
+        let views: Vec<Vec<_>> = views.collect();
+        assert!(views.iter().all(|view| *view == views[0]));
+        for &(group, [owner, successor]) in &views[0] {
+            if !self.balancers.contains_key(&owner) {
+                assert!(self.balancers.contains_key(&successor));
+                self.set_owner(group, successor);
+            }
+        }
+    }
+}
+
+fn start_cell(total_load: f32, hot_group: u16) -> Cell {
+    let mut cell = Cell::new();
+    cell.set_demand(total_load, hot_group);
+    cell.run(5);
+    cell
+}
+
+#[test]
+fn moves_nothing_while_no_node_is_busy() {
+    let mut cell = Cell::new();
+    for hot_group in 1..=GROUP_COUNT {
+        cell.set_demand(2.4, hot_group);
+        cell.run(10);
+    }
+    assert_eq!(cell.handoff_count, 0);
+}
+
+#[test]
+fn busy_node_keeps_its_hot_group_and_gets_the_others_back() {
+    let mut cell = start_cell(3.6, 1);
+    let handoff_count = cell.handoff_count;
+    assert!(handoff_count > 0 && cell.is_at_home(GroupId(1)));
+    assert!(cell.get_max_demand() < BUSY_LOAD);
+    cell.run(120);
+    assert_eq!(cell.handoff_count, handoff_count);
+    cell.set_demand(1.0, 1);
+    cell.run(5);
+    assert_eq!(cell.handoff_count, 2 * handoff_count);
+    assert!(cell.epochs.keys().all(|group| cell.is_at_home(*group)));
+}
+
+#[test]
+fn moves_nothing_during_or_after_overload() {
+    let mut cell = start_cell(2.4, 1);
+    cell.set_demand(18.0, 1);
+    cell.run(30);
+    // The hot group's clients have the longest backlog.
+    cell.set_demand(2.4, 1);
+    cell.demands.insert(GroupId(1), 1.0);
+    cell.run(5);
+    cell.set_demand(2.4, 1);
+    cell.run(60);
+    assert_eq!(cell.handoff_count, 0);
+}
+
+#[test]
+fn spreads_lost_zone_evenly_wherever_the_hot_group_is() {
+    let (mut worst_planned_load, mut worst_static_load) = (0.0, 0.0);
+    for (hot_group, zone) in (1..=GROUP_COUNT).zip((0..3).chain([1, 0]).map(ZoneId).cycle()) {
+        let mut cell = start_cell(2.8, hot_group);
+        cell.remove_zone(zone);
+        worst_planned_load = cell.get_max_demand().max(worst_planned_load);
+        for (group, placement) in cell.map.groups.clone().range(GroupId(1)..) {
+            let survivor = placement.succession.iter().find(|it| cell.balancers.contains_key(it));
+            cell.set_owner(*group, *survivor.unwrap());
+        }
+        worst_static_load = cell.get_max_demand().max(worst_static_load);
+    }
+    println!("busiest survivor: {worst_planned_load} by load, {worst_static_load} by the map");
+    assert!(worst_planned_load < BUSY_LOAD && worst_static_load > 0.9);
+}
