@@ -207,6 +207,10 @@ impl DatabaseState {
         self.header.borrow_mut().advance_sequence(sequence, |header| self.append_header(header))
     }
 
+    pub fn allocate_transaction_id(&self) -> SqlResult<i64> {
+        self.header.borrow_mut().allocate_transaction_id(|header| self.append_header(header))
+    }
+
     pub fn set_sequence_position(&self, sequence: &Sequence, position: Position) -> SqlResult<()> {
         self.header
             .borrow_mut()

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use celldb_sql::catalog::{Catalog, Sequence};
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::SchemaFingerprint;
@@ -13,11 +13,27 @@ use crate::pages::MAX_HEADER_SIZE;
 const FORMAT_VERSION: u8 = 1;
 const MAX_SEQUENCE_COUNT: usize = 1000;
 // A sequence takes at most 16 bytes, and the other fields fewer than 64.
-const _: () = assert!(MAX_SEQUENCE_COUNT * 16 + 64 <= MAX_HEADER_SIZE);
+const _: () = assert!((MAX_SEQUENCE_COUNT + 1) * 16 + 64 <= MAX_HEADER_SIZE);
 /// A takeover skips the rest of a reservation. The first is as large as PostgreSQL's, and later
 /// ones double so that a busy sequence seldom costs a record.
 const FIRST_RESERVATION: i64 = 32;
 const MAX_RESERVATION: i64 = 1024;
+
+/// Its ids are below those of a user's objects. PostgreSQL reserves the transaction ids up to 2.
+static TRANSACTION_IDS: Sequence = Sequence {
+    id: 1,
+    name: String::new(),
+    state_id: 1,
+    data_type: Type::Int8,
+    start: 3,
+    increment: 1,
+    minimum: 3,
+    maximum: i64::MAX,
+    cache_size: 1,
+    is_cyclic: false,
+    owner: None,
+    comment: None,
+};
 
 /// PostgreSQL's `last_value` and `is_called`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,9 +93,10 @@ impl Header {
 
     /// Returns the header after a change of schema, without the sequences that `catalog` lacks.
     pub fn with_schema(&self, schema: SchemaFingerprint, catalog: &Catalog) -> Self {
-        let sequences = catalog.get_sequences().filter_map(|sequence| {
-            Some((sequence.state_id, *self.sequences.get(&sequence.state_id)?))
-        });
+        let state_ids = catalog.get_sequences().map(|sequence| sequence.state_id);
+        let sequences = state_ids
+            .chain([TRANSACTION_IDS.state_id])
+            .filter_map(|id| Some((id, *self.sequences.get(&id)?)));
         Self { schema, sequences: sequences.collect() }
     }
 
@@ -94,7 +111,7 @@ impl Header {
         position: Position,
         append: impl FnOnce(&[u8]) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        if self.sequences.len() >= MAX_SEQUENCE_COUNT
+        if self.sequences.range(TRANSACTION_IDS.state_id + 1..).count() >= MAX_SEQUENCE_COUNT
             && !self.sequences.contains_key(&sequence.state_id)
         {
             return Err(sql_error!(
@@ -137,6 +154,18 @@ impl Header {
         };
         let reservation = Some(Reservation { last_value: value, size, is_ascending });
         self.log_state(sequence, SequenceState { logged, reservation }, append).map(|()| value)
+    }
+
+    /// Implements `txid_current`, as `nextval` of a sequence that no catalog lists.
+    pub fn allocate_transaction_id(
+        &mut self,
+        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+    ) -> SqlResult<i64> {
+        let logged = Position { value: TRANSACTION_IDS.start, is_called: false };
+        self.sequences
+            .entry(TRANSACTION_IDS.state_id)
+            .or_insert(SequenceState { logged, reservation: None });
+        self.advance_sequence(&TRANSACTION_IDS, append)
     }
 
     fn find_state(&self, sequence: &Sequence) -> SqlResult<SequenceState> {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
+use celldb_sql::SettingDescription;
 use celldb_sql::catalog::Sequence;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone};
 use rustc_hash::FxHashMap;
@@ -25,6 +26,8 @@ pub trait SessionContext {
     fn get_lock_timeout(&self) -> Option<Duration>;
     /// Implements `current_setting`; `None` means that no setting is called `name`.
     fn get_setting(&self, name: &str) -> Option<String>;
+    /// Returns the rows of `pg_settings`.
+    fn describe_settings(&self) -> Vec<SettingDescription>;
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
     fn send_notice(&self, notice: SqlError);

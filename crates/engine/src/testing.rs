@@ -201,6 +201,10 @@ pub struct TestContext {
 }
 
 impl SessionContext for TestContext {
+    fn describe_settings(&self) -> Vec<celldb_sql::SettingDescription> {
+        Vec::new()
+    }
+
     fn get_time_zone(&self) -> TimeZone {
         TimeZone::default()
     }

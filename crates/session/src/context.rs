@@ -6,6 +6,7 @@ use std::time::Duration;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::SessionState;
+use celldb_sql::SettingDescription;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone};
 
 use crate::settings::Settings;
@@ -71,6 +72,10 @@ impl SessionContext for Context {
 
     fn get_setting(&self, name: &str) -> Option<String> {
         self.settings.borrow().find_value(&name.to_ascii_lowercase())
+    }
+
+    fn describe_settings(&self) -> Vec<SettingDescription> {
+        self.settings.borrow().describe_values()
     }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {

@@ -9,8 +9,9 @@ pub mod lexer;
 mod parser;
 
 use celldb_sql_types::SqlResult;
+pub use celldb_sql_types::quote_identifier;
 
-pub use keyword::{quote_identifier, quote_literal};
+pub use keyword::quote_literal;
 use parser::Parser;
 
 /// Bounds the height of a syntax tree, and with it the stack of every pass over the tree. A chain

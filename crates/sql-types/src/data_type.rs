@@ -58,6 +58,10 @@ pub enum Type {
     AnyEnum,
     AnyCompatible,
     AnyCompatibleArray,
+    /// The type of `ctid`. Its values are rowids, which the binder keeps inside their statement.
+    Tid,
+    /// A transaction id.
+    Xid8,
 }
 
 /// The OID of an array's element type, which keeps [`Type`] `Copy`.
@@ -138,6 +142,7 @@ define_built_in_types! {
     Regproc 24 1008 "regproc" "regproc" 4 Number;
     Text 25 1009 "text" "text" -1 String;
     Oid 26 1028 "oid" "oid" 4 Number;
+    Tid 27 0 "tid" "tid" 6 User;
     OidVector 30 0 "oidvector" "oidvector" -1 Array;
     Json 114 199 "json" "json" -1 User;
     Float4 700 1021 "float4" "real" 4 Number;
@@ -163,6 +168,7 @@ define_built_in_types! {
     AnyEnum 3500 0 "anyenum" "anyenum" 4 Pseudo;
     Jsonb 3802 3807 "jsonb" "jsonb" -1 User;
     Regnamespace 4089 4090 "regnamespace" "regnamespace" 4 Number;
+    Xid8 5069 271 "xid8" "xid8" 8 User;
     AnyCompatible 5077 0 "anycompatible" "anycompatible" 4 Pseudo;
     AnyCompatibleArray 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo;
 }
@@ -172,8 +178,8 @@ const UNSUPPORTED_TYPE_NAMES: &str = "aclitem bit box cid cidr circle datemultir
     inet int4multirange int4range int8multirange int8range jsonpath line lseg macaddr \
     macaddr8 money nummultirange numrange path pg_lsn pg_node_tree pg_snapshot point \
     polygon refcursor regcollation regconfig regdictionary regoper regoperator regprocedure \
-    regrole tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector \
-    txid_snapshot varbit xid xid8 xml";
+    regrole timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector \
+    txid_snapshot varbit xid xml";
 
 impl ElementOid {
     pub const fn get_type(self) -> Type {

@@ -58,9 +58,10 @@ pub use function::{
 pub use interrupt::{
     BYTES_PER_STEP, check_interrupt, count_steps, reset_step_count, set_interrupt_handler,
 };
-pub use json::Jsonb;
+pub use json::{Jsonb, assign_json_subscripts};
 pub use numeric::Numeric;
 pub use sql_state::SqlState;
+pub use text::keyword::{KeywordCategory, get_keyword_category};
 pub use text::quote::{quote_identifier, quote_literal};
 pub use typmod::{NO_TYPMOD, apply_typmod};
 pub use value::{MAX_VALUE_BYTES, Value, check_value_size};

@@ -50,6 +50,19 @@ pub enum AdvisoryKey {
     Pair(i32, i32),
 }
 
+/// A run-time setting, as `pg_settings` shows it.
+#[derive(Clone, Debug)]
+pub struct SettingDescription {
+    pub name: &'static str,
+    /// The current value, as a number of `unit` if there is one.
+    pub value: String,
+    pub default_value: String,
+    pub unit: Option<&'static str>,
+    /// `bool`, `enum`, `integer` or `string`.
+    pub type_name: &'static str,
+    pub is_read_only: bool,
+}
+
 /// The transaction and session in which a statement runs.
 ///
 /// Any method may block. An error that a method returns ends the statement and reaches the caller
@@ -77,10 +90,16 @@ pub trait Host {
     fn get_backend_pid(&self) -> i32;
     /// Implements `current_setting`; `None` means that no setting is called `name`.
     fn get_setting(&self, name: &str) -> Option<String>;
+    /// Returns the rows of `pg_settings`.
+    fn describe_settings(&self) -> Vec<SettingDescription>;
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
     /// Sends `notice` to the client with severity NOTICE.
     fn send_notice(&self, notice: SqlError);
+
+    /// Implements `txid_current`. An id is higher than every id that the database has returned
+    /// before.
+    fn get_transaction_id(&self) -> SqlResult<i64>;
 
     /// Implements `nextval`.
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64>;

@@ -22,7 +22,10 @@ mod system_catalog;
 mod tree;
 
 pub use execute::{TransactionState, execute};
-pub use host::{AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMode, RowId, RowSink, WaitPolicy};
+pub use host::{
+    AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMode, RowId, RowSink, SettingDescription,
+    WaitPolicy,
+};
 pub use normalize::is_data_statement;
 pub use plan::{
     CommandTag, Plan, ResultColumn, compile, compile_row_insert, compile_row_insert_completion,

@@ -3,7 +3,6 @@
 //! The dump is one transaction, so a dump that was cut short loads nothing.
 
 mod queries;
-mod views;
 
 use std::io::{BufWriter, Write, stdout};
 use std::pin::pin;
@@ -60,8 +59,7 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
     client.batch_execute(BEGIN_SNAPSHOT).await?;
     let before_data = generate_statements(client, queries::BEFORE_DATA).await?;
     let after_data = generate_statements(client, queries::AFTER_DATA).await?;
-    // A view can refuse the export, so the views are read before the long part.
-    let views = views::generate_statements(client).await?;
+
     let comments = generate_statements(client, queries::COMMENTS).await?;
     let position_queries = generate_statements(client, &[queries::SEQUENCE_POSITIONS]).await?;
     let positions = generate_statements(client, &position_queries).await?;
@@ -69,7 +67,7 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
     write!(output, "{DUMP_HEADER}")?;
     write_statements(&before_data, output)?;
     write_data(client, output).await?;
-    write_statements(&[positions, after_data, views, comments].concat(), output)?;
+    write_statements(&[positions, after_data, comments].concat(), output)?;
     client.batch_execute("COMMIT").await?;
     Ok(writeln!(output, "\nCOMMIT;")?)
 }

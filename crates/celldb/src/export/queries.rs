@@ -3,7 +3,7 @@
 pub const BEFORE_DATA: &[&str] = &[ENUMS, SEQUENCES, TABLES, SEQUENCE_OWNERS, IDENTITIES, DEFAULTS];
 
 /// Constraints follow the data, which a `NOT VALID` one may reject. A foreign key needs its index.
-pub const AFTER_DATA: &[&str] = &[KEYS_AND_CHECKS, INDEXES, FOREIGN_KEYS];
+pub const AFTER_DATA: &[&str] = &[KEYS_AND_CHECKS, INDEXES, FOREIGN_KEYS, VIEWS];
 
 pub const COMMENTS: &[&str] = &[RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS];
 
@@ -57,7 +57,7 @@ const IDENTITIES: &str = "
     JOIN pg_catalog.pg_class s ON s.oid = objid
     JOIN pg_catalog.pg_class t ON t.oid = refobjid
     JOIN pg_catalog.pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-    WHERE deptype = 'i' ORDER BY s.relname";
+    WHERE deptype = 'i' AND s.relkind = 'S' ORDER BY s.relname";
 
 const DEFAULTS: &str = "
     SELECT format('ALTER TABLE public.%I ALTER %I SET DEFAULT %s',
@@ -99,6 +99,21 @@ const FOREIGN_KEYS: &str = "
         relname, conname, pg_get_constraintdef(k.oid))
     FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = conrelid
     WHERE contype = 'f' ORDER BY relname, conname";
+
+/// Orders the views by the longest chain of views below each.
+const VIEWS: &str = r"
+    WITH RECURSIVE levels (view_id, level) AS (
+        SELECT ev_class, 0 FROM pg_catalog.pg_rewrite
+        UNION
+        SELECT ev_class, level + 1 FROM levels
+        JOIN pg_catalog.pg_depend ON refobjid = view_id AND deptype = 'n'
+        JOIN pg_catalog.pg_rewrite r ON r.oid = objid)
+    SELECT format(E'CREATE VIEW public.%I%s AS\n%s', relname, (
+        SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'
+        FROM pg_catalog.pg_attribute WHERE attrelid = view_id),
+        rtrim(pg_get_viewdef(view_id), ';'))
+    FROM levels JOIN pg_catalog.pg_class c ON c.oid = view_id
+    GROUP BY view_id, relname ORDER BY max(level), relname";
 
 const RELATION_COMMENTS: &str = "
     SELECT format('COMMENT ON %s public.%I%s IS %L',

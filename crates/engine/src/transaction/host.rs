@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Sequence;
-use celldb_sql::{AdvisoryRequest, Host, KeyId, LockMode, RowId, WaitPolicy};
+use celldb_sql::{AdvisoryRequest, Host, KeyId, LockMode, RowId, SettingDescription, WaitPolicy};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
 
@@ -158,6 +158,20 @@ impl Host for StatementHost<'_> {
         let context = &self.transaction.session.context;
         let call = Call::GetSetting { name: name.to_owned() };
         self.make_call(call, || Ok(Reply::from_text(context.get_setting(name)))).ok()?.into_text()
+    }
+
+    fn describe_settings(&self) -> Vec<SettingDescription> {
+        self.transaction.session.context.describe_settings()
+    }
+
+    fn get_transaction_id(&self) -> SqlResult<i64> {
+        let TransactionContext { session, id, .. } = self.transaction;
+        if let Some(id) = id.get() {
+            return Ok(id);
+        }
+        let new_id = session.database.allocate_transaction_id();
+        session.observe_database();
+        new_id.inspect(|&new_id| id.set(Some(new_id)))
     }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {

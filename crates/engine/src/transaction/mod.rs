@@ -66,6 +66,8 @@ struct TransactionContext {
     locks: LockSet,
     /// Whether the next statement should run on the newest version.
     should_refresh: Cell<bool>,
+    /// Assigned by the first call of `txid_current`.
+    id: Cell<Option<i64>>,
 }
 
 impl TransactionContext {
@@ -113,6 +115,7 @@ impl Transaction {
             options,
             start_time: host::read_clock(),
             should_refresh: Cell::new(false),
+            id: Cell::new(None),
         };
         Self {
             context,

@@ -7,7 +7,7 @@ use celldb_postgres_wire::backend::{self, CopyResponse, EmptyMessage};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_protocol::session::Phase;
 use celldb_sql::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
-use celldb_sql_parser::ast::{ColumnName, CopyOption, QualifiedName, Statement};
+use celldb_sql_parser::ast::{CopyOption, CopyTarget, Statement};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::commit::{Completion, Position};
@@ -56,11 +56,10 @@ impl Session {
 
     pub(super) fn begin_copy_in(
         &mut self,
-        table: &QualifiedName,
-        columns: &[ColumnName],
+        target: &CopyTarget,
         options: &[CopyOption],
     ) -> SqlResult<Completion> {
-        let plan = compile_row_insert(table, columns, &self.get_catalog()?)?;
+        let plan = compile_row_insert(target, &self.get_catalog()?)?;
         self.check_search_path(&plan)?;
         if self.block.get_modes().is_read_only {
             return Err(sql_error!(

@@ -39,9 +39,7 @@ impl Session {
             }
             Statement::Copy(copy) => {
                 return match &copy.direction {
-                    CopyDirection::In { table, columns } => {
-                        self.begin_copy_in(table, columns, &copy.options)
-                    }
+                    CopyDirection::In(target) => self.begin_copy_in(target, &copy.options),
                     CopyDirection::Out(query) => self.run_copy_out(query, &copy.options),
                 };
             }

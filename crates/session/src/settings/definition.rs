@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use celldb_protocol::session::IsolationLevel;
+use celldb_sql::SettingDescription;
 use celldb_sql::catalog::USER_SCHEMA;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
 
@@ -22,6 +23,8 @@ enum Kind {
     Bool,
     /// A duration that defaults to milliseconds.
     Timeout,
+    /// A size that defaults to kilobytes.
+    Memory,
     Enum(&'static [&'static str]),
     /// Any other value than these is valid in PostgreSQL, but not implemented.
     Supported(&'static [&'static str]),
@@ -109,7 +112,7 @@ pub static DEFINITIONS: &[Definition] = &[
     define("enable_seqscan", "on", Kind::Bool),
     define("escape_string_warning", "on", Kind::Bool),
     define("jit", "off", Kind::Bool),
-    define("maintenance_work_mem", "64MB", Kind::Text),
+    define("maintenance_work_mem", "64MB", Kind::Memory),
     define("max_parallel_workers_per_gather", "0", Kind::Text),
     define(
         "plan_cache_mode",
@@ -119,7 +122,7 @@ pub static DEFINITIONS: &[Definition] = &[
     define("row_security", "on", Kind::Bool),
     define("synchronous_commit", "on", Kind::Enum(SYNCHRONOUS_COMMIT_LEVELS)),
     define("transaction_deferrable", "off", Kind::Bool),
-    define("work_mem", "4MB", Kind::Text),
+    define("work_mem", "4MB", Kind::Memory),
     define("xmloption", "content", Kind::Enum(&["content", "document"])),
     // Properties of the server.
     define("lc_collate", "C", Kind::ReadOnly),
@@ -138,6 +141,32 @@ impl Definition {
     /// Returns `value` in the form that `SHOW` prints.
     pub fn normalize_value(&self, value: &str) -> SqlResult<String> {
         self.normalize_as(self.kind, value)
+    }
+
+    pub fn describe_value(&self, value: &str) -> SettingDescription {
+        let (type_name, unit) = match self.kind {
+            Kind::Timeout | Kind::Fixed(Kind::Timeout) => ("integer", Some("ms")),
+            Kind::Memory => ("integer", Some("kB")),
+            Kind::Enum(_) => ("enum", None),
+            _ if matches!(self.default, "on" | "off") => ("bool", None),
+            _ if self.default.parse::<u32>().is_ok() => ("integer", None),
+            _ => ("string", None),
+        };
+        let convert_to_unit = |value: &str| {
+            let amount = match self.kind {
+                Kind::Memory => parse_kilobytes(value),
+                _ => unit.and(parse_timeout(value)).map(|timeout| timeout.as_millis() as u64),
+            };
+            amount.map_or_else(|| value.to_owned(), |amount| amount.to_string())
+        };
+        SettingDescription {
+            name: self.name,
+            value: convert_to_unit(value),
+            default_value: convert_to_unit(self.default),
+            unit,
+            type_name,
+            is_read_only: matches!(self.kind, Kind::ReadOnly),
+        }
     }
 
     fn normalize_as(&self, kind: Kind, value: &str) -> SqlResult<String> {
@@ -164,6 +193,9 @@ impl Definition {
             Kind::Timeout => {
                 parse_timeout(value).map(format_timeout).ok_or_else(create_invalid_error)
             }
+            Kind::Memory => parse_kilobytes(value)
+                .map(|size| format_quantity(size, &MEMORY_UNITS))
+                .ok_or_else(create_invalid_error),
             Kind::Enum(choices) => find_choice(choices).ok_or_else(create_invalid_error),
             Kind::Supported(choices) => find_choice(choices).ok_or_else(create_unsupported_error),
             Kind::Fixed(kind) => {
@@ -236,28 +268,38 @@ pub fn format_isolation_level(level: IsolationLevel) -> &'static str {
 const TIME_UNITS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-/// Parses a number with an optional unit, and rounds it to milliseconds.
-pub fn parse_timeout(text: &str) -> Option<Duration> {
+/// Units and their sizes in kilobytes, largest first.
+const MEMORY_UNITS: [(&str, u64); 4] =
+    [("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
+
+/// Parses a number with an optional unit, and rounds it to the last of `units`.
+fn parse_quantity(text: &str, units: &[(&str, u64)]) -> Option<u64> {
     let text = text.trim();
     let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
     let factor = match &text[number.len()..] {
         "" => 1.0,
-        "us" => 0.001,
-        unit => TIME_UNITS.iter().find(|(name, _)| *name == unit)?.1 as f64,
+        "us" if units == TIME_UNITS => 0.001,
+        unit => units.iter().find(|(name, _)| *name == unit)?.1 as f64,
     };
-    let milliseconds = (number.trim().parse::<f64>().ok()? * factor).round_ties_even();
-    (0.0..=f64::from(i32::MAX))
-        .contains(&milliseconds)
-        .then(|| Duration::from_millis(milliseconds as u64))
+    let amount = (number.trim().parse::<f64>().ok()? * factor).round_ties_even();
+    (0.0..=f64::from(i32::MAX)).contains(&amount).then_some(amount as u64)
+}
+
+fn format_quantity(amount: u64, units: &[(&str, u64)]) -> String {
+    match units.iter().find(|(_, size)| amount > 0 && amount.is_multiple_of(*size)) {
+        Some((unit, size)) => format!("{}{unit}", amount / size),
+        None => "0".to_owned(),
+    }
+}
+
+fn parse_kilobytes(text: &str) -> Option<u64> {
+    parse_quantity(text, &MEMORY_UNITS)
+}
+
+pub fn parse_timeout(text: &str) -> Option<Duration> {
+    parse_quantity(text, &TIME_UNITS).map(Duration::from_millis)
 }
 
 fn format_timeout(timeout: Duration) -> String {
-    let milliseconds = timeout.as_millis() as u64;
-    match TIME_UNITS
-        .iter()
-        .find(|(_, length)| milliseconds > 0 && milliseconds.is_multiple_of(*length))
-    {
-        Some((unit, length)) => format!("{}{unit}", milliseconds / length),
-        None => "0".to_owned(),
-    }
+    format_quantity(timeout.as_millis() as u64, &TIME_UNITS)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::{IsolationLevel, TransactionModes};
+use celldb_sql::SettingDescription;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
 
 use self::definition::{DEFINITIONS, find_definition, parse_timeout};
@@ -134,6 +135,13 @@ impl Settings {
             .collect();
         values.sort_by_key(|(name, _)| name.to_ascii_lowercase());
         values
+    }
+
+    /// Returns the rows of `pg_settings`.
+    pub fn describe_values(&self) -> Vec<SettingDescription> {
+        let describe =
+            |(name, value): (_, String)| Some(find_definition(name)?.describe_value(&value));
+        self.list_values().into_iter().filter_map(describe).collect()
     }
 
     /// Sets the setting with the lowercase `name`, or resets it if `value` is `None`.

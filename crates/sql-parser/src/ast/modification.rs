@@ -11,6 +11,8 @@ pub struct Insert {
     pub overriding: Option<Overriding>,
     /// `None` for `DEFAULT VALUES`.
     pub source: Option<Query>,
+    /// The `WHERE` clause of the `COPY` that the statement stands for.
+    pub copy_filter: Option<Expr>,
     pub on_conflict: Option<OnConflict>,
     pub returning: Vec<SelectItem>,
 }
@@ -55,6 +57,8 @@ pub enum ConflictAction {
 pub enum Assignment {
     /// `a = 1`. `(a, b) = (1, 2)` is two of these.
     Column { column: ColumnName, value: Expr },
+    /// `a[1] = 1` or `a['key'][0] = '1'`.
+    Element { column: ColumnName, subscripts: Vec<Expr>, value: Expr },
     /// `(a, b) = (query)`.
     Subquery { columns: Vec<ColumnName>, query: Box<Query> },
 }

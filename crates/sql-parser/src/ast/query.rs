@@ -147,7 +147,11 @@ pub enum JoinCondition {
     None,
     On(Expr),
     Using(Vec<String>),
-    Natural,
+    /// The positions of the keyword `NATURAL` and of the last token of the right operand.
+    Natural {
+        keyword: Position,
+        end: Position,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -110,10 +110,18 @@ pub struct CopyStatement {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum CopyDirection {
-    /// `COPY table FROM STDIN`. `columns` is empty for all columns.
-    In { table: QualifiedName, columns: Vec<ColumnName> },
+    In(CopyTarget),
     /// `COPY ... TO STDOUT`. `COPY table (columns)` is `SELECT columns FROM table`.
     Out(Statement),
+}
+
+/// `COPY table (columns) FROM STDIN WHERE filter`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CopyTarget {
+    pub table: QualifiedName,
+    /// Empty for all columns.
+    pub columns: Vec<ColumnName>,
+    pub filter: Option<Expr>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

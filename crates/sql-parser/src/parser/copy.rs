@@ -5,14 +5,14 @@ use celldb_sql_types::SqlResult;
 use super::Parser;
 use super::query::create_table_scan;
 use crate::ast::{
-    ColumnName, CopyDirection, CopyOption, CopyOptionValue, CopyStatement, Expr, ExprKind,
-    QueryBody, SelectItem, Statement,
+    ColumnName, CopyDirection, CopyOption, CopyOptionValue, CopyStatement, CopyTarget, Expr,
+    ExprKind, QueryBody, SelectItem, Statement,
 };
 
 impl Parser<'_> {
     pub(super) fn parse_copy(&mut self) -> SqlResult<CopyStatement> {
         self.expect("copy")?;
-        let direction = self.parse_copy_direction()?;
+        let mut direction = self.parse_copy_direction()?;
         if self.is_at_string() || self.is_at("program") {
             return Err(self.create_unsupported_error("COPY with a server-side file or program"));
         }
@@ -24,7 +24,9 @@ impl Parser<'_> {
                 options.push(self.parse_old_copy_option()?);
             }
         }
-        self.refuse(&["where"], "COPY ... WHERE")?;
+        if let CopyDirection::In(target) = &mut direction {
+            target.filter = self.parse_where()?;
+        }
         Ok(CopyStatement { direction, options })
     }
 
@@ -37,7 +39,7 @@ impl Parser<'_> {
         let table = self.parse_name()?;
         let columns = self.parse_optional_list(Self::parse_target_column)?;
         if self.accept("from") {
-            return Ok(CopyDirection::In { table, columns });
+            return Ok(CopyDirection::In(CopyTarget { table, columns, filter: None }));
         }
         self.expect("to")?;
         let create_item = |ColumnName { name, position }| SelectItem::Expr {

@@ -3,7 +3,7 @@
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
-use crate::ast::{Alias, FromItem, Join, JoinCondition, JoinKind, TypeName};
+use crate::ast::{Alias, FromItem, Join, JoinCondition, JoinKind, Position, TypeName};
 
 const JOIN_KINDS: &[(&[&str], JoinKind)] = &[
     (&["join"], JoinKind::Inner),
@@ -35,17 +35,22 @@ impl Parser<'_> {
     }
 
     fn parse_join(&mut self, left: FromItem) -> SqlResult<Box<Join>> {
+        let keyword = self.get_position();
         let (kind, condition) = if self.accept_sequence(&["cross", "join"]) {
             (JoinKind::Inner, Some(JoinCondition::None))
         } else {
-            let condition = self.accept("natural").then_some(JoinCondition::Natural);
+            let condition =
+                self.accept("natural").then_some(JoinCondition::Natural { keyword, end: keyword });
             (self.expect_choice(JOIN_KINDS)?, condition)
         };
-        let (right, condition) = match condition {
+        let (right, mut condition) = match condition {
             Some(condition) => (self.parse_from_primary()?, condition),
             // The right side may be a join itself: `a JOIN b JOIN c ON x ON y`.
             None => (self.parse_from_item()?, self.parse_join_condition()?),
         };
+        if let JoinCondition::Natural { end, .. } = &mut condition {
+            *end = Position(self.tokens[self.index - 1].position);
+        }
         Ok(Box::new(Join { kind, left, right, condition }))
     }
 

@@ -4,8 +4,8 @@ use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
 use crate::ast::{
-    Assignment, ConflictAction, ConflictTarget, Delete, ExprKind, Insert, OnConflict, Overriding,
-    SelectItem, Statement, Update, With,
+    Assignment, ColumnName, ConflictAction, ConflictTarget, Delete, ExprKind, Insert, OnConflict,
+    Overriding, SelectItem, Statement, Update, With,
 };
 
 impl Parser<'_> {
@@ -46,6 +46,7 @@ impl Parser<'_> {
             columns,
             overriding,
             source,
+            copy_filter: None,
             on_conflict,
             returning,
         }))
@@ -111,6 +112,9 @@ impl Parser<'_> {
     }
 
     fn parse_assignment(&mut self) -> SqlResult<Vec<Assignment>> {
+        if self.peek_symbol(1) == "[" {
+            return Ok(vec![self.parse_element_assignment()?]);
+        }
         if !self.is_at("(") {
             let column = self.parse_target_column()?;
             self.expect("=")?;
@@ -136,6 +140,19 @@ impl Parser<'_> {
             ),
         };
         Err(error.with_position(source.position.0))
+    }
+
+    fn parse_element_assignment(&mut self) -> SqlResult<Assignment> {
+        let column = ColumnName { position: self.get_position(), name: self.parse_identifier()? };
+        let mut subscripts = Vec::new();
+        while self.accept("[") {
+            self.refuse(&[":"], "assignment to an array slice")?;
+            subscripts.push(self.parse_expression()?);
+            self.refuse(&[":"], "assignment to an array slice")?;
+            self.expect("]")?;
+        }
+        self.expect("=")?;
+        Ok(Assignment::Element { column, subscripts, value: self.parse_expression()? })
     }
 
     fn parse_returning(&mut self) -> SqlResult<Vec<SelectItem>> {

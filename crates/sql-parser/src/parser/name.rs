@@ -1,10 +1,9 @@
 //! Identifiers and qualified names.
 
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{KeywordCategory, SqlResult, get_keyword_category, sql_error};
 
 use super::Parser;
 use crate::ast::{ColumnName, Position, QualifiedName};
-use crate::keyword::{Category, get_category};
 use crate::lexer::TokenKind;
 
 /// The collations that compare bytes, as the database's default collation does.
@@ -12,20 +11,26 @@ const BYTEWISE_COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
 
 impl Parser<'_> {
     /// Returns the category of a word or a quoted identifier.
-    pub(super) fn peek_category(&self, distance: usize) -> Option<Category> {
+    pub(super) fn peek_category(&self, distance: usize) -> Option<KeywordCategory> {
         match self.peek(distance)? {
-            TokenKind::Word(word) => Some(get_category(word)),
-            TokenKind::QuotedIdentifier(_) => Some(Category::Unreserved),
+            TokenKind::Word(word) => Some(get_keyword_category(word)),
+            TokenKind::QuotedIdentifier(_) => Some(KeywordCategory::Unreserved),
             _ => None,
         }
     }
 
     pub(super) fn is_at_identifier(&self) -> bool {
-        matches!(self.peek_category(0), Some(Category::Unreserved | Category::ColumnName))
+        matches!(
+            self.peek_category(0),
+            Some(KeywordCategory::Unreserved | KeywordCategory::ColumnName)
+        )
     }
 
     pub(super) fn is_at_function_name(&self) -> bool {
-        matches!(self.peek_category(0), Some(Category::Unreserved | Category::FunctionName))
+        matches!(
+            self.peek_category(0),
+            Some(KeywordCategory::Unreserved | KeywordCategory::FunctionName)
+        )
     }
 
     /// Parses any word, including a reserved one, or a quoted identifier.
@@ -59,7 +64,7 @@ impl Parser<'_> {
     pub(super) fn parse_target_column(&mut self) -> SqlResult<ColumnName> {
         let position = self.get_position();
         let name = self.parse_identifier()?;
-        self.refuse(&["["], "assignment to an array element")?;
+        self.refuse(&["["], "a subscript in a list of target columns")?;
         if self.is_at(".") {
             // No supported type has fields, so the first name can only be the table's.
             return Err(sql_error!(UNDEFINED_COLUMN, "column \"{name}\" has no fields")

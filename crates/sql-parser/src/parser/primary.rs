@@ -1,11 +1,10 @@
 //! Expressions that have no operator at the top: literals, columns, `CASE`, subqueries and so on.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{KeywordCategory, SqlResult};
 
 use super::Parser;
 use super::operator::create_number;
 use crate::ast::{CaseBranch, Expr, ExprKind, Literal, TypeName, ValueFunction};
-use crate::keyword::Category;
 use crate::lexer::TokenKind;
 
 const VALUE_FUNCTIONS: [ValueFunction; 11] = [
@@ -90,7 +89,7 @@ impl Parser<'_> {
 
     /// Parses an expression that starts with a keyword, if there is one.
     fn parse_keyword_primary(&mut self) -> SqlResult<Option<ExprKind>> {
-        if self.peek_category(0) == Some(Category::Unreserved) && !self.is_at("double") {
+        if self.peek_category(0) == Some(KeywordCategory::Unreserved) && !self.is_at("double") {
             return Ok(None);
         }
         let constant = self.accept_choice(&[

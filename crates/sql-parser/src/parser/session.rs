@@ -1,10 +1,9 @@
 //! Settings, prepared statements and cursors.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{KeywordCategory, SqlResult};
 
 use super::Parser;
 use crate::ast::{DiscardTarget, SessionStatement, Statement, TransactionStatement};
-use crate::keyword::Category;
 
 /// The settings that `SHOW` and `RESET` name with keywords.
 const KEYWORD_SETTINGS: &[(&[&str], &str)] = &[
@@ -76,7 +75,7 @@ impl Parser<'_> {
     /// Parses a word, a string or a number.
     pub(super) fn parse_option_value(&mut self) -> SqlResult<String> {
         match self.peek_category(0) {
-            Some(Category::Reserved) if !self.is_at_any(&["true", "false", "on"]) => {
+            Some(KeywordCategory::Reserved) if !self.is_at_any(&["true", "false", "on"]) => {
                 Err(self.create_syntax_error())
             }
             Some(_) => self.parse_label(),

@@ -78,6 +78,7 @@ pub fn decode_storage(
         (Integer(integer), _) if data_type.is_integer() || data_type.is_object_id() => {
             Value::Int(integer)
         }
+        (Integer(integer), Type::Tid | Type::Xid8) => Value::Int(integer),
         (Integer(days), Type::Date) => {
             Value::Date(Date(days.try_into().map_err(|_| create_error())?))
         }

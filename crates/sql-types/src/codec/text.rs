@@ -30,6 +30,10 @@ pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> Sq
     Ok(match data_type {
         Bool => Value::Bool(boolean::parse(input)?),
         Int2 | Int4 | Int8 | Oid => Value::Int(integer::parse(input, data_type)?),
+        Xid8 => match trim_spaces(input).parse() {
+            Ok(id @ 0..) => Value::Int(id),
+            _ => return Err(SqlError::unsupported(format_args!("\"{input}\" as an xid8"))),
+        },
         Regclass | Regtype | Regproc | Regnamespace => {
             integer::parse(input, Oid).map_or_else(|_| input.into(), Value::Int)
         }
@@ -52,7 +56,7 @@ pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> Sq
         Json => Value::Json(json::validate(input)?.to_owned()),
         Jsonb => Value::Jsonb(self::Jsonb::parse(input)?),
         Array(element) => Value::Array(array::parse(input, element.get_type(), context)?),
-        Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum | AnyCompatible
+        Tid | Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum | AnyCompatible
         | AnyCompatibleArray => {
             return Err(SqlError::unsupported(format_args!("input of type {data_type}")));
         }

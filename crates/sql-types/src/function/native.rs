@@ -19,6 +19,8 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Timestamp,
         Timestamptz,
         Oid,
+        Tid,
+        Xid8,
         AnyArray,
         AnyEnum,
     ];

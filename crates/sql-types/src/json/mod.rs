@@ -5,11 +5,13 @@ pub(crate) mod build;
 mod modify;
 mod output;
 mod parser;
+mod subscript;
 
 use std::cmp::Ordering;
 
 pub(crate) use parser::validate;
 
+pub use self::subscript::assign_json_subscripts;
 use crate::compare::compare_sequences;
 use crate::function::registry::Registry;
 use crate::{Numeric, SqlError, SqlResult};

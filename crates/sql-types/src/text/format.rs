@@ -74,7 +74,7 @@ fn expand_format(mut template: &str, values: &[Value], context: &dyn Context) ->
         let text = (!value.is_null()).then(|| format_text(value, &context.get_time_zone()));
         let text = match (specifier.conversion, text) {
             ('L', text) => quote_nullable(text.as_deref()),
-            ('I', Some(text)) => quote_identifier(&text),
+            ('I', Some(text)) => quote_identifier(&text).into_owned(),
             ('I', None) => {
                 return Err(sql_error!(
                     NULL_VALUE_NOT_ALLOWED,
@@ -103,7 +103,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
         #[Stable] "format"(template: Text) -> Text = expand_format(template, &[], context)?;
         #[Stable] "format"(template: Text, values: Variadic<Any>) -> Text =
             expand_format(template, values, context)?;
-        "quote_ident"(name: Text) -> Text = quote_identifier(name);
+        "quote_ident"(name: Text) -> Text = quote_identifier(name).into_owned();
         "quote_literal"(text: Text) -> Text = quote_literal(text);
         #[Stable] "quote_literal"(value: AnyElement) -> Text =
             quote_literal(&cast_to_text(value, context));

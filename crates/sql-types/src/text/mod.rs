@@ -3,6 +3,7 @@
 mod format;
 mod functions;
 mod hash;
+pub(crate) mod keyword;
 mod like;
 pub(crate) mod quote;
 mod regex;

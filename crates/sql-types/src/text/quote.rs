@@ -1,29 +1,16 @@
 //! Quoting of identifiers and literals for use in SQL text.
 
-/// The keywords that cannot be used as an identifier everywhere.
-const RESERVED_WORDS: &str = "\
-    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
-    boolean both case cast char character check coalesce collate collation column concurrently \
-    constraint create cross current_catalog current_date current_role current_schema \
-    current_time current_timestamp current_user dec decimal default deferrable desc distinct do \
-    else end except exists extract false fetch float for foreign freeze from full grant \
-    greatest group grouping having ilike in initially inner inout int integer intersect \
-    interval into is isnull join json json_array json_arrayagg json_exists json_object \
-    json_objectagg json_query json_scalar json_serialize json_table json_value lateral leading \
-    least left like limit localtime localtimestamp merge_action national natural nchar none \
-    normalize not notnull null nullif numeric offset on only or order out outer overlaps \
-    overlay placing position precision primary real references returning right row select \
-    session_user setof similar smallint some substring symmetric system_user table tablesample \
-    then time timestamp to trailing treat trim true union unique user using values varchar \
-    variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists \
-    xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
+use std::borrow::Cow;
 
-/// Adds double quotes if `name` needs them.
-pub fn quote_identifier(name: &str) -> String {
-    let is_plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
-        && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
-        && !RESERVED_WORDS.split(' ').any(|word| word == name);
-    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+use super::keyword::{KeywordCategory, get_keyword_category};
+
+/// Returns `name` as a SQL identifier, in double quotes only if it needs them.
+pub fn quote_identifier(name: &str) -> Cow<'_, str> {
+    let is_initial = |character: char| character.is_ascii_lowercase() || character == '_';
+    let is_plain = name.starts_with(is_initial)
+        && name.chars().all(|character| is_initial(character) || character.is_ascii_digit())
+        && get_keyword_category(name) == KeywordCategory::Unreserved;
+    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")).into() }
 }
 
 pub fn quote_literal(text: &str) -> String {

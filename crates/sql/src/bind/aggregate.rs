@@ -4,24 +4,21 @@ use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, FrameUnit};
 use celldb_sql_types::{
-    Implementation, Interval, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type, Value, sql_error,
+    Implementation, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type, Value, sql_error,
 };
 
-use super::call::create_internal_call;
 use super::coercion::check_comparable;
 use super::expression::check_no_set_call;
 use super::grouping_sets::is_grouping_call;
 use super::limits::check_list_length;
 use super::{Binder, Clause, Locate};
-use crate::routine::{AggregateMode, Callee, Routine, SortDirection, internal};
+use crate::routine::{AggregateMode, Callee, Routine, SortDirection};
 use crate::tree::{
     Aggregate, AggregateFunction, Expr, ExprKind, Frame, FrameBound, SortKey, Window,
 };
 
 /// The aggregates whose last argument is written in `WITHIN GROUP (ORDER BY ...)`.
 const ORDERED_SET_AGGREGATES: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
-
-const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 pub(super) fn create_sort_key(expr: Expr, key: &ast::OrderKey) -> SortKey {
     SortKey { expr, is_descending: key.is_descending, is_nulls_first: key.is_nulls_first }
@@ -135,7 +132,7 @@ impl Binder<'_> {
                     "window functions are not allowed in {clause_name}"
                 ));
             }
-            return Ok(expr);
+            return self.rewrite_range_frame(expr);
         }
         if has_operand(|operand| {
             matches!(operand.kind, ExprKind::Aggregate(_)) || is_grouping_call(operand)
@@ -179,8 +176,8 @@ impl Binder<'_> {
         };
         let partition_by =
             window.partition_by.iter().map(|key| self.bind_key(key)).collect::<SqlResult<_>>()?;
-        let mut order_by = self.bind_sort_keys(&window.order_by)?;
-        let frame = window.frame.map(|frame| self.bind_frame(&frame, &mut order_by)).transpose()?;
+        let order_by = self.bind_sort_keys(&window.order_by)?;
+        let frame = window.frame.map(|frame| self.bind_frame(&frame, &order_by)).transpose()?;
         Ok(Some(Window { partition_by, order_by, frame }))
     }
 
@@ -200,7 +197,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn bind_frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> SqlResult<Frame> {
+    fn bind_frame(&mut self, frame: &ast::Frame, order_by: &[SortKey]) -> SqlResult<Frame> {
         let ast::Frame { unit, start, end, exclusion } = frame;
         if *unit == FrameUnit::Groups && order_by.is_empty() {
             return Err(sql_error!(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause"));
@@ -227,14 +224,14 @@ impl Binder<'_> {
         &mut self,
         offset: &ast::Expr,
         unit: FrameUnit,
-        order_by: &mut [SortKey],
+        order_by: &[SortKey],
     ) -> SqlResult<Expr> {
         let offset = self.bind_expr(offset)?;
         let offset = match (unit, order_by) {
             (FrameUnit::Rows | FrameUnit::Groups, _) => {
                 self.coerce_argument(offset, Type::Int8, "ROWS")?
             }
-            (FrameUnit::Range, [key]) => self.convert_range_offset(offset, &mut key.expr)?,
+            (FrameUnit::Range, [key]) => self.coerce_range_offset(offset, key.expr.data_type)?,
             (FrameUnit::Range, _) => {
                 return Err(sql_error!(
                     WINDOWING_ERROR,
@@ -247,38 +244,9 @@ impl Binder<'_> {
                 Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "frame offset must not be null"))
             }
             ExprKind::Constant(_) | ExprKind::Parameter(_) => Ok(offset),
+            _ if !offset.data_type.is_integer() && !offset.is_row_dependent() => Ok(offset),
             _ => Err(SqlError::unsupported("a frame offset that is not a constant or a parameter")),
         }
-    }
-
-    /// Expresses a `RANGE` offset in the unit in which SQLite stores `key`.
-    fn convert_range_offset(&mut self, offset: Expr, key: &mut Expr) -> SqlResult<Expr> {
-        let key_type = key.data_type;
-        let create_error =
-            || SqlError::unsupported(format!("this RANGE offset for type {key_type}"));
-        if key_type.is_integer()
-            && (offset.data_type.is_integer() || offset.data_type == Type::Unknown)
-        {
-            return self.coerce(offset, Type::Int8);
-        }
-        let micros_per_unit = match key_type {
-            Type::Date => MICROS_PER_DAY,
-            Type::Timestamp | Type::Timestamptz => 1,
-            _ => return Err(create_error()),
-        };
-        let offset = self.coerce(offset, Type::Interval).map_err(|_| create_error())?;
-        let Some(&Value::Interval(Interval { months: 0, days, micros })) = offset.as_constant()
-        else {
-            return Err(create_error());
-        };
-        let total_micros =
-            i64::from(days).checked_mul(MICROS_PER_DAY).and_then(|total| total.checked_add(micros));
-        let total_micros =
-            total_micros.filter(|total| total % micros_per_unit == 0).ok_or_else(create_error)?;
-        if key_type == Type::Timestamptz && days != 0 {
-            *key = create_internal_call(&internal::REQUIRE_UTC, vec![key.take()], key_type);
-        }
-        Ok(Expr::from_integer(total_micros / micros_per_unit))
     }
 }
 

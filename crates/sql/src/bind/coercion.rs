@@ -7,7 +7,7 @@ use celldb_sql_types::{
     cast_value, find_cast, select_common_type, sql_error,
 };
 
-use super::{Binder, Clause};
+use super::{Binder, Clause, check_not_row_identifier};
 use crate::catalog::Column;
 use crate::environment::CompileContext;
 use crate::routine::internal::{self, is_object_name};
@@ -144,6 +144,9 @@ impl Binder<'_> {
         context: CastContext,
     ) -> SqlResult<Expr> {
         let is_explicit = context == CastContext::Explicit;
+        if expr.data_type != target {
+            [expr.data_type, target].into_iter().try_for_each(check_not_row_identifier)?;
+        }
         let operand = self.assign_type(expr, target)?;
         let source = operand.data_type;
         let keeps_modifier = type_modifier == NO_TYPMOD

@@ -8,7 +8,7 @@ use celldb_sql_types::{
 
 use super::call::create_internal_call;
 use super::expression::get_array_type;
-use super::{Binder, Clause};
+use super::{Binder, Clause, row_identifier};
 use crate::routine::{Callee, Routine, internal};
 use crate::tree::{Comparison, Expr, ExprKind, Field, Query, SourceId};
 
@@ -276,6 +276,12 @@ impl Binder<'_> {
         left: &ast::Expr,
         array: &ast::Expr,
     ) -> SqlResult<Expr> {
+        // There is no array of `tid`.
+        if let (Syntax::Column { name, .. }, Syntax::ArrayQuery(query)) = (&left.kind, &array.kind)
+            && name == row_identifier::COLUMN_NAME
+        {
+            return self.bind_quantified_query(symbol, quantifier, left, query);
+        }
         let (left, array) = (self.bind_expr(left)?, self.bind_expr(array)?);
         let array = self.convert_vector(array)?;
         self.apply_quantifier(symbol, quantifier, left, array)

@@ -29,9 +29,11 @@ impl Binder<'_> {
         if is_comparable {
             self.next_source_id = *self.get_scope_mut().first_subquery_id.get_or_insert(unused_id);
         }
-        let result = self.descend(|binder| binder.bind_syntax(&expr.kind));
+        let result = self.descend(|binder| binder.bind_syntax(&expr.kind, expr.position));
         self.next_source_id = self.next_source_id.max(unused_id);
-        result.locate(expr.position)
+        result
+            .and_then(|bound| self.check_row_identifier_use(&bound).map(|()| bound))
+            .locate(expr.position)
     }
 
     pub(super) fn bind_exprs(&mut self, exprs: &[ast::Expr]) -> SqlResult<Vec<Expr>> {
@@ -45,12 +47,12 @@ impl Binder<'_> {
     }
 
     /// Every arm is a single call, which keeps the stack frame of this recursion small.
-    fn bind_syntax(&mut self, syntax: &Syntax) -> SqlResult<Expr> {
+    fn bind_syntax(&mut self, syntax: &Syntax, position: ast::Position) -> SqlResult<Expr> {
         match syntax {
             Syntax::Literal(literal) => self.bind_literal(literal),
             Syntax::Parameter(number) => self.parameters.bind_reference(*number),
             Syntax::Column { table, name } => {
-                self.bind_column(table.as_ref(), name).map(|column| column.expr)
+                self.bind_column_at(table.as_ref(), name, position).map(|column| column.expr)
             }
             Syntax::WholeRow(name) => self.bind_whole_row(name),
             Syntax::Default => {
@@ -199,7 +201,7 @@ impl Binder<'_> {
 
     pub(super) fn bind_subquery(&mut self, query: &ast::Query) -> SqlResult<Query> {
         let clause = self.get_scope().clause;
-        if clause.is_in_definition() {
+        if clause.forbids_subqueries() {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
                 "cannot use subquery in {}",
@@ -273,7 +275,7 @@ impl Binder<'_> {
         let mut values = Vec::new();
         for field in fields {
             if let Syntax::WholeRow(table) = &field.kind {
-                let columns = self.expand_star(Some(table))?;
+                let columns = self.expand_star(Some(table), field.position)?;
                 values.extend(columns.into_iter().map(|column| column.expr));
             } else {
                 let value = self.bind_expr(field)?;
@@ -300,7 +302,7 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_array_index(&mut self, index: &ast::Expr) -> SqlResult<Expr> {
+    pub(super) fn bind_array_index(&mut self, index: &ast::Expr) -> SqlResult<Expr> {
         let index = self.bind_expr(index)?;
         self.coerce_argument(index, Type::Int4, "array subscript")
     }
@@ -323,6 +325,13 @@ impl Binder<'_> {
     }
 
     fn bind_json_subscript(&mut self, document: Expr, key: &ast::Expr) -> SqlResult<Expr> {
+        let key = self.bind_json_key(key)?;
+        let key = self.coerce(key, Type::Text)?;
+        self.apply_function("jsonb_extract_path", vec![document, key])
+    }
+
+    /// Binds a subscript of `jsonb` as an `integer` or as `text`.
+    pub(super) fn bind_json_key(&mut self, key: &ast::Expr) -> SqlResult<Expr> {
         let key = self.bind_expr(key)?;
         if !matches!(key.data_type, Type::Int2 | Type::Int4 | Type::Unknown)
             && key.data_type.get_category() != Category::String
@@ -333,8 +342,8 @@ impl Binder<'_> {
                 key.data_type
             ));
         }
-        let key = self.coerce(key, Type::Text)?;
-        self.apply_function("jsonb_extract_path", vec![document, key])
+        let key_type = if key.data_type.is_integer() { Type::Int4 } else { Type::Text };
+        self.coerce(key, key_type)
     }
 
     fn bind_slice(

@@ -10,7 +10,7 @@ use super::expression::{check_no_set_call, get_declared_columns};
 use super::limits::check_list_length;
 use super::rewrite::create_function_item;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
-use super::{Binder, Clause, Locate};
+use super::{Binder, Clause, Locate, NameUse};
 use crate::ResultColumn;
 use crate::catalog::{Oid, Relation, Sequence, Table, View};
 use crate::routine::{Callee, Routine, internal};
@@ -30,7 +30,14 @@ pub(super) fn create_range(
             .with_type_modifier(column.type_modifier),
         origin: (column.table_oid != 0).then_some((column.table_oid, column.column_number)),
     });
-    Range { name: name.to_owned(), source, kind, columns: columns.collect(), is_nullable: false }
+    Range {
+        name: name.to_owned(),
+        source,
+        kind,
+        columns: columns.collect(),
+        added_columns: Vec::new(),
+        is_nullable: false,
+    }
 }
 
 /// Replaces the first of `names`, the column names of the table `table_name`, with `aliases`.
@@ -121,9 +128,9 @@ impl Binder<'_> {
                 if let Some((_, last_id)) =
                     self.last_column_ids.iter().find(|(id, _)| *id == table.id)
                 {
-                    range
+                    range.added_columns = range
                         .columns
-                        .truncate(table.columns.partition_point(|column| column.id <= *last_id));
+                        .split_off(table.columns.partition_point(|column| column.id <= *last_id));
                 }
                 Ok((FromItem::Table { id, table_id: table.id }, range))
             }
@@ -334,11 +341,16 @@ impl Binder<'_> {
         check_distinct_names(left_names.ranges.iter(), &right_names)?;
         let merged_names = match &join.condition {
             JoinCondition::Using(names) => names.clone(),
-            JoinCondition::Natural => {
+            &JoinCondition::Natural { keyword, end } => {
                 let names = left_names.columns.iter().map(|column| column.name.clone());
-                names
+                let names: Vec<_> = names
                     .filter(|name| right_names.columns.iter().any(|column| column.name == *name))
-                    .collect()
+                    .collect();
+                self.record_name_use(keyword, |_| NameUse::NaturalJoin {
+                    end,
+                    column_names: names.clone(),
+                });
+                names
             }
             JoinCondition::None | JoinCondition::On(_) => Vec::new(),
         };

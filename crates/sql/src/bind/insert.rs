@@ -1,7 +1,7 @@
 //! Binding of `INSERT`.
 
 use celldb_sql_parser::ast::{self, ConflictAction, ConflictTarget, Overriding};
-use celldb_sql_types::{SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::modification::{is_generated_always, resolve_target_column};
 use super::query::check_row_lengths;
@@ -9,7 +9,8 @@ use super::scope::Range;
 use super::{Binder, Clause, Locate};
 use crate::catalog::{ColumnDefault, Oid, Table};
 use crate::tree::{
-    Action, ConflictUpdate, Expr, InsertSource, Modification, OnConflict, SourceId, UniqueKey,
+    Action, ColumnRef, ConflictUpdate, Expr, Field, InsertSource, Modification, OnConflict,
+    SourceId, UniqueKey,
 };
 
 /// Builds full rows from the values that a statement lists.
@@ -49,6 +50,12 @@ impl Binder<'_> {
                 arbiter_ids: inference.find_arbiters(&modification.rules.unique_keys)?,
                 update,
             });
+        }
+        modification.copy_filter =
+            self.bind_filter(insert.copy_filter.as_ref(), Clause::CopyFilter)?;
+        let is_generated = |column: ColumnRef| matches!(column.field, Field::Table { index, .. } if table.columns[index].is_generated());
+        if modification.copy_filter.as_ref().is_some_and(|filter| filter.references(is_generated)) {
+            return Err(SqlError::unsupported("a generated column in COPY FROM WHERE conditions"));
         }
         Ok(modification)
     }

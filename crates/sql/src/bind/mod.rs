@@ -11,24 +11,31 @@ mod grouping;
 mod grouping_sets;
 mod insert;
 mod limits;
+mod locking;
 mod modification;
+mod name_use;
 mod naming;
 mod parameters;
 mod query;
+mod range_frame;
 mod rewrite;
+mod row_identifier;
 mod scope;
 mod select;
 mod semi_join;
+mod subscript_assignment;
 mod table;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_sql_parser::ast::{self, Position};
 use celldb_sql_types::{SqlResult, Type};
 
 use common_table::VisibleTable;
 use limits::TreeSize;
+pub(crate) use name_use::{NameUse, QualifiedColumn};
 pub(crate) use parameters::{Parameters, UNTYPED_LITERAL};
+pub(crate) use row_identifier::check_not_row_identifier;
 pub(crate) use scope::Clause;
 use scope::Scope;
 pub(crate) use table::check_copied_column;
@@ -47,11 +54,13 @@ pub(crate) struct Binder<'a> {
     next_source_id: SourceId,
     size: TreeSize,
     /// The last column of each table that the view being bound can see.
-    last_column_ids: Vec<(Oid, ColumnId)>,
+    pub last_column_ids: Vec<(Oid, ColumnId)>,
     /// Nonzero inside an operand that a preceding constant may leave unevaluated.
     conditional_depth: usize,
     /// The number of enclosing subqueries that are part of an expression.
     subquery_depth: usize,
+    /// The statement refers to `ctid`.
+    has_row_identifier: bool,
     pub findings: Findings,
 }
 
@@ -76,6 +85,8 @@ pub(crate) struct Usage {
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
     /// The name of a user's relation has no schema.
     pub uses_search_path: bool,
+    /// By character position. Recorded only if it is not `None`.
+    pub names: Option<BTreeMap<u32, NameUse>>,
 }
 
 impl<'a> Binder<'a> {
@@ -91,6 +102,7 @@ impl<'a> Binder<'a> {
             last_column_ids: Vec::new(),
             conditional_depth: 0,
             subquery_depth: 0,
+            has_row_identifier: false,
             findings: Findings::default(),
         }
     }
@@ -113,6 +125,9 @@ impl<'a> Binder<'a> {
             }
             _ => Step::Modification(Box::new(self.bind_modification(statement)?)),
         };
+        main.get_columns()
+            .iter()
+            .try_for_each(|column| check_not_row_identifier(column.data_type))?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
         Ok(Statement { common_tables, stored_tables, main })
     }

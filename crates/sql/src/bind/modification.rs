@@ -77,7 +77,14 @@ impl<'a> Binder<'a> {
             self.bind_table_rules(table)?
         };
         let (returning, returning_columns) = returning;
-        Ok(Modification { table_id: table.id, action, rules, returning, returning_columns })
+        Ok(Modification {
+            table_id: table.id,
+            action,
+            copy_filter: None,
+            rules,
+            returning,
+            returning_columns,
+        })
     }
 
     fn bind_search(
@@ -121,13 +128,14 @@ impl<'a> Binder<'a> {
                 ast::Assignment::Column { column, value } => {
                     values.push((column, self.bind_value_or_default(value)?))
                 }
+                ast::Assignment::Element { .. } => {}
                 ast::Assignment::Subquery { columns, query } => {
                     let fields = self.bind_row_subquery(query, columns.len())?;
                     values.extend(columns.iter().zip(fields.into_iter().map(Some)));
                 }
             }
         }
-        let mut assignments: Vec<Assignment> = Vec::new();
+        let mut assignments = self.bind_element_assignments(table, syntax)?;
         for (name, value) in values {
             let column_index = resolve_target_column(table, name)?;
             if assignments.iter().any(|assignment| assignment.column_index == column_index) {
@@ -150,7 +158,11 @@ impl<'a> Binder<'a> {
         (value.kind != Syntax::Default).then(|| self.bind_expr(value)).transpose()
     }
 
-    fn bind_new_value(&mut self, column: &Column, value: Option<Expr>) -> SqlResult<Expr> {
+    pub(super) fn bind_new_value(
+        &mut self,
+        column: &Column,
+        value: Option<Expr>,
+    ) -> SqlResult<Expr> {
         let Some(value) = value else { return self.bind_default(column) };
         let value = self.coerce_to_column(value, column)?;
         if is_generated_always(column) {

@@ -1,10 +1,10 @@
 //! The names that an expression can see, and their resolution.
 
-use celldb_sql_parser::ast::{self, QualifiedName};
+use celldb_sql_parser::ast::{self, Position, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
-use super::Binder;
 use super::call::create_record;
+use super::{Binder, NameUse, row_identifier};
 use crate::catalog::{ColumnId, Oid, Table, USER_SCHEMA};
 use crate::tree::{Expr, ExprKind, Field, SourceId};
 
@@ -24,6 +24,7 @@ pub(crate) enum Clause {
     Update,
     Returning,
     InsertReturning,
+    CopyFilter,
     /// A check constraint or an index predicate.
     Check,
     IndexExpression,
@@ -45,14 +46,15 @@ impl Clause {
             Self::Values => "VALUES",
             Self::Update => "UPDATE",
             Self::Returning | Self::InsertReturning => "RETURNING",
+            Self::CopyFilter => "COPY FROM WHERE conditions",
             Self::Check => "check constraints or index predicates",
             Self::IndexExpression => "index expressions",
             Self::Definition => "the definition of a table",
         }
     }
 
-    pub(super) fn is_in_definition(self) -> bool {
-        matches!(self, Self::Check | Self::IndexExpression | Self::Definition)
+    pub(super) fn forbids_subqueries(self) -> bool {
+        matches!(self, Self::CopyFilter | Self::Check | Self::IndexExpression | Self::Definition)
     }
 }
 
@@ -84,6 +86,8 @@ pub(super) struct Range {
     pub source: SourceId,
     pub kind: RangeKind,
     pub columns: Vec<NamedColumn>,
+    /// The columns that the table has gained since the view was created. Only its whole row has them.
+    pub added_columns: Vec<NamedColumn>,
     /// The range is on the nullable side of an outer join.
     pub is_nullable: bool,
 }
@@ -115,7 +119,14 @@ impl Range {
             origin: Some((table.id, column.id)),
         });
         let (name, kind) = (name.to_owned(), RangeKind::Table(table.id));
-        Self { name, source, kind, columns: columns.collect(), is_nullable: false }
+        Self {
+            name,
+            source,
+            kind,
+            columns: columns.collect(),
+            added_columns: Vec::new(),
+            is_nullable: false,
+        }
     }
 
     pub fn get_rowid(&self) -> Expr {
@@ -138,7 +149,10 @@ impl Namespace {
             expr.get_operands_mut().into_iter().for_each(mark_columns);
         }
         self.ranges.iter_mut().for_each(|range| range.is_nullable = true);
-        let range_columns = self.ranges.iter_mut().flat_map(|range| &mut range.columns);
+        let range_columns = self
+            .ranges
+            .iter_mut()
+            .flat_map(|range| range.columns.iter_mut().chain(&mut range.added_columns));
         range_columns.chain(&mut self.columns).for_each(|column| mark_columns(&mut column.expr));
     }
 }
@@ -237,6 +251,22 @@ impl Binder<'_> {
         self.scopes.iter().rev().find_map(find_in_scope).transpose()
     }
 
+    /// Binds a column reference that is written at `position`.
+    pub(super) fn bind_column_at(
+        &mut self,
+        table: Option<&QualifiedName>,
+        name: &str,
+        position: Position,
+    ) -> SqlResult<NamedColumn> {
+        let column = self.bind_column(table, name)?;
+        if table.is_none() {
+            self.record_name_use(position, |binder| {
+                NameUse::Column(binder.qualify_column(&column))
+            });
+        }
+        Ok(column)
+    }
+
     pub(super) fn bind_column(
         &mut self,
         table: Option<&QualifiedName>,
@@ -256,7 +286,8 @@ impl Binder<'_> {
                 let expr = self.bind_whole_row(&range_name)?;
                 Ok(NamedColumn { name: range_name.name, expr, origin: None })
             }
-            _ if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(&name) => {
+            _ if name == row_identifier::COLUMN_NAME => self.bind_row_identifier(table),
+            _ if ["xmin", "xmax", "cmin", "cmax", "tableoid"].contains(&name) => {
                 Err(SqlError::unsupported(format!("the system column {name}")))
             }
             None => Err(sql_error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")),
@@ -267,12 +298,16 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_whole_row(&mut self, name: &QualifiedName) -> SqlResult<Expr> {
-        let range = self.resolve_range(name)?.clone();
+        let mut range = self.resolve_range(name)?.clone();
+        range.columns.append(&mut range.added_columns);
         self.count_nodes(range.columns.len())?;
         self.findings
             .usage
             .table_columns
             .extend(range.columns.iter().filter_map(|column| column.origin));
+        range.columns.iter().try_for_each(|column| {
+            row_identifier::check_not_row_identifier(column.expr.data_type)
+        })?;
         let fields = range.columns.iter().map(|column| (column.name.as_str(), column.expr.clone()));
         match range.kind {
             RangeKind::ScalarFunction => Ok(range.columns[0].expr.clone()),
@@ -289,6 +324,7 @@ impl Binder<'_> {
     pub(super) fn expand_star(
         &mut self,
         table: Option<&QualifiedName>,
+        position: Position,
     ) -> SqlResult<Vec<NamedColumn>> {
         let scope = self.get_scope();
         let columns: Vec<_> = match table {
@@ -303,6 +339,9 @@ impl Binder<'_> {
         };
         self.findings.usage.table_columns.extend(columns.iter().filter_map(|column| column.origin));
         self.count_nodes(columns.len())?;
+        self.record_name_use(position, |binder| {
+            NameUse::Star(columns.iter().map(|column| binder.qualify_column(column)).collect())
+        });
         Ok(columns)
     }
 }

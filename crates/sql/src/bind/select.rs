@@ -1,21 +1,19 @@
 //! Binding of `SELECT`. Clauses are bound in PostgreSQL's order, which decides the types of
 //! parameters and which error is reported.
 
-use celldb_sql_parser::ast::{
-    self, Distinct, ExprKind as Syntax, Literal, LockStrength, SelectItem,
-};
+use celldb_sql_parser::ast::{self, Distinct, ExprKind as Syntax, Literal, SelectItem};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::aggregate::create_sort_key;
 use super::coercion::check_comparable;
 use super::limits::check_list_length;
 use super::naming::get_column_name;
-use super::scope::{NamedColumn, Range, RangeKind, find_column};
+use super::scope::{NamedColumn, RangeKind, find_column};
 use super::table::check_copied_column;
 use super::{Binder, Clause, Locate};
-use crate::routine::{Callee, internal};
+
+use crate::ResultColumn;
 use crate::tree::{Expr, ExprKind, Grouping, Query, Select, SortKey};
-use crate::{LockMode, ResultColumn};
 
 impl Binder<'_> {
     /// Binds `syntax` with the trailing clauses of `query`, in a scope that the caller has entered.
@@ -48,7 +46,7 @@ impl Binder<'_> {
         )?;
         let merges_rows =
             has_grouping_clause || select.grouping.is_some() || syntax.distinct != Distinct::All;
-        let locks = self.bind_locking(&query.locking, &select, merges_rows)?;
+        let locks = self.bind_locking(&query.locking, &mut select, merges_rows)?;
         for (column, output) in columns.iter_mut().zip(&select.outputs) {
             column.data_type = output.data_type;
         }
@@ -109,7 +107,7 @@ impl Binder<'_> {
         for item in items {
             match item {
                 SelectItem::Star { table, position } => {
-                    outputs.extend(self.expand_star(table.as_ref()).locate(*position)?);
+                    outputs.extend(self.expand_star(table.as_ref(), *position).locate(*position)?);
                 }
                 SelectItem::Expr { expr, alias } => {
                     outputs.push(self.bind_output(expr, alias.as_deref())?)
@@ -129,7 +127,9 @@ impl Binder<'_> {
     fn bind_output(&mut self, syntax: &ast::Expr, alias: Option<&str>) -> SqlResult<NamedColumn> {
         let (expr, origin) = match &syntax.kind {
             Syntax::Column { table, name } => {
-                let column = self.bind_column(table.as_ref(), name).locate(syntax.position)?;
+                let column = self
+                    .bind_column_at(table.as_ref(), name, syntax.position)
+                    .locate(syntax.position)?;
                 let is_table_row = column.expr.data_type == Type::Record
                     && self
                         .find_range(&ast::QualifiedName::new(name))
@@ -280,66 +280,4 @@ impl Binder<'_> {
             }
         }
     }
-
-    /// Returns one call for each table whose rows are locked. It is false for a row to skip.
-    fn bind_locking(
-        &mut self,
-        clauses: &[ast::Locking],
-        select: &Select,
-        merges_rows: bool,
-    ) -> SqlResult<Vec<Expr>> {
-        if clauses.is_empty() {
-            return Ok(Vec::new());
-        }
-        let combines_rows =
-            |expr: &Expr| expr.contains(&|node| node.is_window_call() || node.is_set_call());
-        if merges_rows || select.get_projection().any(combines_rows) {
-            return Err(SqlError::unsupported(
-                "FOR UPDATE with DISTINCT, aggregates, window functions or set-returning functions",
-            ));
-        }
-        let scope = self.get_scope();
-        for name in clauses.iter().flat_map(|clause| &clause.tables) {
-            if !scope.get_ranges().any(|range| range.name == name.name) {
-                let error = sql_error!(
-                    UNDEFINED_TABLE,
-                    "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
-                );
-                return Err(error).locate(name.position);
-            }
-        }
-        let locks = scope.get_ranges().filter_map(|range| create_lock(range, clauses).transpose());
-        let locks = locks.collect::<SqlResult<Vec<_>>>()?;
-        self.findings.locks_rows |= !locks.is_empty();
-        Ok(locks)
-    }
-}
-
-fn create_lock(range: &Range, clauses: &[ast::Locking]) -> SqlResult<Option<Expr>> {
-    let is_named =
-        |clause: &ast::Locking| clause.tables.iter().any(|table| table.name == range.name);
-    let applicable = clauses.iter().filter(|clause| clause.tables.is_empty() || is_named(clause));
-    let strongest = applicable
-        .map(|clause| (clause.strength, clause.wait_policy))
-        .reduce(|left, right| (left.0.max(right.0), left.1.max(right.1)));
-    let Some((strength, policy)) = strongest else { return Ok(None) };
-    let table_id = match range.kind {
-        RangeKind::Table(_) if range.is_nullable => {
-            return Err(SqlError::unsupported("FOR UPDATE on the nullable side of an outer join"));
-        }
-        RangeKind::Table(table_id) => table_id,
-        RangeKind::ScalarFunction | RangeKind::Derived if !clauses.iter().any(is_named) => {
-            return Ok(None);
-        }
-        _ => return Err(SqlError::unsupported("FOR UPDATE on a subquery, a view or a function")),
-    };
-    let mode = match strength {
-        LockStrength::KeyShare => LockMode::KeyShare,
-        LockStrength::Share => LockMode::Share,
-        LockStrength::NoKeyUpdate => LockMode::NoKeyUpdate,
-        LockStrength::Update => LockMode::Update,
-    };
-    let callee = Callee::from_builtin(&internal::LOCK_ROW, vec![Type::Int8], vec![Type::Bool]);
-    let callee = callee.with_options(internal::get_lock_options(table_id, mode, policy));
-    Ok(Some(Expr::from_call(callee, vec![range.get_rowid()])))
 }

@@ -111,13 +111,6 @@ pub struct View {
     pub comment: Option<String>,
 }
 
-impl View {
-    /// Returns the result of `pg_get_viewdef`, which keeps the user's formatting.
-    pub fn format_definition(&self) -> String {
-        format!(" {};", self.query.text)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ViewColumn {
     pub name: String,

@@ -64,7 +64,7 @@ impl From<StoredExpr> for String {
     }
 }
 
-/// A query as the user wrote it.
+/// A query in the user's formatting, with its stars, natural joins and column names expanded.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct StoredQuery {

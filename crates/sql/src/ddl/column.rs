@@ -6,6 +6,7 @@ use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type,
 
 use super::SchemaEditor;
 use super::naming::{check_column_name, create_missing_column_error};
+use crate::bind::check_not_row_identifier;
 use crate::catalog::{
     Column, ColumnDefault, ColumnId, Oid, Sequence, SequenceOwner, StoredExpr, Table,
 };
@@ -222,6 +223,7 @@ pub(super) fn append_column(
 }
 
 pub(super) fn check_column_type(name: &str, data_type: Type) -> SqlResult<()> {
+    check_not_row_identifier(data_type)?;
     let category = data_type.get_element_type().unwrap_or(data_type).get_category();
     if matches!(category, Category::Pseudo | Category::Unknown) {
         return Err(sql_error!(

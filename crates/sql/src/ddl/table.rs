@@ -84,6 +84,7 @@ impl SchemaEditor<'_> {
             columns: Vec::new(),
             overriding: None,
             source: Some(query.clone()),
+            copy_filter: None,
             on_conflict: None,
             returning: Vec::new(),
         };

@@ -6,6 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::column::check_column_type;
 use super::{SchemaEditor, create_wrong_kind_error};
 use crate::catalog::{ColumnId, Object, Oid, Relation, View, ViewColumn};
+use crate::deparse::expand_view_query;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_view(&mut self, definition: &CreateView) -> SqlResult<()> {
@@ -31,7 +32,7 @@ impl SchemaEditor<'_> {
         };
         let tables =
             description.object_ids.iter().filter_map(|&id| self.catalog.get_object(id)?.as_table());
-        let view = View {
+        let mut view = View {
             id,
             name: name.name.clone(),
             columns,
@@ -41,6 +42,7 @@ impl SchemaEditor<'_> {
             table_columns: description.table_columns,
             comment,
         };
+        view.query = expand_view_query(&view, &self.catalog)?.try_into()?;
         self.catalog.put_object(Object::View(view));
         Ok(())
     }

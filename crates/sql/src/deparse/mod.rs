@@ -1,9 +1,11 @@
-//! Turns expressions, constraints and indexes into the text that PostgreSQL prints for them.
+//! Turns expressions, constraints, indexes and views into the text that PostgreSQL prints for them.
 
 mod canonical;
 mod definition;
 mod printer;
+mod view;
 
 pub(crate) use canonical::Canonicalizer;
 pub(crate) use definition::{format_constraint, format_index, format_index_key, get_key_name};
 pub(crate) use printer::{Style, format_expression};
+pub(crate) use view::{expand_view_query, format_view};

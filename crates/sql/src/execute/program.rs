@@ -8,7 +8,7 @@ use super::Executor;
 use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
 use super::hash_grouping::HashGrouping;
-use super::write::{WritePlan, WriteState};
+use super::write::{StatementState, WritePlan};
 use crate::RowSink;
 use crate::catalog::Catalog;
 use crate::lower::{Lowering, SqliteQuery};
@@ -135,30 +135,28 @@ impl Program {
         if self.stored_table_count > 0 {
             stored_rows.borrow_mut().resize_with(self.stored_table_count, Rc::default);
         }
-        let mut state = WriteState::new(self.defers_writes, events);
-        let result = self.compute_changes(executor, inputs, &mut state, sink);
+        let mut state = StatementState::new(executor, inputs, self.defers_writes, events);
+        let result = self.compute_changes(&mut state, sink);
         // PostgreSQL writes each row before it checks the next, so an earlier duplicate key wins.
         if result.as_ref().err().is_none_or(is_caused_by_row) {
-            state.apply_deferred_changes(executor)?;
+            state.apply_deferred_changes()?;
         }
         result
     }
 
     fn compute_changes<'p>(
         &'p self,
-        executor: Executor,
-        inputs: &Inputs,
-        state: &mut WriteState<'p, '_>,
+        state: &mut StatementState<'p, '_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
         let mut row_count = 0;
         for (step, destination) in &self.steps {
             match *destination {
-                Destination::Client => row_count = step.run(executor, inputs, state, sink)?,
+                Destination::Client => row_count = step.run(state, sink)?,
                 Destination::StoredTable(index) => {
                     let mut buffer = RowBuffer::default();
-                    step.run(executor, inputs, state, &mut buffer)?;
-                    executor.environment.stored_rows.borrow_mut()[index] =
+                    step.run(state, &mut buffer)?;
+                    state.executor.environment.stored_rows.borrow_mut()[index] =
                         Rc::new(buffer.into_rows());
                 }
             }
@@ -188,14 +186,12 @@ impl Step {
 
     fn run<'p>(
         &'p self,
-        executor: Executor,
-        inputs: &Inputs,
-        state: &mut WriteState<'p, '_>,
+        state: &mut StatementState<'p, '_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
         match self {
-            Self::Query(query) => executor.stream_query(query, inputs, sink),
-            Self::Write(write) => write.run(executor, inputs, state, sink),
+            Self::Query(query) => state.executor.stream_query(query, state.inputs, sink),
+            Self::Write(write) => write.run(state, sink),
         }
     }
 }

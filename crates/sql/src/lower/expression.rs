@@ -17,7 +17,17 @@ fn needs_collation(data_type: Type) -> bool {
         || data_type.is_object_id()
         || matches!(
             data_type,
-            Bool | Float4 | Float8 | Bytea | Uuid | Date | Time | Timestamp | Timestamptz | Enum(_)
+            Bool | Tid
+                | Xid8
+                | Float4
+                | Float8
+                | Bytea
+                | Uuid
+                | Date
+                | Time
+                | Timestamp
+                | Timestamptz
+                | Enum(_)
         ))
 }
 

@@ -5,7 +5,7 @@ mod row_insert;
 use std::fmt;
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{self, ColumnName, Deferral, Definition, QualifiedName, Statement};
+use celldb_sql_parser::ast::{self, CopyTarget, Deferral, Definition, QualifiedName, Statement};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
@@ -80,7 +80,7 @@ pub struct Plan {
 #[derive(Debug)]
 enum PlanSource {
     Statement(Rc<Statement>),
-    RowInsert { table: QualifiedName, columns: Vec<ColumnName> },
+    RowInsert(CopyTarget),
     RowInsertCompletion,
 }
 
@@ -182,7 +182,7 @@ impl Plan {
             PlanSource::Statement(statement) => {
                 Self::new(Rc::clone(statement), &self.parameter_types, catalog).map(Rc::new)
             }
-            PlanSource::RowInsert { table, columns } => compile_row_insert(table, columns, catalog),
+            PlanSource::RowInsert(copy) => compile_row_insert(copy, catalog),
             PlanSource::RowInsertCompletion => compile_row_insert_completion(catalog),
         }
     }

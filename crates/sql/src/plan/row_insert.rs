@@ -2,23 +2,20 @@
 
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{self, ColumnName, QualifiedName, Statement};
+use celldb_sql_parser::ast::{self, ColumnName, CopyTarget, Statement};
 use celldb_sql_types::{SqlResult, Type};
 
 use super::{Plan, PlanKind, PlanSource, ResultColumn};
 use crate::bind::{Binder, Parameters, check_copied_column};
 use crate::catalog::Catalog;
 
-/// Compiles the insert of one row, with a parameter for each of `columns`, or for every column that
+/// Compiles the insert of one row, with a parameter for each listed column, or for every column that
 /// is not generated if there are none. [`Plan::get_columns`] lists them.
 ///
 /// A row may refer to a later one, so the last must be followed by
 /// [`compile_row_insert_completion`].
-pub fn compile_row_insert(
-    table: &QualifiedName,
-    columns: &[ColumnName],
-    catalog: &Rc<Catalog>,
-) -> SqlResult<Rc<Plan>> {
+pub fn compile_row_insert(copy: &CopyTarget, catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
+    let CopyTarget { table, columns, filter } = copy;
     let target = Binder::new(catalog, Parameters::default()).resolve_target(table)?;
     columns.iter().try_for_each(|column| check_copied_column(target, &column.name))?;
     let mut columns = columns.to_vec();
@@ -29,15 +26,16 @@ pub fn compile_row_insert(
                 .map(|column| ColumnName { name: column.name.clone(), position: table.position }),
         );
     }
-    let mut plan = Plan::new(Rc::new(create_insert(table, &columns)), &[], catalog)?;
+    let copy = CopyTarget { table: table.clone(), columns, filter: filter.clone() };
+    let mut plan = Plan::new(Rc::new(create_insert(&copy)), &[], catalog)?;
     if let PlanKind::Program(program) = &mut plan.kind {
         program.postpones_self_references = true;
     }
     let describe = |(column, &data_type): (&ColumnName, &Type)| {
         ResultColumn::from_type(&column.name, data_type)
     };
-    plan.columns = columns.iter().zip(&plan.parameter_types).map(describe).collect();
-    plan.source = PlanSource::RowInsert { table: table.clone(), columns };
+    plan.columns = copy.columns.iter().zip(&plan.parameter_types).map(describe).collect();
+    plan.source = PlanSource::RowInsert(copy);
     Ok(Rc::new(plan))
 }
 
@@ -50,7 +48,7 @@ pub fn compile_row_insert_completion(catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan
     Ok(Rc::new(Plan { source: PlanSource::RowInsertCompletion, kind, ..plan }))
 }
 
-fn create_insert(table: &QualifiedName, columns: &[ColumnName]) -> Statement {
+fn create_insert(CopyTarget { table, columns, filter }: &CopyTarget) -> Statement {
     let parameters = (1..=u16::MAX).zip(columns).map(|(number, column)| ast::Expr {
         kind: ast::ExprKind::Parameter(number),
         position: column.position,
@@ -62,6 +60,7 @@ fn create_insert(table: &QualifiedName, columns: &[ColumnName]) -> Statement {
         columns: columns.to_vec(),
         overriding: Some(ast::Overriding::SystemValue),
         source: Some(ast::QueryBody::Values(vec![parameters.collect()]).into()),
+        copy_filter: filter.clone(),
         on_conflict: None,
         returning: Vec::new(),
     }))

@@ -8,6 +8,7 @@ use celldb_sql_types::{
     Value, compare_values,
 };
 
+use super::range_frame::{RangeFrame, RangeRows};
 use super::{Callee, Routine, is_null};
 use crate::environment::Environment;
 use crate::row_buffer::RowBuffer;
@@ -24,6 +25,7 @@ pub(crate) enum AggregateMode {
     Plain,
     /// Over a window frame from which rows are also removed.
     Sliding,
+    Range(RangeFrame),
     /// With `DISTINCT` or `ORDER BY`. The sort keys follow the arguments of the call.
     Sorted {
         is_distinct: bool,
@@ -35,11 +37,13 @@ impl AggregateMode {
     const SLIDING: i64 = 0;
     const SORTED: i64 = 1;
     const DISTINCT: i64 = 2;
+    const RANGE: i64 = 3;
 
     pub fn to_options(&self) -> Vec<i64> {
         match self {
             Self::Plain => Vec::new(),
             Self::Sliding => vec![Self::SLIDING],
+            Self::Range(frame) => [&[Self::RANGE][..], &frame.to_options()].concat(),
             Self::Sorted { is_distinct, directions } => {
                 let tag = if *is_distinct { Self::DISTINCT } else { Self::SORTED };
                 let flags =
@@ -53,6 +57,9 @@ impl AggregateMode {
         match options {
             [] => Self::Plain,
             [Self::SLIDING] => Self::Sliding,
+            [Self::RANGE, fields @ ..] if let Ok(fields) = fields.try_into() => {
+                Self::Range(RangeFrame::from_options(fields))
+            }
             [tag, flags @ ..] => {
                 let decode = |&[is_descending, is_nulls_first]: &[i64; 2]| SortDirection {
                     is_descending: is_descending != 0,
@@ -64,8 +71,13 @@ impl AggregateMode {
         }
     }
 
-    pub fn get_sort_key_count(&self) -> usize {
-        if let Self::Sorted { directions, .. } = self { directions.len() } else { 0 }
+    /// Returns the number of arguments that follow those of the function.
+    pub fn get_extra_argument_count(&self) -> usize {
+        match self {
+            Self::Plain | Self::Sliding => 0,
+            Self::Range(_) => RangeFrame::ARGUMENT_COUNT,
+            Self::Sorted { directions, .. } => directions.len(),
+        }
     }
 }
 
@@ -77,6 +89,7 @@ pub(crate) struct AggregateState {
 enum RowState {
     Plain(Box<dyn Accumulator>),
     Sliding(SlidingAccumulator),
+    Range(RangeRows),
     Sorted(SortedRows),
 }
 
@@ -89,20 +102,19 @@ struct SortedRows {
 
 impl AggregateState {
     pub fn new(callee: Rc<Callee>) -> SqlResult<Self> {
-        let Routine::Function(&Function {
-            implementation: Implementation::Aggregate(create_accumulator),
-            ..
-        }) = callee.routine
-        else {
-            return Err(callee.create_misuse_error());
+        let get_factory = || match callee.routine {
+            Routine::Function(&Function {
+                implementation: Implementation::Aggregate(create_accumulator),
+                ..
+            }) => Ok(create_accumulator),
+            _ => Err(callee.create_misuse_error()),
         };
         let rows = match AggregateMode::from_options(&callee.options) {
-            AggregateMode::Plain => RowState::Plain(create_accumulator()),
-            AggregateMode::Sliding => {
-                RowState::Sliding(SlidingAccumulator::new(create_accumulator))
-            }
+            AggregateMode::Plain => RowState::Plain(get_factory()?()),
+            AggregateMode::Sliding => RowState::Sliding(SlidingAccumulator::new(get_factory()?)),
+            AggregateMode::Range(frame) => RowState::Range(RangeRows::new(frame)),
             AggregateMode::Sorted { is_distinct, directions } => {
-                let buffer = RowBuffer::default();
+                let (create_accumulator, buffer) = (get_factory()?, RowBuffer::default());
                 RowState::Sorted(SortedRows { create_accumulator, is_distinct, directions, buffer })
             }
         };
@@ -113,15 +125,17 @@ impl AggregateState {
         match &mut self.rows {
             RowState::Plain(accumulator) => accumulator.add_row(arguments, environment),
             RowState::Sliding(accumulator) => accumulator.add_row(arguments.to_vec(), environment),
+            RowState::Range(rows) => rows.buffer.push(arguments.to_vec()),
             RowState::Sorted(rows) => rows.buffer.push(arguments.to_vec()),
         }
     }
 
     pub fn remove_oldest_row(&mut self) -> SqlResult<()> {
-        let RowState::Sliding(accumulator) = &mut self.rows else {
-            return Err(self.callee.create_misuse_error());
-        };
-        accumulator.remove_oldest_row();
+        match &mut self.rows {
+            RowState::Sliding(accumulator) => accumulator.remove_oldest_row(),
+            RowState::Range(rows) => rows.current_index += 1,
+            _ => return Err(self.callee.create_misuse_error()),
+        }
         Ok(())
     }
 
@@ -129,6 +143,7 @@ impl AggregateState {
         match &mut self.rows {
             RowState::Plain(accumulator) => accumulator.get_result(environment),
             RowState::Sliding(accumulator) => accumulator.get_result(environment),
+            RowState::Range(rows) => rows.get_result(&self.callee, environment),
             RowState::Sorted(rows) => rows.get_result(&self.callee.argument_types, environment),
         }
     }
@@ -163,7 +178,7 @@ impl SortedRows {
     }
 }
 
-fn compare_keys(
+pub(super) fn compare_keys(
     left: &Value,
     right: &Value,
     data_type: Type,

@@ -103,8 +103,8 @@ fn find_routine(kind: &str, name: &str, types: &[Type], options: &[i64]) -> Opti
     };
     match kind {
         "function" => {
-            let sort_key_count = AggregateMode::from_options(options).get_sort_key_count();
-            let types = types.get(..types.len().checked_sub(sort_key_count)?)?;
+            let extra_count = AggregateMode::from_options(options).get_extra_argument_count();
+            let types = types.get(..types.len().checked_sub(extra_count)?)?;
             Some(Routine::Function(resolve_function(name, types).ok()?.function))
         }
         "operator" => Some(Routine::Operator(resolve_operator(name, types).ok()?.function)),

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
 use celldb_sql_types::{
-    Category, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod, cast_value,
-    compare_values, sql_error,
+    Category, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod,
+    assign_json_subscripts, cast_value, check_value_size, compare_values, sql_error,
 };
 
 use super::{Body, Builtin, Callee, ScalarBody, enumeration, is_distinct, is_null};
@@ -40,6 +40,16 @@ pub static LEAST: Builtin = define_scalar("least", Immutable, |callee, values, e
 pub static ARRAY: Builtin =
     define_scalar("array", Immutable, |_, elements, _| Ok(Value::Array(elements.to_vec())));
 pub static SUBSCRIPT: Builtin = define_strict("subscript", Immutable, get_element);
+/// Arguments: an array, the new element and its subscript.
+pub static ASSIGN_ELEMENT: Builtin = define_scalar("assign_element", Immutable, assign_element);
+/// Arguments: a `jsonb` document, the new value and its subscripts.
+pub static ASSIGN_JSON_ELEMENT: Builtin =
+    define_scalar("assign_json_element", Immutable, |callee, arguments, _| {
+        let [document, value, subscripts @ ..] = arguments else {
+            return Err(callee.create_misuse_error());
+        };
+        assign_json_subscripts(document, subscripts, value)
+    });
 pub static SLICE: Builtin = define_strict("slice", Immutable, get_slice);
 /// Arguments: the values of the fields, which are called `f1`, `f2` and so on.
 pub static ROW: Builtin = define_scalar("row", Immutable, create_row);
@@ -80,8 +90,6 @@ pub static LOCK_ROW: Builtin = define_strict("lock_row", Volatile, lock_row);
 /// The only row of a sequence. Options: its id.
 pub static SEQUENCE_STATE: Builtin =
     Builtin { volatility: Stable, ..define_set("sequence_state", get_sequence_state) };
-/// Returns its argument if the session's days all have 24 hours.
-pub static REQUIRE_UTC: Builtin = define_scalar("require_utc", Stable, require_utc);
 
 /// `unnest` of several arrays side by side.
 pub static UNNEST_ARRAYS: Builtin = define_set("unnest_arrays", unnest_arrays);
@@ -100,6 +108,8 @@ pub(super) static ALL: &[&Builtin] = &[
     &LEAST,
     &ARRAY,
     &SUBSCRIPT,
+    &ASSIGN_ELEMENT,
+    &ASSIGN_JSON_ELEMENT,
     &SLICE,
     &ROW,
     &RECORD,
@@ -112,7 +122,6 @@ pub(super) static ALL: &[&Builtin] = &[
     &LIKE_START,
     &LIKE_END,
     &LOCK_ROW,
-    &REQUIRE_UTC,
     &SEQUENCE_STATE,
     &enumeration::FIRST,
     &enumeration::LAST,
@@ -182,14 +191,14 @@ fn nullif(callee: &Callee, arguments: &[Value], environment: &Environment) -> Sq
     Ok(if is_different { left.clone() } else { Value::Null })
 }
 
-fn find_extreme(
+pub(super) fn find_extreme<'a>(
     direction: Ordering,
     callee: &Callee,
-    values: &[Value],
+    values: impl IntoIterator<Item = &'a Value>,
     environment: &Environment,
 ) -> SqlResult<Value> {
     let mut extreme = &Value::Null;
-    for value in values.iter().filter(|value| !is_null(value)) {
+    for value in values.into_iter().filter(|value| !is_null(value)) {
         if is_null(extreme)
             || compare_values(value, extreme, callee.get_result_type(), environment)? == direction
         {
@@ -205,6 +214,22 @@ fn get_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResu
     };
     let element = usize::try_from(subscript - 1).ok().and_then(|index| elements.get(index));
     Ok(element.cloned().unwrap_or(Value::Null))
+}
+
+fn assign_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+    let [array, element, subscript] = arguments else { return Err(callee.create_misuse_error()) };
+    let subscript = subscript.as_int().ok_or_else(|| {
+        sql_error!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null")
+    })?;
+    let mut elements = into_elements(array.clone());
+    if subscript < 1 || (elements.is_empty() && subscript > 1) {
+        return Err(SqlError::unsupported(format!("array lower bound {subscript}")));
+    }
+    let length = elements.len().max(subscript as usize);
+    check_value_size(length * size_of::<Value>())?;
+    elements.resize(length, Value::Null);
+    elements[subscript as usize - 1] = element.clone();
+    Ok(Value::Array(elements))
 }
 
 fn get_slice(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
@@ -297,13 +322,6 @@ fn lock_row(callee: &Callee, arguments: &[Value], environment: &Environment) -> 
     let (row, host) = (RowId { table_id: table_id as u32, rowid }, environment.host);
     let (mode, policy) = (LOCK_MODES[mode_index as usize], WAIT_POLICIES[policy_index as usize]);
     Ok(Value::Bool(!host.needs_locks() || host.lock_row(row, mode, policy)?))
-}
-
-fn require_utc(_: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
-    match environment.host.get_time_zone().get_name() {
-        "UTC" | "Etc/UTC" | "GMT" => Ok(arguments[0].clone()),
-        name => Err(SqlError::unsupported(format!("a RANGE offset of days in time zone {name}"))),
-    }
 }
 
 fn into_elements(array: Value) -> Vec<Value> {

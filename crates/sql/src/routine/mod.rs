@@ -8,6 +8,7 @@ mod descriptor;
 pub(crate) mod enumeration;
 pub(crate) mod internal;
 mod json_record;
+mod range_frame;
 mod session;
 
 use celldb_sql_types::{
@@ -17,6 +18,7 @@ use celldb_sql_types::{
 
 pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
 pub(crate) use descriptor::find_callee;
+pub(crate) use range_frame::{RangeBound, RangeFrame};
 pub(crate) use session::SESSION_FUNCTIONS;
 
 use crate::environment::Environment;

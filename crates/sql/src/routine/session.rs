@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use celldb_sql_types::Type::{Bool, Float8, Int4, Int8, Name, Regclass, Text, Void};
+use celldb_sql_types::Type::{Bool, Float8, Int4, Int8, Name, Regclass, Text, Void, Xid8};
 use celldb_sql_types::Volatility::{self, Stable, Volatile};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
@@ -72,6 +72,8 @@ pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
         signatures: &[&[Regclass]],
         result_type: Regclass,
     },
+    define("txid_current", NO_ARGUMENTS, Int8, Stable, get_transaction_id),
+    define("pg_current_xact_id", NO_ARGUMENTS, Xid8, Stable, get_transaction_id),
     define("pg_is_in_recovery", NO_ARGUMENTS, Bool, Stable, |_, _, _| Ok(Value::Bool(false))),
     define("pg_sleep", &[&[Float8]], Void, Volatile, sleep),
     define_advisory("pg_advisory_lock", Void),
@@ -182,6 +184,10 @@ fn set_setting(_: &Callee, arguments: &[Value], environment: &Environment) -> Sq
     };
     let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
     environment.host.set_setting(name, value, *is_local == Value::Bool(true)).map(Value::Text)
+}
+
+fn get_transaction_id(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
+    environment.host.get_transaction_id().map(Value::Int)
 }
 
 fn get_user_name(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {

@@ -40,10 +40,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         rngtypid: Oid, rngsubtype: Oid, rngmultitypid: Oid, rngcollation: Oid, rngsubopc: Oid,
         rngcanonical: Regproc, rngsubdiff: Regproc,
     }),
-    define_relation!(System "pg_rewrite" 2618 {
-        oid: Oid, rulename: Name, ev_class: Oid, ev_type: Char, ev_enabled: Char, is_instead: Bool,
-        ev_qual: Text, ev_action: Text,
-    }),
     define_relation!(System "pg_statistic_ext" 3381 {
         oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid,
         stxstattarget: Int4, stxkeys: Int2Vector, stxkind: [Char], stxexprs: Text,

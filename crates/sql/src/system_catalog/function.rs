@@ -13,7 +13,9 @@ use super::relations::{Class, Description, get_descriptions};
 use super::{OWNER_OID, Schema};
 use crate::Host;
 use crate::catalog::{Catalog, Object, Oid, Relation, Table, USER_SCHEMA};
-use crate::deparse::{Style, format_constraint, format_expression, format_index, format_index_key};
+use crate::deparse::{
+    Style, format_constraint, format_expression, format_index, format_index_key, format_view,
+};
 
 type Implementation = fn(&Catalog, &dyn Host, &[Value]) -> SqlResult<Value>;
 
@@ -171,11 +173,8 @@ fn get_view_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> 
         [Value::Text(name), ..] => parse_object_name(name, Regclass, catalog)?,
         _ => get_oid(arguments),
     };
-    Ok(catalog
-        .get_object(oid)
-        .and_then(Object::as_view)
-        .map(|view| view.format_definition())
-        .into_value())
+    let view = catalog.get_object(oid).and_then(Object::as_view);
+    Ok(view.map(|view| format_view(view, catalog)).transpose()?.into_value())
 }
 
 fn get_serial_sequence(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {

@@ -13,6 +13,8 @@ use crate::catalog::{
     USER_SCHEMA,
 };
 
+use crate::deparse::format_view;
+
 /// The modifiers of `varchar` and `numeric` are offset by PostgreSQL's length header.
 const MODIFIER_OFFSET: i32 = 4;
 
@@ -189,7 +191,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         table_catalog: Name = host.get_database_name(),
         table_schema: Name = USER_SCHEMA,
         table_name: Name = &view.name,
-        view_definition: Varchar = view.format_definition(),
+        view_definition: Varchar = format_view(view, catalog)?,
         check_option: Varchar = "NONE",
         is_updatable: Varchar = "NO",
         is_insertable_into: Varchar = "NO",

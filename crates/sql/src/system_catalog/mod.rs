@@ -8,6 +8,7 @@ mod columns;
 mod constraints;
 mod database;
 mod definition;
+mod dependencies;
 mod function;
 mod information_schema;
 mod object_name;
@@ -52,7 +53,7 @@ const UNSUPPORTED_RELATIONS: &str = "pg_aggregate pg_amop pg_amproc pg_auth* pg_
     pg_default_acl pg_event_trigger pg_file_settings pg_foreign_* pg_group pg_hba_file_rules \
     pg_ident_file_mappings pg_init_privs pg_language pg_largeobject* pg_locks pg_operator \
     pg_opfamily pg_parameter_acl pg_policies pg_prepared_* pg_proc pg_publication_tables \
-    pg_replication_* pg_rules pg_seclabel* pg_settings pg_shadow pg_shdepend \
+    pg_replication_* pg_rules pg_seclabel* pg_shadow pg_shdepend \
     pg_shdescription pg_shmem_allocations pg_shseclabel pg_stat* pg_subscription* pg_timezone_* \
     pg_transform pg_ts_* pg_user_mapping*";
 
@@ -61,6 +62,7 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
         relations::RELATIONS,
         columns::RELATIONS,
         constraints::RELATIONS,
+        dependencies::RELATIONS,
         types::RELATIONS,
         database::RELATIONS,
         absent_features::RELATIONS,

@@ -6,7 +6,7 @@ use super::definition::define_relation;
 use super::{OWNER_OID, Schema, SystemRelation, get_system_relations};
 use crate::Host;
 use crate::catalog::{Catalog, Constraint, Object, Oid, Relation, Sequence, Table, USER_SCHEMA};
-use crate::deparse::{Style, format_index};
+use crate::deparse::{Style, format_index, format_view};
 
 pub(super) const PG_CLASS_OID: Oid = 1259;
 pub(super) const PG_TYPE_OID: Oid = 1247;
@@ -203,17 +203,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         seqcache: Int8 = sequence.cache_size,
         seqcycle: Bool = sequence.is_cyclic,
     }),
-    // Only the ownership of sequences, which is what clients look up here.
-    define_relation!(System "pg_depend" 2608 |catalog, _|
-    for (sequence, owner) in catalog.get_sequences().filter_map(|s| Some((s, s.owner?))) => {
-        classid: Oid = PG_CLASS_OID,
-        objid: Oid = sequence.id,
-        objsubid: Int4 = 0,
-        refclassid: Oid = PG_CLASS_OID,
-        refobjid: Oid = owner.table_id,
-        refobjsubid: Int4 = owner.column_id,
-        deptype: Char = if owner.is_identity { "i" } else { "a" },
-    }),
     define_relation!(System "pg_tables" 12033 |catalog, host|
     for class in Class::get_all(catalog).filter(|class| class.get_kind() == "r") => {
         schemaname: Name = class.get_schema().get_name(),
@@ -229,7 +218,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         schemaname: Name = USER_SCHEMA,
         viewname: Name = &view.name,
         viewowner: Name = host.get_user_name(),
-        definition: Text = view.format_definition(),
+        definition: Text = format_view(view, catalog)?,
     }),
     define_relation!(System "pg_indexes" 12043 |catalog, _|
     for (table, index) in catalog.get_indexes() => {

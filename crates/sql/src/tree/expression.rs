@@ -175,7 +175,7 @@ pub(crate) struct Frame {
     pub exclusion: FrameExclusion,
 }
 
-/// An offset is a constant or a parameter, in the stored unit of the sort key for `RANGE`.
+/// An offset that reaches SQLite is an integer constant or parameter.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum FrameBound {
     UnboundedPreceding,

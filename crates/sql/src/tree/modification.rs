@@ -11,6 +11,8 @@ use crate::catalog::Oid;
 pub(crate) struct Modification {
     pub table_id: Oid,
     pub action: Action,
+    /// `COPY ... WHERE`: a new row is skipped unless this is true.
+    pub copy_filter: Option<Expr>,
     pub rules: TableRules,
     pub returning: Vec<Expr>,
     pub returning_columns: Vec<ResultColumn>,

@@ -74,6 +74,14 @@ pub struct TestHost {
 }
 
 impl Host for TestHost {
+    fn describe_settings(&self) -> Vec<celldb_sql::SettingDescription> {
+        Vec::new()
+    }
+
+    fn get_transaction_id(&self) -> SqlResult<i64> {
+        Ok(1)
+    }
+
     fn get_transaction_time(&self) -> Timestamp {
         Timestamp(0)
     }

@@ -176,6 +176,11 @@ impl<'p> WriteRun<'_, 'p, '_> {
         for (index, value) in &template.variables {
             row[*index] = executor.compute(value, inputs)?;
         }
+        if let Some(filter) = &self.plan.copy_filter
+            && executor.test(filter, &Inputs { target: &row, ..*inputs })? != Some(true)
+        {
+            return Ok(());
+        }
         writer.compute_generated_columns(executor, &mut row)?;
         writer.check_row(executor, self.table, &row)?;
         let rowid = match (self.find_conflict(insert, &row, own_rows)?, &insert.conflict_update) {

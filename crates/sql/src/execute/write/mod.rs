@@ -31,6 +31,7 @@ pub(super) struct WritePlan {
     action: WriteAction,
     /// The columns of other sources that row expressions refer to.
     joined_columns: Vec<ColumnRef>,
+    copy_filter: Option<Expr>,
     returning: Vec<RowExpr>,
 }
 
@@ -51,8 +52,10 @@ enum RowOperation {
     Delete { writer: TableWriter, keys: KeyWatcher },
 }
 
-/// What the modifications of one statement share.
-pub(super) struct WriteState<'p, 'e> {
+/// What the steps of one running statement share.
+pub(super) struct StatementState<'p, 'e> {
+    pub executor: Executor<'e>,
+    pub inputs: &'e Inputs<'e>,
     defers_writes: bool,
     deferred_changes: Vec<(Oid, &'p TableWriter, Change)>,
     budget: MemoryBudget,
@@ -66,7 +69,7 @@ struct WriteRun<'r, 'p, 'e> {
     plan: &'p WritePlan,
     table: &'r Table,
     executor: Executor<'r>,
-    state: &'r mut WriteState<'p, 'e>,
+    state: &'r mut StatementState<'p, 'e>,
     sink: &'r mut dyn RowSink,
     visited_count: u64,
     changed_count: u64,
@@ -74,7 +77,7 @@ struct WriteRun<'r, 'p, 'e> {
 
 impl WritePlan {
     pub fn new(modification: Modification, lowering: Lowering) -> SqlResult<Self> {
-        let Modification { table_id, action, rules, returning, .. } = modification;
+        let Modification { table_id, action, copy_filter, rules, returning, .. } = modification;
         let table = lowering.catalog.get_table(table_id)?;
         let (action, joined_columns) = match action {
             Action::Insert { source, on_conflict } => {
@@ -94,6 +97,7 @@ impl WritePlan {
         Ok(Self {
             table_id,
             action,
+            copy_filter,
             returning: returning.collect::<SqlResult<_>>()?,
             joined_columns,
         })
@@ -115,11 +119,10 @@ impl WritePlan {
     /// Returns the number of rows changed.
     pub fn run<'p>(
         &'p self,
-        executor: Executor,
-        inputs: &Inputs,
-        state: &mut WriteState<'p, '_>,
+        state: &mut StatementState<'p, '_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
+        let StatementState { executor, inputs, .. } = *state;
         let table = executor.environment.catalog.get_table(self.table_id)?;
         let inputs = &Inputs { joined_columns: &self.joined_columns, ..*inputs };
         let mut run = WriteRun {
@@ -233,13 +236,19 @@ fn select_joined_values(
     (outputs, columns)
 }
 
-impl<'e> WriteState<'_, 'e> {
-    pub fn new(defers_writes: bool, events: &'e mut KeyEvents) -> Self {
+impl<'e> StatementState<'_, 'e> {
+    pub fn new(
+        executor: Executor<'e>,
+        inputs: &'e Inputs<'e>,
+        defers_writes: bool,
+        events: &'e mut KeyEvents,
+    ) -> Self {
         let (deferred_changes, budget, changed_rows) = Default::default();
-        Self { defers_writes, deferred_changes, budget, changed_rows, events }
+        Self { executor, inputs, defers_writes, deferred_changes, budget, changed_rows, events }
     }
 
-    pub fn apply_deferred_changes(self, executor: Executor) -> SqlResult<()> {
+    pub fn apply_deferred_changes(self) -> SqlResult<()> {
+        let executor = self.executor;
         for (count, (table_id, writer, change)) in (1..).zip(&self.deferred_changes) {
             check_interrupt(executor, count)?;
             writer.apply(executor, executor.environment.catalog.get_table(*table_id)?, change)?;

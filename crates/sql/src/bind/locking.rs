@@ -1,0 +1,153 @@
+//! Binding of `FOR UPDATE` and its weaker forms, as one lock call for each table.
+
+use celldb_sql_parser::ast::{self, JoinKind, LockStrength, WaitPolicy};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+
+use super::scope::{Range, RangeKind};
+use super::{Binder, Locate};
+use crate::catalog::Oid;
+use crate::routine::{Callee, internal};
+use crate::tree::{Expr, Field, FromItem, Query, QueryBody, Select, SourceId};
+use crate::{LockMode, ResultColumn};
+
+/// A table whose rows are locked, and the expression for their rowids.
+type LockedTable = (Oid, Expr);
+
+impl Binder<'_> {
+    /// Returns one call for each table whose rows are locked. It is false for a row to skip.
+    pub(super) fn bind_locking(
+        &mut self,
+        clauses: &[ast::Locking],
+        select: &mut Select,
+        merges_rows: bool,
+    ) -> SqlResult<Vec<Expr>> {
+        if clauses.is_empty() {
+            return Ok(Vec::new());
+        }
+        check_lockable(select, merges_rows)?;
+        let scope = self.get_scope();
+        for name in clauses.iter().flat_map(|clause| &clause.tables) {
+            if !scope.get_ranges().any(|range| range.name == name.name) {
+                let error = sql_error!(
+                    UNDEFINED_TABLE,
+                    "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
+                );
+                return Err(error).locate(name.position);
+            }
+        }
+        let mut locks = Vec::new();
+        for range in scope.get_ranges() {
+            let Some((mode, policy)) = select_lock(range, clauses)? else { continue };
+            for item in &mut select.from {
+                for (table_id, rowid) in find_locked_tables(item, Some(range.source), false)? {
+                    let callee = Callee::from_builtin(
+                        &internal::LOCK_ROW,
+                        vec![Type::Int8],
+                        vec![Type::Bool],
+                    );
+                    let options = internal::get_lock_options(table_id, mode, policy);
+                    locks.push(Expr::from_call(callee.with_options(options), vec![rowid]));
+                }
+            }
+        }
+        self.findings.locks_rows |= !locks.is_empty();
+        Ok(locks)
+    }
+}
+
+fn check_lockable(select: &Select, merges_rows: bool) -> SqlResult<()> {
+    let combines_rows =
+        |expr: &Expr| expr.contains(&|node| node.is_window_call() || node.is_set_call());
+    if merges_rows || select.get_projection().any(combines_rows) {
+        return Err(SqlError::unsupported(
+            "FOR UPDATE with DISTINCT, aggregates, window functions or set-returning functions",
+        ));
+    }
+    Ok(())
+}
+
+/// Returns the strongest lock that `clauses` ask for on `range`.
+fn select_lock(
+    range: &Range,
+    clauses: &[ast::Locking],
+) -> SqlResult<Option<(LockMode, WaitPolicy)>> {
+    let is_named =
+        |clause: &ast::Locking| clause.tables.iter().any(|table| table.name == range.name);
+    if !matches!(range.kind, RangeKind::Table(_) | RangeKind::Subquery) {
+        return match clauses.iter().any(is_named) {
+            true => Err(SqlError::unsupported("FOR UPDATE on a function or a WITH query")),
+            false => Ok(None),
+        };
+    }
+    let applicable = clauses.iter().filter(|clause| clause.tables.is_empty() || is_named(clause));
+    let mode = applicable.clone().map(|clause| match clause.strength {
+        LockStrength::KeyShare => LockMode::KeyShare,
+        LockStrength::Share => LockMode::Share,
+        LockStrength::NoKeyUpdate => LockMode::NoKeyUpdate,
+        LockStrength::Update => LockMode::Update,
+    });
+    Ok(mode.max().zip(applicable.map(|clause| clause.wait_policy).max()))
+}
+
+/// Returns the tables in the operand `source` of `item`, or in all operands if that is `None`.
+fn find_locked_tables(
+    item: &mut FromItem,
+    source: Option<SourceId>,
+    is_nullable: bool,
+) -> SqlResult<Vec<LockedTable>> {
+    let tables = match item {
+        FromItem::Join(join) => {
+            let is_left_nullable =
+                is_nullable || matches!(join.kind, JoinKind::Right | JoinKind::Full);
+            let is_right_nullable =
+                is_nullable || matches!(join.kind, JoinKind::Left | JoinKind::Full);
+            let mut tables = find_locked_tables(&mut join.left, source, is_left_nullable)?;
+            tables.extend(find_locked_tables(&mut join.right, source, is_right_nullable)?);
+            return Ok(tables);
+        }
+        _ if source.is_some() && source != item.get_id() => Vec::new(),
+        FromItem::Table { id, table_id } => {
+            vec![(*table_id, Expr::from_column(*id, Field::Rowid, Type::Int8, false))]
+        }
+        FromItem::Subquery { id, query } => expose_rowids(*id, query)?,
+        FromItem::Function { call, .. }
+            if call.callee.get_name() == internal::UNNEST_RECORDS.name =>
+        {
+            return Err(SqlError::unsupported("FOR UPDATE on a LATERAL subquery"));
+        }
+        FromItem::Function { .. } | FromItem::CommonTable { .. } | FromItem::Computed { .. } => {
+            Vec::new()
+        }
+    };
+    if is_nullable && !tables.is_empty() {
+        return Err(SqlError::unsupported("FOR UPDATE on the nullable side of an outer join"));
+    }
+    Ok(tables)
+}
+
+/// Adds the rowids of the tables in `query`, which is the `FROM` item `id`, to its outputs.
+fn expose_rowids(id: SourceId, query: &mut Query) -> SqlResult<Vec<LockedTable>> {
+    let select = match &mut query.body {
+        QueryBody::Values(_) => return Ok(Vec::new()),
+        QueryBody::SetOperation { .. } => {
+            return Err(SqlError::unsupported("FOR UPDATE with a set operation"));
+        }
+        QueryBody::Select(select) => select,
+    };
+    check_lockable(select, select.is_distinct || select.grouping.is_some())?;
+    // PostgreSQL would lock the rows below the limit, even those that the outer query rejects.
+    if select.limit.is_some() || select.offset.is_some() {
+        return Err(SqlError::unsupported("FOR UPDATE around a subquery that has LIMIT or OFFSET")
+            .with_hint("Write FOR UPDATE inside the subquery."));
+    }
+    let mut tables = Vec::new();
+    for item in &mut select.from {
+        tables.extend(find_locked_tables(item, None, false)?);
+    }
+    for (_, rowid) in &mut tables {
+        let output = Expr::from_column(id, Field::Output(select.outputs.len()), Type::Int8, false);
+        query.columns.push(ResultColumn::new("", &output));
+        select.outputs.push(std::mem::replace(rowid, output));
+    }
+    Ok(tables)
+}

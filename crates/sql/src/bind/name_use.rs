@@ -1,0 +1,61 @@
+//! The places in a query's text whose meaning depends on which columns its tables have.
+
+use celldb_sql_parser::ast::{Position, QualifiedName};
+
+use super::Binder;
+use super::scope::{NamedColumn, Range, Scope, find_column};
+
+#[derive(Debug)]
+pub(crate) enum NameUse {
+    /// A column name without a qualifier.
+    Column(QualifiedColumn),
+    /// `*`, `range.*` or `TABLE name`.
+    Star(Vec<QualifiedColumn>),
+    /// `end` is the last token of the right operand.
+    NaturalJoin { end: Position, column_names: Vec<String> },
+}
+
+#[derive(Debug)]
+pub(crate) struct QualifiedColumn {
+    /// `None` if no qualified name has the same meaning, as for a column that `FULL JOIN` merges.
+    pub range_name: Option<String>,
+    pub name: String,
+    /// The range has another column of this name.
+    pub is_ambiguous: bool,
+}
+
+impl Binder<'_> {
+    pub(super) fn record_name_use(
+        &mut self,
+        position: Position,
+        describe: impl FnOnce(&Self) -> NameUse,
+    ) {
+        if let Some(mut names) = self.findings.usage.names.take() {
+            names.insert(position.0, describe(self));
+            self.findings.usage.names = Some(names);
+        }
+    }
+
+    pub(super) fn qualify_column(&self, column: &NamedColumn) -> QualifiedColumn {
+        let has_column = |range: &&Range| {
+            range.columns.iter().any(|other| other.name == column.name && other.expr == column.expr)
+        };
+        let is_visible = |range: &&Range| {
+            let found = self.find_range(&QualifiedName::new(&range.name));
+            !range.name.is_empty() && found.is_some_and(|found| found.source == range.source)
+        };
+        let range = self
+            .scopes
+            .iter()
+            .rev()
+            .flat_map(Scope::get_ranges)
+            .find(has_column)
+            .filter(is_visible);
+        QualifiedColumn {
+            range_name: range.map(|range| range.name.clone()),
+            name: column.name.clone(),
+            is_ambiguous: range
+                .is_some_and(|range| find_column(range.columns.iter(), &column.name).is_err()),
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! `ctid`, which is the rowid. It identifies a row within one statement, as in
+//! `DELETE ... WHERE ctid IN (SELECT ctid ... LIMIT n)`, but is not PostgreSQL's value. So it may be
+//! compared, sorted and grouped, and every use that would show it or read it from text is refused.
+
+use celldb_sql_parser::ast::QualifiedName;
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+
+use super::scope::{NamedColumn, Range, RangeKind};
+use super::{Binder, Clause};
+use crate::tree::{AggregateFunction, Expr, ExprKind, SourceId};
+
+pub(super) const COLUMN_NAME: &str = "ctid";
+
+/// Refuses a value of `data_type` outside its statement, or its conversion.
+pub(crate) fn check_not_row_identifier(data_type: Type) -> SqlResult<()> {
+    if data_type == Type::Tid {
+        return Err(SqlError::unsupported("a use of ctid other than comparing it with a ctid"));
+    }
+    Ok(())
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_row_identifier(
+        &mut self,
+        table: Option<&QualifiedName>,
+    ) -> SqlResult<NamedColumn> {
+        let is_table = |range: &&Range| matches!(range.kind, RangeKind::Table(_));
+        let ranges: Vec<_> = match table {
+            Some(table) => self.find_range(table).filter(is_table).into_iter().collect(),
+            None => (self.scopes.iter().rev())
+                .map(|scope| scope.get_ranges().filter(is_table).collect::<Vec<_>>())
+                .find(|ranges| !ranges.is_empty())
+                .unwrap_or_default(),
+        };
+        let range = match ranges[..] {
+            [range] => range,
+            [] => return Err(sql_error!(UNDEFINED_COLUMN, "column \"ctid\" does not exist")),
+            _ => {
+                return Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"ctid\" is ambiguous"));
+            }
+        };
+        // Of a row that is being written, only the search knows the rowid.
+        let is_outside_search = self.scopes.iter().any(|scope| {
+            scope.source_ids.contains(&SourceId::TARGET)
+                && (scope.clause != Clause::Where || scope.source_ids.contains(&SourceId::EXCLUDED))
+        });
+        if range.source < SourceId::FIRST_ALLOCATED && is_outside_search {
+            return Err(SqlError::unsupported("the ctid of a written row outside WHERE"));
+        }
+        let expr = Expr { data_type: Type::Tid, ..range.get_rowid() };
+        self.has_row_identifier = true;
+        Ok(NamedColumn { name: COLUMN_NAME.to_owned(), expr, origin: None })
+    }
+
+    /// Refuses `expr` if it passes a `ctid` to a function.
+    pub(super) fn check_row_identifier_use(&self, expr: &Expr) -> SqlResult<()> {
+        let arguments = match &expr.kind {
+            _ if !self.has_row_identifier => return Ok(()),
+            ExprKind::Call { arguments, .. } => arguments,
+            ExprKind::Aggregate(call) if matches!(call.function, AggregateFunction::Custom(_)) => {
+                &call.arguments
+            }
+            _ => return Ok(()),
+        };
+        arguments.iter().try_for_each(|argument| check_not_row_identifier(argument.data_type))
+    }
+}

@@ -1,0 +1,148 @@
+//! Window frames with a `RANGE` offset that SQLite cannot compute, such as an interval.
+//!
+//! SQLite runs the call over `ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING`. It therefore adds
+//! every row of the partition before it asks for the first result, and removes one row after each
+//! result, which tells this module the current row.
+
+use std::cmp::Ordering;
+
+use celldb_sql_types::{Function, Implementation, SqlResult, Type, Value, count_steps, sql_error};
+
+use super::aggregate::{SortDirection, compare_keys};
+use super::internal::find_extreme;
+use super::{Callee, Routine, has_null, is_null};
+use crate::environment::Environment;
+use crate::row_buffer::RowBuffer;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RangeBound {
+    Unbounded,
+    /// Also `CURRENT ROW`, whose offset is zero.
+    Preceding,
+    Following,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RangeFrame {
+    pub is_descending: bool,
+    pub is_nulls_first: bool,
+    pub start: RangeBound,
+    pub end: RangeBound,
+}
+
+impl RangeFrame {
+    /// After the function's own arguments come the result of `FILTER`, the sort key, and the
+    /// values of the sort key at the start and at the end of the row's frame.
+    pub const ARGUMENT_COUNT: usize = 4;
+
+    pub fn to_options(self) -> [i64; 4] {
+        [self.is_descending.into(), self.is_nulls_first.into(), self.start as i64, self.end as i64]
+    }
+
+    pub fn from_options([is_descending, is_nulls_first, start, end]: [i64; 4]) -> Self {
+        let decode = |number| {
+            [RangeBound::Preceding, RangeBound::Following]
+                .into_iter()
+                .find(|&bound| bound as i64 == number)
+                .unwrap_or(RangeBound::Unbounded)
+        };
+        Self {
+            is_descending: is_descending != 0,
+            is_nulls_first: is_nulls_first != 0,
+            start: decode(start),
+            end: decode(end),
+        }
+    }
+}
+
+/// The rows of one partition.
+pub(super) struct RangeRows {
+    frame: RangeFrame,
+    pub buffer: RowBuffer,
+    pub current_index: usize,
+    /// The frame of the latest result. As in PostgreSQL, neither end ever moves back.
+    start_index: usize,
+    end_index: usize,
+}
+
+impl RangeRows {
+    pub fn new(frame: RangeFrame) -> Self {
+        Self { frame, buffer: RowBuffer::default(), current_index: 0, start_index: 0, end_index: 0 }
+    }
+
+    pub fn get_result(&mut self, callee: &Callee, environment: &Environment) -> SqlResult<Value> {
+        // SQLite asks once more when it discards the state.
+        if self.current_index >= self.buffer.get_rows().len() {
+            return Ok(Value::Null);
+        }
+        let filter_index = callee.argument_types.len() - RangeFrame::ARGUMENT_COUNT;
+        self.move_frame(filter_index + 1, callee.argument_types[filter_index + 1], environment)?;
+        let rows = self.buffer.get_rows().get(self.start_index..self.end_index).unwrap_or_default();
+        count_steps(rows.len())?;
+        let rows = rows.iter().filter(|row| row[filter_index] == Value::Bool(true));
+        aggregate_rows(callee, rows.map(|row| &row[..filter_index]), environment)
+    }
+
+    fn move_frame(
+        &mut self,
+        key_index: usize,
+        key_type: Type,
+        environment: &Environment,
+    ) -> SqlResult<()> {
+        let RangeFrame { is_descending, is_nulls_first, start, end } = self.frame;
+        let direction = SortDirection { is_descending, is_nulls_first };
+        let rows = self.buffer.get_rows();
+        let compare = |row: &[Value], value: &Value| {
+            compare_keys(&row[key_index], value, key_type, direction, environment)
+        };
+        let current_row = &rows[self.current_index];
+        let (start_value, end_value) = (&current_row[key_index + 1], &current_row[key_index + 2]);
+        for (bound, value) in [(start, start_value), (end, end_value)] {
+            if is_null(value) != is_null(&current_row[key_index]) {
+                return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "frame offset must not be null"));
+            }
+            if let (RangeBound::Preceding, Ordering::Less)
+            | (RangeBound::Following, Ordering::Greater) = (bound, compare(current_row, value))
+            {
+                return Err(sql_error!(
+                    INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                    "invalid preceding or following size in window function"
+                ));
+            }
+        }
+        let is_before_start =
+            |row: &&Vec<Value>| start != RangeBound::Unbounded && compare(row, start_value).is_lt();
+        let is_before_end =
+            |row: &&Vec<Value>| end == RangeBound::Unbounded || compare(row, end_value).is_le();
+        self.start_index += rows[self.start_index..].iter().take_while(is_before_start).count();
+        self.end_index += rows[self.end_index..].iter().take_while(is_before_end).count();
+        Ok(())
+    }
+}
+
+fn aggregate_rows<'a>(
+    callee: &Callee,
+    mut rows: impl DoubleEndedIterator<Item = &'a [Value]>,
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let get_value = |row: Option<&[Value]>| row.map_or(Value::Null, |row| row[0].clone());
+    match (callee.routine, callee.get_name()) {
+        (
+            Routine::Function(Function {
+                implementation: Implementation::Aggregate(create_accumulator),
+                ..
+            }),
+            _,
+        ) => {
+            let mut accumulator = create_accumulator();
+            rows.try_for_each(|row| accumulator.add_row(row, environment))?;
+            accumulator.get_result(environment)
+        }
+        (_, "count") => Ok(Value::Int(rows.filter(|row| !has_null(row)).count() as i64)),
+        (_, "min") => find_extreme(Ordering::Less, callee, rows.flatten(), environment),
+        (_, "max") => find_extreme(Ordering::Greater, callee, rows.flatten(), environment),
+        (_, "first_value") => Ok(get_value(rows.next())),
+        (_, "last_value") => Ok(get_value(rows.next_back())),
+        _ => Err(callee.create_misuse_error()),
+    }
+}

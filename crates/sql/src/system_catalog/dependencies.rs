@@ -1,0 +1,71 @@
+//! `pg_depend` and `pg_rewrite`, with the dependencies that clients look up: those of sequences on
+//! their owners, and those of views, which PostgreSQL records for each view's rule.
+
+use super::SystemRelation;
+use super::definition::define_relation;
+use super::relations::{PG_CLASS_OID, PG_TYPE_OID};
+use crate::catalog::{Catalog, ColumnId, Oid, View};
+
+const PG_REWRITE_OID: Oid = 2618;
+
+struct Dependency {
+    /// The system catalog of the dependent object, and its OID.
+    dependent: (Oid, Oid),
+    referenced: (Oid, Oid, ColumnId),
+    kind: &'static str,
+}
+
+/// A rule has the OID of its view, which is unique within `pg_rewrite`.
+fn get_view_dependencies(view: &View, catalog: &Catalog) -> Vec<Dependency> {
+    let create =
+        |referenced, kind| Dependency { dependent: (PG_REWRITE_OID, view.id), referenced, kind };
+    let has_used_column = |id| view.table_columns.iter().any(|&(table_id, _)| table_id == id);
+    let get_class = |id| if catalog.find_enum(id).is_some() { PG_TYPE_OID } else { PG_CLASS_OID };
+    let objects = view
+        .object_ids
+        .iter()
+        .filter(|&&id| !has_used_column(id))
+        .map(|&id| (get_class(id), id, 0));
+    let columns = view
+        .table_columns
+        .iter()
+        .filter(|(id, _)| view.object_ids.contains(id))
+        .map(|&(table_id, column_id)| (PG_CLASS_OID, table_id, column_id));
+    let used_items = objects.chain(columns).map(|referenced| create(referenced, "n"));
+    used_items.chain([create((PG_CLASS_OID, view.id, 0), "i")]).collect()
+}
+
+fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
+    let owners = catalog.get_sequences().filter_map(|sequence| {
+        let owner = sequence.owner?;
+        Some(Dependency {
+            dependent: (PG_CLASS_OID, sequence.id),
+            referenced: (PG_CLASS_OID, owner.table_id, owner.column_id),
+            kind: if owner.is_identity { "i" } else { "a" },
+        })
+    });
+    owners.chain(catalog.get_views().flat_map(|view| get_view_dependencies(view, catalog)))
+}
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_depend" 2608
+        |catalog, _| for Dependency { dependent, referenced, kind } in get_dependencies(catalog) => {
+        classid: Oid = dependent.0,
+        objid: Oid = dependent.1,
+        objsubid: Int4 = 0,
+        refclassid: Oid = referenced.0,
+        refobjid: Oid = referenced.1,
+        refobjsubid: Int4 = referenced.2,
+        deptype: Char = kind,
+    }),
+    define_relation!(System "pg_rewrite" 2618 |catalog, _| for view in catalog.get_views() => {
+        oid: Oid = view.id,
+        rulename: Name = "_RETURN",
+        ev_class: Oid = view.id,
+        ev_type: Char = "1",
+        ev_enabled: Char = "O",
+        is_instead: Bool = true,
+        ev_qual: Text = "<>",
+        ev_action: Text,
+    }),
+];
