@@ -14,7 +14,6 @@ use crate::engine::EngineState;
 use crate::header::{Header, Position};
 use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
-use crate::memory::MemoryBudget;
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
 use crate::scheduler::Tenant;
@@ -30,9 +29,7 @@ pub(crate) struct DatabaseState {
     pub log: Rc<dyn DatabaseLog>,
     pub store: Rc<PageStore>,
     pub tenant: Rc<Tenant>,
-    pub memory: Rc<MemoryBudget>,
-    connection_count: Cell<usize>,
- pub locks: LockTable,
+    pub locks: LockTable,
     pub recent_commits: RefCell<RecentCommits>,
     pub header: RefCell<Header>,
     /// The last record of this database, be it a transaction or a sequence reservation.
@@ -46,8 +43,6 @@ impl Database {
             id,
             store: PageStore::new(id, log.clone(), engine.page_cache.clone()),
             tenant: Rc::new(Tenant::new(engine.scheduler.clone())),
-memory: MemoryBudget::new(engine.options.max_database_memory_bytes),
-connection_count: Cell::new(0),
             engine,
             log,
             locks: LockTable::default(),
@@ -150,21 +145,12 @@ impl DatabaseState {
             let _waiter_token = self.tenant.register_waiter();
             interrupt.wait(pool.wait_for_connection(get_schema()))?;
         }
-        let limit = self.engine.options.max_active_connections.div_ceil(2);
-        if self.connection_count.get() >= limit {
-            return Err(sql_error!(TOO_MANY_CONNECTIONS, "the database has reached its limit of {limit} open transactions"));
-        }
-        self.connection_count.update(|count| count + 1);
         pool.acquire_connection(self.store.open_snapshot(), get_schema(), interrupt)
-            .inspect(|connection| connection.get_view().charge_pages_to(&self.memory))
-            .inspect_err(|_| self.connection_count.update(|count| count - 1))
     }
 
     /// Rolls back and pools `connection`. It never blocks.
     pub fn release_connection(&self, connection: Box<Connection>) {
-        self.connection_count.update(|count| count - 1);
-connection.get_view().release_page_charge();
-self.engine.pool.release_connection(connection);
+        self.engine.pool.release_connection(connection);
         if self.store.get_oldest_snapshot_lsn().is_none() {
             self.recent_commits.borrow_mut().forget_commits(self.store.get_head().lsn);
         }

@@ -18,7 +18,6 @@ mod header;
 mod interrupt;
 mod locks;
 mod log;
-mod memory;
 mod pages;
 mod pool;
 mod preemption;

@@ -48,10 +48,9 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             .as_ref()
             .map_or(0, |_| count_ticks(settings.get_archive_retention())),
     };
-    let mut initial_map =
+    let initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
-    initial_map.capacity_plan = Some(settings.build_capacity_plan());
-let server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
+    let server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     let free_space = FreeSpaceMonitor::open(&node.data_dir)?;
     Driver::new(&network, server, PageThread::start(pages)?, free_space)?.run().await
 }

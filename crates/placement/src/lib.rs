@@ -7,7 +7,6 @@ pub mod capacity;
 mod change;
 mod layout;
 mod moves;
-mod quarantine;
 mod rebalance;
 mod repair;
 

@@ -45,7 +45,6 @@ pub use map_client::{MapClient, MapClientError};
 pub use map_subscription::MapSubscription;
 pub use monitoring::{check_health, start_monitoring};
 pub use network::{Channel, Network, NetworkError};
-pub use process::read_resident_bytes;
 pub use request::RequestError;
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
 pub use tls::{

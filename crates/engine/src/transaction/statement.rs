@@ -5,7 +5,6 @@ use std::rc::Rc;
 use celldb_sql::{CommandTag, Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
-use crate::memory::MemoryCharge;
 use super::history::{RecordedStatement, Step, estimate_size};
 use super::host::{RunMode, read_clock};
 use super::inputs::Inputs;
@@ -23,7 +22,6 @@ struct RowBuffer {
     rows: Vec<Vec<Value>>,
     size: usize,
     max_size: usize,
-charge: MemoryCharge,
 }
 
 impl RowSink for RowBuffer {
@@ -36,8 +34,7 @@ impl RowSink for RowBuffer {
                 self.max_size
             ));
         }
-        self.charge.resize(self.size)?;
-self.rows.write_row(row)
+        self.rows.write_row(row)
     }
 }
 
@@ -71,15 +68,14 @@ impl Transaction {
 
         let max_size = self.context.session.database.engine.options.max_transaction_bytes;
         let mut attempt_count = 0;
-        let (run, buffer) = loop {
+        let (run, rows) = loop {
             update_plan(&mut plan, &self.update_workspace()?.connection.catalog)?;
-            let charge = MemoryCharge::new(&self.context.session.database.memory);
-let mut buffer = RowBuffer { rows: Vec::new(), size: 0, max_size, charge };
+            let mut buffer = RowBuffer { rows: Vec::new(), size: 0, max_size };
             let is_final = plan.is_read_only() || self.is_pinned();
             let output: &mut dyn RowSink = if is_final { sink } else { &mut buffer };
             let run = self.run_original(&plan, parameters, &mut inputs, output)?;
             if !run.is_stale || run.outcome.result.as_ref().is_err_and(is_transient) {
-                break (run, buffer);
+                break (run, buffer.rows);
             }
             self.get_workspace().is_valid = false;
             self.count_attempt(&mut attempt_count);
@@ -88,7 +84,7 @@ let mut buffer = RowBuffer { rows: Vec::new(), size: 0, max_size, charge };
         let result = run.outcome.result.clone();
         self.record_statement(plan, parameters, inputs, run)?;
         let tag = result?;
-        buffer.rows.iter().try_for_each(|row| sink.write_row(row)).map(|()| tag)
+        rows.iter().try_for_each(|row| sink.write_row(row)).map(|()| tag)
     }
 
     fn acquire_statement_locks(&mut self, plan: &Plan) -> SqlResult<()> {
@@ -193,7 +189,7 @@ let mut buffer = RowBuffer { rows: Vec::new(), size: 0, max_size, charge };
                 self.update_workspace()?;
             }
             self.history.discard();
-}
-self.history_charge.resize(self.history.get_size())
-}
+        }
+        Ok(())
+    }
 }
