@@ -18,7 +18,7 @@ pub struct RestoreArgs {
     /// The name of the new database
     name: String,
     /// Restore the state at this time, such as 2030-01-31T12:00:00Z [default: the newest state]
-    #[arg(long)]
+    #[arg(long, value_parser = parse_time)]
     time: Option<Timestamp>,
     /// Restore the state at this LSN of the database's group
     #[arg(long, conflicts_with = "time")]
@@ -49,6 +49,10 @@ pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Resul
     }
     eprintln!("restored {source} as of {point}");
     Ok(writeln!(stdout(), "{url}")?)
+}
+
+fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+    text.parse().map_err(|_| "expected a date, a time and a UTC offset, as in 2030-01-31T12:00:00Z")
 }
 
 async fn load_image(

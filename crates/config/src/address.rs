@@ -40,6 +40,10 @@ impl Address {
         Ok(socket)
     }
 
+    pub(crate) fn is_unspecified(&self) -> bool {
+        self.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified())
+    }
+
     /// Returns whether the address is on the loopback interface, without a DNS lookup.
     pub fn is_loopback(&self) -> bool {
         self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
@@ -58,9 +62,10 @@ impl FromStr for Address {
     fn from_str(text: &str) -> Result<Self, AddressError> {
         let address = text.parse::<SocketAddr>().map(Self::from).ok().or_else(|| {
             let (host, port) = text.rsplit_once(':')?;
-            let is_host_name = !host.is_empty()
+            // Digits and dots alone are a mistyped IP address, which a resolver might still accept.
+            let is_host_name = host.bytes().any(|byte| byte.is_ascii_alphabetic())
                 && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
-            is_host_name.then_some(Self::new(host, port.parse().ok()?))
+            is_host_name.then_some(Self::new(host.to_ascii_lowercase(), port.parse().ok()?))
         });
         address.filter(|address| address.port != 0).ok_or_else(|| AddressError(text.to_owned()))
     }
@@ -116,7 +121,9 @@ mod tests {
 
     #[test]
     fn rejects_malformed_addresses() {
-        for text in ["", "host", ":7000", "host:0", "host:65536", "::1:7000", "a b:7000"] {
+        for text in
+            ["", "host", ":7000", "host:0", "host:65536", "::1:7000", "a b:7000", "10.0.0.256:1"]
+        {
             assert_eq!(text.parse::<Address>(), Err(AddressError(text.to_owned())));
         }
     }

@@ -12,6 +12,7 @@ mod secret;
 mod security;
 mod settings;
 mod validation;
+mod warnings;
 
 pub use address::{Address, AddressError, pick_socket_address};
 pub use file::write_private_file;

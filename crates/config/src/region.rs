@@ -93,8 +93,8 @@ pub enum ConfigError {
     #[error("cannot read configuration file {path}: {error}")]
     Read { path: PathBuf, error: io::Error },
     /// Carries no excerpt of the file, because the offending line may hold a secret.
-    #[error("invalid configuration file {path}: line {line_number}: {message}")]
-    Syntax { path: PathBuf, line_number: usize, message: String },
+    #[error("invalid configuration file {path}: {position}: {message}")]
+    Syntax { path: PathBuf, position: String, message: String },
     #[error("invalid configuration file {path}: {error}")]
     Invalid { path: PathBuf, error: ValidationError },
     #[error("cannot encode the configuration as TOML: {0}")]
@@ -119,14 +119,18 @@ impl RegionConfig {
             let offset = error.span().map_or(0, |span| span.start);
             ConfigError::Syntax {
                 path: path.to_owned(),
-                line_number: text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1,
+                position: describe_position(text, offset),
                 message: error.message().to_owned(),
             }
         })?;
+        let add_path = |error| ConfigError::Invalid { path: path.to_owned(), error };
         for entry in config.list_paths_mut() {
+            if entry.as_os_str().is_empty() || entry.starts_with("~") {
+                return Err(add_path(ValidationError::Path(entry.clone())));
+            }
             *entry = path.with_file_name("").join(&entry);
         }
-        config.validate().map_err(|error| ConfigError::Invalid { path: path.to_owned(), error })?;
+        config.validate().map_err(add_path)?;
         Ok(config)
     }
 
@@ -166,6 +170,28 @@ impl RegionConfig {
             is_drained: false,
         };
         cell.nodes.iter().map(|node| (node.id, build_entry(node))).collect()
+    }
+}
+
+/// Also names a character at `offset` that is not ASCII, since it may look like a space or a quote.
+fn describe_position(text: &str, offset: usize) -> String {
+    let (before, after) = text.split_at_checked(offset).unwrap_or((text, ""));
+    let line_number = before.matches('\n').count() + 1;
+    let column = before.chars().rev().take_while(|&character| character != '\n').count() + 1;
+    let character = after.chars().next().filter(|character| !character.is_ascii());
+    let suffix = character.map(|character| format!(" (U+{:04X})", u32::from(character)));
+    format!("line {line_number}, column {column}{}", suffix.unwrap_or_default())
+}
+
+impl ArchiveLocation {
+    /// Splits `s3://BUCKET/PREFIX` into its bucket and prefix.
+    pub fn parse_s3_url(url: &str) -> Option<(&str, &str)> {
+        let location = url.strip_prefix("s3://")?;
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let is_valid = !bucket.is_empty()
+            && !location.contains('@')
+            && bucket.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
+        is_valid.then_some((bucket, prefix))
     }
 }
 

@@ -1,10 +1,13 @@
 //! Tunable settings of one cell.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
+/// From about nine seconds to a century.
+pub(crate) const RESTORE_WINDOW_DAYS: RangeInclusive<f64> = 0.0001..=36_500.0;
 
 /// The `[cells.settings]` table. Every field is optional in the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,8 +36,10 @@ pub struct CellSettings {
     pub max_database_connections: u32,
     /// How often new commits are copied to the archive, if the cell has one.
     pub archive_interval_ms: u64,
-    /// How long log nodes keep records for the archiver after the cell no longer needs them.
+    /// How long log nodes keep records that the cell no longer needs but the archive lacks.
     pub archive_retention_ms: u64,
+    /// How far back a restore can go. Older objects of the archive are deleted.
+    pub restore_window_days: f64,
     /// For the capacity check: memory of each compute node for sessions, besides its page cache.
     pub session_memory_mib: u64,
     /// For the capacity check: disk space of each log node for pages, besides its log.
@@ -60,7 +65,8 @@ impl Default for CellSettings {
             max_client_connections: 20_000,
             max_database_connections: 2_000,
             archive_interval_ms: 5000,
-            archive_retention_ms: 120_000,
+            archive_retention_ms: 86_400_000,
+            restore_window_days: 35.0,
             session_memory_mib: 1024,
             page_disk_mib: 128 * 1024,
             planned_requests_per_second: 1.0,
@@ -87,6 +93,12 @@ impl CellSettings {
         Duration::from_millis(self.archive_retention_ms)
     }
 
+    /// # Panics
+    /// Panics if `restore_window_days` is outside its range, which validation excludes.
+    pub fn get_restore_window(&self) -> Duration {
+        Duration::from_hours(24).mul_f64(self.restore_window_days)
+    }
+
     pub fn get_compute_cache_bytes(&self) -> u64 {
         self.compute_cache_mib * MIB
     }
@@ -96,7 +108,7 @@ impl CellSettings {
     }
 
     /// Returns each setting's name, value and permitted range, for validation.
-    pub(crate) fn list_ranges(&self) -> Vec<(&'static str, u64, std::ops::RangeInclusive<u64>)> {
+    pub(crate) fn list_ranges(&self) -> Vec<(&'static str, u64, RangeInclusive<u64>)> {
         vec![
             ("group_count", self.group_count.into(), 2..=1024),
             ("failure_timeout_ms", self.failure_timeout_ms, 100..=60_000),

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::path::PathBuf;
 
 use celldb_protocol::map::Role;
 use celldb_protocol::{NodeId, ZONE_COUNT};
 
-use crate::{Address, CellConfig, NodeConfig, Process, RegionConfig, Secret};
+use crate::settings::RESTORE_WINDOW_DAYS;
+use crate::{Address, ArchiveLocation, CellConfig, NodeConfig, Process, RegionConfig, Secret};
 
 /// Node identifiers from this one up are assigned to the connections of clients, such as control.
 pub const FIRST_TEMPORARY_NODE_ID: NodeId = NodeId(1 << 31);
@@ -54,6 +56,17 @@ pub enum ValidationError {
     Setting { cell: String, setting: &'static str, value: u64, min: u64, max: u64 },
     #[error("{setting} of {cell} must be a finite number that is not negative")]
     Average { cell: String, setting: &'static str },
+    #[error("restore_window_days of {0} must be from {min} to {max}", min = RESTORE_WINDOW_DAYS.start(), max = RESTORE_WINDOW_DAYS.end())]
+    RestoreWindow(String),
+    #[error("path {0:?} must not be empty or start with ~, which only a shell expands")]
+    Path(PathBuf),
+    /// Does not repeat the URL, which may hold credentials.
+    #[error(
+        "archive.s3 of {0} must have the form s3://BUCKET/PREFIX; the credentials and the endpoint belong in AWS_* variables"
+    )]
+    S3Url(String),
+    #[error("{user} has the address {address}, but needs one that its peers and clients can dial")]
+    UnspecifiedAddress { user: String, address: Address },
 }
 
 impl RegionConfig {
@@ -83,8 +96,14 @@ impl RegionConfig {
         }
     }
 
-    fn validate_cell(&self, cell: &CellConfig) -> Result<(), ValidationError> {
+    /// Returns the first rule that `cell` violates by itself.
+    pub fn validate_cell(&self, cell: &CellConfig) -> Result<(), ValidationError> {
         validate_name(&cell.name)?;
+        if let Some(ArchiveLocation::S3(url)) = &cell.archive
+            && ArchiveLocation::parse_s3_url(url).is_none()
+        {
+            return Err(ValidationError::S3Url(cell.name.clone()));
+        }
         cell.nodes.iter().try_for_each(validate_node)?;
         require_unique("id", cell.nodes.iter().map(|node| (node.id.0, node.name.as_str())))?;
         for zone in &self.zones {
@@ -108,6 +127,9 @@ impl RegionConfig {
                 return Err(ValidationError::Setting { cell, setting, value, min, max });
             }
         }
+        if !RESTORE_WINDOW_DAYS.contains(&cell.settings.restore_window_days) {
+            return Err(ValidationError::RestoreWindow(cell.name.clone()));
+        }
         for (setting, value) in cell.settings.list_averages() {
             if !value.is_finite() || value.is_sign_negative() {
                 return Err(ValidationError::Average { cell: cell.name.clone(), setting });
@@ -119,6 +141,12 @@ impl RegionConfig {
     fn validate_process(&self, process: &Process) -> Result<(), ValidationError> {
         validate_name(process.name)?;
         let node = process.name.to_owned();
+        if let Some(address) = process.list_addresses().find(|address| address.is_unspecified()) {
+            return Err(ValidationError::UnspecifiedAddress {
+                user: node,
+                address: address.clone(),
+            });
+        }
         if self.zones.iter().all(|zone| zone != process.zone) {
             return Err(ValidationError::UnknownZone { node, zone: process.zone.to_owned() });
         }
@@ -149,10 +177,14 @@ impl RegionConfig {
 
     fn validate_uniqueness(&self) -> Result<(), ValidationError> {
         require_unique("name", self.cells.iter().map(|cell| (&cell.name, "a cell")))?;
-        require_unique("name", self.list_processes().map(|process| (process.name, "a node")))?;
+        require_unique(
+            "name",
+            self.list_processes().map(|process| (process.name.to_ascii_lowercase(), "a node")),
+        )?;
         require_unique("address", self.list_addresses())?;
         let directories = self.list_processes().map(|process| {
-            (format!("{}:{}", process.address.host, process.data_dir.display()), process.name)
+            let data_dir = PathBuf::from_iter(process.data_dir.components());
+            (format!("{}:{}", process.address.host, data_dir.display()), process.name)
         });
         require_unique("data_dir", directories)
     }

@@ -56,7 +56,7 @@ fn reservations_do_not_overlap() {
 fn reports_line_of_syntax_error_without_quoting_it() {
     assert_eq!(
         parse("zones = []\n[control]\nsecert = \"hunter2\"\n").unwrap_err(),
-        "invalid configuration file /etc/region.toml: line 3: unknown field `secert`, expected one \
+        "invalid configuration file /etc/region.toml: line 3, column 1: unknown field `secert`, expected one \
          of `name`, `zone`, `address`, `data_dir`, `secret`"
     );
     assert!(!format!("{:?}", Secret::new("hunter2")).contains("hunter2"));

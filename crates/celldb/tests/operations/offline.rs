@@ -105,3 +105,56 @@ async fn plans_pool_for_workload() {
         "planned_requests_per_second = 10.0\nplanned_connections = 2.0\nplanned_size_mib = 5120.0\n"
     ));
 }
+
+#[tokio::test]
+async fn explains_typing_mistakes_without_repeating_secrets() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("region.toml");
+    let example = include_str!("../../../../deploy/region.toml");
+    let example = example.replacen("CHANGE-ME", &"1".repeat(16), 1);
+    let example = example.replace("CHANGE-ME", &"2".repeat(16));
+    for (old, new, expected_end) in [
+        (
+            r#""1111111111111111""#,
+            "1111111111111111",
+            "column 10: secret must be a string in quotes",
+        ),
+        (
+            "tls_dir = ",
+            "tls_dir =\u{a0}",
+            "column 10 (U+00A0): missing opening quote, expected `\"`",
+        ),
+        (
+            r#"= "tls""#,
+            r#"= "~/tls""#,
+            r#""~/tls" must not be empty or start with ~, which only a shell expands"#,
+        ),
+        (
+            "a1.db.example.com:7000",
+            "0.0.0.0:7000",
+            "gateway-a1 has the address 0.0.0.0:7000, but needs one that its peers and clients can dial",
+        ),
+        (
+            "a2.db.example.com:7200",
+            "A1.db.example.com:7200",
+            "a1.db.example.com:7200 is used by both log-a1 and log-a2",
+        ),
+        ("celldb/log-a1", "celldb/gateway-a1/", "is used by both gateway-a1 and log-a1"),
+        (
+            r#"# archive = { s3 = "s3://"#,
+            r#"archive = { s3 = "s3://KEY:1111@"#,
+            "endpoint belong in AWS_* variables",
+        ),
+    ] {
+        fs::write(&path, example.replace(old, new)).unwrap();
+        let error = run_with_config(&path, "config check").await.unwrap_err();
+        assert!(error.trim_end().ends_with(expected_end) && !error.contains("1111"), "{error}");
+    }
+
+    let list_warnings = |text: &str| RegionConfig::parse(text, &path).unwrap().list_warnings();
+    assert_eq!(list_warnings(&example), [""; 0]);
+    assert_eq!(
+        list_warnings(&example.replace("b1.db.example.com:7200", "a1.db.example.com:7201")),
+        ["gateway-a1 and log-b1 are in different zones, but share the host a1.db.example.com"]
+    );
+}

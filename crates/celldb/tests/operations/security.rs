@@ -75,12 +75,17 @@ async fn rotates_password_and_logs_no_secret() {
     let passwords = [&old_url, &new_url].map(|url| url.split([':', '@']).nth(2).unwrap());
     let secrets = [&config.control.secret, &config.cells[0].secret]
         .map(|secret| str::from_utf8(secret.as_bytes()).unwrap());
+    let mut outputs = vec![region.run("status --json").await.unwrap(), format!("{config:?}")];
     for process in config.list_processes() {
-        let log = fs::read_to_string(region.region.get_log_path(process.name)).unwrap();
+        outputs.push(fs::read_to_string(region.region.get_log_path(process.name)).unwrap());
+    }
+    for node in region.region.list_nodes() {
+        outputs.push(fs::read_to_string(format!("/proc/{}/cmdline", node.pid.unwrap())).unwrap());
+    }
+    for output in outputs {
         assert!(
-            !passwords.iter().chain(&secrets).any(|secret| log.contains(secret)),
-            "{}",
-            process.name
+            !passwords.iter().chain(&secrets).any(|secret| output.contains(secret)),
+            "{output}"
         );
     }
 }
