@@ -11,20 +11,19 @@ use celldb_protocol::{GroupId, Lsn, Record, RecordKind};
 use celldb_transport::spawn_event_loop;
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
-use metrics::gauge;
+use metrics::{counter, gauge};
 use object_store::ObjectStore;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::warn;
 
 use crate::cell_reader::{CellReader, Replicas};
-use crate::state::{ArchiveState, GroupState, Segment, get_current_time};
+use crate::state::{ArchiveState, GroupState, MAX_ROUND_DELAY, Segment, get_current_time};
 use crate::store::{Archive, get_segment_key, open_store};
+use crate::timeline::{MIN_REPLICA_COUNT, Observation, Samples, SamplesByGroup, merge_samples};
 
 /// A segment ends with the first commit that takes it past this size.
 const SEGMENT_BYTES: usize = 8 << 20;
 const CONCURRENT_GROUP_COUNT: usize = 16;
-/// Fewer replicas may be cut off from the owner, and then say nothing about the present.
-const MIN_REPLICA_COUNT: usize = 3;
 
 pub(crate) struct Archiver {
     pub cell: CellConfig,
@@ -39,6 +38,7 @@ pub fn start_archivers(config: &Arc<RegionConfig>) -> anyhow::Result<()> {
         let Some(location) = &cell.archive else { continue };
         let (config, cell, store) = (Arc::clone(config), cell.clone(), open_store(location)?);
         gauge!("celldb_archive_time_seconds", "cell" => cell.name.clone()).set(0);
+        counter!("celldb_archive_gaps_total", "cell" => cell.name.clone()).increment(0);
         spawn_event_loop("archiver", async move || {
             loop {
                 let Err(error) = run_archiver(&config, &cell, Arc::clone(&store)).await;
@@ -63,6 +63,7 @@ async fn run_archiver(
     tokio::select! {
         result = archiver.run_rounds(map.history_id) => result,
         never = archiver.run_bases() => Ok(never),
+        never = archiver.run_expiry() => Ok(never),
     }
 }
 
@@ -95,23 +96,39 @@ impl Archiver {
         groups: impl Iterator<Item = (GroupId, Replicas)>,
         time: Timestamp,
     ) -> anyhow::Result<()> {
-        let tasks =
-            groups.map(async |(group, replicas)| self.archive_group(group, replicas, time).await);
+        let mut samples = self.collect_missed_samples(time).await;
+        let tasks = groups.map(|(group, replicas)| {
+            self.archive_group(group, replicas, samples.remove(&group).unwrap_or_default(), time)
+        });
         let results: Vec<_> =
             stream::iter(tasks).buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
         let state = self.state.borrow().clone();
         self.archive.write_state(&state).await?;
-        let oldest_time = state.groups.values().map(|group| group.time).min().unwrap_or_default();
+        let positions = state.groups.iter().map(|(&group, state)| (group, state.last_lsn));
+        self.reader.confirm_archived(positions.collect());
         gauge!("celldb_archive_time_seconds", "cell" => self.cell.name.clone())
-            .set(oldest_time.as_second() as f64);
+            .set(state.get_complete_time().unwrap_or_default().as_second() as f64);
         results.into_iter().collect()
     }
 
-    /// Archives the commits that `replicas` knew of at `time`.
+    /// Returns no samples unless the round at `time` is so late that restores would refuse some of
+    /// the times since the previous one.
+    async fn collect_missed_samples(&self, time: Timestamp) -> SamplesByGroup {
+        let tolerance = self.cell.settings.get_archive_interval() + MAX_ROUND_DELAY;
+        let complete_time = self.state.borrow().get_complete_time();
+        match complete_time.filter(|&complete_time| complete_time + tolerance < time) {
+            Some(complete_time) => self.reader.collect_samples(complete_time).await,
+            None => SamplesByGroup::new(),
+        }
+    }
+
+    /// Archives the commits that `replicas` knew of at `time`. It first makes up for the rounds that
+    /// `samples` describe, so that their times can be restored.
     async fn archive_group(
         &self,
         group: GroupId,
         mut replicas: Replicas,
+        samples: Samples,
         time: Timestamp,
     ) -> anyhow::Result<()> {
         let live_count = replicas.iter().filter(|(_, replica)| replica.is_owner_live).count();
@@ -123,33 +140,72 @@ impl Archiver {
             (replica.commit_lsn < commit_lsn, replica.applied_lsn.is_some())
         });
 
-        let mut state = self.state.borrow().groups.get(&group).copied().unwrap_or_default();
-        while state.last_lsn < commit_lsn {
-            let first_lsn = state.last_lsn.next();
-            let records = self.read_commits(group, &replicas, first_lsn, commit_lsn).await?;
-            let last_lsn = match &records {
-                Some(records) => match records.last() {
-                    Some(record) => record.lsn,
-                    None => break,
-                },
-                None => find_gap_end(&replicas, first_lsn)
-                    .with_context(|| format!("group {group} lacks record {first_lsn}"))?,
-            };
-            let is_gap = records.is_none();
-            let segment =
-                Segment { first_lsn, last_lsn, start_time: state.time, end_time: time, is_gap };
-            self.archive
-                .write_object(&get_segment_key(group, &segment), &records.unwrap_or_default())
-                .await?;
-            if is_gap {
-                warn!(cell = self.cell.name, %group, %first_lsn, %last_lsn, "the archive has a gap");
-                state.gap_end_lsn = last_lsn;
+        for observation in merge_samples(samples) {
+            let is_missed =
+                self.get_group_state(group).time < observation.time && observation.time < time;
+            if is_missed && !self.archive_commits(group, &replicas, observation).await? {
+                break;
             }
-            state.last_lsn = last_lsn;
-            self.state.borrow_mut().groups.insert(group, state);
         }
-        self.state.borrow_mut().groups.insert(group, GroupState { time, ..state });
+        while !self.archive_commits(group, &replicas, Observation { time, commit_lsn }).await? {
+            self.record_gap(group, &replicas, time).await?;
+        }
         Ok(())
+    }
+
+    /// Archives the log up to `observation`. Returns false if the next commit has been truncated.
+    async fn archive_commits(
+        &self,
+        group: GroupId,
+        replicas: &Replicas,
+        Observation { time, commit_lsn }: Observation,
+    ) -> anyhow::Result<bool> {
+        loop {
+            let state = self.get_group_state(group);
+            let first_lsn = state.last_lsn.next();
+            let Some(records) = self.read_commits(group, replicas, first_lsn, commit_lsn).await?
+            else {
+                return Ok(false);
+            };
+            let Some(&Record { lsn: last_lsn, .. }) = records.last() else {
+                self.state.borrow_mut().groups.insert(group, GroupState { time, ..state });
+                return Ok(true);
+            };
+            let segment = Segment {
+                first_lsn,
+                last_lsn,
+                start_time: state.time,
+                end_time: time,
+                is_gap: false,
+            };
+            self.archive.write_object(&get_segment_key(group, &segment), &records).await?;
+            self.state.borrow_mut().groups.insert(group, GroupState { last_lsn, ..state });
+        }
+    }
+
+    /// Skips to a position from which the archive can resume. That makes new bases due.
+    async fn record_gap(
+        &self,
+        group: GroupId,
+        replicas: &Replicas,
+        time: Timestamp,
+    ) -> anyhow::Result<()> {
+        let state = self.get_group_state(group);
+        let first_lsn = state.last_lsn.next();
+        let last_lsn = find_gap_end(replicas, first_lsn)
+            .with_context(|| format!("group {group} lacks record {first_lsn}"))?;
+        let segment =
+            Segment { first_lsn, last_lsn, start_time: state.time, end_time: time, is_gap: true };
+        self.archive.write_object(&get_segment_key(group, &segment), &[] as &[Record]).await?;
+        warn!(cell = self.cell.name, %group, %first_lsn, %last_lsn, "the archive has a gap");
+        counter!("celldb_archive_gaps_total", "cell" => self.cell.name.clone()).increment(1);
+        let state = GroupState { gap_end_lsn: last_lsn, last_lsn, ..state };
+        self.state.borrow_mut().groups.insert(group, state);
+        Ok(())
+    }
+
+    fn get_group_state(&self, group: GroupId) -> GroupState {
+        self.state.borrow().groups.get(&group).copied().unwrap_or_default()
     }
 
     /// Returns the whole commits for one segment, or `None` if no replica has the first commit.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use celldb_protocol::map_service::MapChange;
 use celldb_protocol::page::get_page_lsn;
 use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use futures_util::{StreamExt, stream};
-use jiff::SignedDuration;
+
 use tokio::time::sleep;
 
 use crate::archiver::Archiver;
@@ -23,13 +24,14 @@ pub(crate) const CHUNK_PAGE_COUNT: u32 = 1024;
 const CONCURRENT_BASE_COUNT: usize = 4;
 /// After this many bases, the list is computed again, so that new databases go first.
 const BASES_PER_BATCH: usize = 256;
-const MAX_BASE_AGE: SignedDuration = SignedDuration::from_hours(24);
+/// A restore window that is shorter than this is the limit instead.
+const MAX_BASE_AGE: Duration = Duration::from_hours(24);
 
 impl Archiver {
     pub async fn run_bases(&self) -> Infallible {
+        let max_age = MAX_BASE_AGE.min(self.cell.settings.get_restore_window());
         loop {
-            let mut databases =
-                self.state.borrow().list_due_bases(get_current_time(), MAX_BASE_AGE);
+            let mut databases = self.state.borrow().list_due_bases(get_current_time(), max_age);
             metrics::gauge!("celldb_archive_due_bases", "cell" => self.cell.name.clone())
                 .set(databases.len() as f64);
             databases.truncate(BASES_PER_BATCH);
@@ -66,10 +68,7 @@ impl Archiver {
         };
         let replicas =
             groups.get(&group).with_context(|| format!("no replica of group {group} answers"))?;
-        let name = BaseName {
-            database,
-            name: format!("{:020}-{}", start_lsn.0, get_current_time().as_millisecond()),
-        };
+        let name = BaseName::new(database, start_lsn, get_current_time());
         let (mut page_count, mut max_page_lsn, mut first_page) = (None, Lsn::ZERO, 0_u32);
         while page_count.is_none_or(|count| first_page < count) {
             let range = first_page..first_page.saturating_add(CHUNK_PAGE_COUNT);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use celldb_config::RegionConfig;
+use celldb_protocol::archive::{ArchiveMessage, CommitSample};
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{MapChange, MapMessage, ReplicaStatus};
@@ -18,8 +19,12 @@ use celldb_protocol::{
 };
 use celldb_transport::{Channel, Event, MapClient, MapSubscription, Network, Receiver, Sender};
 use futures_util::future::join_all;
+use jiff::Timestamp;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
+
+use crate::state::get_current_time;
+use crate::timeline::{Observation, SamplesByGroup};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,6 +41,7 @@ pub(crate) struct CellReader {
     map_client: Mutex<MapClient>,
     /// Channels without a request in flight, so that any message on one answers its next request.
     idle_channels: RefCell<Vec<Connections>>,
+    confirmation_channel: RefCell<(Sender<MapMessage>, Receiver<MapMessage>)>,
 }
 
 impl CellReader {
@@ -45,6 +51,7 @@ impl CellReader {
             maps: MapSubscription::start(&network)?,
             map_client: MapClient::new(&network).into(),
             idle_channels: RefCell::default(),
+            confirmation_channel: network.open_client_channel(Channel::Map).into(),
             network,
         })
     }
@@ -75,6 +82,38 @@ impl CellReader {
             }
         }
         groups
+    }
+
+    /// Returns the samples that the log nodes have taken since `start_time`. Each has a time that is
+    /// no earlier than the true one.
+    pub async fn collect_samples(&self, start_time: Timestamp) -> SamplesByGroup {
+        let max_age = get_current_time().duration_since(start_time).try_into().unwrap_or_default();
+        let request = ArchiveMessage::GetCommitSamples { max_age };
+        let requests = self.network.list_peers(Role::Log).into_iter().map(async |node| {
+            let reply = self.network.send_request(node, Channel::Control, &request, STATUS_TIMEOUT);
+            (node, reply.await, get_current_time())
+        });
+        let mut groups = SamplesByGroup::new();
+        for (node, reply, reply_time) in join_all(requests).await {
+            let Ok(ArchiveMessage::CommitSamples(samples)) = reply else { continue };
+            for CommitSample { age, commit_lsns } in samples {
+                let age = Duration::from_millis(age.min(max_age).as_millis() as u64);
+                for (group, commit_lsn) in commit_lsns {
+                    let observation = Observation { time: reply_time - age, commit_lsn };
+                    groups.entry(group).or_default().push((node, observation));
+                }
+            }
+        }
+        groups
+    }
+
+    /// Lets the log nodes remove each group's records up to its LSN. A node that misses the message
+    /// gets the next one.
+    pub fn confirm_archived(&self, positions: Vec<(GroupId, Lsn)>) {
+        let (sender, receiver) = &mut *self.confirmation_channel.borrow_mut();
+        while receiver.try_recv().is_some() {}
+        let message = MapMessage::Archived(positions);
+        self.network.list_peers(Role::Log).into_iter().for_each(|node| sender.send(node, &message));
     }
 
     /// Returns verified records from `first_lsn` on. The result is empty only if every one of

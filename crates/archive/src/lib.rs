@@ -4,17 +4,20 @@
 //! group's committed records into *segments*, and each database's pages into a *base* once a day.
 //! A restore replays segments over a base, and verifies every page before it loads any.
 //!
-//! Log nodes keep records for the archiver only for a bounded time. If it falls further behind, it
+//! Log nodes keep records until they are archived, within a bound on size and time, and note when
+//! they were committed. The archiver thus catches up after an outage. If the records are gone, it
 //! stores a *gap* in their place and takes new bases. No restore crosses a gap.
 
 mod archiver;
 mod base;
 mod cell_reader;
+mod expiry;
 mod image;
 mod import;
 mod restore;
 mod state;
 mod store;
+mod timeline;
 
 pub use archiver::start_archivers;
 pub use image::DatabaseImage;

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use celldb_config::RegionConfig;
 use celldb_protocol::commit::Commit;
@@ -13,12 +13,12 @@ use jiff::Timestamp;
 
 use crate::base::CHUNK_PAGE_COUNT;
 use crate::image::DatabaseImage;
-use crate::state::{ArchivedDatabase, Base, GroupState, Segment};
+use crate::state::{
+    ArchivedDatabase, Base, GroupState, MAX_ROUND_DELAY, Segment, find_next_segment,
+};
 use crate::store::{Archive, BaseName, get_segment_key, open_store};
 
 const CONCURRENT_READ_COUNT: usize = 8;
-/// A round of the archiver may be this late, for example while it waits for a dark node.
-const MAX_ROUND_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub enum RestoreTarget {
@@ -142,9 +142,7 @@ fn resolve_target(
         }
         RestoreTarget::Time(time) => {
             ensure!(time <= state.time, "the archive ends at {}", state.time);
-            let is_next =
-                |segment: &&Segment| segment.end_time > time && segment.first_lsn <= state.last_lsn;
-            let Some(next) = segments.iter().find(is_next) else {
+            let Some(next) = find_next_segment(segments, state.last_lsn, time) else {
                 return Ok(RestorePoint { lsn: state.last_lsn, time: Some(time) });
             };
             ensure!(
@@ -190,19 +188,22 @@ impl Source {
         target: RestoreTarget,
         lsn: Lsn,
     ) -> anyhow::Result<(BaseName, Base)> {
-        let is_usable = |base: &Base| {
-            base.start_lsn.max(base.max_page_lsn) <= lsn
-                && !matches!(target, RestoreTarget::Time(time) if base.time > time)
-        };
-        let bases = self.archive.list_bases(self.id).await?.into_iter();
-        let newest =
-            bases.filter(|(_, base)| is_usable(base)).max_by_key(|(_, base)| base.start_lsn);
-        newest.ok_or_else(|| {
-            anyhow!(
-                "the archive has no base of database {:?} that is old enough",
-                self.database.name
-            )
-        })
+        let time = if let RestoreTarget::Time(time) = target { Some(time) } else { None };
+        let mut oldest_base = None;
+        for name in self.archive.list_base_names(self.id).await?.into_iter().rev() {
+            let base = self.archive.read_base(&name).await?;
+            if base.is_usable(lsn, time) {
+                return Ok((name, base));
+            }
+            oldest_base = Some(base);
+        }
+        let name = &self.database.name;
+        let base = oldest_base.with_context(|| format!("database {name:?} has no base yet"))?;
+        bail!(
+            "the archive of database {name:?} starts at {}, LSN {}",
+            base.time,
+            base.start_lsn.max(base.max_page_lsn)
+        )
     }
 
     async fn load_base(

@@ -1,13 +1,14 @@
 //! What an archive holds.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn};
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-/// How long the name of a deleted database can still be restored.
-const DELETED_NAME_RETENTION: SignedDuration = SignedDuration::from_hours(90 * 24);
+/// A round of the archiver may be this late, for example while it waits for a dark node.
+pub(crate) const MAX_ROUND_DELAY: Duration = Duration::from_secs(3);
 
 /// The archiver's progress. It is written after the objects that it covers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,6 +63,11 @@ pub(crate) struct Segment {
 }
 
 impl ArchiveState {
+    /// Returns the time up to which every group is archived, or `None` before the first round.
+    pub fn get_complete_time(&self) -> Option<Timestamp> {
+        self.groups.values().map(|group| group.time).min()
+    }
+
     pub fn update_databases(&mut self, map: &CellMap, now: Timestamp) {
         for (&id, entry) in &map.databases {
             self.databases.entry(id).or_insert_with(|| ArchivedDatabase {
@@ -73,24 +79,21 @@ impl ArchiveState {
             });
         }
         // A stale map lacks new databases too, but their identifiers are above its last one.
-        self.databases.retain(|id, database| {
+        for (id, database) in &mut self.databases {
             let is_deleted = *id <= map.last_database_id && !map.databases.contains_key(id);
             database.deletion_time = is_deleted.then(|| database.deletion_time.unwrap_or(now));
-            database
-                .deletion_time
-                .is_none_or(|time| now.duration_since(time) < DELETED_NAME_RETENTION)
-        });
+        }
     }
 
     /// Returns the live databases that have no base since the last gap, and then those whose base
     /// is older than `max_age`.
-    pub fn list_due_bases(&self, now: Timestamp, max_age: SignedDuration) -> Vec<DatabaseId> {
+    pub fn list_due_bases(&self, now: Timestamp, max_age: Duration) -> Vec<DatabaseId> {
         let get_priority = |database: &ArchivedDatabase| {
             let group =
                 self.groups.get(&database.group).filter(|_| database.deletion_time.is_none())?;
             match database.last_base.filter(|base| base.start_lsn >= group.gap_end_lsn) {
                 None => Some(Timestamp::MIN),
-                Some(base) => (now.duration_since(base.time) >= max_age).then_some(base.time),
+                Some(base) => (now >= base.time + max_age).then_some(base.time),
             }
         };
         let databases = self.databases.iter();
@@ -98,6 +101,13 @@ impl ArchiveState {
             databases.filter_map(|(&id, database)| Some((get_priority(database)?, id))).collect();
         due.sort_unstable();
         due.into_iter().map(|(_, id)| id).collect()
+    }
+}
+
+impl Base {
+    /// Returns whether the base has nothing from after `lsn`, or from after `time`.
+    pub fn is_usable(&self, lsn: Lsn, time: Option<Timestamp>) -> bool {
+        self.start_lsn.max(self.max_page_lsn) <= lsn && time.is_none_or(|time| self.time <= time)
     }
 }
 
@@ -122,6 +132,15 @@ impl Segment {
             is_gap: extension == "gap",
         })
     }
+}
+
+/// Returns the first of `segments`, up to `last_lsn`, that may hold a commit from after `time`.
+pub(crate) fn find_next_segment(
+    segments: &[Segment],
+    last_lsn: Lsn,
+    time: Timestamp,
+) -> Option<&Segment> {
+    segments.iter().find(|segment| segment.end_time > time && segment.first_lsn <= last_lsn)
 }
 
 /// Returns the current time, rounded up to the milliseconds that object names hold.

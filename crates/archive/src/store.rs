@@ -16,13 +16,14 @@ use std::{env, fs};
 use anyhow::{Context, ensure};
 use celldb_config::ArchiveLocation;
 use celldb_protocol::encoding::{decode_sealed, encode_sealed};
-use celldb_protocol::{DatabaseId, GroupId, PageNumber};
-use futures_util::TryStreamExt;
+use celldb_protocol::{DatabaseId, GroupId, Lsn, PageNumber};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -40,8 +41,8 @@ pub(crate) struct Archive {
 /// Identifies the objects of one base. Two attempts at the same LSN have different names.
 #[derive(Clone)]
 pub(crate) struct BaseName {
-    pub database: DatabaseId,
-    pub name: String,
+    database: DatabaseId,
+    name: String,
 }
 
 pub(crate) fn open_store(location: &ArchiveLocation) -> anyhow::Result<Arc<dyn ObjectStore>> {
@@ -49,13 +50,15 @@ pub(crate) fn open_store(location: &ArchiveLocation) -> anyhow::Result<Arc<dyn O
         ArchiveLocation::Directory(path) => {
             fs::create_dir_all(path)
                 .with_context(|| format!("cannot create archive directory {}", path.display()))?;
-            Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))
+            Arc::new(
+                LocalFileSystem::new_with_prefix(path)?
+                    .with_fsync(true)
+                    .with_automatic_cleanup(true),
+            )
         }
         ArchiveLocation::S3(url) => {
-            let location = url
-                .strip_prefix("s3://")
-                .with_context(|| format!("{url:?} must start with s3://"))?;
-            let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+            let (bucket, prefix) =
+                ArchiveLocation::parse_s3_url(url).context("archive.s3 is not an S3 URL")?;
             // Without a key, the client would silently ask the machine's metadata service for one.
             ensure!(
                 env::var_os("AWS_ACCESS_KEY_ID").is_some(),
@@ -99,21 +102,42 @@ impl Archive {
 
     /// Returns the group's segments in LSN order. After a crash of the archiver, some may overlap.
     pub async fn list_segments(&self, group: GroupId) -> anyhow::Result<Vec<Segment>> {
-        let names = self.list_names(&format!("log/{group}")).await?;
+        let names = self.list_keys(&format!("log/{group}")).await?;
         let mut segments: Vec<_> =
             names.iter().filter_map(|name| Segment::parse_name(name)).collect();
         segments.sort_unstable();
         Ok(segments)
     }
 
-    pub async fn list_bases(&self, database: DatabaseId) -> anyhow::Result<Vec<(BaseName, Base)>> {
-        let mut bases = Vec::new();
-        for name in self.list_names(&format!("bases/{database}")).await? {
-            let name = BaseName { database, name };
-            let base = self.read_object(&name.get_manifest_key()).await?;
-            bases.push((name, base));
+    /// Returns the complete bases of `database`, oldest first.
+    pub async fn list_base_names(&self, database: DatabaseId) -> anyhow::Result<Vec<BaseName>> {
+        let mut names = self.list_keys(&format!("bases/{database}")).await?;
+        names.sort_unstable();
+        Ok(names.into_iter().map(|name| BaseName { database, name }).collect())
+    }
+
+    pub async fn read_base(&self, name: &BaseName) -> anyhow::Result<Base> {
+        self.read_object(&name.get_manifest_key()).await
+    }
+
+    /// Deletes the bases of `database` that precede `first_kept`, or all, including unfinished ones.
+    pub async fn delete_bases(
+        &self,
+        database: DatabaseId,
+        first_kept: Option<&BaseName>,
+    ) -> anyhow::Result<()> {
+        for directory in [format!("bases/{database}"), format!("pages/{database}")] {
+            let mut keys = self.list_keys(&directory).await?;
+            keys.retain(|key| first_kept.is_none_or(|kept| *key < kept.name));
+            self.delete_objects(keys.iter().map(|key| format!("{directory}/{key}"))).await?;
         }
-        Ok(bases)
+        Ok(())
+    }
+
+    pub async fn delete_objects(&self, keys: impl Iterator<Item = String>) -> anyhow::Result<()> {
+        let paths: Vec<_> = keys.map(|key| Ok(self.get_path(&key))).collect();
+        let deletions = self.store.delete_stream(stream::iter(paths).boxed());
+        Ok(deletions.try_for_each(async |_| Ok(())).await?)
     }
 
     pub async fn read_object<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<T> {
@@ -132,12 +156,13 @@ impl Archive {
         Ok(())
     }
 
-    async fn list_names(&self, directory: &str) -> anyhow::Result<Vec<String>> {
-        let objects = self.store.list(Some(&self.get_path(directory)));
-        Ok(objects
-            .map_ok(|object| object.location.filename().unwrap_or_default().to_owned())
-            .try_collect()
-            .await?)
+    /// Returns the keys of all objects below `directory`, relative to it.
+    pub async fn list_keys(&self, directory: &str) -> anyhow::Result<Vec<String>> {
+        let prefix = self.get_path(directory);
+        let get_key = |object: ObjectMeta| {
+            Path::from_iter(object.location.prefix_match(&prefix).into_iter().flatten()).into()
+        };
+        Ok(self.store.list(Some(&prefix)).map_ok(get_key).try_collect().await?)
     }
 
     fn get_path(&self, key: &str) -> Path {
@@ -146,6 +171,11 @@ impl Archive {
 }
 
 impl BaseName {
+    /// Names sort by `start_lsn`, and then by `start_time`.
+    pub fn new(database: DatabaseId, start_lsn: Lsn, start_time: Timestamp) -> Self {
+        Self { database, name: format!("{:020}-{}", start_lsn.0, start_time.as_millisecond()) }
+    }
+
     pub fn get_manifest_key(&self) -> String {
         format!("bases/{}/{}", self.database, self.name)
     }

@@ -89,7 +89,7 @@ impl Driver {
                 biased;
                 _ = meter_ticker.tick() => {
                     self.update_concurrency();
-                    self.server.set_space_low(self.free_space.is_space_low()?);
+                    self.free_space.update_server(&mut self.server)?;
                 }
                 () = &mut flush_timer, if is_flush_delayed => {}
                 _ = ticker.tick() => is_tick = true,

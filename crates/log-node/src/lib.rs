@@ -3,6 +3,7 @@
 //! This crate connects [`LogServer`] to sockets, timers and four threads that wait for the disk:
 //! one for group commits, one for log maintenance, one for pages and one for checkpoints.
 
+mod commit_samples;
 mod driver;
 mod free_space;
 mod page_thread;
@@ -17,6 +18,7 @@ use celldb_replication::{LogServer, LogServerOptions, count_ticks};
 use celldb_storage::{FileDisk, LogOptions, LogStore, PageOptions, PageService};
 use celldb_transport::Network;
 
+use crate::commit_samples::serve_commit_samples;
 use crate::driver::Driver;
 use crate::free_space::FreeSpaceMonitor;
 use crate::page_thread::PageThread;
@@ -51,6 +53,10 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
     let server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
+    if cell.archive.is_some() {
+        let interval = settings.get_archive_interval();
+        tokio::task::spawn_local(serve_commit_samples(network.clone(), node.id, interval));
+    }
     let free_space = FreeSpaceMonitor::open(&node.data_dir)?;
     Driver::new(&network, server, PageThread::start(pages)?, free_space)?.run().await
 }

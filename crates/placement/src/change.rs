@@ -10,6 +10,7 @@ use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 use crate::MEMBERS_PER_ZONE;
 use crate::layout::assign_successions;
 use crate::moves::{apply_move_change, remove_move_state, require_no_move};
+use crate::removal::remove_node;
 
 /// PostgreSQL's limit on identifiers.
 const MAX_NAME_BYTES: usize = 63;
@@ -71,6 +72,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             create_databases(&mut next, map, databases)?;
         }
         MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
+        MapChange::RemoveNode(node) => remove_node(&mut next, *node)?,
     }
     next.version += u64::from(next != *map);
     Ok(next)

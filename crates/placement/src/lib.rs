@@ -8,11 +8,13 @@ mod change;
 mod layout;
 mod moves;
 mod rebalance;
+mod removal;
 mod repair;
 
 pub use change::{apply_change, validate_database_name};
 pub use layout::create_map;
 pub use rebalance::plan_rebalance;
+pub use removal::{plan_evacuation, validate_removal};
 pub use repair::plan_repair;
 
 /// Log replicas of a data group in each of the three zones.

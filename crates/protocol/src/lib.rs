@@ -3,6 +3,7 @@
 //! This crate holds data only. It performs no I/O and depends on no other crate of the workspace.
 
 pub mod admin;
+pub mod archive;
 pub mod commit;
 pub mod encoding;
 pub mod heartbeat;

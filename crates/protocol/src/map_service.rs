@@ -31,6 +31,8 @@ pub enum MapMessage {
     },
     GetStatus,
     Status(LogNodeStatus),
+    /// The archive holds each group's records up to its LSN, so the node need not keep them.
+    Archived(Vec<(GroupId, Lsn)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,6 +100,8 @@ pub enum MapChange {
         control_term: u64,
         databases: Vec<NewDatabase>,
     },
+    /// Removes a node that has no replicas, and spreads ownership over the compute nodes again.
+    RemoveNode(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

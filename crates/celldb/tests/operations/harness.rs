@@ -135,6 +135,7 @@ pub fn replace_hosts(url: &str, address: &Address) -> String {
 }
 
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    // The archiver removes directories that have become empty.
+    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }

@@ -8,6 +8,12 @@ use std::time::Duration;
 use celldb_archive::Timestamp;
 use celldb_config::{ArchiveLocation, RegionConfig};
 use celldb_control::get_status;
+use celldb_protocol::GroupId;
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::MapMessage;
+use celldb_transport::{Channel, Network};
+use futures_util::future::join_all;
+use tokio::task::LocalSet;
 use tokio_postgres::Client;
 
 use crate::harness::{TestRegion, build_failure, connect, get_sqlstate, list_files, wait_until};
@@ -75,6 +81,25 @@ async fn wait_until_archived(region: &TestRegion, count: i32) {
         }
     })
     .await;
+}
+
+/// Waits until no replica of group 1, which holds `shop`, needs any committed record for the cell.
+async fn wait_until_truncated(region: &TestRegion) {
+    let network = Network::connect(region.get_config(), "cell1").unwrap();
+    let is_truncated = async |node| {
+        let timeout = Duration::from_secs(5);
+        let reply = network.send_request(node, Channel::Map, &MapMessage::GetStatus, timeout).await;
+        let Ok(MapMessage::Status(status)) = reply else { return false };
+        let mut replicas = status.replicas.iter().filter(|replica| replica.group == GroupId(1));
+        replicas.all(|replica| replica.truncate_lsn >= replica.commit_lsn)
+    };
+    let condition = async || {
+        join_all(network.list_peers(Role::Log).into_iter().map(is_truncated))
+            .await
+            .iter()
+            .all(|&is_done| is_done)
+    };
+    LocalSet::new().run_until(wait_until("the log is truncated", condition)).await;
 }
 
 #[tokio::test]
@@ -195,16 +220,61 @@ async fn keeps_committing_through_archive_outage_and_never_restores_into_gap() {
 
     region.region.kill_node("control").unwrap();
     add_entries(&client, 1).await;
-    // Longer than the tolerance of a restore, and then longer than a checkpoint interval.
+    // Longer than the tolerance of a restore.
     tokio::time::sleep(Duration::from_secs(4)).await;
     let time_option = format!("--time {}", Timestamp::now());
-    tokio::time::sleep(Duration::from_secs(25)).await;
+    wait_until_truncated(&region).await;
     add_entries(&client, 1).await;
     region.region.start_node("control").unwrap();
 
     wait_until_archived(&region, 3).await;
     let files = list_files(&region.directory.path().join("archive"));
-    assert!(files.iter().any(|path| path.extension().is_some_and(|extension| extension == "gap")));
+    let is_gap = |path: &Path| path.extension().is_some_and(|extension| extension == "gap");
+    assert!(files.iter().any(|path| is_gap(path) && path.parent().unwrap().ends_with("log/1")));
     let error = restore(&region, &time_option).await.unwrap_err();
     assert!(error.starts_with("error: the archive has no state between "), "{error}");
+}
+
+#[tokio::test]
+async fn restores_time_inside_outage_after_log_was_truncated() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = create_source(&region).await;
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, 1).await;
+
+    region.region.kill_node("control").unwrap();
+    add_entries(&client, 1).await;
+    // Longer than the tolerance of a restore.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let time_option = format!("--time {}", Timestamp::now());
+    add_entries(&client, 1).await;
+    wait_until_truncated(&region).await;
+    region.region.start_node("control").unwrap();
+
+    wait_until_archived(&region, 3).await;
+    let files = list_files(&region.directory.path().join("archive"));
+    assert!(files.iter().all(|path| path.extension().is_none_or(|extension| extension != "gap")));
+    assert_eq!(restore(&region, &time_option).await, Ok(2));
+}
+
+#[tokio::test]
+async fn expires_old_objects_and_keeps_newest_state() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[0].settings.restore_window_days = 0.0001;
+    })
+    .await;
+    let client = create_source(&region).await;
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, 1).await;
+    let time_option = format!("--time {}", Timestamp::now());
+    let mut old_files = list_files(&region.directory.path().join("archive"));
+    old_files.retain(|path| !path.ends_with("state"));
+    add_entries(&client, 1).await;
+
+    wait_until("the old objects are deleted", async || old_files.iter().all(|path| !path.exists()))
+        .await;
+    assert_eq!(restore(&region, "").await, Ok(2));
+    let error = restore(&region, &time_option).await.unwrap_err();
+    assert!(error.starts_with(r#"error: the archive of database "shop" starts at "#), "{error}");
 }

@@ -21,7 +21,7 @@ pub struct LogServerOptions {
     pub replace_delay: Tick,
     /// Size of the log at which owners refuse writes.
     pub log_limit_bytes: u64,
-    /// How long records that the cell no longer needs stay readable for the archiver.
+    /// How long records that the cell no longer needs stay readable until they are archived.
     pub archive_retention: Tick,
 }
 
@@ -36,6 +36,8 @@ pub(super) struct Environment {
     pub log_bytes: u64,
     /// Whether the file system is nearly full, whatever has filled it.
     pub is_space_low: bool,
+    /// Whether the file system will soon be nearly full.
+    pub is_space_scarce: bool,
     pub flush_started_at: Option<Tick>,
     pub now: Tick,
 }
@@ -51,6 +53,7 @@ impl Environment {
             page_commands: Vec::new(),
             damaged_records: Vec::new(),
             is_space_low: false,
+            is_space_scarce: false,
             flush_started_at: None,
             now: 0,
         })
@@ -81,7 +84,7 @@ impl Environment {
 
     /// Retention ends well before the log counts as long, so an archive outage has no other effect.
     pub fn get_archive_retention(&self) -> Tick {
-        if self.log_bytes < self.options.log_limit_bytes / 8 {
+        if self.log_bytes < self.options.log_limit_bytes / 8 && !self.is_space_scarce {
             self.options.archive_retention
         } else {
             0

@@ -34,6 +34,10 @@ pub(super) struct HostedGroup {
     removed_lsn: Lsn,
     /// An LSN up to which the log was removable at the given time.
     retention_mark: (Tick, Lsn),
+    /// The previous mark. Records up to it have been kept for a whole retention period.
+    expired_lsn: Lsn,
+    /// The last record that the archiver has confirmed since this process started.
+    pub archived_lsn: Lsn,
 }
 
 impl HostedGroup {
@@ -50,6 +54,8 @@ impl HostedGroup {
             peers: Vec::new(),
             removed_lsn: Lsn::ZERO,
             retention_mark: (0, Lsn::ZERO),
+            expired_lsn: Lsn::ZERO,
+            archived_lsn: Lsn::ZERO,
         }
     }
 
@@ -165,7 +171,7 @@ impl HostedGroup {
     }
 
     /// Removes the records that neither the group nor a restart of this node's pages can need,
-    /// after keeping them for between one and two retention periods.
+    /// once they are archived or have been kept for between one and two retention periods.
     pub fn truncate_log(&mut self, environment: &mut Environment) {
         let truncate_lsn = self.replica.get_metadata().truncate_lsn;
         let lsn = self
@@ -174,11 +180,11 @@ impl HostedGroup {
             .map_or(truncate_lsn, |pages| pages.get_progress().checkpoint_lsn.min(truncate_lsn));
         let (retention, (mark_time, mark_lsn)) =
             (environment.get_archive_retention(), self.retention_mark);
-        if environment.now < mark_time + retention {
-            return;
+        if environment.now >= mark_time + retention {
+            self.retention_mark = (environment.now, lsn);
+            self.expired_lsn = if retention == 0 { lsn } else { mark_lsn };
         }
-        self.retention_mark = (environment.now, lsn);
-        let lsn = if retention == 0 { lsn } else { lsn.min(mark_lsn) };
+        let lsn = lsn.min(self.expired_lsn.max(self.archived_lsn));
         if std::mem::replace(&mut self.removed_lsn, lsn) != lsn {
             environment.store.remove_prefix(self.group, lsn);
         }

@@ -15,6 +15,7 @@ mod map_owner;
 mod map_pages;
 mod page_feed;
 mod repair;
+mod seen_peers;
 mod transfers;
 mod witness;
 
@@ -40,6 +41,7 @@ use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_comple
 use self::latency::{LatencyMonitor, PROBE_TICKS};
 use self::map_follower::MapFollower;
 use self::map_owner::MapOwner;
+use self::seen_peers::SeenPeers;
 use self::witness::OwnerWitness;
 use crate::replica::decode_metadata;
 use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
@@ -75,6 +77,7 @@ pub struct LogServer {
     map_owner: MapOwner,
     witness: OwnerWitness,
     latency: LatencyMonitor,
+    seen_peers: SeenPeers,
     pending_fetches: BTreeMap<FetchToken, (GroupId, Epoch)>,
     has_page_backlog: bool,
     is_heartbeat_due: bool,
@@ -101,6 +104,7 @@ impl LogServer {
             pending_fetches: BTreeMap::new(),
             has_page_backlog: false,
             latency: LatencyMonitor::default(),
+            seen_peers: SeenPeers::default(),
             is_heartbeat_due: true,
             is_flush_due: true,
         };
@@ -158,6 +162,7 @@ impl LogServer {
                 self.witness.record_heartbeat(sender, &heartbeat, self.environment.now)
             }
             Message::Heartbeat(Heartbeat::Log(ref heartbeat)) => {
+                self.seen_peers.record_heartbeat(sender, self.environment.now);
                 self.environment.disk_clock.record_peer_value(sender, heartbeat.disk_clock);
                 self.map_follower.observe_version(
                     sender,
@@ -186,6 +191,11 @@ impl LogServer {
         self.environment.is_space_low = is_space_low;
     }
 
+    /// While `is_space_scarce`, the node keeps no records for the archiver.
+    pub fn set_space_scarce(&mut self, is_space_scarce: bool) {
+        self.environment.is_space_scarce = is_space_scarce;
+    }
+
     pub fn tick(&mut self) {
         self.environment.now += 1;
         self.environment.log_bytes = self.environment.store.get_used_bytes();
@@ -196,6 +206,8 @@ impl LogServer {
             &mut self.environment,
         );
         for hosted_group in self.groups.values_mut() {
+            let now = self.environment.now;
+            hosted_group.replica.end_grace_period(|peer| self.seen_peers.is_absent(peer, now));
             hosted_group.drive_replica(&mut self.environment, Replica::tick);
         }
         self.advance_transfers();
@@ -350,6 +362,11 @@ impl LogServer {
                 self.environment.outbox.send_map(sender, MapMessage::Status(status));
             }
             MapMessage::Status(_) => {}
+            MapMessage::Archived(positions) => {
+                for (group, lsn) in positions {
+                    self.groups.entry(group).and_modify(|group| group.archived_lsn = lsn);
+                }
+            }
         }
     }
 

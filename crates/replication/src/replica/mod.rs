@@ -24,6 +24,7 @@ use celldb_storage::LogPosition;
 use self::lease::Lease;
 pub use self::log::{ReplicaLog, ReplicaMetadata};
 pub(crate) use self::log::{decode_metadata, encode_metadata};
+pub(crate) use self::recovery::GRACE_TICKS;
 use self::recovery::Recovery;
 use crate::Outbox;
 

@@ -17,7 +17,7 @@ use crate::quorum::{get_read_quorum, select_log};
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 
 /// How long a cold start waits for every member before it proceeds with fewer.
-const GRACE_TICKS: Tick = 5 * TICKS_PER_SECOND;
+pub(crate) const GRACE_TICKS: Tick = 5 * TICKS_PER_SECOND;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Recovery {
@@ -85,6 +85,17 @@ impl Replica {
         }
         if recovery.elapsed % RETRY_TICKS == 0 {
             self.send_recover(context);
+        }
+    }
+
+    /// Ends the grace period of a recovery that waits only for members that are `is_absent`.
+    pub fn end_grace_period(&mut self, is_absent: impl Fn(NodeId) -> bool) {
+        let Mode::Recovering(recovery) = &mut self.mode else { return };
+        let is_settled = |member: &NodeId| {
+            *member == self.node || recovery.replies.contains_key(member) || is_absent(*member)
+        };
+        if self.members.iter().all(is_settled) {
+            recovery.elapsed = recovery.elapsed.max(GRACE_TICKS);
         }
     }
 

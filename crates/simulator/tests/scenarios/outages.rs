@@ -40,6 +40,18 @@ fn cell_starts_cold_with_one_zone_absent_and_one_disk_lost() -> TestResult {
 }
 
 #[test]
+fn cold_start_waits_one_grace_period_for_absent_zone() -> TestResult {
+    let mut cell = start_cell()?;
+    stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], Crash::PowerLoss);
+    cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+    let start_time = cell.get_time();
+    assert_eq!(read_write_count(&mut cell)?, 1);
+    let elapsed = cell.get_time() - start_time;
+    assert!((5 * SECOND..9 * SECOND).contains(&elapsed), "elapsed={elapsed}");
+    Ok(())
+}
+
+#[test]
 fn every_disk_can_be_replaced_in_turn() -> TestResult {
     let mut cell = start_cell()?;
     for (node, write_count) in LOG_NODES.into_iter().zip(2..) {

@@ -1,0 +1,24 @@
+//! What the archiver asks a log node about the past (the `Control` channel).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, Lsn};
+
+/// Two samples of one log node are at least about this far apart.
+pub const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveMessage {
+    GetCommitSamples { max_age: Duration },
+    CommitSamples(Vec<CommitSample>),
+}
+
+/// The commit LSNs that a log node knew at one moment, for its groups that had a live owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitSample {
+    /// The time from the sample to the reply. Unlike a time of day, it needs no common clock.
+    pub age: Duration,
+    pub commit_lsns: Vec<(GroupId, Lsn)>,
+}
