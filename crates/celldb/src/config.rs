@@ -3,7 +3,8 @@
 use std::io::{Write, stdout};
 
 use anyhow::Context;
-use celldb_control::{apply_config, compute_database_limit};
+use celldb_config::{CellConfig, RegionConfig};
+use celldb_control::{Membership, compute_database_limit};
 
 use crate::config_option::ConfigOption;
 
@@ -17,23 +18,41 @@ pub struct ConfigArgs {
 
 #[derive(clap::Subcommand)]
 enum ConfigCommand {
-    /// Validate the file and print each cell's capacity, without contacting any node
-    Check,
+    /// Validate the file and print each cell's capacity
+    Check {
+        /// Also compare the file with the running cells, before any node is restarted with it
+        #[arg(long)]
+        live: bool,
+    },
     /// Add new nodes and rebalance replicas, one cell at a time; stop at the first unhealthy cell
     Apply,
 }
 
 pub async fn run(arguments: ConfigArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
+    config.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
     for cell in &config.cells {
-        if let ConfigCommand::Apply = arguments.command {
-            let report = |count| eprintln!("{}: {count} groups to rebalance", cell.name);
-            apply_config(&config, cell, report)
-                .await
-                .with_context(|| format!("stopped at {}", cell.name))?;
-        }
+        let result = process_cell(&arguments.command, &config, cell).await;
+        result.with_context(|| format!("stopped at {}", cell.name))?;
         let limit = compute_database_limit(&config, cell);
         writeln!(stdout(), "{}: {} nodes, {limit}", cell.name, cell.nodes.len())?;
     }
     Ok(())
+}
+
+async fn process_cell(
+    command: &ConfigCommand,
+    config: &RegionConfig,
+    cell: &CellConfig,
+) -> anyhow::Result<()> {
+    match command {
+        ConfigCommand::Check { live: false } => Ok(()),
+        ConfigCommand::Check { live: true } => {
+            Membership::connect(config, cell)?.validate_config().await
+        }
+        ConfigCommand::Apply => {
+            let report = |count| eprintln!("{}: {count} groups to rebalance", cell.name);
+            Membership::connect(config, cell)?.apply_config(report).await
+        }
+    }
 }

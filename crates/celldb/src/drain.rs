@@ -19,6 +19,9 @@ pub struct DrainArgs {
     /// Select the compute nodes of this zone, in every cell
     #[arg(long)]
     zone: Option<String>,
+    /// Limit --zone to this cell
+    #[arg(long, conflicts_with = "names")]
+    cell: Option<String>,
 }
 
 pub async fn run(arguments: DrainArgs, is_drained: bool) -> anyhow::Result<()> {
@@ -29,7 +32,7 @@ pub async fn run(arguments: DrainArgs, is_drained: bool) -> anyhow::Result<()> {
     };
     for cell in &config.cells {
         let nodes: Vec<_> = cell.list_nodes(Role::Compute).filter(is_selected).collect();
-        if nodes.is_empty() {
+        if nodes.is_empty() || arguments.cell.as_ref().is_some_and(|name| *name != cell.name) {
             continue;
         }
         set_drained(&config, cell, nodes.iter().map(|node| node.id).collect(), is_drained).await?;
@@ -54,6 +57,7 @@ fn validate_selection(config: &RegionConfig, arguments: &DrainArgs) -> anyhow::R
         let role = config.get_process(name)?.role;
         ensure!(role == Role::Compute, "{name} is a {role} node; only compute nodes own databases");
     }
+    arguments.cell.as_deref().map(|name| config.get_cell(name)).transpose()?;
     if let Some(zone) = &arguments.zone {
         ensure!(config.zones.contains(zone), "the configuration has no zone named {zone:?}");
     }

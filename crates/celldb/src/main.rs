@@ -10,6 +10,7 @@ mod export;
 mod node;
 mod plan;
 mod progress;
+mod remove;
 mod restore;
 mod status;
 mod table;
@@ -51,6 +52,8 @@ enum Command {
     Drain(drain::DrainArgs),
     /// Let drained compute nodes take their databases back
     Undrain(drain::DrainArgs),
+    /// Move everything off nodes, and take them out of their cells
+    Remove(remove::RemoveArgs),
     /// Check a configuration, or add its new nodes to the running cells
     Config(config::ConfigArgs),
     /// Size a fixed pool for a workload
@@ -85,6 +88,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => run_event_loop(status::run(arguments)),
         Command::Drain(arguments) => run_event_loop(drain::run(arguments, true)),
         Command::Undrain(arguments) => run_event_loop(drain::run(arguments, false)),
+        Command::Remove(arguments) => run_event_loop(remove::run(arguments)),
         Command::Config(arguments) => run_event_loop(config::run(arguments)),
         Command::Plan(arguments) => plan::run(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Certs(arguments) => certs::run(&arguments).map(|()| ExitCode::SUCCESS),

@@ -5,11 +5,12 @@ mod rows;
 mod server;
 
 use std::io::{IsTerminal, Write, stdout};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use celldb_config::Address;
+use anyhow::ensure;
+use celldb_config::{Address, RegionConfig};
 use celldb_control::get_status;
-use celldb_control::status::{CellStatus, RegionStatus};
+use celldb_control::status::{CellStatus, Health, RegionStatus};
 
 use crate::config_option::ConfigOption;
 use crate::table::format_table;
@@ -30,12 +31,18 @@ pub struct StatusArgs {
     /// Serve a web page per cell, without authentication, on an address such as 127.0.0.1:8080
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["json", "watch"])]
     listen: Option<Address>,
+    /// Wait until every cell is healthy and no node verifies pages; fail after this many seconds
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["listen", "watch"])]
+    wait: Option<u32>,
 }
 
 pub async fn run(arguments: StatusArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     if let Some(address) = &arguments.listen {
         return server::serve_pages(&config, address).await;
+    }
+    if let Some(seconds) = arguments.wait {
+        wait_until_healthy(&config, Duration::from_secs(seconds.into())).await?;
     }
     let prefix = if arguments.watch && !arguments.json && stdout().is_terminal() {
         CLEAR_SCREEN
@@ -52,6 +59,18 @@ pub async fn run(arguments: StatusArgs) -> anyhow::Result<()> {
         }
         tokio::time::sleep(WATCH_INTERVAL).await;
     }
+}
+
+async fn wait_until_healthy(config: &RegionConfig, timeout: Duration) -> anyhow::Result<()> {
+    let is_pending =
+        |cell: &&CellStatus| cell.health != Health::Healthy || cell.verifying_node_count > 0;
+    let start_time = Instant::now();
+    while let Some(cell) = get_status(config).await?.cells.iter().find(is_pending) {
+        let (name, health, summary) = (&cell.name, cell.health, rows::format_summary(cell));
+        ensure!(start_time.elapsed() < timeout, "after {timeout:?}, {name} is {health}; {summary}");
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+    Ok(())
 }
 
 fn format_status(status: &RegionStatus) -> String {

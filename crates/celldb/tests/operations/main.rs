@@ -7,6 +7,7 @@ mod formats;
 mod harness;
 mod load;
 mod maintenance;
+mod membership;
 mod offline;
 mod restore;
 mod router;

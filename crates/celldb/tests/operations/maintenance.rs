@@ -19,7 +19,7 @@ use crate::harness::{
 };
 
 /// Increments the value of `url` until `is_done`, and checks that each increment counted once.
-async fn run_increments(url: String, is_done: &Cell<bool>) {
+pub async fn run_increments(url: String, is_done: &Cell<bool>) {
     write_value(&url, 0).await;
     let client = connect(&url).await.unwrap();
     let mut expected = 0;

@@ -43,6 +43,8 @@ fn cell_starts_cold_with_one_zone_absent_and_one_disk_lost() -> TestResult {
 fn cold_start_waits_one_grace_period_for_absent_zone() -> TestResult {
     let mut cell = start_cell()?;
     stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], Crash::PowerLoss);
+    // The zone's last heartbeats must not reach the restarted nodes.
+    cell.run_for(SECOND)?;
     cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
     let start_time = cell.get_time();
     assert_eq!(read_write_count(&mut cell)?, 1);

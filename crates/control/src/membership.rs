@@ -1,0 +1,185 @@
+//! Adds nodes to a running cell and removes them. It needs no control process, and must run on a
+//! `LocalSet`.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use celldb_config::{CellConfig, NodeConfig, RegionConfig};
+use celldb_placement::{create_map, plan_evacuation, plan_rebalance, validate_removal};
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::{MapChange, MapMessage};
+use celldb_protocol::{CellMap, GroupId, NodeId};
+use celldb_transport::{Channel, MapClient, MapSubscription, Network};
+use tokio::time::{sleep, timeout};
+
+use crate::cell::MAP_TIMEOUT;
+use crate::drain::POLL_INTERVAL;
+use crate::status::{GroupStatus, Health, get_cell_status};
+use crate::{compute_database_limit, set_drained, wait_for_handoff};
+
+/// An administrator's connection to the map of one cell.
+pub struct Membership<'a> {
+    config: &'a RegionConfig,
+    cell: &'a CellConfig,
+    network: Network,
+    client: MapClient,
+    maps: MapSubscription,
+}
+
+impl<'a> Membership<'a> {
+    pub fn connect(config: &'a RegionConfig, cell: &'a CellConfig) -> anyhow::Result<Self> {
+        let network = Network::connect(config, &cell.name)?;
+        let (client, maps) = (MapClient::new(&network), MapSubscription::start(&network)?);
+        Ok(Self { config, cell, network, client, maps })
+    }
+
+    /// Checks that the configuration changes nothing permanent of the running cell, and has room
+    /// for its databases.
+    pub async fn validate_config(&mut self) -> anyhow::Result<()> {
+        let map = self.change_map(MapChange::ReadVersion).await?;
+        let nodes = self.config.build_node_entries(self.cell);
+        validate_successor(&map, &create_map(nodes, self.cell.settings.group_count))?;
+        validate_capacity(&map, self.config, self.cell)
+    }
+
+    /// Adds the configured nodes to the map of a healthy cell, and then spreads its replicas evenly.
+    /// Before each move, it passes the number of groups that are left to `report_progress`.
+    pub async fn apply_config(&mut self, report_progress: impl FnMut(usize)) -> anyhow::Result<()> {
+        let health = get_cell_status(self.config, self.cell).await?.health;
+        ensure!(health == Health::Healthy, "the cell is {health}; see `celldb status`");
+        self.validate_config().await?;
+        self.change_map(MapChange::AddNodes(self.config.build_node_entries(self.cell))).await?;
+        self.move_replicas(self.cell, plan_rebalance, report_progress).await
+    }
+
+    /// Moves all groups and replicas off `node`, and removes it from the map. `node` may be down.
+    /// It passes the number of groups that are left to `report_progress`.
+    pub async fn remove_node(
+        &mut self,
+        node: &NodeConfig,
+        report_progress: impl FnMut(usize),
+    ) -> anyhow::Result<()> {
+        let map = self.change_map(MapChange::ReadVersion).await?;
+        if !map.nodes.contains_key(&node.id) {
+            return Ok(());
+        }
+        validate_removal(&map, node.id)?;
+        let mut remaining = self.cell.clone();
+        remaining.nodes.retain(|other| other.id != node.id && map.nodes.contains_key(&other.id));
+        self.config.validate_cell(&remaining).context("too few nodes would remain")?;
+        validate_capacity(&map, self.config, &remaining)?;
+
+        if node.role == Role::Compute {
+            set_drained(self.config, self.cell, vec![node.id], true).await?;
+            wait_for_handoff(self.config, self.cell, &[node], report_progress).await?;
+        } else if node.role == Role::Log {
+            let plan = |map: &CellMap| plan_evacuation(map, node.id);
+            self.move_replicas(&remaining, plan, report_progress).await?;
+            self.wait_until_empty(node.id).await;
+        }
+        self.change_map(MapChange::RemoveNode(node.id)).await.map(drop)
+    }
+
+    /// Commits `change`, and returns a map that contains it and every earlier change.
+    async fn change_map(&mut self, change: MapChange) -> anyhow::Result<Arc<CellMap>> {
+        let version = self.client.change_map(change, MAP_TIMEOUT).await?;
+        let result = timeout(MAP_TIMEOUT, self.maps.wait_for_version(version)).await;
+        result.ok().and(self.maps.get_map()).context("cannot read the cell map")
+    }
+
+    /// Takes the steps of `plan` one at a time, each once the nodes of `required` have caught up.
+    async fn move_replicas(
+        &mut self,
+        required: &CellConfig,
+        plan: impl Fn(&CellMap) -> Vec<MapChange>,
+        mut report_progress: impl FnMut(usize),
+    ) -> anyhow::Result<()> {
+        loop {
+            let mut steps = plan(&*self.wait_until_settled(required).await?);
+            let group_count = steps.len();
+            let Some(step) = steps.pop() else { return Ok(()) };
+            report_progress(group_count);
+            self.change_map(step).await?;
+        }
+    }
+
+    /// Waits until every group has an owner, and the nodes of `required` are up and caught up.
+    /// Returns the map. A copy may take hours, so only a failed node ends the wait early.
+    async fn wait_until_settled(&mut self, required: &CellConfig) -> anyhow::Result<Arc<CellMap>> {
+        let is_required = |name: &&String| required.nodes.iter().any(|node| node.name == **name);
+        let is_settled = |group: &GroupStatus| {
+            let mut replicas = group.replicas.iter().filter(is_required);
+            group.owner.is_some()
+                && !group.is_repairing
+                && replicas.all(|name| group.caught_up_replicas.contains(name))
+        };
+        let mut last_complete_time = Instant::now();
+        loop {
+            let map = self.change_map(MapChange::ReadVersion).await?;
+            let status = get_cell_status(self.config, required).await?;
+            if status.zones.iter().all(|zone| zone.up_node_count == zone.node_count) {
+                if status.map_version == Some(map.version) && status.groups.iter().all(is_settled) {
+                    return Ok(map);
+                }
+                last_complete_time = Instant::now();
+            }
+            if last_complete_time.elapsed() >= MAP_TIMEOUT {
+                bail!("a node is down; see `celldb status`");
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// A former member drops a replica once the new members protect everything that it held. A node
+    /// that does not answer has no copy to wait for.
+    async fn wait_until_empty(&self, node: NodeId) {
+        let request = MapMessage::GetStatus;
+        while let Ok(MapMessage::Status(status)) =
+            self.network.send_request(node, Channel::Map, &request, MAP_TIMEOUT).await
+            && !status.replicas.is_empty()
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn validate_capacity(
+    map: &CellMap,
+    config: &RegionConfig,
+    cell: &CellConfig,
+) -> anyhow::Result<()> {
+    let (database_count, limit) = (map.databases.len(), compute_database_limit(config, cell));
+    ensure!(
+        database_count <= limit.database_count,
+        "the cell has {database_count} databases, but would have {limit}"
+    );
+    Ok(())
+}
+
+/// Compares the running `map` with the first map that a new configuration describes.
+fn validate_successor(map: &CellMap, configured: &CellMap) -> anyhow::Result<()> {
+    for (id, entry) in &map.nodes {
+        let name = &entry.name;
+        let Some(new_entry) = configured.nodes.get(id) else {
+            bail!(
+                "the cell has {name} with id {id}, but the configuration does not; \
+                 run `celldb remove {name}` before deleting it from the file"
+            );
+        };
+        ensure!(
+            (new_entry.role, new_entry.zone) == (entry.role, entry.zone),
+            "id {id} belongs to {name}, whose role and zone are permanent, as is the order of zones"
+        );
+    }
+    let group_count = map.groups.len() - 1;
+    ensure!(
+        configured.groups.len() == map.groups.len(),
+        "group_count was {group_count} when the cell first started, and is permanent"
+    );
+    ensure!(
+        configured.groups[&GroupId::MAP].members == map.groups[&GroupId::MAP].members,
+        "a new log node must have a higher id than the log nodes that hold the cell map"
+    );
+    Ok(())
+}
