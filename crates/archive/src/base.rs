@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use celldb_protocol::map_service::MapChange;
+use celldb_protocol::moves::MovedTo;
 use celldb_protocol::page::get_page_lsn;
 use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use futures_util::{StreamExt, stream};
@@ -76,6 +77,13 @@ impl Archiver {
                 .reader
                 .fetch_pages(group, replicas, database, range.clone(), start_lsn)
                 .await?;
+            let is_moved = reply.pages[0]
+                .as_ref()
+                .is_some_and(|page| first_page == 0 && MovedTo::from_page(page).is_some());
+            ensure!(
+                !is_moved && Some(reply.page_count) >= page_count,
+                "database {database} has left the cell"
+            );
             // The log has every page that is added after the first fetch.
             page_count.get_or_insert(reply.page_count);
             let pages: Vec<Bytes> = reply.pages.into_iter().flatten().collect();

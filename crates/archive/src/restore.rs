@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use celldb_config::RegionConfig;
 use celldb_protocol::commit::Commit;
+use celldb_protocol::moves::MovedTo;
 use celldb_protocol::{DatabaseId, GroupId, Lsn, Record, RecordKind};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
@@ -266,6 +267,12 @@ impl Replay {
                     return Ok(());
                 }
                 if commit.database == self.database {
+                    if let Some(MovedTo { target, .. }) = MovedTo::from_commit(&commit) {
+                        bail!(
+                            "the database moved to {} at LSN {first_lsn}, and no archive of that cell has it yet; an earlier --time restores a state before the move",
+                            target.cell
+                        );
+                    }
                     image.apply_commit(first_lsn, commit)?;
                 }
                 self.whole_lsn = record.lsn;

@@ -8,6 +8,7 @@ use celldb_control::{MAX_NAMES_PER_REQUEST, Operation, apply_operation, list_dat
 
 use crate::config_option::ConfigOption;
 use crate::export;
+use crate::moves::{self, MoveArgs};
 use crate::restore::{self, RestoreArgs};
 
 #[derive(clap::Args)]
@@ -40,6 +41,8 @@ enum DbCommand {
     Url(Names),
     /// Replace the passwords of databases and print their new URLs
     RotatePassword(Names),
+    /// Move databases to another cell while they serve, and print their new URLs
+    Move(MoveArgs),
     /// Create a database from the archive of another, and print its URL
     Restore(RestoreArgs),
     /// Print a consistent SQL dump of a database, which PostgreSQL loads
@@ -60,6 +63,7 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     let (operation, Names { names }) = match arguments.command {
         DbCommand::List { cell } => return print_names(&config, cell).await,
+        DbCommand::Move(arguments) => return moves::run(&config, arguments).await,
         DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
         DbCommand::Export { name } => return export::run(&config, &name).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),

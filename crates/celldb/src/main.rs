@@ -7,6 +7,7 @@ mod db;
 mod dev;
 mod drain;
 mod export;
+mod moves;
 mod node;
 mod plan;
 mod progress;

@@ -23,11 +23,28 @@ pub(crate) struct Directory {
     engine: Engine,
     client: Rc<LogClient>,
     groups: RefCell<FxHashMap<GroupId, OpenGroup>>,
+    suspended_databases: RefCell<Vec<DatabaseId>>,
+}
+
+/// Keeps a database closed. Gateways hold its requests meanwhile.
+pub(crate) struct Suspension {
+    directory: Rc<Directory>,
+    log: DatabaseLogHandle,
+}
+
+impl Drop for Suspension {
+    fn drop(&mut self) {
+        self.log.group_log.raise_min_fetch_lsn(self.log.get_last_lsn());
+        let mut databases = self.directory.suspended_databases.borrow_mut();
+        if let Some(index) = databases.iter().position(|id| *id == self.log.database) {
+            databases.swap_remove(index);
+        }
+    }
 }
 
 impl Directory {
     pub fn new(engine: Engine, client: Rc<LogClient>) -> Self {
-        Self { engine, client, groups: RefCell::default() }
+        Self { engine, client, groups: RefCell::default(), suspended_databases: RefCell::default() }
     }
 
     pub fn add_group(&self, group: GroupId, epoch: Epoch) {
@@ -49,7 +66,7 @@ impl Directory {
 
     /// Returns whether `database` exists and no request has opened it in the current epoch.
     pub fn is_unopened(&self, group: GroupId, database: DatabaseId) -> bool {
-        !is_deleted(&self.client.get_map(), database)
+        !self.client.get_map().is_removed(database)
             && self
                 .groups
                 .borrow()
@@ -65,6 +82,18 @@ impl Directory {
         self.groups.borrow().iter().map(measure).collect()
     }
 
+    /// Closes the database of `log`, after which it appends nothing.
+    pub fn suspend_database(self: &Rc<Self>, log: &DatabaseLogHandle) -> Suspension {
+        self.suspended_databases.borrow_mut().push(log.database);
+        let mut groups = self.groups.borrow_mut();
+        let open_group = groups.get_mut(&log.group_log.get_group());
+        let open_group = open_group.filter(|open| Rc::ptr_eq(&open.log, &log.group_log));
+        let database = open_group.and_then(|open| open.databases.remove(&log.database));
+        drop(groups);
+        database.iter().for_each(Database::close);
+        Suspension { directory: Rc::clone(self), log: log.clone() }
+    }
+
     pub fn release_waiters(&self) {
         let groups = self.groups.borrow();
         for (group, writer) in self.client.borrow_owner().list_writers() {
@@ -78,7 +107,7 @@ impl Directory {
         let mut deleted_databases = Vec::new();
         for open_group in self.groups.borrow_mut().values_mut() {
             deleted_databases
-                .extend(open_group.databases.extract_if(|database, _| is_deleted(map, *database)));
+                .extend(open_group.databases.extract_if(|database, _| map.is_removed(*database)));
         }
         deleted_databases.iter().for_each(|(_, database)| database.close());
     }
@@ -102,7 +131,10 @@ impl DatabaseDirectory for Directory {
     ) -> Option<Database> {
         let mut groups = self.groups.borrow_mut();
         let OpenGroup { log, databases } = groups.get_mut(&group)?;
-        if log.get_epoch() != epoch || is_deleted(&self.client.get_map(), database) {
+        if log.get_epoch() != epoch
+            || self.client.get_map().is_removed(database)
+            || self.suspended_databases.borrow().contains(&database)
+        {
             return None;
         }
         let open = || {
@@ -113,9 +145,4 @@ impl DatabaseDirectory for Directory {
         };
         Some(databases.entry(database).or_insert_with(open).clone())
     }
-}
-
-/// A database that is newer than `map` is not deleted: its gateway has a newer copy of the map.
-fn is_deleted(map: &CellMap, database: DatabaseId) -> bool {
-    database <= map.last_database_id && !map.databases.contains_key(&database)
 }

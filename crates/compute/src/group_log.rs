@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
+use crate::moves::ChangeTracker;
 
 /// A task at the output gate. Dropping `sender` tells it that the epoch has ended.
 struct Waiter {
@@ -27,8 +28,10 @@ pub(crate) struct GroupLog {
     epoch: Epoch,
     /// The last known commit LSN, which stays valid after the epoch has ended.
     committed_lsn: Cell<Lsn>,
-    /// The last record of a restore. The engine does not know that its fetches must reflect it.
-    pub imported_lsn: Cell<Lsn>,
+    /// Covers the records of imports and of closed handles, of which an open database knows nothing.
+    min_fetch_lsn: Cell<Lsn>,
+    /// The databases that are being copied to another cell.
+    trackers: RefCell<Vec<(DatabaseId, Rc<ChangeTracker>)>>,
     waiters: RefCell<Vec<Waiter>>,
 }
 
@@ -39,9 +42,18 @@ impl GroupLog {
             group,
             epoch,
             committed_lsn: Cell::default(),
-            imported_lsn: Cell::default(),
+            min_fetch_lsn: Cell::default(),
+            trackers: RefCell::default(),
             waiters: RefCell::default(),
         }
+    }
+
+    pub fn get_group(&self) -> GroupId {
+        self.group
+    }
+
+    pub fn raise_min_fetch_lsn(&self, lsn: Lsn) {
+        self.min_fetch_lsn.update(|current| current.max(lsn));
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -101,9 +113,41 @@ impl GroupLog {
 }
 
 /// One database's share of a [`GroupLog`].
+#[derive(Clone)]
 pub(crate) struct DatabaseLogHandle {
     pub group_log: Rc<GroupLog>,
     pub database: DatabaseId,
+}
+
+impl DatabaseLogHandle {
+    /// Returns whether the epoch lasts.
+    pub fn is_owned(&self) -> bool {
+        self.group_log.use_writer(|_| ()).is_ok()
+    }
+
+    /// Returns the last appended record of the group.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.get_next_lsn().previous()
+    }
+
+    /// Returns a tracker that receives every later commit of the database.
+    pub fn start_tracking(&self) -> Rc<ChangeTracker> {
+        let tracker = Rc::<ChangeTracker>::default();
+        self.group_log.trackers.borrow_mut().push((self.database, Rc::clone(&tracker)));
+        tracker
+    }
+
+    pub fn stop_tracking(&self) {
+        self.group_log.trackers.borrow_mut().retain(|(database, _)| *database != self.database);
+    }
+
+    fn find_tracker(&self) -> Option<Rc<ChangeTracker>> {
+        let trackers = self.group_log.trackers.borrow();
+        trackers
+            .iter()
+            .find(|(database, _)| *database == self.database)
+            .map(|(_, it)| Rc::clone(it))
+    }
 }
 
 #[async_trait(?Send)]
@@ -114,6 +158,9 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        if let Some(tracker) = self.find_tracker() {
+            tracker.record_commit(&payload);
+        }
         self.group_log.append(payload)
     }
 
@@ -122,6 +169,9 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     async fn wait_for_capacity(&self) -> Result<(), LogError> {
+        if let Some(tracker) = self.find_tracker() {
+            Box::pin(tracker.wait_for_credit()).await;
+        }
         loop {
             let (capacity, commit_lsn) = self
                 .group_log
@@ -142,7 +192,7 @@ impl DatabaseLog for DatabaseLogHandle {
         min_lsn: Lsn,
     ) -> Result<FetchedPages, LogError> {
         let GroupLog { client, group, .. } = &*self.group_log;
-        let min_lsn = min_lsn.max(self.group_log.imported_lsn.get());
+        let min_lsn = min_lsn.max(self.group_log.min_fetch_lsn.get());
         self.group_log.wait_for_quorum(min_lsn, Round(0)).await?;
         self.group_log.use_writer(|_| ())?;
         client.fetch_pages(*group, self.database, pages, min_lsn).await

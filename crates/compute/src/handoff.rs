@@ -78,7 +78,12 @@ fn list_handoffs(
             && balancer.can_return_group(*group, *target)
     });
     let shedding = balancer.plan_shedding().into_iter().filter(|_| owner.is_handoff_allowed());
-    returns.chain(shedding).collect()
+    // The next owner would have to copy a moving database from the start.
+    let has_move = |group: &GroupId| {
+        let mut moves = map.moves.outgoing.iter().filter(|(_, outgoing)| outgoing.is_active());
+        moves.any(|(id, _)| map.databases.get(id).is_some_and(|entry| entry.group == *group))
+    };
+    returns.chain(shedding).filter(|(group, _)| !has_move(group)).collect()
 }
 
 fn is_drained(map: &CellMap, node: NodeId) -> bool {
@@ -86,7 +91,7 @@ fn is_drained(map: &CellMap, node: NodeId) -> bool {
 }
 
 /// Returns whether no session of `group` would notice a handoff now.
-async fn wait_until_idle(sessions: &SessionServer, group: GroupId) -> bool {
+pub(crate) async fn wait_until_idle(sessions: &SessionServer, group: GroupId) -> bool {
     let deadline = Instant::now() + HOLD_TIMEOUT;
     while sessions.count_open_transactions(group) > 0 && Instant::now() < deadline {
         sleep(HOLD_POLL_INTERVAL).await;

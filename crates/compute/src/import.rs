@@ -1,4 +1,4 @@
-//! Commits the pages of a database that is being restored.
+//! Commits the pages of a database that is being restored, or that arrives from another cell.
 
 use std::rc::Rc;
 
@@ -6,23 +6,30 @@ use celldb_engine::{DatabaseLog, LogError};
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
 use celldb_protocol::page::stamp_page;
-use celldb_protocol::{PAGE_SIZE, Round};
+use celldb_protocol::{Page, Round};
 use celldb_transport::{Channel, Event, Network};
 
 use crate::directory::Directory;
 use crate::group_log::DatabaseLogHandle;
+use crate::moves::Mover;
 
-/// Handles one request at a time, which bounds the share of the log that restores can take.
-pub(crate) async fn run_imports(network: Network, directory: Rc<Directory>) {
+/// Handles one request at a time, which bounds the share of the log that imports can take.
+pub(crate) async fn run_imports(network: Network, directory: Rc<Directory>, mover: Rc<Mover>) {
     let (sender, mut receiver) = network.open_channel(Channel::Control);
     loop {
-        if let Event::Message(peer, ImportMessage::Write(request)) = receiver.recv().await {
-            let outcome = match import_pages(&directory, &request).await {
-                Ok(outcome) => outcome,
-                Err(LogError::Fenced) => ImportOutcome::Fenced,
-                Err(LogError::DiskFull) => ImportOutcome::DiskFull,
-            };
-            sender.send(peer, &ImportMessage::Reply(outcome));
+        match receiver.recv().await {
+            Event::Message(peer, ImportMessage::Write(request)) => {
+                let outcome = match import_pages(&directory, &request).await {
+                    Ok(outcome) => outcome,
+                    Err(LogError::Fenced) => ImportOutcome::Fenced,
+                    Err(LogError::DiskFull) => ImportOutcome::DiskFull,
+                };
+                sender.send(peer, &ImportMessage::Reply(outcome));
+            }
+            Event::Message(peer, ImportMessage::GetProgress(database)) => {
+                sender.send(peer, &ImportMessage::Progress(mover.find_progress(database)));
+            }
+            _ => {}
         }
     }
 }
@@ -31,7 +38,7 @@ async fn import_pages(
     directory: &Directory,
     request: &ImportPages,
 ) -> Result<ImportOutcome, LogError> {
-    let &ImportPages { group, epoch, database, page_count, first_page, ref pages } = request;
+    let &ImportPages { group, epoch, database, page_count, ref pages } = request;
     let Some(group_log) = directory.find_log(group).filter(|log| log.get_epoch() == epoch) else {
         return Ok(ImportOutcome::NotOwner);
     };
@@ -42,13 +49,13 @@ async fn import_pages(
         return Ok(ImportOutcome::NotNew);
     }
     let (first_lsn, mut encoder) = (log.get_next_lsn(), CommitEncoder::new(database, page_count));
-    for (page_number, &(mut page)) in (first_page..page_count).zip(pages.as_chunks::<PAGE_SIZE>().0)
-    {
+    for &(page_number, ref bytes) in pages {
+        let Ok(mut page) = Page::try_from(&bytes[..]) else { return Ok(ImportOutcome::Malformed) };
         stamp_page(&mut page, database, page_number, first_lsn);
         encoder.add_page(page_number, None, &page);
     }
     let lsn = log.append(encoder.finish())?;
     log.wait_for_quorum(lsn, Round(0)).await?;
-    log.group_log.imported_lsn.set(lsn);
+    log.group_log.raise_min_fetch_lsn(lsn);
     Ok(ImportOutcome::Committed)
 }

@@ -13,6 +13,7 @@ mod import;
 mod lease_clock;
 mod load;
 mod log_client;
+mod moves;
 mod pacing;
 
 use std::cell::RefCell;
@@ -32,6 +33,7 @@ use crate::directory::Directory;
 use crate::driver::Driver;
 use crate::heartbeat::HeartbeatThread;
 use crate::log_client::LogClient;
+use crate::moves::Mover;
 
 /// Runs the compute node named `node_name` on the current `LocalSet`. It returns only an error.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
@@ -82,7 +84,16 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         client.clone(),
         sessions.clone(),
     ));
-    tokio::task::spawn_local(import::run_imports(network.clone(), directory.clone()));
+    let mover = Mover::new(
+        config.clone(),
+        node_name,
+        network.clone(),
+        client.clone(),
+        directory.clone(),
+        sessions.clone(),
+    );
+    tokio::task::spawn_local(mover.clone().run());
+    tokio::task::spawn_local(import::run_imports(network.clone(), directory.clone(), mover));
     tokio::task::spawn_local(deletion::run_deletions(network.clone(), client, directory));
     tokio::task::spawn_local(async move { sessions.run(&network).await });
     driver.run().await

@@ -1,5 +1,6 @@
 //! The messages of the admin API (the `Control` channel).
 
+use celldb_protocol::moves::DatabaseAddress;
 use serde::{Deserialize, Serialize};
 
 /// Bounds the work of one request, and the size of one change to a cell map.
@@ -13,8 +14,19 @@ pub(crate) enum ControlMessage {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Apply { operation: Operation, names: Vec<String> },
+    Apply {
+        operation: Operation,
+        names: Vec<String>,
+    },
     List,
+    BeginMove {
+        name: String,
+        cell: String,
+    },
+    /// Makes control read the current maps of `cells`, and update the routers.
+    Refresh {
+        cells: Vec<String>,
+    },
 }
 
 /// What control does to each of a list of databases.
@@ -27,6 +39,7 @@ pub enum Operation {
     Delete,
     GetUrl,
     RotatePassword,
+    CancelMove,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +47,11 @@ pub(crate) enum Reply {
     /// One connection URL per name, in request order. Empty for `Delete`.
     Urls(Vec<String>),
     Listing(DatabaseListing),
+    /// `source.cell` is the destination if the database is already there.
+    MoveBegun {
+        source: DatabaseAddress,
+        map_version: u64,
+    },
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

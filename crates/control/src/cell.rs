@@ -8,8 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::CellMap;
-use celldb_protocol::admin::AdminMessage;
-use celldb_protocol::map::Role;
+
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::routing::{CellRoutes, RouterMessage};
 use celldb_transport::{
@@ -21,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 /// Long enough for the cell map to fail over to another log node.
 pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(15);
-/// A node that takes longer is treated as down. It fetches the map by itself when it returns.
+/// A router that takes longer is treated as down.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const ROUTER_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -30,7 +29,7 @@ pub(crate) struct CellHandle {
     network: Network,
     subscription: MapSubscription,
     routers: Vec<Network>,
-    /// Whether `subscription` has every change that an earlier control process made.
+    /// Whether `subscription` has every database that an earlier control process can create.
     is_current: Cell<bool>,
 }
 
@@ -75,7 +74,7 @@ impl CellHandle {
             result
                 .with_context(|| format!("{name} committed the change, but then stopped answering"))
         };
-        tokio::join!(wait_for_map_delivery(&self.network, version), update_routers).1
+        tokio::join!(self.network.deliver_map(version), update_routers).1
     }
 
     async fn follow_cell(self: Rc<Self>) {
@@ -103,37 +102,38 @@ impl CellHandle {
             && version < map.version
         {
             let names = map.databases.values().map(|entry| entry.name.clone()).collect();
+            let moved_names = map.moves.forwards.values().map(|it| it.entry.name.clone()).collect();
             drop(
                 send(RouterMessage::Update {
                     cell,
-                    routes: CellRoutes { version: map.version, names },
+                    routes: CellRoutes { version: map.version, names, moved_names },
                 })
                 .await,
             );
         }
     }
 
+    /// Returns once no creation of `control_term` can take effect any more, and [`get_map`](Self::get_map)
+    /// has every one that did. It waits for as long as the cell is down.
+    pub async fn end_control_term(&self, control_term: u64) {
+        self.commit_until_visible(MapChange::RaiseControlTerm(control_term + 1)).await;
+    }
+
     async fn catch_up(&self) {
+        self.commit_until_visible(MapChange::ReadVersion).await;
+        self.end_control_term(self.subscription.get_map().map_or(0, |map| map.control_term)).await;
+        self.is_current.set(true);
+    }
+
+    async fn commit_until_visible(&self, change: MapChange) {
         let mut client = MapClient::new(&self.network);
         loop {
-            match client.change_map(MapChange::ReadVersion, MAP_TIMEOUT).await {
+            match client.change_map(change.clone(), MAP_TIMEOUT).await {
                 Ok(version) => break self.subscription.wait_for_version(version).await,
                 Err(error) => {
                     tracing::warn!(cell = self.config.name, "cannot read the map: {error}")
                 }
             }
         }
-        self.is_current.set(true);
     }
-}
-
-/// Makes the gateways and compute nodes of a cell fetch the map with `version`. Returns whether all
-/// of them confirmed it in time.
-pub async fn wait_for_map_delivery(network: &Network, version: u64) -> bool {
-    let request = AdminMessage::SyncMap { version };
-    let nodes =
-        [Role::Gateway, Role::Compute].into_iter().flat_map(|role| network.list_peers(role));
-    let requests =
-        nodes.map(|node| network.send_request(node, Channel::Admin, &request, DELIVERY_TIMEOUT));
-    join_all(requests).await.iter().all(Result::is_ok)
 }

@@ -23,7 +23,7 @@ pub async fn apply_operation(
         let request = Request::Apply { operation: operation.clone(), names: names.to_vec() };
         match send_request(config, request).await? {
             Reply::Urls(chunk) => urls.extend(chunk),
-            Reply::Listing(_) => bail!("control sent an unexpected reply"),
+            _ => bail!("control sent an unexpected reply"),
         }
     }
     Ok(urls)
@@ -41,11 +41,11 @@ pub async fn create_databases(
 pub async fn list_databases(config: &RegionConfig) -> anyhow::Result<DatabaseListing> {
     match send_request(config, Request::List).await? {
         Reply::Listing(listing) => Ok(listing),
-        Reply::Urls(_) => bail!("control sent an unexpected reply"),
+        _ => bail!("control sent an unexpected reply"),
     }
 }
 
-async fn send_request(config: &RegionConfig, request: Request) -> anyhow::Result<Reply> {
+pub(crate) async fn send_request(config: &RegionConfig, request: Request) -> anyhow::Result<Reply> {
     let network = Network::connect_to_process(config, &config.control.name)?;
     let request = ControlMessage::Request(request);
     let reply = run_on_event_loop(async move || {

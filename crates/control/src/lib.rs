@@ -1,6 +1,6 @@
 //! The control process, and the administrative clients of a region.
 //!
-//! Control creates, lists and deletes databases. It has no state of its own: the cell maps are the
+//! Control creates, lists, moves and deletes databases. It has no state of its own: the cell maps are the
 //! only record. It dials the cells, and no serving node dials it. [`get_status`] and the
 //! maintenance functions talk to the cells directly, so they work while control is down.
 
@@ -14,15 +14,17 @@ mod databases;
 mod drain;
 mod membership;
 mod monitor;
+mod move_cleanup;
+mod move_client;
 mod server;
 pub mod status;
 
 pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
 pub use capacity::{compute_database_limit, get_node_resources};
-pub use cell::wait_for_map_delivery;
 pub use certificates::create_certificates;
 pub use client::{apply_operation, create_databases, list_databases};
 pub use drain::{set_drained, wait_for_handoff};
 pub use membership::Membership;
+pub use move_client::move_database;
 pub use server::run;
 pub use status::get_status;

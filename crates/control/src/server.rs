@@ -22,6 +22,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let (sender, mut receiver) = network.open_channel(Channel::Control);
     spawn_local(export_cell_metrics(Arc::clone(&config)));
     let databases = Rc::new(Databases::start(config)?);
+    spawn_local(Rc::clone(&databases).run_move_cleanup());
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
     loop {
         let permit = Arc::clone(&permits).acquire_owned().await?;
@@ -43,6 +44,14 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
     databases.wait_for_startup().await;
     let (operation, names) = match request {
         Request::List => return Ok(Reply::Listing(databases.list())),
+        Request::BeginMove { name, cell } => {
+            let result = databases.begin_move(&name, &cell).await;
+            info!(name, cell, is_success = result.is_ok(), "handled a request to move a database");
+            return result.map(|(source, map_version)| Reply::MoveBegun { source, map_version });
+        }
+        Request::Refresh { cells } => {
+            return databases.refresh_cells(&cells).await.map(|()| Reply::Urls(Vec::new()));
+        }
         Request::Apply { operation, names } => (operation, names),
     };
     ensure!(
@@ -52,6 +61,7 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
     let urls = match &operation {
         Operation::Create { cell } => databases.create(cell.as_deref(), &names).await,
         Operation::Delete => databases.delete(&names).await.map(|()| Vec::new()),
+        Operation::CancelMove => databases.cancel_moves(&names).await.map(|()| Vec::new()),
         Operation::GetUrl => databases.get_urls(&names).await,
         Operation::RotatePassword => databases.rotate_passwords(&names).await,
     };

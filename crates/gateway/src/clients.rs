@@ -92,16 +92,21 @@ impl ClientTable {
         self.sessions_by_key.get(&key).copied()
     }
 
-    pub fn list_sessions(&self, is_selected: impl Fn(DatabaseId) -> bool) -> Vec<SessionId> {
+    pub fn list_sessions(
+        &self,
+        is_selected: impl Fn(DatabaseId) -> bool,
+    ) -> Vec<(SessionId, DatabaseId)> {
         self.clients
             .iter()
             .filter(|(_, client)| is_selected(client.database))
-            .map(|(id, _)| *id)
+            .map(|(id, client)| (*id, client.database))
             .collect()
     }
 
     pub fn deliver(&self, id: SessionId, delivery: Delivery) {
-        if let Some(client) = self.clients.get(&id) {
+        if let Some(client) = self.clients.get(&id)
+            && (!matches!(delivery, Delivery::Cancel) || client.mailbox.is_empty())
+        {
             client.mailbox.push(delivery);
         }
     }

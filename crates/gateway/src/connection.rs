@@ -6,15 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::{RequestScanner, backend};
-use celldb_protocol::session::SessionId;
 use celldb_sql_types::sql_error;
 
-use crate::gateway::Gateway;
+use crate::databases::create_deletion_error;
+use crate::gateway::{Gateway, Registration};
 use crate::handshake::authenticate_client;
-use crate::mailbox::Mailbox;
 use crate::multiplexer::Delivery;
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
-use crate::throttle::RequestThrottle;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -23,7 +21,12 @@ pub async fn serve_connection(
     mut stream: ClientStream,
     is_tls_required: bool,
 ) {
-    let last_output = match run_session(&gateway, &mut stream, is_tls_required).await {
+    let outcome = run_session(&gateway, &mut stream, is_tls_required).await;
+    close_connection(stream, outcome).await;
+}
+
+async fn close_connection(stream: ClientStream, outcome: Result<Bytes, ConnectionEnd>) {
+    let last_output = match outcome {
         Ok(fatal_error) => fatal_error,
         Err(ConnectionEnd::Closed) => return,
         Err(ConnectionEnd::Error(error)) => {
@@ -50,84 +53,106 @@ async fn run_session(
             sql_error!(CONNECTION_FAILURE, "authentication took longer than {HANDSHAKE_TIMEOUT:?}")
         })??;
     let mut output = std::mem::take(&mut client.output);
-    let (id, key, mailbox, throttle) = gateway.register_client(client)?;
+    let connection = Connection { gateway, registration: gateway.register_client(client)? };
+    let Registration { id, cancel_key: key, .. } = connection.registration;
     backend::write_backend_key(&mut output, key.process_id, key.secret);
-    let mut connection = Connection { gateway, stream, id, mailbox, throttle };
-    connection.stream.write_output(&output).await?;
+    stream.write_output(&output).await?;
     drop(output);
-    connection.relay_requests().await
+    // The owner answers the first Sync with the session's parameters and ReadyForQuery.
+    gateway.submit_request(id, Bytes::from_static(SYNC_MESSAGE));
+    connection.relay_requests(stream, true).await
 }
 
 /// An authenticated connection. Dropping it closes the session.
-struct Connection<'a> {
-    gateway: &'a Gateway,
-    stream: &'a mut ClientStream,
-    id: SessionId,
-    mailbox: Rc<Mailbox>,
-    throttle: Rc<RequestThrottle>,
+pub struct Connection<'a> {
+    pub gateway: &'a Gateway,
+    pub registration: Registration,
 }
 
 impl Connection<'_> {
-    async fn relay_requests(&mut self) -> Result<Bytes, ConnectionEnd> {
-        // The owner answers the first Sync with the session's parameters and ReadyForQuery.
-        self.gateway.submit_request(self.id, Bytes::from_static(SYNC_MESSAGE));
-        let mut is_busy = true;
+    /// Continues a session that a gateway of another cell has handed over and confirmed.
+    pub async fn serve_imported_session(self, mut stream: ClientStream, is_busy: bool) {
+        self.gateway
+            .update_multiplexer(|multiplexer| multiplexer.confirm_import(self.registration.id));
+        let outcome = self.relay_requests(&mut stream, is_busy).await;
+        drop(self);
+        close_connection(stream, outcome).await;
+    }
+
+    async fn relay_requests(
+        &self,
+        stream: &mut ClientStream,
+        mut is_busy: bool,
+    ) -> Result<Bytes, ConnectionEnd> {
+        let Registration { id, ref mailbox, ref throttle, .. } = self.registration;
         let mut scanner = RequestScanner::default();
         loop {
             // Errors about the input are raised only between requests, when no commit is in doubt.
             if !is_busy {
-                is_busy = self.submit_next_request(&mut scanner).await?;
+                is_busy = self.submit_next_request(stream, &mut scanner).await?;
             }
             // Reading during a request notices a client that has gone away.
-            let should_read = !is_busy || self.stream.get_input().len() < SMALL_INPUT_BYTES;
+            let should_read = !is_busy || stream.get_input().len() < SMALL_INPUT_BYTES;
             let delivery = tokio::select! {
                 biased;
-                delivery = self.mailbox.receive() => delivery,
-                result = self.stream.read_input(), if should_read => {
+                delivery = mailbox.receive() => delivery,
+                result = stream.read_input(), if should_read => {
                     result?;
                     continue;
                 }
             };
             match delivery {
                 Delivery::Partial(data) => {
-                    self.stream.write_output(&data).await?;
-                    if self.mailbox.is_empty() {
-                        self.gateway.update_multiplexer(|multiplexer| {
-                            multiplexer.acknowledge_replies(self.id)
-                        });
+                    stream.write_output(&data).await?;
+                    if mailbox.is_empty() {
+                        self.gateway
+                            .update_multiplexer(|multiplexer| multiplexer.acknowledge_replies(id));
                     }
                 }
                 Delivery::Last(data) => {
-                    self.throttle.wait_for_turn().await;
-                    self.stream.release_taken_input();
-                    self.stream.write_output(&data).await?;
+                    throttle.wait_for_turn().await;
+                    stream.release_taken_input();
+                    stream.write_output(&data).await?;
                     is_busy = false;
                 }
                 Delivery::Fatal(error) => return Ok(error),
+                Delivery::Moved => return Box::pin(self.follow_database(stream)).await,
+                Delivery::Cancel => {}
             }
         }
     }
 
+    async fn follow_database(&self, stream: &mut ClientStream) -> Result<Bytes, ConnectionEnd> {
+        let Self { gateway, registration } = self;
+        let session =
+            gateway.update_multiplexer(|multiplexer| multiplexer.export_session(registration.id));
+        let forward = gateway.databases.find_forward(registration.database);
+        let (session, forward) = session.zip(forward).ok_or_else(create_deletion_error)?;
+        gateway.forwarder.forward_session(forward, session, stream, registration).await
+    }
+
     /// Returns whether the input held a request.
     async fn submit_next_request(
-        &mut self,
+        &self,
+        stream: &mut ClientStream,
         scanner: &mut RequestScanner,
     ) -> Result<bool, ConnectionEnd> {
-        self.stream.check_input_budget()?;
-        let Some(length) = scanner.take_request(self.stream.get_input())? else {
+        let Registration { id, ref throttle, .. } = self.registration;
+        stream.check_input_budget()?;
+        let Some(length) = scanner.take_request(stream.get_input())? else {
             return if scanner.is_terminated() { Err(ConnectionEnd::Closed) } else { Ok(false) };
         };
-        self.throttle.wait_for_turn().await;
+        throttle.wait_for_turn().await;
         if length > SMALL_INPUT_BYTES {
-            Box::pin(self.gateway.wait_for_link_capacity(self.id)).await;
+            Box::pin(self.gateway.wait_for_link_capacity(id)).await;
         }
-        self.gateway.submit_request(self.id, self.stream.take_input(length));
+        self.gateway.submit_request(id, stream.take_input(length));
         Ok(true)
     }
 }
 
 impl Drop for Connection<'_> {
     fn drop(&mut self) {
-        self.gateway.unregister_client(self.id);
+        self.gateway.unregister_client(self.registration.id);
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::map::DatabaseEntry;
+use celldb_protocol::moves::Forward;
 use celldb_protocol::{CellMap, DatabaseId};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use tokio::sync::watch;
 
 /// How long a look-up waits for a newer map, because the name may have been created just now.
@@ -27,10 +28,11 @@ impl DatabaseIndex {
     /// The work is proportional to the number of databases, but allocates only for new names.
     pub fn set_map(&self, map: Arc<CellMap>) {
         self.0.send_modify(|index| {
-            index
-                .ids
-                .retain(|name, id| map.databases.get(id).is_some_and(|entry| entry.name == *name));
-            for (&id, entry) in &map.databases {
+            index.ids.retain(|_, id| map.databases.contains_key(id));
+            // A database that has returned hides its forwards, and a later forward an earlier one.
+            let forwards =
+                map.moves.forwards.iter().rev().map(|(id, forward)| (id, &forward.entry));
+            for (&id, entry) in map.databases.iter().chain(forwards) {
                 if !index.ids.contains_key(&entry.name) {
                     index.ids.insert(entry.name.clone(), id);
                 }
@@ -39,8 +41,37 @@ impl DatabaseIndex {
         });
     }
 
-    pub fn contains_database(&self, id: DatabaseId) -> bool {
-        self.0.borrow().map.as_ref().is_some_and(|map| map.databases.contains_key(&id))
+    pub fn get_map(&self) -> Option<Arc<CellMap>> {
+        self.0.borrow().map.clone()
+    }
+
+    pub fn find_forward(&self, id: DatabaseId) -> Option<Forward> {
+        self.get_map()?.moves.forwards.get(&id).cloned()
+    }
+
+    /// Returns the entry of a database to which another cell forwards sessions.
+    pub async fn find_arrived_database(
+        &self,
+        id: DatabaseId,
+        name: &str,
+    ) -> SqlResult<DatabaseEntry> {
+        let has_arrived = |index: &Index| {
+            index
+                .map
+                .as_ref()
+                .is_some_and(|map| map.databases.contains_key(&id) || map.is_removed(id))
+        };
+        let mut receiver = self.0.subscribe();
+        let Ok(Ok(index)) =
+            tokio::time::timeout(NEW_DATABASE_TIMEOUT, receiver.wait_for(has_arrived)).await
+        else {
+            return Err(sql_error!(
+                CANNOT_CONNECT_NOW,
+                "database \"{name}\" has not arrived in its new cell yet"
+            ));
+        };
+        let entry = index.map.as_ref().and_then(|map| find_entry(map, id));
+        entry.filter(|entry| entry.name == name).cloned().ok_or_else(|| create_missing_error(name))
     }
 
     pub async fn find_database(&self, name: &str) -> SqlResult<(DatabaseId, DatabaseEntry)> {
@@ -59,8 +90,20 @@ impl DatabaseIndex {
             ));
         };
         let database =
-            index.ids.get(name).and_then(|id| Some((*id, map.databases.get(id)?.clone())));
-        database
-            .ok_or_else(|| sql_error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"))
+            index.ids.get(name).and_then(|id| Some((*id, find_entry(map, *id)?.clone())));
+        database.ok_or_else(|| create_missing_error(name))
     }
+}
+
+/// Returns the entry of a database that is in the cell or has moved away.
+pub fn find_entry(map: &CellMap, id: DatabaseId) -> Option<&DatabaseEntry> {
+    map.databases.get(&id).or_else(|| Some(&map.moves.forwards.get(&id)?.entry))
+}
+
+pub fn create_deletion_error() -> SqlError {
+    sql_error!(DATABASE_DROPPED, "the database was deleted")
+}
+
+fn create_missing_error(name: &str) -> SqlError {
+    sql_error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist")
 }

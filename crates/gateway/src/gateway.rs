@@ -11,24 +11,35 @@ use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
 };
-use celldb_protocol::{CellMap, DatabaseId, NodeId};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId};
+use celldb_sql_types::SqlResult;
 use celldb_transport::{ConcurrencyMeter, Event, Sender, set_coalescing};
 use rand::Rng;
 
 use tokio_rustls::TlsAcceptor;
 
 use crate::clients::{Client, ClientTable};
-use crate::databases::DatabaseIndex;
+use crate::databases::{DatabaseIndex, create_deletion_error, find_entry};
+use crate::forwarding::Forwarder;
 use crate::handshake::AuthenticatedClient;
 use crate::mailbox::Mailbox;
-use crate::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOptions};
+use crate::multiplexer::{Action, Delivery, ExportedSession, Multiplexer, MultiplexerOptions};
 use crate::throttle::RequestThrottle;
 
 /// Wake-ups are coalesced from this many sessions with a request in one tick.
 const MIN_CONCURRENT_SESSION_COUNT: usize = 128;
 
+/// A session in the tables of the gateway.
+pub struct Registration {
+    pub id: SessionId,
+    pub database: DatabaseId,
+    pub cancel_key: CancelKey,
+    pub mailbox: Rc<Mailbox>,
+    pub throttle: Rc<RequestThrottle>,
+}
+
 pub struct Gateway {
+    pub forwarder: Forwarder,
     pub databases: DatabaseIndex,
     pub tls_acceptor: Option<TlsAcceptor>,
     multiplexer: RefCell<Multiplexer>,
@@ -45,8 +56,10 @@ impl Gateway {
         settings: &CellSettings,
         sender: Sender<SessionMessage>,
         tls_acceptor: Option<TlsAcceptor>,
+        forwarder: Forwarder,
     ) -> Self {
         Self {
+            forwarder,
             databases: DatabaseIndex::default(),
             tls_acceptor,
             peer_gateways: options.peer_gateways.clone(),
@@ -91,15 +104,23 @@ impl Gateway {
             .set(self.clients.borrow().get_client_count() as f64);
     }
 
-    /// Adopts `map`, and ends the sessions of databases that are no longer in it.
+    /// Adopts `map`. The sessions of databases that are no longer in it follow them, or end.
     pub fn handle_map(&self, map: Arc<CellMap>) {
         let sessions = self.clients.borrow().list_sessions(|id| !map.databases.contains_key(&id));
-        self.databases.set_map(map);
-        for id in sessions {
-            let error =
-                encode_fatal_error(&sql_error!(DATABASE_DROPPED, "the database was deleted"));
-            self.update_multiplexer(|multiplexer| multiplexer.close_session(id));
-            self.clients.borrow().deliver(id, Delivery::Fatal(error.into()));
+        let moving_databases =
+            map.moves.outgoing.iter().filter(|(_, outgoing)| outgoing.is_active());
+        self.multiplexer
+            .borrow_mut()
+            .set_moving_databases(moving_databases.map(|(id, _)| *id).collect());
+        self.databases.set_map(Arc::clone(&map));
+        for (id, database) in sessions {
+            if map.moves.forwards.contains_key(&database) {
+                self.update_multiplexer(|multiplexer| multiplexer.suspend_session(id));
+            } else {
+                let error = encode_fatal_error(&create_deletion_error());
+                self.update_multiplexer(|multiplexer| multiplexer.close_session(id));
+                self.clients.borrow().deliver(id, Delivery::Fatal(error.into()));
+            }
         }
     }
 
@@ -109,29 +130,52 @@ impl Gateway {
 
     pub fn register_client(
         &self,
-        AuthenticatedClient { startup, database, entry, .. }: AuthenticatedClient,
-    ) -> SqlResult<(SessionId, CancelKey, Rc<Mailbox>, Rc<RequestThrottle>)> {
+        AuthenticatedClient { startup, database, .. }: AuthenticatedClient,
+    ) -> SqlResult<Registration> {
+        self.register_session(database, |multiplexer, group, lsn_offset, cancel_key| {
+            let state = SessionState {
+                user: startup.user,
+                database_name: startup.database,
+                process_id: cancel_key.process_id,
+                startup_settings: startup.settings,
+                lsn_offset,
+                ..SessionState::default()
+            };
+            multiplexer.open_session(group, database, state)
+        })
+    }
+
+    pub fn register_imported_session(
+        &self,
+        database: DatabaseId,
+        mut session: ExportedSession,
+    ) -> SqlResult<Registration> {
+        self.register_session(database, |multiplexer, group, lsn_offset, _| {
+            session.state.lsn_offset = lsn_offset;
+            multiplexer.import_session(group, database, session)
+        })
+    }
+
+    fn register_session(
+        &self,
+        database: DatabaseId,
+        open_session: impl FnOnce(&mut Multiplexer, GroupId, u64, CancelKey) -> SessionId,
+    ) -> SqlResult<Registration> {
         self.check_connection_limits(database)?;
-        if !self.databases.contains_database(database) {
-            return Err(sql_error!(DATABASE_DROPPED, "the database was deleted"));
-        }
+        let map = self.databases.get_map().ok_or_else(create_deletion_error)?;
+        let group = find_entry(&map, database).ok_or_else(create_deletion_error)?.group;
         let mut random = rand::rng();
         let cancel_key =
             CancelKey { process_id: random.random_range(1..=i32::MAX), secret: random.random() };
-        let state = SessionState {
-            user: startup.user,
-            database_name: startup.database,
-            process_id: cancel_key.process_id,
-            startup_settings: startup.settings,
-            ..SessionState::default()
-        };
-        let id = self.multiplexer.borrow_mut().open_session(entry.group, database, state);
+        let lsn_offset = map.moves.get_lsn_offset(database);
+        let id = open_session(&mut self.multiplexer.borrow_mut(), group, lsn_offset, cancel_key);
         let mailbox = Rc::<Mailbox>::default();
-        let throttle = self
-            .clients
-            .borrow_mut()
-            .insert(id, Client { database, cancel_key, mailbox: Rc::clone(&mailbox) });
-        Ok((id, cancel_key, mailbox, throttle))
+        let client = Client { database, cancel_key, mailbox: Rc::clone(&mailbox) };
+        let throttle = self.clients.borrow_mut().insert(id, client);
+        if !map.databases.contains_key(&database) {
+            self.update_multiplexer(|multiplexer| multiplexer.suspend_session(id));
+        }
+        Ok(Registration { id, database, cancel_key, mailbox, throttle })
     }
 
     pub fn unregister_client(&self, id: SessionId) {
@@ -167,7 +211,9 @@ impl Gateway {
     /// Returns the session that has `key`, if it is on this gateway.
     fn cancel_request(&self, key: CancelKey) -> Option<SessionId> {
         let id = self.clients.borrow().find_session(key)?;
-        self.update_multiplexer(|multiplexer| multiplexer.cancel_request(id));
+        if !self.update_multiplexer(|multiplexer| multiplexer.cancel_request(id)) {
+            self.clients.borrow().deliver(id, Delivery::Cancel);
+        }
         Some(id)
     }
 }

@@ -4,7 +4,6 @@ use celldb_postgres_wire::backend::{self, Authentication};
 use celldb_postgres_wire::startup::{Startup, StartupPacket};
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_protocol::DatabaseId;
-use celldb_protocol::map::DatabaseEntry;
 use celldb_protocol::session::CancelKey;
 use celldb_sql_types::{decode_utf8, sql_error};
 
@@ -18,7 +17,7 @@ const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 pub struct AuthenticatedClient {
     pub startup: Startup,
     pub database: DatabaseId,
-    pub entry: DatabaseEntry,
+
     /// The last authentication messages, which are not sent yet.
     pub output: Vec<u8>,
 }
@@ -63,7 +62,7 @@ pub async fn authenticate_client(
     };
     backend::write_authentication(&mut output, Authentication::SaslFinal, server_final.as_bytes());
     backend::write_authentication(&mut output, Authentication::Ok, &[]);
-    Ok(AuthenticatedClient { startup, database, entry, output })
+    Ok(AuthenticatedClient { startup, database, output })
 }
 
 async fn receive_startup(

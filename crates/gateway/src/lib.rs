@@ -7,6 +7,7 @@
 mod clients;
 mod connection;
 mod databases;
+mod forwarding;
 mod gateway;
 mod handshake;
 mod heartbeats;
@@ -31,6 +32,7 @@ use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
 use tokio_rustls::TlsAcceptor;
 
+use crate::forwarding::{Forwarder, serve_forwarded_stream};
 use crate::gateway::Gateway;
 use crate::multiplexer::MultiplexerOptions;
 use crate::stream::ClientStream;
@@ -65,7 +67,8 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         hold_tick_count: count_ticks(HOLD_TIMEOUT),
     };
     let (sender, receiver) = network.open_channel(Channel::Session);
-    let gateway = Rc::new(Gateway::new(options, &cell.settings, sender, tls_acceptor));
+    let forwarder = Forwarder::new(Arc::clone(&config), node_name, &cell.settings);
+    let gateway = Rc::new(Gateway::new(options, &cell.settings, sender, tls_acceptor, forwarder));
 
     let (owner_sender, owners) = mpsc::channel(HEARTBEAT_QUEUE_LENGTH);
     let heartbeat_network = network.clone();
@@ -82,6 +85,10 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         let stream = ClientStream::new(socket);
         connection::serve_connection(Rc::clone(&client_gateway), stream, is_tls_required)
     });
+    let forward_gateway = Rc::clone(&gateway);
+    spawn_local(network.clone().serve_streams(socket_limit, move |stream| {
+        serve_forwarded_stream(Rc::clone(&forward_gateway), stream)
+    }));
     tracing::info!(%address, "accepting clients");
 
     // Each loop is a task of its own, so that a reply wakes only the loop that handles it.

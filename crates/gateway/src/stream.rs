@@ -67,6 +67,10 @@ impl ClientStream {
         Self { socket: Box::new(socket), input: Vec::new(), charged_bytes: 0 }
     }
 
+    pub fn get_socket(&mut self) -> &mut impl Socket {
+        &mut self.socket
+    }
+
     pub fn get_input(&self) -> &[u8] {
         &self.input
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::{Address, LocalLayout, PortReservation, RegionConfig};
-use celldb_control::{get_status, wait_for_map_delivery};
+use celldb_control::get_status;
 use celldb_protocol::map::Role;
 use celldb_transport::{Network, run_on_event_loop};
 use rustix::process::{Pid, Signal, kill_process};
@@ -212,8 +212,7 @@ impl LocalRegion {
             let network = Network::connect(&self.config, &cell.name)?;
             let Some(version) = cell.map_version.filter(|_| is_serving) else { return Ok(false) };
             is_serving =
-                run_on_event_loop(async move || wait_for_map_delivery(&network, version).await)
-                    .await?;
+                run_on_event_loop(async move || network.deliver_map(version).await).await?;
         }
         Ok(is_serving)
     }

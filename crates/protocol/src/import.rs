@@ -1,17 +1,21 @@
-//! Loading restored pages into a new database (the `Control` channel of compute nodes).
+//! Loading pages into a new database, for a restore or a move (the `Control` channel of compute nodes).
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::moves::MoveProgress;
 use crate::{DatabaseId, Epoch, GroupId, PageNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ImportMessage {
     Write(ImportPages),
     Reply(ImportOutcome),
+    /// Asks a node of the source cell about its copy of a database.
+    GetProgress(DatabaseId),
+    Progress(Option<MoveProgress>),
 }
 
-/// Consecutive whole pages, which the owner stamps and commits as one record.
+/// Whole pages, which the owner stamps and commits as one record.
 ///
 /// It applies only in `epoch`. A sender that gets no reply sends it again only in a later epoch,
 /// so a delayed copy cannot overwrite later pages.
@@ -22,8 +26,7 @@ pub struct ImportPages {
     pub database: DatabaseId,
     /// The size of the database after this commit.
     pub page_count: u32,
-    pub first_page: PageNumber,
-    pub pages: Bytes,
+    pub pages: Vec<(PageNumber, Bytes)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,4 +39,6 @@ pub enum ImportOutcome {
     DiskFull,
     /// A client has used the database, or it was deleted.
     NotNew,
+    /// A page has the wrong size.
+    Malformed,
 }

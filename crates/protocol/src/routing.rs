@@ -23,4 +23,6 @@ pub enum RouterMessage {
 pub struct CellRoutes {
     pub version: u64,
     pub names: BTreeSet<String>,
+    /// The databases that have left. The cell forwards their clients, so it is the second choice.
+    pub moved_names: BTreeSet<String>,
 }

@@ -10,7 +10,8 @@ use celldb_config::{CellConfig, RegionConfig, RouterConfig};
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_sql_types::sql_error;
 use celldb_transport::{
-    bind_listener, configure_client_socket, serve_connections, spawn_event_loop,
+    GatewayMonitor, TlsContext, bind_listener, configure_client_socket, serve_connections,
+    spawn_event_loop,
 };
 use tokio::io::{AsyncReadExt, copy_bidirectional};
 use tokio::net::TcpStream;
@@ -43,7 +44,7 @@ pub(crate) struct CellProxy {
 struct Sessions(Mutex<HashSet<CancelKey>>);
 
 struct Relay {
-    gateways: Rc<Gateways>,
+    gateways: Gateways,
     sessions: Arc<Sessions>,
     connection_gauge: metrics::Gauge,
 }
@@ -56,7 +57,9 @@ impl CellProxy {
         connection_limit: usize,
     ) -> anyhow::Result<Self> {
         let listener = router.cell_addresses.get(&cell.name).map(bind_listener).transpose()?;
-        let gateways = Gateways::new(config, router, cell)?;
+        let tls_files = config.security.get_tls_files(&router.name);
+        let tls = tls_files.as_ref().map(TlsContext::load).transpose()?;
+        let (cell_config, zone) = (cell.clone(), router.zone.clone());
         let (clients, receiver) = mpsc::unbounded_channel();
         let proxy = Self {
             clients,
@@ -67,8 +70,8 @@ impl CellProxy {
         let connection_gauge =
             metrics::gauge!("celldb_router_connections", "cell" => cell.name.clone());
         spawn_event_loop(&cell.name, async move || {
-            let relay =
-                Rc::new(Relay { gateways: gateways.start_probes(), sessions, connection_gauge });
+            let gateways = Gateways { monitor: GatewayMonitor::start(&cell_config, &zone), tls };
+            let relay = Rc::new(Relay { gateways, sessions, connection_gauge });
             if let Some(listener) = listener {
                 spawn_local(Rc::clone(&relay).serve_cell_port(listener, permits));
             }
@@ -158,7 +161,7 @@ impl Relay {
         };
         self.connection_gauge.increment(1);
         tokio::select! {
-            _ = relay(client, server, gateway.get_name()) => {}
+            _ = relay(client, server, &gateway.config.name) => {}
             () = gateway.wait_for_eviction() => {}
         }
         self.connection_gauge.decrement(1);

@@ -11,7 +11,7 @@ use celldb_protocol::routing::CellRoutes;
 use celldb_sql_types::{SqlResult, sql_error};
 use tokio::task::spawn_blocking;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 pub(crate) struct RoutingTable {
     /// In the order of the configuration's cells.
@@ -41,7 +41,11 @@ impl RoutingTable {
 
     /// Returns the index of the cell that has the database `name`.
     pub fn find_cell(&self, name: &str) -> SqlResult<usize> {
-        let index = self.cells.iter().position(|cell| cell.routes.borrow().names.contains(name));
+        let find = |has_name: fn(&CellRoutes, &str) -> bool| {
+            self.cells.iter().position(|cell| has_name(&cell.routes.borrow(), name))
+        };
+        let index = find(|routes, name| routes.names.contains(name))
+            .or_else(|| find(|routes, name| routes.moved_names.contains(name)));
         index.ok_or_else(|| {
             match self.cells.iter().find(|cell| cell.routes.borrow().version == 0) {
                 Some(cell) => {
@@ -78,6 +82,10 @@ fn read_routes(path: &Path) -> anyhow::Result<CellRoutes> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(CellRoutes::default()),
         result => result?,
     };
+    if content.first() == Some(&1) {
+        let (version, names) = decode_sealed(1, &content)?;
+        return Ok(CellRoutes { version, names, ..CellRoutes::default() });
+    }
     Ok(decode_sealed(FORMAT_VERSION, &content)?)
 }
 
@@ -90,7 +98,21 @@ mod tests {
     use super::*;
 
     fn build_routes(version: u64, name: &str) -> CellRoutes {
-        CellRoutes { version, names: [name.to_owned()].into() }
+        CellRoutes { version, names: [name.to_owned()].into(), ..CellRoutes::default() }
+    }
+
+    #[tokio::test]
+    async fn reads_format_1_and_prefers_new_cell_of_moved_database() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("cell2.routes"), encode_sealed(1, &(3_u64, vec!["shop"])))
+            .unwrap();
+        let table = RoutingTable::load(directory.path(), ["cell1", "cell2"].into_iter());
+        let moved_names = ["shop".to_owned(), "bank".to_owned()].into();
+        table
+            .update_routes("cell1", CellRoutes { moved_names, ..build_routes(1, "first") })
+            .await
+            .unwrap();
+        assert_eq!(["shop", "bank"].map(|name| table.find_cell(name).ok()), [Some(1), Some(0)]);
     }
 
     #[tokio::test]

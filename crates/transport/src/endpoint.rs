@@ -15,8 +15,8 @@ pub const SOLE_NODE_ID: NodeId = NodeId(0);
 
 /// A group of processes that share a secret: one cell, one router, or control.
 ///
-/// The peers of a cell's realm are that cell's nodes only. A serving node therefore has no address
-/// with which it could dial control or another cell.
+/// The peers of a cell's realm are that cell's nodes only. A serving node opens the realm of
+/// another cell only for a database that moves there, and never that of control.
 pub(crate) struct Realm {
     pub name: String,
     pub key: hmac::Key,

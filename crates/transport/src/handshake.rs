@@ -34,9 +34,9 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAGIC: [u8; 4] = *b"CELL";
 const READY: u8 = 1;
 
-pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> ByteStream for T {}
-pub(crate) type Stream = Box<dyn ByteStream>;
+pub type Stream = Box<dyn ByteStream>;
 
 type Nonce = [u8; 16];
 
@@ -132,6 +132,9 @@ pub(crate) async fn dial(
     (to, peer): (NodeId, &Peer),
 ) -> Result<Stream, HandshakeError> {
     let mut socket = socket::connect(&peer.address, endpoint.source_ip).await?;
+    if channel == Channel::Forward {
+        socket::configure_relayed_socket(&socket)?;
+    }
     Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
     let mut stream: Stream = match &endpoint.tls {
         Some(tls) => Box::new(tls.connect(&peer.name, socket).await?),

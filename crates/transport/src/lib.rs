@@ -20,6 +20,7 @@ mod coalescing;
 mod connection;
 mod endpoint;
 mod event_loop;
+mod gateway_monitor;
 mod handshake;
 mod http;
 mod inbox;
@@ -28,9 +29,11 @@ mod map_client;
 mod map_subscription;
 mod monitoring;
 mod network;
+mod page_importer;
 mod process;
 mod request;
 mod socket;
+mod stream;
 mod tls;
 
 pub use activity::{ActivityMeter, record_takeover};
@@ -39,14 +42,18 @@ pub use coalescing::{ConcurrencyMeter, set_coalescing};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use endpoint::SOLE_NODE_ID;
 pub use event_loop::{build_runtime, run_on_event_loop, spawn_event_loop};
+pub use gateway_monitor::{GatewayMonitor, MonitoredGateway};
+pub use handshake::Stream;
 pub use http::{HttpResponse, answer_http_request};
 pub use inbox::Event;
 pub use map_client::{MapClient, MapClientError};
 pub use map_subscription::MapSubscription;
-pub use monitoring::{check_health, start_monitoring};
+pub use monitoring::start_monitoring;
 pub use network::{Channel, Network, NetworkError};
+pub use page_importer::{ImportError, PageImporter};
 pub use request::RequestError;
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
+pub use stream::{read_message, write_message};
 pub use tls::{
     TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,
     load_gateway_client_tls,

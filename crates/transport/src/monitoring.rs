@@ -58,7 +58,7 @@ pub fn start_monitoring(process: &Process) -> Result<(), BuildError> {
 }
 
 /// Requests `/health` from the process whose node port is `address`.
-pub async fn check_health(address: &Address) -> io::Result<()> {
+pub(crate) async fn check_health(address: &Address) -> io::Result<()> {
     let mut socket = socket::connect(address, None).await?;
     socket.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
     let mut response = String::new();

@@ -35,6 +35,8 @@ pub enum Channel {
     Heartbeat,
     Session,
     Map,
+    /// One stream per session that a gateway of another cell hands over.
+    Forward,
     /// Served by the transport itself on every node.
     Admin,
     /// The API of the control process, and the routing tables that it pushes to routers.
@@ -61,7 +63,7 @@ type SocketSenders = [mpsc::Sender<std::net::TcpStream>; CHANNEL_COUNT];
 /// Opens channels to the nodes of one cell, or to control. The port closes with the last clone.
 #[derive(Clone)]
 pub struct Network {
-    endpoint: Arc<Endpoint>,
+    pub(crate) endpoint: Arc<Endpoint>,
     listener: Option<Arc<Listener>>,
     pub(crate) map_versions: Arc<MapVersions>,
 }
@@ -91,8 +93,17 @@ impl Network {
 
     /// Returns an administrator's network for the cell named `cell_name`. It has no port.
     pub fn connect(config: &RegionConfig, cell_name: &str) -> Result<Self, NetworkError> {
+        Self::connect_as(config, cell_name, &config.control.name)
+    }
+
+    /// Like [`connect`](Self::connect), with the certificate of the process named `own_name`.
+    pub fn connect_as(
+        config: &RegionConfig,
+        cell_name: &str,
+        own_name: &str,
+    ) -> Result<Self, NetworkError> {
         let realm = Realm::from_cell(config.get_cell(cell_name)?);
-        Ok(Self::from_endpoint(Endpoint::load(config, realm, &config.control.name)?))
+        Ok(Self::from_endpoint(Endpoint::load(config, realm, own_name)?))
     }
 
     /// Returns an administrator's network whose only peer, [`SOLE_NODE_ID`], is the router or the
@@ -107,12 +118,17 @@ impl Network {
     /// # Panics
     /// Panics if the network has no port, or if `channel` was opened before.
     pub fn open_channel<M: Message>(&self, channel: Channel) -> (Sender<M>, Receiver<M>) {
-        let listener = self.listener.as_ref().expect("open_channel needs Network::bind");
+        open_channel(&self.endpoint, channel, Some(self.take_sockets(channel)))
+    }
+
+    /// Returns the identifier of this node, and the queue of the sockets that arrive for `channel`.
+    pub(crate) fn take_sockets(&self, channel: Channel) -> (NodeId, SocketReceiver) {
+        let listener = self.listener.as_ref().expect("a channel needs Network::bind");
         let sockets = listener.sockets.lock().unwrap_or_else(PoisonError::into_inner)
             [channel as usize]
             .take()
             .unwrap_or_else(|| panic!("channel {channel:?} is already open"));
-        open_channel(&self.endpoint, channel, Some((listener.local_id, sockets)))
+        (listener.local_id, sockets)
     }
 
     /// Opens `channel` as a client, with connections of its own. Peers see it under a temporary

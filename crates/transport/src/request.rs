@@ -3,9 +3,15 @@
 use std::time::Duration;
 
 use celldb_protocol::NodeId;
+use celldb_protocol::admin::AdminMessage;
+use celldb_protocol::map::Role;
+use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use crate::{Channel, Event, Message, Network};
+
+/// A node that takes longer is treated as down. It fetches the map by itself when it returns.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
@@ -16,6 +22,17 @@ pub enum RequestError {
 }
 
 impl Network {
+    /// Makes the gateways and compute nodes fetch the map with `version`. Returns whether all of them
+    /// confirmed it in time.
+    pub async fn deliver_map(&self, version: u64) -> bool {
+        let request = AdminMessage::SyncMap { version };
+        let nodes =
+            [Role::Gateway, Role::Compute].into_iter().flat_map(|role| self.list_peers(role));
+        let requests =
+            nodes.map(|node| self.send_request(node, Channel::Admin, &request, DELIVERY_TIMEOUT));
+        join_all(requests).await.iter().all(Result::is_ok)
+    }
+
     /// Sends `request` to `peer` once, and returns the first message that `peer` sends back.
     pub async fn send_request<M: Message>(
         &self,

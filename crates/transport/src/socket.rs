@@ -78,6 +78,12 @@ pub fn configure_client_socket(socket: &TcpStream) {
     drop(SockRef::from(socket).set_tcp_keepalive(&keepalive));
 }
 
+/// Prepares a node's socket for a relayed client, which may leave its receive window closed for long.
+pub(crate) fn configure_relayed_socket(socket: &TcpStream) -> io::Result<()> {
+    configure_client_socket(socket);
+    SockRef::from(socket).set_tcp_user_timeout(None)
+}
+
 /// Connects to `address`, from `source_ip` if that can reach it.
 pub(crate) async fn connect(address: &Address, source_ip: Option<IpAddr>) -> io::Result<TcpStream> {
     let target = pick_socket_address(lookup_host(address.as_tuple()).await?)?;

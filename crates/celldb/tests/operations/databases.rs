@@ -1,5 +1,6 @@
 //! `celldb db`.
 
+use celldb_protocol::map::Role;
 use futures_util::future::join_all;
 
 use crate::harness::{
@@ -70,4 +71,29 @@ async fn refuses_database_that_would_not_fit_without_one_zone() {
     assert_eq!(region.run("db create d").await, expected);
     region.run("db delete a").await.unwrap();
     region.create_database("d").await;
+}
+
+#[tokio::test]
+async fn keeps_name_in_one_cell_when_timed_out_creation_is_repeated() {
+    let region = TestRegion::start(2).await;
+    region.create_database("--cell cell1 first").await;
+    let log_nodes = || region.get_config().cells[0].list_nodes(Role::Log);
+    log_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    let error = region.run("db create --cell cell1 shop").await.unwrap_err();
+    assert!(error.ends_with("the change may still take effect\n"), "{error}");
+    assert_eq!(
+        region.run("db create --cell cell2 shop").await,
+        build_failure(r#"an earlier creation of database "shop" may still take effect in cell1"#)
+    );
+    region.create_database("--cell cell2 other").await;
+
+    log_nodes().for_each(|node| region.region.resume_node(&node.name).unwrap());
+    wait_until("the first creation is settled", async || {
+        let result = region.run("db create --cell cell2 shop").await;
+        result.is_ok() || result == build_failure(r#"database "shop" already exists"#)
+    })
+    .await;
+    region.wait_until_healthy().await;
+    let databases = celldb_control::get_status(region.get_config()).await.unwrap().databases;
+    assert_eq!(databases.iter().filter(|database| database.name == "shop").count(), 1);
 }

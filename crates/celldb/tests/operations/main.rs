@@ -8,6 +8,8 @@ mod harness;
 mod load;
 mod maintenance;
 mod membership;
+mod move_workload;
+mod moves;
 mod offline;
 mod restore;
 mod router;

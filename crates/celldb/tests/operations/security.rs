@@ -12,13 +12,13 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::harness::{TestRegion, read_value, replace_hosts, wait_until, write_value};
 
-fn enable_tls(config: &mut RegionConfig, directory: &Path) {
+pub fn enable_tls(config: &mut RegionConfig, directory: &Path) {
     config.security.tls_dir = Some(directory.join("tls"));
     create_certificates(config).unwrap();
 }
 
 /// Verifies the certificate and the host name, like `sslmode=verify-full`.
-fn build_connector(config: &RegionConfig) -> MakeRustlsConnect {
+pub fn build_connector(config: &RegionConfig) -> MakeRustlsConnect {
     let files = config.security.get_tls_files("control").unwrap();
     MakeRustlsConnect::new(load_gateway_client_tls(&files).unwrap())
 }

@@ -10,6 +10,7 @@
 //!    receipt of a commit by an earlier attempt.
 
 mod link;
+mod moves;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,7 +25,8 @@ use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 use rustc_hash::FxHashMap;
 
 use self::link::Link;
-use self::session::{Binding, Session};
+pub use self::session::ExportedSession;
+use self::session::{Binding, Hold, Session};
 
 /// A relay offer is valid for this many ticks.
 const OFFER_TICK_COUNT: u32 = 3;
@@ -62,6 +64,10 @@ pub enum Delivery {
     Last(Bytes),
     /// The session has ended.
     Fatal(Bytes),
+    /// The database is in another cell. Call [`Multiplexer::export_session`].
+    Moved,
+    /// The client of an exported session asks to cancel its statement.
+    Cancel,
 }
 
 struct Route {
@@ -85,6 +91,7 @@ pub struct Multiplexer {
     links: BTreeMap<NodeId, Link>,
     offers: BTreeMap<NodeId, RelayOffer>,
     retry_credits: u32,
+    moving_databases: BTreeSet<DatabaseId>,
     actions: VecDeque<Action>,
 }
 
@@ -104,6 +111,7 @@ impl Multiplexer {
             routes: FxHashMap::default(),
             offers: BTreeMap::new(),
             retry_credits: MAX_RETRY_CREDITS,
+            moving_databases: BTreeSet::new(),
             actions: VecDeque::new(),
         }
     }
@@ -153,13 +161,15 @@ impl Multiplexer {
     }
 
     /// Asks the owner to cancel the session's statement. The request still gets its true outcome.
-    pub fn cancel_request(&mut self, id: SessionId) {
+    /// Returns whether the session exists.
+    pub fn cancel_request(&mut self, id: SessionId) -> bool {
         if let Some(request) =
             self.sessions.get_mut(&id).and_then(|session| session.request.as_mut())
         {
             request.is_cancelled = true;
             self.send_to_owner(id, ToCompute::Cancel);
         }
+        self.sessions.contains_key(&id)
     }
 
     /// Returns the node to which the session's next request would go.
@@ -214,10 +224,14 @@ impl Multiplexer {
     pub fn handle_tick(&mut self) -> usize {
         self.tick_links();
         self.add_retry_credits(RETRY_CREDITS_PER_TICK);
+        self.release_tick_holds();
         let held_sessions = self.dispatch_all_requests();
         for &id in &held_sessions {
-            let session = self.sessions.get_mut(&id);
-            let Some(request) = session.and_then(|session| session.request.as_mut()) else {
+            let Some(session) = self.sessions.get_mut(&id) else { continue };
+
+            let Some(request) =
+                session.request.as_mut().filter(|_| session.hold != Some(Hold::Moved))
+            else {
                 continue;
             };
             request.held_tick_count += 1;
@@ -309,7 +323,10 @@ impl Multiplexer {
 
     fn handle_detached(&mut self, id: AttachmentId) {
         let Some(session) = self.find_attached(id) else { return };
-        let (group, binding) = (session.group, session.binding.take());
+        let (group, database, binding) = (session.group, session.database, session.binding.take());
+        if self.moving_databases.contains(&database) {
+            return self.hold_until_tick(id.session);
+        }
         if let Some(route) = self.routes.get_mut(&group) {
             route.is_refused |= binding.is_some_and(|binding| binding.epoch == route.owner.epoch);
         }
@@ -348,7 +365,7 @@ impl Multiplexer {
 
     /// Sends the session's request unless the owner has it already. Returns `None` if it is held.
     fn dispatch_request(&mut self, id: SessionId) -> Option<()> {
-        let session = self.sessions.get_mut(&id)?;
+        let session = self.sessions.get_mut(&id).filter(|session| session.hold.is_none())?;
         let route = self.routes.get(&session.group)?;
         let link = self.links.get_mut(&route.owner.epoch.node).filter(|link| link.is_live())?;
         let binding = Binding { epoch: route.owner.epoch, link_generation: link.id.generation };

@@ -5,8 +5,9 @@ use celldb_protocol::session::{
     Attachment, AttachmentId, FRAGMENT_BYTES, Reply, Request, Retry, ServedGroup, SessionId,
     SessionState, ToCompute, join_fragments,
 };
-use celldb_protocol::{DatabaseId, Epoch, GroupId};
+use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn};
 use celldb_sql_types::{SqlError, sql_error};
+use serde::{Deserialize, Serialize};
 
 /// A request is quarantined once this many owner processes have failed while they had it. Without
 /// a limit, retries would carry a statement that crashes its owner to every compute node.
@@ -15,12 +16,47 @@ const MAX_OWNER_FAILURE_COUNT: u32 = 2;
 pub(super) struct Session {
     pub id: AttachmentId,
     pub group: GroupId,
-    database: DatabaseId,
+    pub database: DatabaseId,
     state: SessionState,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
     pub binding: Option<Binding>,
     pub request: Option<PendingRequest>,
+    pub hold: Option<Hold>,
+}
+
+/// Why a session's request is not sent although its group may have an owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hold {
+    /// The owner has suspended the database for the cutover of a move.
+    UntilTick,
+    Moved,
+    UnconfirmedImport,
+}
+
+/// A session on its way to a gateway of another cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportedSession {
+    pub state: SessionState,
+    sequence: u64,
+    request: Option<Bytes>,
+    retry: Option<Retry>,
+    is_cancelled: bool,
+}
+
+impl ExportedSession {
+    pub fn has_request(&self) -> bool {
+        self.request.is_some()
+    }
+
+    /// Returns whether no owner has been sent the session's first request.
+    pub fn is_new(&self) -> bool {
+        self.sequence == 1 && self.has_request() && self.retry.is_none()
+    }
+
+    pub fn create_timeout_error(&self) -> SqlError {
+        create_timeout_error(self.retry.is_some())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +83,29 @@ pub(super) struct PendingRequest {
 impl Session {
     pub fn new(id: SessionId, group: GroupId, database: DatabaseId, state: SessionState) -> Self {
         let id = AttachmentId { session: id, number: 0 };
-        Self { id, group, database, state, sequence: 0, binding: None, request: None }
+        Self { id, group, database, state, sequence: 0, binding: None, request: None, hold: None }
+    }
+
+    pub fn into_exported(mut self, gateway_boot: BootId) -> ExportedSession {
+        self.state.original_key.get_or_insert(self.id.session.get_key(gateway_boot));
+        ExportedSession {
+            state: self.state,
+            sequence: self.sequence,
+            retry: self.request.as_ref().and_then(|request| request.retry),
+            is_cancelled: self.request.as_ref().is_some_and(|request| request.is_cancelled),
+            request: self.request.map(|request| request.data),
+        }
+    }
+
+    pub fn continue_exported(&mut self, exported: ExportedSession) {
+        if let Some(data) = exported.request {
+            self.begin_request(data);
+        }
+        if let Some(request) = &mut self.request {
+            (request.retry, request.is_cancelled) = (exported.retry, exported.is_cancelled);
+            request.attempt_count = exported.retry.is_some().into();
+        }
+        (self.sequence, self.hold) = (exported.sequence, Some(Hold::UnconfirmedImport));
     }
 
     pub fn begin_request(&mut self, data: Bytes) {
@@ -92,7 +150,8 @@ impl Session {
             })
         });
         request.attempt_count += 1;
-        request.retry.get_or_insert(Retry { sent_after: route.committed_lsn, ..Retry::default() });
+        let sent_after = Lsn(route.committed_lsn.0 + self.state.lsn_offset);
+        request.retry.get_or_insert(Retry { sent_after, ..Retry::default() });
         request.reply_prefix = Vec::new();
         let data = request.data.clone();
         request.unsent =
@@ -132,15 +191,19 @@ impl Session {
 }
 
 impl PendingRequest {
-    /// Returns the error for a request that no owner answers. It is retryable only if the request
-    /// never left the gateway (I4).
     pub fn create_timeout_error(&self) -> SqlError {
-        if self.attempt_count == 0 {
-            return sql_error!(CANNOT_CONNECT_NOW, "the database has no reachable owner")
-                .with_detail("The request did not run, and any open transaction is rolled back.")
-                .with_hint("Reconnect and retry the transaction.");
-        }
-        sql_error!(TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the request is unknown")
-            .with_detail("The owner of the database failed, and no other owner is reachable.")
+        create_timeout_error(self.attempt_count > 0)
     }
+}
+
+/// Returns the error for a request that no owner answers. It is retryable only if the request never
+/// left the gateway (I4).
+fn create_timeout_error(was_sent: bool) -> SqlError {
+    if !was_sent {
+        return sql_error!(CANNOT_CONNECT_NOW, "the database has no reachable owner")
+            .with_detail("The request did not run, and any open transaction is rolled back.")
+            .with_hint("Reconnect and retry the transaction.");
+    }
+    sql_error!(TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the request is unknown")
+        .with_detail("The owner of the database failed, and no other owner is reachable.")
 }

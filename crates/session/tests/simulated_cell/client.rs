@@ -153,7 +153,10 @@ impl Client {
         loop {
             let delivery = self.deliveries.recv().await.unwrap();
             let (Delivery::Partial(data) | Delivery::Last(data) | Delivery::Fatal(data)) =
-                &delivery;
+                &delivery
+            else {
+                unreachable!("no database moves")
+            };
             let mut data = &data[..];
             while !data.is_empty() {
                 let frame = split_frame(data).unwrap().expect("a reply holds whole messages");

@@ -1,5 +1,7 @@
 //! Control's operations on the databases of a region.
 
+mod moves;
+
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +17,7 @@ use celldb_protocol::map::{DatabaseEntry, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::{CellMap, DatabaseId};
 use futures_util::future::join_all;
-use tokio::task::spawn_blocking;
+use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::{CellHandle, MAP_TIMEOUT};
@@ -27,8 +29,8 @@ const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct Databases {
     config: Arc<RegionConfig>,
     cells: Vec<Rc<CellHandle>>,
-    /// The names of creations in progress, each with the index of its cell.
-    pending_names: RefCell<BTreeMap<String, usize>>,
+    /// The names of creations that may still commit, each with the index of its cell.
+    pending_names: Rc<RefCell<BTreeMap<String, usize>>>,
     /// Until this time, requests wait for the cells whose map has not been read yet.
     startup_deadline: Instant,
 }
@@ -45,7 +47,7 @@ impl Databases {
         Ok(Self {
             cells: cells.collect::<anyhow::Result<_>>()?,
             config,
-            pending_names: RefCell::default(),
+            pending_names: Rc::default(),
             startup_deadline: Instant::now() + MAP_TIMEOUT,
         })
     }
@@ -57,16 +59,12 @@ impl Databases {
     }
 
     pub fn list(&self) -> DatabaseListing {
-        let mut databases = Vec::new();
-        for (cell_index, map) in self.list_maps() {
-            let cell = &self.cells[cell_index].config.name;
-            let locate = |entry: &DatabaseEntry| DatabaseLocation {
-                name: entry.name.clone(),
-                cell: cell.clone(),
-            };
-            databases.extend(map.databases.values().map(locate));
-        }
-        databases.sort_unstable();
+        let maps: Vec<_> = self.list_maps().collect();
+        let describe = |(name, (cell_index, ..)): (&String, (usize, _, _))| DatabaseLocation {
+            name: name.clone(),
+            cell: self.cells[cell_index].config.name.clone(),
+        };
+        let databases = index_databases(&maps).into_iter().map(describe).collect();
         DatabaseListing { databases, unreachable_cells: self.list_unreachable_cells() }
     }
 
@@ -76,19 +74,27 @@ impl Databases {
         cell_name: Option<&str>,
         names: &[String],
     ) -> anyhow::Result<Vec<String>> {
+        let verifiers = self.generate_verifiers(names.len()).await?;
         self.check_new_names(names)?;
         let cell_indexes = self.choose_cells(cell_name, names.len())?;
         self.pending_names.borrow_mut().extend(names.iter().cloned().zip(cell_indexes.clone()));
-        let result = self.commit_creation(names, &cell_indexes).await;
-        self.pending_names.borrow_mut().retain(|name, _| !names.contains(name));
-        result?;
+        let databases = names.iter().zip(verifiers).map(|(name, verifier)| NewDatabase {
+            name: name.clone(),
+            user: name.clone(),
+            verifier,
+        });
+        let batches = group_by_cell(cell_indexes.into_iter().zip(databases));
+        let commits = batches.into_iter().map(|(index, batch)| self.commit_creation(index, batch));
+        join_all(commits).await.into_iter().collect::<anyhow::Result<()>>()?;
         self.build_urls(names)
     }
 
     pub async fn delete(&self, names: &[String]) -> anyhow::Result<()> {
         let ids =
             self.locate(names)?.into_iter().map(|location| (location.cell_index, location.id));
-        self.change_maps(ids, |ids| vec![MapChange::DeleteDatabases(ids)]).await
+        self.change_maps(ids, |ids| vec![MapChange::DeleteDatabases(ids)]).await?;
+        self.clean_up_moves().await;
+        Ok(())
     }
 
     pub async fn rotate_passwords(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
@@ -101,6 +107,7 @@ impl Databases {
             )
         });
         self.change_maps(changes, identity).await?;
+        self.clean_up_moves().await;
         self.build_urls(names)
     }
 
@@ -127,12 +134,20 @@ impl Databases {
                 "cannot check that the names are unused, because {cell} has not answered since control started"
             );
         }
-        let maps: Vec<_> = self.list_maps().map(|(_, map)| map).collect();
+        let maps = self.get_region_maps();
         let pending_names = self.pending_names.borrow();
-        let existing = maps.iter().flat_map(|map| map.databases.values()).map(|entry| &entry.name);
-        let mut used_names: BTreeSet<_> = existing.chain(pending_names.keys()).collect();
+        // The map of a moved database's new cell may be too old to have it.
+        let forwards = maps.0.values().flat_map(|map| map.moves.forwards.values());
+        let moved = forwards.filter(|it| maps.resolve_forward(it).is_some()).map(|it| &it.entry);
+        let entries = maps.0.values().flat_map(|map| map.databases.values()).chain(moved);
+        let existing = entries.map(|entry| &entry.name);
+        let mut used_names: BTreeSet<_> = existing.collect();
         for name in names {
             validate_database_name(name)?;
+            if let Some(&cell_index) = pending_names.get(name) {
+                let cell = &self.cells[cell_index].config.name;
+                bail!("an earlier creation of database {name:?} may still take effect in {cell}");
+            }
             ensure!(used_names.insert(name), MapChangeError::DatabaseExists { name: name.clone() });
         }
         Ok(())
@@ -150,7 +165,12 @@ impl Databases {
             .iter()
             .map(|cell| compute_database_limit(&self.config, &cell.config))
             .collect();
-        let mut counts: Vec<_> = self.list_maps().map(|(_, map)| map.databases.len()).collect();
+        let maps = self.get_region_maps();
+        let count_databases = |cell: &Rc<CellHandle>| {
+            let name = cell.config.name.as_str();
+            maps.0.get(name).map_or(0, |map| map.databases.len()) + maps.count_arrivals(name)
+        };
+        let mut counts: Vec<_> = self.cells.iter().map(count_databases).collect();
         self.pending_names.borrow().values().for_each(|&cell_index| counts[cell_index] += 1);
         let is_eligible =
             |&index: &usize| cell_name.is_none_or(|name| name == self.cells[index].config.name);
@@ -168,19 +188,31 @@ impl Databases {
         (0..database_count).map(choose).collect()
     }
 
+    /// After an error the request may still be in flight. Its names then stay pending until the cell
+    /// has fenced it off, so that a repeated creation cannot put them into a second cell.
     async fn commit_creation(
         &self,
-        names: &[String],
-        cell_indexes: &[usize],
+        cell_index: usize,
+        databases: Vec<NewDatabase>,
     ) -> anyhow::Result<()> {
-        let verifiers = self.generate_verifiers(names.len()).await?;
-        let databases = names.iter().zip(verifiers).map(|(name, verifier)| NewDatabase {
-            name: name.clone(),
-            user: name.clone(),
-            verifier,
-        });
-        let databases = cell_indexes.iter().copied().zip(databases);
-        self.change_maps(databases, |batch| vec![MapChange::CreateDatabases(batch)]).await
+        let (cell, pending_names) =
+            (Rc::clone(&self.cells[cell_index]), Rc::clone(&self.pending_names));
+        let names: BTreeSet<_> = databases.iter().map(|database| database.name.clone()).collect();
+        let release_names =
+            move || pending_names.borrow_mut().retain(|name, _| !names.contains(name));
+        let control_term = cell.get_map().map_or(0, |map| map.control_term);
+        let result = cell
+            .change_map(vec![MapChange::CreateDatabasesInTerm { control_term, databases }])
+            .await;
+        if result.is_ok() {
+            release_names();
+        } else {
+            spawn_local(async move {
+                cell.end_control_term(control_term).await;
+                release_names();
+            });
+        }
+        result
     }
 
     /// Groups `items` by their cell index, and commits in each cell the changes that `build_changes`
@@ -190,9 +222,7 @@ impl Databases {
         items: impl Iterator<Item = (usize, T)>,
         build_changes: impl Fn(Vec<T>) -> Vec<MapChange>,
     ) -> anyhow::Result<()> {
-        let mut batches = BTreeMap::<usize, Vec<T>>::new();
-        items.for_each(|(cell_index, item)| batches.entry(cell_index).or_default().push(item));
-        let commits = batches
+        let commits = group_by_cell(items)
             .into_iter()
             .map(|(index, batch)| self.cells[index].change_map(build_changes(batch)));
         join_all(commits).await.into_iter().collect()
@@ -216,12 +246,7 @@ impl Databases {
 
     fn locate(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
         let maps: Vec<_> = self.list_maps().collect();
-        let mut index = BTreeMap::new();
-        for (cell_index, map) in &maps {
-            index.extend(
-                map.databases.iter().map(|(&id, entry)| (&entry.name, (*cell_index, id, entry))),
-            );
-        }
+        let index = index_databases(&maps);
         let locate = |name: &String| match (index.get(name), self.list_unreachable_cells().first())
         {
             (Some(&(cell_index, id, entry)), _) => {
@@ -244,4 +269,27 @@ impl Databases {
         let cells = self.cells.iter().filter(|cell| cell.get_map().is_none());
         cells.map(|cell| cell.config.name.clone()).collect()
     }
+}
+
+fn group_by_cell<T>(items: impl Iterator<Item = (usize, T)>) -> BTreeMap<usize, Vec<T>> {
+    let mut batches = BTreeMap::<usize, Vec<T>>::new();
+    items.for_each(|(cell_index, item)| batches.entry(cell_index).or_default().push(item));
+    batches
+}
+
+/// Returns the cell index, identifier and entry of each name. At the end of a move two maps have the
+/// database, and the destination's, which has the higher LSN offset, counts.
+fn index_databases(
+    maps: &[(usize, Arc<CellMap>)],
+) -> BTreeMap<&String, (usize, DatabaseId, &DatabaseEntry)> {
+    let mut databases = Vec::new();
+    for (cell_index, map) in maps {
+        databases.extend(
+            map.databases
+                .iter()
+                .map(|(&id, entry)| (map.moves.get_lsn_offset(id), *cell_index, id, entry)),
+        );
+    }
+    databases.sort_by_key(|(lsn_offset, ..)| *lsn_offset);
+    databases.into_iter().map(|(_, index, id, entry)| (&entry.name, (index, id, entry))).collect()
 }

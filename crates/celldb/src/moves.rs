@@ -1,0 +1,48 @@
+//! `celldb db move`: moves databases to another cell while they serve.
+
+use std::io::{Write, stdout};
+
+use celldb_config::RegionConfig;
+use celldb_control::{Operation, apply_operation, move_database};
+use celldb_protocol::PAGE_SIZE;
+use celldb_protocol::moves::MoveProgress;
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    /// The destination cell
+    #[arg(long, visible_alias = "to", required_unless_present = "cancel")]
+    cell: Option<String>,
+    /// Stop the moves of these databases, unless they are already decided
+    #[arg(long, conflicts_with = "cell")]
+    cancel: bool,
+    /// Database names
+    #[arg(value_name = "NAME", required = true)]
+    names: Vec<String>,
+}
+
+pub async fn run(config: &RegionConfig, arguments: MoveArgs) -> anyhow::Result<()> {
+    let Some(cell) = &arguments.cell else {
+        return apply_operation(config, &Operation::CancelMove, &arguments.names).await.map(drop);
+    };
+    for name in &arguments.names {
+        let report_progress = |progress| eprintln!("{name}: {}", describe_progress(progress));
+        writeln!(stdout(), "{}", move_database(config, name, cell, report_progress).await?)?;
+    }
+    Ok(())
+}
+
+fn describe_progress(progress: Option<MoveProgress>) -> String {
+    let Some(progress) = progress.filter(|progress| progress.total_page_count > 0) else {
+        return "waiting for its owner or the destination".to_owned();
+    };
+    let to_mib = |page_count: usize| (page_count * PAGE_SIZE).div_ceil(1 << 20);
+    let sizes = format!(
+        "{} of {} MiB",
+        to_mib(progress.copied_page_count),
+        to_mib(progress.total_page_count)
+    );
+    match progress.pass_index {
+        0 => format!("copied {sizes}"),
+        index => format!("copied {sizes} of changes in pass {index}"),
+    }
+}

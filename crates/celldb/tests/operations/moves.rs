@@ -1,0 +1,400 @@
+//! `celldb db move`.
+
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::time::{Duration, Instant};
+
+use celldb_config::{ArchiveLocation, NodeConfig};
+use celldb_control::get_status;
+use celldb_protocol::CellMap;
+use celldb_protocol::map::Role;
+use celldb_transport::{MapSubscription, Network};
+use tokio_postgres::NoTls;
+
+use crate::harness::{
+    TestRegion, build_failure, connect, get_sqlstate, read_value, replace_hosts, run_with_config,
+    wait_until, write_value,
+};
+use crate::move_workload::{Workload, create_tables};
+use crate::security::{build_connector, enable_tls};
+
+/// What the owner of the source logs after each step.
+const STEPS: [&str; 5] = [
+    "prepared the destination",
+    "copied every page once",
+    "suspended the database",
+    "committed MovedTo",
+    "activated the destination",
+];
+
+#[derive(Clone, Copy, Debug)]
+enum KillTarget {
+    Control,
+    SourceOwner,
+    /// Which of them owns the copy is not visible from outside.
+    DestinationComputeNodes,
+}
+
+impl TestRegion {
+    async fn move_database(&self, name: &str, cell: &str) -> String {
+        self.run(&format!("db move --cell {cell} {name}")).await.unwrap().trim_end().to_owned()
+    }
+
+    fn list_cell_nodes(&self, cell: &str, role: Role) -> impl Iterator<Item = &NodeConfig> {
+        self.get_config().get_cell(cell).unwrap().list_nodes(role)
+    }
+
+    async fn read_map(&self, cell: &str) -> CellMap {
+        let network = Network::connect(self.get_config(), cell).unwrap();
+        CellMap::clone(&*MapSubscription::start(&network).unwrap().wait_for_new_map().await)
+    }
+
+    async fn wait_for_control(&self) {
+        wait_until("control answers", async || self.run("db list").await.is_ok()).await;
+    }
+
+    /// Returns a function that blocks until a compute node of `cell` logs `text`, and names it.
+    fn watch_logs(&self, cell: &str, text: &'static str) -> impl FnOnce() -> String + use<> {
+        let open_log = |node: &NodeConfig| {
+            let mut file = File::open(self.region.get_log_path(&node.name)).unwrap();
+            file.seek(SeekFrom::End(0)).unwrap();
+            (node.name.clone(), file, String::new())
+        };
+        let mut logs: Vec<_> = self.list_cell_nodes(cell, Role::Compute).map(open_log).collect();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        move || loop {
+            for (name, file, content) in &mut logs {
+                if file.read_to_string(content).unwrap() > 0 && content.contains(text) {
+                    return name.clone();
+                }
+            }
+            assert!(Instant::now() < deadline, "no node has logged {text:?}");
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    }
+}
+
+#[tokio::test]
+async fn moves_database_under_load_and_keeps_every_url_working() {
+    let region = TestRegion::start(3).await;
+    let router = &region.get_config().routers[0];
+    let first_url = region.create_database("--cell cell1 shop").await;
+    let mut urls = vec![
+        replace_hosts(&first_url, &router.client_address),
+        replace_hosts(&first_url, &router.cell_addresses["cell1"]),
+        first_url.clone(),
+        first_url.clone(),
+    ];
+    create_tables(&first_url, 16).await;
+    let workload = Workload::start(&urls.iter().map(String::as_str).collect::<Vec<_>>(), 16).await;
+    let idle_client = connect(&first_url).await.unwrap();
+    idle_client.batch_execute("SET application_name = 'idle'").await.unwrap();
+
+    for cell in ["cell2", "cell3", "cell1", "cell2"] {
+        workload.wait_for_commits().await;
+        let url = region.move_database("shop", cell).await;
+        assert_eq!(region.run("db url shop").await.unwrap().trim_end(), url);
+        assert_eq!(region.run("db list").await.unwrap(), "shop\n");
+        assert_eq!(region.run(&format!("db list --cell {cell}")).await.unwrap(), "shop\n");
+        urls.push(url);
+    }
+    workload.wait_for_commits().await;
+    let entry_count = workload.verify(&first_url).await.entries.len() as i64;
+    let row = idle_client.query_one("SHOW application_name", &[]).await.unwrap();
+    assert_eq!(row.get::<_, &str>(0), "idle");
+    let databases = get_status(region.get_config()).await.unwrap().databases;
+    assert_eq!(databases.iter().map(|it| it.cell.as_str()).collect::<Vec<_>>(), ["cell2"]);
+
+    region.region.kill_node("control").unwrap();
+    for url in &urls {
+        let row = connect(url).await.unwrap().query_one("SELECT count(*) FROM entries", &[]).await;
+        assert_eq!(row.unwrap().get::<_, i64>(0), entry_count);
+    }
+}
+
+/// Kills `target` after each step of a move, while the database goes back and forth under load.
+async fn kill_after_each_step(target: KillTarget) {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    let router_url = replace_hosts(&url, &region.get_config().routers[0].client_address);
+    create_tables(&url, 4).await;
+    let workload = Workload::start(&[&url, &url, &router_url, &router_url], 4).await;
+    let mut cells = ["cell1", "cell2"];
+    for step in STEPS {
+        let ([source, destination], path) = (cells, region.region.get_config_path());
+        let wait_for_step = region.watch_logs(source, step);
+        let command = tokio::spawn(async move {
+            run_with_config(&path, &format!("db move --cell {destination} shop")).await
+        });
+        let source_owner = wait_for_step();
+        let node_names = match target {
+            KillTarget::Control => vec!["control"],
+            KillTarget::SourceOwner => vec![source_owner.as_str()],
+            KillTarget::DestinationComputeNodes => {
+                region.list_cell_nodes(destination, Role::Compute).map(|node| &*node.name).collect()
+            }
+        };
+        node_names.iter().for_each(|name| region.region.kill_node(name).unwrap());
+        let restart = || node_names.iter().for_each(|name| region.region.start_node(name).unwrap());
+        if let KillTarget::DestinationComputeNodes = target {
+            restart();
+            command.await.unwrap().unwrap();
+        } else {
+            // Control may die before its reply to the command. The move finishes regardless.
+            let result = command.await.unwrap();
+            assert!(matches!(target, KillTarget::Control) || result.is_ok(), "{step}: {result:?}");
+            let has_left = async || region.read_map(source).await.databases.is_empty();
+            wait_until("the database has left", has_left).await;
+            workload.wait_for_commits().await;
+            connect(&router_url).await.unwrap();
+            restart();
+        }
+        workload.wait_for_commits().await;
+        region.wait_until_healthy().await;
+        region.wait_for_control().await;
+        assert_eq!(region.run(&format!("db list --cell {destination}")).await.unwrap(), "shop\n");
+        assert_eq!(region.run(&format!("db list --cell {source}")).await.unwrap(), "");
+        cells.reverse();
+    }
+    workload.verify(&url).await;
+    for cell in cells {
+        wait_until("no unfinished copy remains", async || {
+            let map = region.read_map(cell).await;
+            map.moves.incoming.is_empty() && map.deleted_databases.is_empty()
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finishes_move_if_control_dies_at_any_step() {
+    kill_after_each_step(KillTarget::Control).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finishes_move_if_source_owner_dies_at_any_step() {
+    kill_after_each_step(KillTarget::SourceOwner).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finishes_move_if_destination_owner_dies_at_any_step() {
+    kill_after_each_step(KillTarget::DestinationComputeNodes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ignores_source_owner_that_resumes_after_another_has_moved_the_database() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    create_tables(&url, 4).await;
+    let workload = Workload::start(&[url.as_str(); 4], 4).await;
+    let mut cells = ["cell1", "cell2"];
+    for step in &STEPS[..4] {
+        let ([source, destination], path) = (cells, region.region.get_config_path());
+        let wait_for_step = region.watch_logs(source, step);
+        let command = tokio::spawn(async move {
+            run_with_config(&path, &format!("db move --cell {destination} shop")).await
+        });
+        let owner = wait_for_step();
+        region.region.freeze_node(&owner).unwrap();
+        command.await.unwrap().unwrap();
+        workload.wait_for_commits().await;
+        region.region.resume_node(&owner).unwrap();
+        region.wait_until_healthy().await;
+        cells.reverse();
+    }
+    workload.verify(&url).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    create_tables(&url, 4).await;
+    let workload = Workload::start(&[url.as_str(); 2], 4).await;
+    let compute_nodes = || region.list_cell_nodes("cell2", Role::Compute);
+    compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    let (wait_for_step, path) =
+        (region.watch_logs("cell1", STEPS[0]), region.region.get_config_path());
+    let command =
+        tokio::spawn(async move { run_with_config(&path, "db move --cell cell2 shop").await });
+    wait_for_step();
+    workload.wait_for_commits().await;
+    let expected = build_failure(r#"database "shop" is being moved to cell2"#);
+    assert_eq!(region.run("db delete shop").await, expected);
+    assert_eq!(region.run("db rotate-password shop").await, expected);
+    assert_eq!(region.run("db list --cell cell2").await.unwrap(), "");
+    let gateway = region.list_cell_nodes("cell2", Role::Gateway).next().unwrap();
+    let destination_url = replace_hosts(&url, gateway.client_address.as_ref().unwrap());
+    assert_eq!(connect(&destination_url).await.err().unwrap(), "3D000");
+
+    region.run("db move --cancel shop").await.unwrap();
+    compute_nodes().for_each(|node| region.region.resume_node(&node.name).unwrap());
+    let error = command.await.unwrap().unwrap_err();
+    assert!(error.ends_with("to cell2: it was cancelled; it stays in cell1\n"), "{error}");
+    let is_clean = async || region.read_map("cell2").await.moves.incoming.is_empty();
+    wait_until("control has discarded the copy", is_clean).await;
+    let new_url = region.move_database("shop", "cell2").await;
+    workload.wait_for_commits().await;
+    workload.verify(&new_url).await;
+}
+
+#[tokio::test]
+async fn forwards_with_tls() {
+    let region = TestRegion::start_with(2, enable_tls).await;
+    let (config, url) = (region.get_config(), region.create_database("--cell cell1 shop").await);
+    let open_client = async |url: &str| {
+        let (client, connection) =
+            tokio_postgres::connect(url, build_connector(config)).await.unwrap();
+        tokio::spawn(connection);
+        client
+    };
+    let client = open_client(&url).await;
+    client.batch_execute("CREATE TABLE item AS SELECT 42 AS value").await.unwrap();
+    let new_url = region.move_database("shop", "cell2").await;
+    let mut clients = vec![client];
+    let router = &config.routers[0];
+    for address in [&router.client_address, &router.cell_addresses["cell1"]] {
+        clients.push(open_client(&replace_hosts(&url, address)).await);
+    }
+    clients.extend([open_client(&url).await, open_client(&new_url).await]);
+    for client in clients {
+        let row =
+            client.query_one("SELECT value, repeat('x', 5000000) FROM item", &[]).await.unwrap();
+        assert_eq!((row.get(0), row.get::<_, &str>(1).len()), (42, 5_000_000));
+    }
+}
+
+#[tokio::test]
+async fn cancels_rotates_and_deletes_through_old_url() {
+    let region = TestRegion::start(2).await;
+    let old_url = region.create_database("--cell cell1 shop").await;
+    // The database has no page yet.
+    let url = region.move_database("shop", "cell2").await;
+    assert_eq!(region.move_database("shop", "cell2").await, url);
+    write_value(&old_url, 1).await;
+    let expected = build_failure(r#"database "shop" already exists"#);
+    assert_eq!(region.run("db create --cell cell1 shop").await, expected);
+
+    let (holder, waiter) = (connect(&url).await.unwrap(), connect(&old_url).await.unwrap());
+    let sql = "BEGIN; SELECT value FROM item FOR UPDATE";
+    holder.batch_execute(sql).await.unwrap();
+    let token = waiter.cancel_token();
+    let query = tokio::spawn(async move { waiter.batch_execute(sql).await });
+    wait_until("the query ends", async || {
+        token.cancel_query(NoTls).await.unwrap();
+        query.is_finished()
+    })
+    .await;
+    assert_eq!(query.await.unwrap().map_err(get_sqlstate), Err("57014".to_owned()));
+
+    let rotated_url = region.run("db rotate-password shop").await.unwrap();
+    let gateway = region.list_cell_nodes("cell1", Role::Gateway).next().unwrap();
+    let rotated_url =
+        replace_hosts(rotated_url.trim_end(), gateway.client_address.as_ref().unwrap());
+    assert_eq!(read_value(&old_url).await, Err("28P01".to_owned()));
+    assert_eq!(read_value(&rotated_url).await, Ok(1));
+
+    region.run("db delete shop").await.unwrap();
+    assert_eq!(read_value(&rotated_url).await, Err("3D000".to_owned()));
+    assert_eq!(region.read_map("cell1").await.moves, Default::default());
+    let url = region.create_database("--cell cell1 shop").await;
+    assert_eq!(read_value(&url).await, Err("42P01".to_owned()));
+}
+
+#[tokio::test]
+async fn bounds_forwarded_connections_and_closes_those_to_dark_gateway() {
+    let region = TestRegion::start_with(2, |config, _| {
+        config.cells[0].settings.max_client_connections = 8;
+        config.cells[0].settings.planned_connections = 1.0;
+    })
+    .await;
+    let gateway = region.list_cell_nodes("cell1", Role::Gateway).next().unwrap();
+    let address = gateway.client_address.as_ref().unwrap();
+    let url = replace_hosts(&region.create_database("--cell cell1 shop").await, address);
+    let other_url = replace_hosts(&region.create_database("--cell cell1 other").await, address);
+    region.move_database("shop", "cell2").await;
+    let clients = [connect(&url).await.unwrap(), connect(&url).await.unwrap()];
+    assert_eq!(connect(&url).await.err().unwrap(), "53300");
+    write_value(&other_url, 1).await;
+
+    region.region.freeze_node("cell2-gateway-a1").unwrap();
+    wait_until("the connections close", async || clients.iter().all(|it| it.is_closed())).await;
+    write_value(&url, 2).await;
+}
+
+#[tokio::test]
+async fn refuses_move_to_full_cell() {
+    let region = TestRegion::start_with(2, |config, _| {
+        config.cells[1].settings.max_client_connections = 50;
+        config.cells[1].settings.planned_connections = 100.0;
+    })
+    .await;
+    region.create_database("--cell cell1 first second").await;
+    region.move_database("first", "cell2").await;
+    let expected = build_failure(
+        "the pool is full: cell2 has room for 1 databases with a zone gone, limited by gateway connections",
+    );
+    assert_eq!(region.run("db move --cell cell2 second").await, expected);
+    region.move_database("first", "cell1").await;
+    region.move_database("second", "cell2").await;
+}
+
+#[tokio::test]
+async fn restores_moved_database_from_either_archive() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        for cell in &mut config.cells {
+            cell.archive = Some(ArchiveLocation::Directory(directory.join(&cell.name)));
+            cell.settings.archive_interval_ms = 100;
+        }
+    })
+    .await;
+    let restore = async |options: &str| {
+        let url = region.run(format!("db restore shop copy {options}").trim_end()).await?;
+        let value = read_value(url.trim_end()).await;
+        region.run("db delete copy").await.unwrap();
+        value
+    };
+    let url = region.create_database("--cell cell1 shop").await;
+    write_value(&url, 1).await;
+    wait_until("the source is archived", async || restore("").await == Ok(1)).await;
+    let before_move = format!("--time {}", celldb_archive::Timestamp::now());
+    region.move_database("shop", "cell2").await;
+    connect(&url).await.unwrap().batch_execute("UPDATE item SET value = 2").await.unwrap();
+    wait_until("the destination is archived", async || restore("").await == Ok(2)).await;
+    assert_eq!(restore(&before_move).await, Ok(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement; SIZE_MIB and WRITER_COUNT set its parameters"]
+async fn measure_write_pause() {
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (size_mib, writer_count) =
+        (read_variable("SIZE_MIB", 256), read_variable("WRITER_COUNT", 32));
+    let region = TestRegion::start(2).await;
+    let mut url = region.create_database("--cell cell1 shop").await;
+    create_tables(&url, size_mib).await;
+    // The first run moves nothing, and shows the latency without a move.
+    for cell in ["cell1", "cell2", "cell1", "cell2"] {
+        let workload = Workload::start(&vec![url.as_str(); writer_count as usize], size_mib).await;
+        let start_time = Instant::now();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let (config, move_start_time) = (region.get_config().clone(), Instant::now());
+        let run_move =
+            async move || celldb_control::move_database(&config, "shop", cell, drop).await;
+        url = celldb_transport::run_on_event_loop(run_move).await.unwrap().unwrap();
+        let move_time = move_start_time.elapsed();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let run_time = start_time.elapsed();
+        let report = workload.verify(&url).await;
+        println!(
+            "{size_mib} MiB to {cell}: move {move_time:.1?}, slowest write {:.0?}, {:.0} commits/s, {} retries",
+            report.max_latency,
+            report.entries.len() as f64 / run_time.as_secs_f64(),
+            report.retry_count
+        );
+        let reset =
+            "DELETE FROM entries; UPDATE filler SET update_count = 0 WHERE update_count > 0";
+        connect(&url).await.unwrap().batch_execute(reset).await.unwrap();
+    }
+}

@@ -1,0 +1,155 @@
+//! Copies a database that is being written, in passes that get shorter.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use celldb_engine::DatabaseLog;
+use celldb_protocol::moves::MoveProgress;
+use celldb_protocol::{Lsn, PageNumber};
+use celldb_transport::PageImporter;
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+
+use super::{ChangeTracker, Move};
+use crate::directory::Suspension;
+use crate::handoff::wait_until_idle;
+
+/// The cutover begins when at most 4 MiB remain to be copied.
+const MAX_CUTOVER_PAGE_COUNT: usize = 1024;
+/// A last pass that takes longer lets the database resume, so a slow or dead destination cannot
+/// pause it for long.
+const CUTOVER_TIMEOUT: Duration = Duration::from_millis(400);
+/// Lets the clients work off their backlog between two pauses.
+const CUTOVER_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_CUTOVER_COUNT: u32 = 8;
+/// Throttled passes halve, so a copy that converges needs far fewer.
+const MAX_PASS_COUNT: u32 = 200;
+
+pub(super) struct DatabaseCopy<'a> {
+    task: &'a Move,
+    importer: PageImporter,
+    tracker: Rc<ChangeTracker>,
+    pass_count: u32,
+}
+
+impl<'a> DatabaseCopy<'a> {
+    pub fn start(task: &'a Move, importer: PageImporter) -> Self {
+        Self { task, importer, tracker: task.log.start_tracking(), pass_count: 0 }
+    }
+
+    /// Returns once the destination has committed the current version of every page. The database
+    /// cannot change for as long as the result lives.
+    pub async fn copy_until_suspended(mut self) -> anyhow::Result<Suspension> {
+        let log = &self.task.log;
+        let page_count = log.fetch_pages(vec![0], log.get_last_lsn()).await?.page_count;
+        self.copy_pages(0..page_count).await?;
+        info!(page_count, "copied every page once");
+        for cutover_index in 0..MAX_CUTOVER_COUNT {
+            let max_page_count = MAX_CUTOVER_PAGE_COUNT >> cutover_index.min(4);
+            self.catch_up(max_page_count).await?;
+            if let Some(suspension) = self.try_cutover().await? {
+                return Ok(suspension);
+            }
+            warn!("resumed the database, because its last pass took over {CUTOVER_TIMEOUT:?}");
+            self.tracker.stop_throttling();
+            sleep(CUTOVER_RETRY_DELAY).await;
+        }
+        bail!("the last pass took over {CUTOVER_TIMEOUT:?} in each of {MAX_CUTOVER_COUNT} attempts")
+    }
+
+    /// Slows the writers down if they change pages more than half as fast as those are copied.
+    async fn catch_up(&mut self, max_page_count: usize) -> anyhow::Result<()> {
+        while self.tracker.count_pages() > max_page_count {
+            if self.pass_count >= MAX_PASS_COUNT {
+                bail!(
+                    "the database changes faster than it is copied, after {MAX_PASS_COUNT} passes"
+                );
+            }
+            let pages = self.tracker.take_pages();
+            let page_count = pages.len();
+            self.copy_pages(pages.into_iter()).await?;
+            if self.tracker.count_pages() > page_count / 2 {
+                self.tracker.start_throttling();
+            }
+        }
+        Ok(())
+    }
+
+    async fn try_cutover(&mut self) -> anyhow::Result<Option<Suspension>> {
+        self.task.check_not_cancelled()?;
+        self.tracker.stop_throttling();
+        let (mover, log) = (&self.task.mover, &self.task.log);
+        let group = log.group_log.get_group();
+        // A transaction that outlasts the hold gets 40001, as in a takeover.
+        mover.sessions.hold_group(group);
+        wait_until_idle(&mover.sessions, group).await;
+        let suspension = mover.directory.suspend_database(log);
+        mover.sessions.release_group(group);
+
+        let pages = self.tracker.take_pages();
+        info!(page_count = pages.len(), "suspended the database");
+        let mut last_pass = pin!(self.copy_pages(pages.into_iter()));
+        match timeout(CUTOVER_TIMEOUT, &mut last_pass).await {
+            Ok(result) => result.map(|()| Some(suspension)),
+            Err(_) => {
+                drop(suspension);
+                last_pass.await.map(|()| None)
+            }
+        }
+    }
+
+    /// Copies versions of `page_numbers`, which ascend, that are at least as new as the present ones.
+    async fn copy_pages(
+        &mut self,
+        mut page_numbers: impl ExactSizeIterator<Item = PageNumber>,
+    ) -> anyhow::Result<()> {
+        let (task, min_lsn) = (self.task, self.task.log.get_last_lsn());
+        let mut progress = MoveProgress {
+            pass_index: self.pass_count,
+            copied_page_count: 0,
+            total_page_count: page_numbers.len(),
+        };
+        self.pass_count += 1;
+        let mut pages = fetch_batch(task, &mut page_numbers, min_lsn).await?;
+        while !pages.is_empty() {
+            task.check_not_cancelled()?;
+            let page_count = pages.len();
+            let (commit, next_pages) = tokio::join!(
+                self.importer.commit_pages(pages),
+                fetch_batch(task, &mut page_numbers, min_lsn)
+            );
+            commit?;
+            pages = next_pages?;
+            self.tracker.record_copied_pages(page_count);
+            progress.copied_page_count += page_count;
+            task.mover.attempts.borrow_mut().insert(task.attempt, progress);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for DatabaseCopy<'_> {
+    fn drop(&mut self) {
+        self.task.log.stop_tracking();
+    }
+}
+
+/// Reads from the log nodes, so that the copy does not displace the pages in the cache.
+async fn fetch_batch(
+    task: &Move,
+    page_numbers: &mut impl Iterator<Item = PageNumber>,
+    min_lsn: Lsn,
+) -> anyhow::Result<Vec<(PageNumber, Bytes)>> {
+    let batch: Vec<_> = page_numbers.take(PageImporter::PAGES_PER_COMMIT).collect();
+    if batch.is_empty() {
+        return Ok(Vec::new());
+    }
+    let pages = task.log.fetch_pages(batch.clone(), min_lsn).await?.pages;
+    let label = |(number, page): (_, Option<_>)| {
+        Ok((number, page.with_context(|| format!("page {number} does not exist"))?))
+    };
+    batch.into_iter().zip(pages).map(label).collect()
+}

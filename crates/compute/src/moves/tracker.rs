@@ -1,0 +1,68 @@
+//! Records the pages that change while a database is copied, and slows its writers if necessary.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use celldb_protocol::PageNumber;
+use celldb_protocol::commit::Commit;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+/// The longest delay of one commit, which it meets if the destination has stalled.
+const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(100);
+/// While writers are throttled, they may change one page for this many copied ones.
+const COPIED_PAGES_PER_CREDIT: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct ChangeTracker {
+    pages: RefCell<BTreeSet<PageNumber>>,
+    /// While writers are throttled: how many more pages they may change.
+    credit: Cell<Option<isize>>,
+    credit_added: Notify,
+}
+
+impl ChangeTracker {
+    pub fn record_commit(&self, payload: &[u8]) {
+        let commit = Commit::decode(payload).expect("this process has encoded the commit");
+        let mut pages = self.pages.borrow_mut();
+        let previous_count = pages.len();
+        pages.extend(commit.flatten().map(|delta| delta.page_number));
+        self.add_credit(-((pages.len() - previous_count) as isize));
+    }
+
+    pub async fn wait_for_credit(&self) {
+        let wait = async {
+            while self.credit.get().is_some_and(|credit| credit < 0) {
+                self.credit_added.notified().await;
+            }
+        };
+        timeout(MAX_THROTTLE_DELAY, wait).await.ok();
+    }
+
+    pub(super) fn count_pages(&self) -> usize {
+        self.pages.borrow().len()
+    }
+
+    pub(super) fn take_pages(&self) -> BTreeSet<PageNumber> {
+        self.pages.take()
+    }
+
+    pub(super) fn record_copied_pages(&self, page_count: usize) {
+        self.add_credit((page_count / COPIED_PAGES_PER_CREDIT) as isize);
+        self.credit_added.notify_waiters();
+    }
+
+    pub(super) fn start_throttling(&self) {
+        self.credit.set(Some(0));
+    }
+
+    pub(super) fn stop_throttling(&self) {
+        self.credit.set(None);
+        self.credit_added.notify_waiters();
+    }
+
+    fn add_credit(&self, change: isize) {
+        self.credit.update(|credit| credit.map(|credit| credit + change));
+    }
+}

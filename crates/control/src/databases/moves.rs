@@ -1,0 +1,82 @@
+//! Control's operations on moves between cells. The owner of the database does the work.
+
+use std::convert::identity;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::moves::{DatabaseAddress, MoveChange};
+use futures_util::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use super::{Databases, Location};
+use crate::move_cleanup::RegionMaps;
+
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// A cell that takes longer is cleaned up in a later round.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Databases {
+    /// Returns where the database is, and a version of that cell's map that has the move.
+    pub async fn begin_move(
+        &self,
+        name: &str,
+        destination: &str,
+    ) -> anyhow::Result<(DatabaseAddress, u64)> {
+        self.config.get_cell(destination)?;
+        ensure!(
+            !self.list_unreachable_cells().iter().any(|cell| cell == destination),
+            "{destination} has not answered since control started"
+        );
+        let Location { cell_index, id: database, .. } = self.locate(&[name.to_owned()])?.remove(0);
+        let cell = &self.cells[cell_index];
+        let get_map = || cell.get_map().context("cannot read the cell map");
+        if cell.config.name != destination {
+            if get_map()?.moves.find_active_move(database).is_none() {
+                self.choose_cells(Some(destination), 1)?;
+            }
+            let change = MoveChange::Begin { database, destination: destination.to_owned() };
+            cell.change_map(vec![MapChange::Move(change)]).await?;
+        }
+        Ok((DatabaseAddress { cell: cell.config.name.clone(), database }, get_map()?.version))
+    }
+
+    pub async fn cancel_moves(&self, names: &[String]) -> anyhow::Result<()> {
+        let changes = self.locate(names)?.into_iter().map(|location| {
+            (location.cell_index, MapChange::Move(MoveChange::Cancel { database: location.id }))
+        });
+        self.change_maps(changes, identity).await
+    }
+
+    pub async fn refresh_cells(&self, names: &[String]) -> anyhow::Result<()> {
+        let cells =
+            self.cells.iter().enumerate().filter(|(_, cell)| names.contains(&cell.config.name));
+        self.change_maps(cells.map(|(index, _)| (index, MapChange::ReadVersion)), identity).await?;
+        self.clean_up_moves().await;
+        Ok(())
+    }
+
+    pub async fn run_move_cleanup(self: Rc<Self>) {
+        loop {
+            sleep(CLEANUP_INTERVAL).await;
+            self.clean_up_moves().await;
+        }
+    }
+
+    pub(super) async fn clean_up_moves(&self) {
+        let maps = self.get_region_maps();
+        let commits = self.cells.iter().filter_map(|cell| {
+            let changes = maps.list_cleanup_changes(maps.0.get(cell.config.name.as_str())?);
+            let changes: Vec<_> = changes.into_iter().map(MapChange::Move).collect();
+            (!changes.is_empty()).then(|| timeout(CLEANUP_TIMEOUT, cell.change_map(changes)))
+        });
+        join_all(commits).await;
+    }
+
+    pub(super) fn get_region_maps(&self) -> RegionMaps<'_> {
+        let maps =
+            self.list_maps().map(|(index, map)| (self.cells[index].config.name.as_str(), map));
+        RegionMaps(maps.collect())
+    }
+}

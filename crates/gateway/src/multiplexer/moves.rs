@@ -1,0 +1,82 @@
+//! The part of the multiplexer that lets sessions follow their database to another cell.
+
+use std::collections::BTreeSet;
+
+use celldb_protocol::session::{SessionId, ToCompute};
+use celldb_protocol::{DatabaseId, GroupId};
+
+use super::session::{ExportedSession, Hold};
+use super::{Action, Delivery, Multiplexer};
+
+impl Multiplexer {
+    /// The owner of one of `databases` may detach its sessions while it still serves the group.
+    pub fn set_moving_databases(&mut self, databases: BTreeSet<DatabaseId>) {
+        self.moving_databases = databases;
+    }
+
+    /// Stops the session, whose database has left the cell. [`Delivery::Moved`] is its last delivery.
+    pub fn suspend_session(&mut self, id: SessionId) {
+        self.send_to_owner(id, ToCompute::Close);
+        if let Some(session) = self.sessions.get_mut(&id)
+            && session.hold.replace(Hold::Moved) != Some(Hold::Moved)
+        {
+            // Replies that are still in flight now name an earlier attachment.
+            session.id.number += 1;
+            session.binding = None;
+            self.actions.push_back(Action::Deliver(id, Delivery::Moved));
+        }
+    }
+
+    /// Removes a suspended session.
+    pub fn export_session(&mut self, id: SessionId) -> Option<ExportedSession> {
+        self.busy_sessions.remove(&id);
+        Some(self.sessions.remove(&id)?.into_exported(self.options.boot))
+    }
+
+    /// Opens a session that sends nothing until [`confirm_import`](Self::confirm_import).
+    pub fn import_session(
+        &mut self,
+        group: GroupId,
+        database: DatabaseId,
+        mut exported: ExportedSession,
+    ) -> SessionId {
+        let id = self.open_session(group, database, std::mem::take(&mut exported.state));
+        if exported.has_request() {
+            self.busy_sessions.insert(id);
+        }
+        self.sessions.entry(id).and_modify(|session| session.continue_exported(exported));
+        id
+    }
+
+    pub fn confirm_import(&mut self, id: SessionId) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.hold.take_if(|hold| *hold == Hold::UnconfirmedImport);
+        }
+        self.dispatch_request(id);
+    }
+
+    /// The route stays open for the group's other databases, and the retry, which the owner refuses
+    /// without work, does not use their retry budget.
+    pub(super) fn hold_until_tick(&mut self, id: SessionId) {
+        if let Some(session) = self.sessions.get_mut(&id)
+            && let Some(request) = &mut session.request
+        {
+            request.attempt_count = request.attempt_count.min(1);
+            request.held_tick_count += 1;
+            session.hold.get_or_insert(Hold::UntilTick);
+        }
+    }
+
+    pub(super) fn release_tick_holds(&mut self) {
+        for id in &self.busy_sessions {
+            if let Some(session) = self.sessions.get_mut(id) {
+                // A request that has reached the timeout stays held, and the tick ends its session.
+                let tick_count =
+                    session.request.as_ref().map_or(0, |request| request.held_tick_count);
+                session.hold.take_if(|hold| {
+                    *hold == Hold::UntilTick && tick_count < self.options.hold_tick_count
+                });
+            }
+        }
+    }
+}

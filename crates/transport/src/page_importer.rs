@@ -1,0 +1,103 @@
+//! The client that loads pages into a database that no session has used, through its owner.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::MapMessage;
+use celldb_protocol::{DatabaseId, Epoch, GroupId, PageNumber};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::{Channel, Network};
+
+/// How long one commit may take, including a takeover.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("the cell's log is full")]
+    DiskFull,
+    #[error("the new database was used or deleted while its pages were being loaded")]
+    NotNew,
+    #[error("a page has the wrong size")]
+    Malformed,
+    #[error("group {0} has not committed the pages within {COMMIT_TIMEOUT:?}")]
+    Timeout(GroupId),
+}
+
+pub struct PageImporter {
+    network: Network,
+    group: GroupId,
+    database: DatabaseId,
+    /// The last known epoch of the group's owner.
+    epoch: Epoch,
+    page_count: u32,
+}
+
+impl PageImporter {
+    /// 1 MiB per commit, which delays the other databases of the group only briefly.
+    pub const PAGES_PER_COMMIT: usize = 256;
+
+    pub fn new(network: Network, group: GroupId, database: DatabaseId) -> Self {
+        Self { network, group, database, epoch: Epoch::default(), page_count: 0 }
+    }
+
+    /// Commits `pages`, which must leave no hole in the database. After an error or a cancellation
+    /// they may still commit later, so the database must be discarded.
+    pub async fn commit_pages(
+        &mut self,
+        pages: Vec<(PageNumber, Bytes)>,
+    ) -> Result<(), ImportError> {
+        self.page_count =
+            pages.iter().map(|(number, _)| number + 1).fold(self.page_count, u32::max);
+        let Self { group, database, page_count, .. } = *self;
+        let deadline = Instant::now() + COMMIT_TIMEOUT;
+        // An epoch in which the request may still arrive, and so must not be sent again.
+        let mut uncertain_epoch = Epoch::default();
+        while Instant::now() < deadline {
+            let epoch = self.epoch;
+            if epoch > uncertain_epoch {
+                let request =
+                    ImportPages { group, epoch, database, page_count, pages: pages.clone() };
+                match self.send_pages(request).await {
+                    Some(ImportOutcome::Committed) => return Ok(()),
+                    Some(ImportOutcome::DiskFull) => return Err(ImportError::DiskFull),
+                    Some(ImportOutcome::NotNew) => return Err(ImportError::NotNew),
+                    Some(ImportOutcome::Malformed) => return Err(ImportError::Malformed),
+                    Some(ImportOutcome::NotOwner) => {}
+                    Some(ImportOutcome::Fenced) | None => uncertain_epoch = epoch,
+                }
+            }
+            self.epoch = self.find_owner_epoch().await;
+            if self.epoch == epoch {
+                sleep(OWNER_POLL_INTERVAL).await;
+            }
+        }
+        Err(ImportError::Timeout(group))
+    }
+
+    async fn send_pages(&self, request: ImportPages) -> Option<ImportOutcome> {
+        let (owner, message) = (request.epoch.node, ImportMessage::Write(request));
+        match self.network.send_request(owner, Channel::Control, &message, REPLY_TIMEOUT).await {
+            Ok(ImportMessage::Reply(outcome)) => Some(outcome),
+            _ => None,
+        }
+    }
+
+    async fn find_owner_epoch(&self) -> Epoch {
+        let requests = self.network.list_peers(Role::Log).into_iter().map(|node| {
+            self.network.send_request(node, Channel::Map, &MapMessage::GetStatus, STATUS_TIMEOUT)
+        });
+        let replicas = join_all(requests).await.into_iter().flat_map(|reply| match reply {
+            Ok(MapMessage::Status(status)) => status.replicas,
+            _ => Vec::new(),
+        });
+        let owned = replicas.filter(|replica| replica.group == self.group && replica.is_owner_live);
+        owned.map(|replica| replica.promised).fold(self.epoch, Epoch::max)
+    }
+}

@@ -1,0 +1,82 @@
+//! Authenticated byte streams between nodes, for traffic that is relayed and not framed.
+
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_protocol::NodeId;
+use celldb_protocol::encoding::{decode, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+use crate::endpoint::Endpoint;
+use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError, Stream};
+use crate::{Channel, MAX_MESSAGE_BYTES, Message, Network, socket};
+
+impl Network {
+    /// Opens a stream of its own to `peer`, on [`Channel::Forward`].
+    pub async fn open_stream(&self, peer: NodeId) -> io::Result<Stream> {
+        let target = self.endpoint.realm.peers.get(&peer).ok_or(io::ErrorKind::NotFound)?;
+        let dial = handshake::dial(&self.endpoint, Channel::Forward, None, (peer, target));
+        timeout(HANDSHAKE_TIMEOUT, dial).await?.map_err(io::Error::other)
+    }
+
+    /// Runs `serve` as a local task for each stream that a peer opens, at most `limit` at a time.
+    ///
+    /// # Panics
+    /// Panics if the network has no port, or on a second call.
+    pub async fn serve_streams<F: Future<Output = ()> + 'static>(
+        self,
+        limit: usize,
+        serve: impl Fn(Stream) -> F + 'static,
+    ) {
+        let (local_id, mut sockets) = self.take_sockets(Channel::Forward);
+        let (permits, serve) = (Arc::new(Semaphore::new(limit)), Rc::new(serve));
+        while let Ok(permit) = Arc::clone(&permits).acquire_owned().await
+            && let Some(socket) = sockets.recv().await
+        {
+            let (endpoint, serve) = (Arc::clone(&self.endpoint), Rc::clone(&serve));
+            spawn_local(async move {
+                match Box::pin(accept_stream(&endpoint, local_id, socket)).await {
+                    Ok(stream) => serve(stream).await,
+                    Err(error) => tracing::debug!("refused a stream: {error}"),
+                }
+                drop(permit);
+            });
+        }
+    }
+}
+
+async fn accept_stream(
+    endpoint: &Endpoint,
+    local_id: NodeId,
+    socket: std::net::TcpStream,
+) -> Result<Stream, HandshakeError> {
+    let socket = TcpStream::from_std(socket)?;
+    socket::configure_relayed_socket(&socket)?;
+    let authentication = handshake::authenticate(endpoint, local_id, socket);
+    let (mut stream, _) = timeout(HANDSHAKE_TIMEOUT, authentication).await??;
+    handshake::confirm(&mut stream).await?;
+    Ok(stream)
+}
+
+pub async fn write_message(stream: &mut Stream, message: &impl Message) -> io::Result<()> {
+    let body = encode(message);
+    let length = u32::try_from(body.len()).map_err(io::Error::other)?;
+    stream.write_all(&[&length.to_le_bytes()[..], &body].concat()).await?;
+    stream.flush().await
+}
+
+/// Reads one message of [`write_message`], and no byte after it.
+pub async fn read_message<M: Message>(stream: &mut Stream) -> io::Result<M> {
+    let length = stream.read_u32_le().await? as usize;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(io::Error::other(format!("a message of {length} bytes is too long")));
+    }
+    let mut body = vec![0; length];
+    stream.read_exact(&mut body).await?;
+    decode(&body).map_err(io::Error::other)
+}
