@@ -1,14 +1,14 @@
 //! `celldb bench`: the sale against any PostgreSQL-protocol URLs.
 
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 
 use super::{UrlArgs, print_report};
 use crate::cpu::ServerProcess;
 use crate::run_local;
-use crate::sale::{Sale, SaleOptions, SaleReport};
+use crate::sale::{Sale, SaleOptions, SaleReport, Shard};
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "The tables bench_accounts, bench_payments and bench_ledger are replaced \
@@ -25,6 +25,16 @@ pub struct BenchArgs {
     /// Print the result and the timeline as JSON
     #[arg(long)]
     json: bool,
+    /// Add the latency histograms of each interval to the JSON, so that shards can be merged
+    #[arg(long, requires = "json")]
+    histograms: bool,
+    /// Serve only every COUNT-th database, from INDEX on; other processes with the same URLs and
+    /// workload serve the rest
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    shard: Shard,
+    /// Start the load at this Unix time; fail if loading the databases takes longer
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u32>,
     #[command(flatten, next_help_heading = "Workload")]
     options: SaleOptions,
 }
@@ -35,10 +45,25 @@ pub fn run_bench(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
         let is_listed = urls.iter().any(|url| url.addresses.contains(address));
         ensure!(is_listed, "--dark-gateway {address} is not a host of any URL");
     }
+    args.options.shard = args.shard;
+    args.options.keeps_histograms = args.histograms;
     let report = run_local(async {
         let mut sale = Sale::prepare(args.options, urls, args.dark_gateway).await?;
+        if let Some(unix_seconds) = args.start_at {
+            wait_for_start(unix_seconds).await?;
+        }
         let load = sale.run_load(Instant::now(), &mut args.server_pid).await?;
         Ok(SaleReport::new(load, sale.audit().await?))
     })?;
     print_report(&report, args.json, report.passed)
+}
+
+async fn wait_for_start(unix_seconds: u32) -> anyhow::Result<()> {
+    let start = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.into());
+    let delay = start.duration_since(SystemTime::now()).map_err(|error| {
+        anyhow!("the databases were loaded {:.1?} after --start-at", error.duration())
+    })?;
+    eprintln!("the load starts in {delay:.1?}");
+    tokio::time::sleep(delay).await;
+    Ok(())
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde::{Serialize, Serializer};
 
+use super::Shard;
 use super::dataset::MERCHANT_COUNT;
 use crate::arguments::{get_default_arguments, parse_seconds};
 
@@ -68,6 +69,12 @@ pub struct SaleOptions {
     /// Seed of the data and of the request schedule
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// The tenants that this process serves.
+    #[arg(skip)]
+    pub shard: Shard,
+    /// Whether the timeline keeps its latency histograms.
+    #[arg(skip)]
+    pub keeps_histograms: bool,
 }
 
 impl Default for SaleOptions {

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::statistics::{LatencySummary, PerKind, Statistics};
 use super::worker::Plan;
-use super::{SaleOptions, TimelineInterval};
+use super::{SaleOptions, Shard, TimelineInterval};
 use crate::table::{Incidents, write_counts, write_field};
 
 /// The p99 objective for pipelined payments and for look-ups, on one machine.
@@ -151,6 +151,9 @@ impl fmt::Display for SaleReport {
         write_field(formatter, "databases", load.database_count)?;
         let rates = format!("{:.0} of {:.0} offered", load.achieved_rate, load.offered_rate);
         write_field(formatter, "requests per second", rates)?;
+        if let Shard { index, count: count @ 2.. } = load.options.shard {
+            write_field(formatter, "shard", format!("{index}/{count}"))?;
+        }
         if !load.server_cpu_us.is_empty() {
             let parts: Vec<_> = load
                 .server_cpu_us

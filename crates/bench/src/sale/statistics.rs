@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use super::schedule::Operation;
 use crate::table::Incidents;
@@ -43,12 +43,22 @@ impl PerKind<LatencySummary> {
 }
 
 /// Latencies in microseconds, with a relative error below 1%.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Latencies(Histogram<u64>);
 
 impl Default for Latencies {
     fn default() -> Self {
         Self(Histogram::new(2).expect("2 significant digits are valid"))
+    }
+}
+
+impl Serialize for Latencies {
+    /// Writes `[microseconds, count]` for each bucket that is not empty, in ascending order.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let buckets = self.0.iter_recorded();
+        serializer.collect_seq(
+            buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())),
+        )
     }
 }
 

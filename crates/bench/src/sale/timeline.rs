@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::LoadReport;
-use super::statistics::{LatencySummary, PerKind, Statistics};
+use super::statistics::{Latencies, LatencySummary, PerKind, Statistics};
 use super::worker::Plan;
 use crate::cpu::{CpuMeter, ServerProcess, get_own_cpu_time};
 
@@ -45,6 +45,15 @@ pub struct TimelineInterval {
     pub wrong_answer_count: u64,
     pub server_cpu_seconds: BTreeMap<String, f64>,
     pub client_cpu_seconds: f64,
+    #[serde(flatten)]
+    histograms: Option<Histograms>,
+}
+
+/// The distributions behind an interval's percentiles. Unlike those, they can be merged.
+#[derive(Clone, Debug, Serialize)]
+struct Histograms {
+    histogram: PerKind<Latencies>,
+    dark_gateway_histogram: PerKind<Latencies>,
 }
 
 impl TimelineInterval {
@@ -182,6 +191,10 @@ impl<'a, O: Observer> Timeline<'a, O> {
                     .map(|(label, time)| (label, time.as_secs_f64()))
                     .collect(),
                 client_cpu_seconds: (self.client_cpu_time - previous_client_time).as_secs_f64(),
+                histograms: self.plan.options.keeps_histograms.then_some(Histograms {
+                    histogram: statistics.latencies,
+                    dark_gateway_histogram: statistics.dark_gateway_latencies,
+                }),
             };
             self.observer.handle_interval(&interval);
             self.intervals.push(interval);

@@ -26,6 +26,8 @@ const POOL_LEAD_TIME: Duration = Duration::from_secs(1);
 pub struct Plan {
     pub options: SaleOptions,
     pub urls: Vec<DatabaseUrl>,
+    /// The indexes into `urls` of the shard that this process serves.
+    pub tenant_indexes: Vec<usize>,
     pub dark_gateways: Vec<String>,
     pub worker_count: usize,
 }
@@ -66,11 +68,10 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(plan: Arc<Plan>, worker_index: usize, events: UnboundedSender<Event>) -> Self {
-        let urls = plan.urls.iter().enumerate().skip(worker_index).step_by(plan.worker_count);
+        let indexes = plan.tenant_indexes.iter().skip(worker_index).step_by(plan.worker_count);
         let create_tenant =
-            |index, url| Tenant::new(index, url, &plan.options, &plan.dark_gateways);
-        let tenants =
-            urls.map(|(index, url)| (index, Rc::new(create_tenant(index, url)))).collect();
+            |index| Tenant::new(index, &plan.urls[index], &plan.options, &plan.dark_gateways);
+        let tenants = indexes.map(|&index| (index, Rc::new(create_tenant(index)))).collect();
         let recorder = Rc::new(Recorder::new(plan.options.warm_up));
         Self { plan, index: worker_index, tenants, recorder, events }
     }
