@@ -1,0 +1,1 @@
+"""The sale on a region of many hosts. See docs/region.md."""

@@ -1,0 +1,150 @@
+"""Which nodes and clients each host runs, and the region's configuration."""
+
+import itertools
+import json
+import re
+import secrets
+import subprocess
+import tomllib
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+ROLES = ["log", "compute", "gateway"]
+OVERLOAD_BURST_COUNT = 3
+DATABASES_PER_BURST = 100
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    role: str
+    cell: str | None
+    """None for control."""
+    zone: str
+    host: str
+    port: int
+    """The port for other nodes. A gateway accepts clients on the next port."""
+
+    @property
+    def client_address(self) -> str:
+        return f"{self.host}:{self.port + 1}"
+
+
+@dataclass(frozen=True)
+class Layout:
+    zones: list[str]
+    nodes: list[Node]
+    clients: dict[str, list[str]]
+    """The client hosts of each cell."""
+    databases_per_cell: int
+    rate_per_cell: int
+    data_directory: str
+
+    @staticmethod
+    def load(directory: Path) -> "Layout":
+        fields = json.loads((directory / "layout.json").read_text())
+        return Layout(**fields | {"nodes": [Node(**node) for node in fields["nodes"]]})
+
+    def save(self, directory: Path, settings: str) -> None:
+        """Writes layout.json, and region.toml with new secrets and the TOML `settings`."""
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "layout.json").write_text(json.dumps(asdict(self)))
+        config_path = directory / "region.toml"
+        config_path.touch(mode=0o600)
+        config_path.write_text(format_config(self, settings))
+
+    @property
+    def cells(self) -> list[str]:
+        return list(self.clients)
+
+    def find_nodes(self, **attributes: str) -> list[Node]:
+        return [node for node in self.nodes if attributes.items() <= vars(node).items()]
+
+    def list_hosts(self) -> list[str]:
+        clients = itertools.chain(*self.clients.values())
+        return list(dict.fromkeys([*(node.host for node in self.nodes), *clients]))
+
+    def list_server_hosts(self, **attributes: str) -> list[str]:
+        return list(dict.fromkeys(it.host for it in self.find_nodes(**attributes) if it.cell))
+
+    def find_client_cell(self, host: str) -> str | None:
+        return next((cell for cell, hosts in self.clients.items() if host in hosts), None)
+
+    def get_data_directory(self, node: Node) -> Path:
+        return Path(self.data_directory, node.name)
+
+    def list_tenants(self, cell: str) -> list[str]:
+        return [f"{cell}-tenant{index}" for index in range(self.databases_per_cell)]
+
+    def list_burst_tenants(self, burst_index: int) -> list[str]:
+        """Returns the databases of the first cell that get one burst of overload."""
+        return [f"burst{burst_index}-tenant{index}" for index in range(DATABASES_PER_BURST)]
+
+
+def plan_cell(executable: Path, database_count: int, rate: int) -> tuple[dict[str, int], str]:
+    """Returns `celldb plan`'s nodes per zone for each role, and its settings as TOML."""
+    database_count += OVERLOAD_BURST_COUNT * DATABASES_PER_BURST
+    options = [f"--databases={database_count}", f"--databases-per-cell={database_count}"]
+    options += [f"--requests-per-second={rate}", "--data-gib=1"]
+    plan = subprocess.check_output([executable, "plan", *options], text=True)
+    rows = re.findall(rf"^({'|'.join(ROLES)}) +(\d+)", plan, re.MULTILINE)
+    return {role: int(count) for role, count in rows}, plan[plan.index("[cells.settings]") :]
+
+
+def divide_hosts(hosts: list[str], cell_count: int, minimum: int, key: str) -> list[list[str]]:
+    """Gives each cell the same number of consecutive `hosts`, and leaves the rest unused."""
+    size = len(hosts) // cell_count
+    if size < minimum:
+        raise ValueError(f"{key} lists {len(hosts)} hosts; it needs {minimum * cell_count}")
+    return [hosts[index * size : (index + 1) * size] for index in range(cell_count)]
+
+
+def place_nodes(
+    cell: str, zone: str, hosts: list[str], node_counts: dict[str, int], base_port: int
+) -> list[Node]:
+    """Assigns nodes to `hosts` round-robin, log nodes first, so that no two of those share one."""
+    numbered_roles = [(role, index + 1) for role in ROLES for index in range(node_counts[role])]
+    return [
+        Node(f"{cell}-{role}-{zone}{number}", role, cell, zone, host, base_port + 2 * index)
+        for index, ((role, number), host) in enumerate(zip(numbered_roles, itertools.cycle(hosts)))
+    ]
+
+
+def place_region(
+    hosts_path: Path, cell_count: int, node_counts: dict[str, int], base_port: int
+) -> tuple[list[str], list[Node], dict[str, list[str]]]:
+    """Returns the zones, the nodes and each cell's clients. The first client host runs control."""
+    hosts = tomllib.loads(hosts_path.read_text())
+    zones, cells = list(hosts["zones"]), [f"cell{index + 1}" for index in range(cell_count)]
+    clients = divide_hosts(hosts["clients"], cell_count, 1, "clients")
+    nodes = [Node("control", "control", None, zones[0], clients[0][0], base_port)]
+    for zone in zones:
+        shares = divide_hosts(hosts["zones"][zone], cell_count, node_counts["log"], f"zones.{zone}")
+        for cell, cell_hosts in zip(cells, shares, strict=True):
+            nodes += place_nodes(cell, zone, cell_hosts, node_counts, base_port)
+    return zones, nodes, dict(zip(cells, clients, strict=True))
+
+
+def format_table(header: str, **values: Any) -> str:
+    return "\n".join([header, *(f"{key} = {json.dumps(value)}" for key, value in values.items())])
+
+
+def format_config(layout: Layout, settings: str) -> str:
+    def format_node(header: str, node: Node, **values: Any) -> str:
+        values |= {"name": node.name, "zone": node.zone, "address": f"{node.host}:{node.port}"}
+        if node.role == "gateway":
+            values["client_address"] = node.client_address
+        return format_table(header, **values, data_dir=str(layout.get_data_directory(node)))
+
+    [control] = layout.find_nodes(role="control")
+    tables = [
+        f"zones = {json.dumps(layout.zones)}",
+        format_table("[security]", allow_plaintext=True),
+        format_node("[control]", control, secret=secrets.token_hex(16)),
+    ]
+    for cell in layout.cells:
+        tables += [format_table("[[cells]]", name=cell, secret=secrets.token_hex(16)), settings]
+        for node_id, node in enumerate(layout.find_nodes(cell=cell), start=1):
+            tables.append(format_node("[[cells.nodes]]", node, id=node_id, role=node.role))
+    return "\n\n".join(tables) + "\n"

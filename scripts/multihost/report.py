@@ -1,0 +1,177 @@
+"""The report of a run, as Markdown."""
+
+import statistics
+from collections import Counter
+from collections.abc import Iterable
+
+from .layout import ROLES
+from .results import LATENCY_OBJECTIVE_MS, Completions, Results, get_quantile_ms
+from .scenarios import NO_FAULT, OVERLOAD, Faults, Phase, get_dark_zone, list_victims
+
+# Longer than the clients' response timeout, after which the dark gateways' clients arrive.
+RECOVERY_HOLD_SECONDS = 4
+PROMISED_STALL_SECONDS = 30
+
+Row = dict[str, str]
+
+
+def format_table(rows: Iterable[Row]) -> str:
+    rows = list(rows)
+    header = list(rows[0])
+    lines = [header, ["---"] * len(header), *(list(row.values()) for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    return "\n".join(f"| {' | '.join(map(str.ljust, line, widths))} |" for line in lines)
+
+
+def find_recovery_seconds(results: Results, cell: str, offsets: range) -> int | None:
+    """Returns the seconds into `offsets` from which p99 stays within the objective for a while."""
+    seconds = results.timelines[cell][offsets.start : offsets.stop]
+    is_met = [second.get_p99_ms() <= LATENCY_OBJECTIVE_MS for second in seconds]
+    stall_seconds = int(results.merge_period(cell, offsets).get_stall_seconds())
+    starts = range(stall_seconds, len(seconds) - RECOVERY_HOLD_SECONDS + 1)
+    return next((it for it in starts if all(is_met[it : it + RECOVERY_HOLD_SECONDS])), None)
+
+
+def count_orphans(results: Results, cell: str, phase: Phase) -> int:
+    """Returns the databases whose owner the phase's faults hit, as owned before the load."""
+    layout, owners = results.layout, []
+    if Faults.cut_off_zone in phase.faults:
+        owners = layout.find_nodes(zone=get_dark_zone(layout))
+    elif Faults.pause_owners in phase.faults:
+        owners = list_victims(layout, "compute")
+    [control] = layout.find_nodes(role="control")
+    counts = results.hosts[control.host]["owned_database_counts"]
+    return sum(counts.get(node.name, 0) for node in owners if node.cell == cell)
+
+
+def describe_cell(results: Results, cell: str, phase: Phase, offsets: range) -> Row:
+    period = results.merge_period(cell, offsets)
+    histograms = period.histograms
+    recovery_seconds = find_recovery_seconds(results, cell, offsets)
+    takeover_count = sum(
+        results.get_increase(node.host, node.name, "takeover_count", offsets)
+        for node in results.layout.find_nodes(cell=cell, role="compute")
+    )
+    return {
+        "Cell": cell,
+        "Requests/s": f"{results.count_successes(cell, offsets) / len(offsets):,.0f}",
+        "Pipelined p50": f"{get_quantile_ms(histograms['pipelined'], 0.5):.1f}",
+        "p99": f"{get_quantile_ms(histograms['pipelined'], 0.99):.1f}",
+        "Interactive p99": f"{get_quantile_ms(histograms['interactive'], 0.99):.1f}",
+        "Look-up p99": f"{get_quantile_ms(histograms['lookup'], 0.99):.1f}",
+        "Stall, s": f"{period.get_stall_seconds():.2f}",
+        "Dark gateways, s": f"{period.get_stall_seconds(at_dark_gateway=True):.2f}",
+        "Objective from, s": "never" if recovery_seconds is None else str(recovery_seconds),
+        "Orphans": str(count_orphans(results, cell, phase)),
+        "Takeovers": f"{takeover_count:.0f}",
+        "Failed": str(period.failure_count),
+    }
+
+
+def describe_usage(results: Results, phase: Phase, offsets: range) -> Row:
+    layout = results.layout
+    request_count = max(1, sum(results.count_successes(cell, offsets) for cell in layout.cells))
+    row = {"Phase": phase.name, "Requests/s": f"{request_count / len(offsets):,.0f}"}
+
+    def add_cpu(label: str, cpu_seconds: list[float]) -> None:
+        busiest_cores = max(cpu_seconds) / len(offsets)
+        row[label] = f"{sum(cpu_seconds) / request_count * 1e6:.0f} ({busiest_cores:.2f})"
+
+    def list_increases(hosts: list[str], key: str) -> list[float]:
+        return [results.get_increase(host, host, key, offsets) for host in hosts]
+
+    for role in ROLES:
+        nodes = layout.find_nodes(role=role)
+        add_cpu(
+            role, [results.get_increase(it.host, it.name, "cpu_seconds", offsets) for it in nodes]
+        )
+    servers = layout.list_server_hosts()
+    clients = [host for host in layout.list_hosts() if host not in servers]
+    add_cpu("Server hosts", list_increases(servers, "busy_seconds"))
+    add_cpu("Client hosts", list_increases(clients, "busy_seconds"))
+    add_cpu("Stolen", list_increases(layout.list_hosts(), "stolen_seconds"))
+    row["Packets sent"] = f"{sum(list_increases(servers, 'sent_packets')) / request_count:.2f}"
+    cross_zone_bytes = sum(list_increases(servers, "cross_zone_bytes"))
+    return row | {"Bytes between zones": f"{cross_zone_bytes / request_count:,.0f}"}
+
+
+def describe_isolation(results: Results, cell: str) -> Row:
+    """Compares the median of the phases' p99s with and without overload of the first cell."""
+    row, medians = {"Cell": cell}, {}
+    for name in [NO_FAULT, OVERLOAD]:
+        periods = [offsets for phase, offsets in results.run.list_phases() if phase.name == name]
+        p99s = [results.merge_period(cell, offsets).get_p99_ms() for offsets in periods]
+        medians[name] = statistics.median(p99s)
+        row[f"p99, {name}"] = f"{medians[name]:.1f} ({min(p99s):.1f}-{max(p99s):.1f})"
+    return row | {"Ratio": f"{medians[OVERLOAD] / medians[NO_FAULT]:.2f}"}
+
+
+def format_isolation(results: Results) -> list[str]:
+    run, layout = results.run, results.layout
+    bursts = zip(
+        *(results.hosts[it]["bursts"] for it in layout.clients[layout.cells[0]]), strict=True
+    )
+    goodputs = [f"{sum(shard['achieved_rate'] for shard in burst):,.0f}" for burst in bursts]
+    return [
+        f"## Overload of {layout.cells[0]}",
+        f"Of {run.rate_per_cell * run.overload_factor:,.0f} extra requests/s, the bursts completed "
+        + ", ".join(goodputs),
+        format_table(describe_isolation(results, cell) for cell in layout.cells),
+    ]
+
+
+def list_violations(results: Results) -> list[str]:
+    """Failed and slow requests are expected in an overloaded cell; wrong answers never are."""
+    layout, violations = results.layout, []
+    for report in results.list_bench_reports():
+        audit = report["audit"]
+        for incidents in [report["wrong_answers"], audit["violations"], audit["failures"]]:
+            violations += incidents["examples"]
+    for cell in layout.cells[1:] if results.run.scenario == OVERLOAD else layout.cells:
+        total = Completions.merge(results.timelines[cell])
+        stall_seconds = max(
+            total.get_stall_seconds(), total.get_stall_seconds(at_dark_gateway=True)
+        )
+        if stall_seconds > PROMISED_STALL_SECONDS:
+            violations.append(f"{cell}: a payment took {stall_seconds:.1f} s")
+        for host in layout.clients[cell]:
+            violations += results.hosts[host]["sale"]["failures"]["examples"]
+    return violations
+
+
+def format_summary(results: Results) -> str:
+    layout, run = results.layout, results.run
+    machines = Counter(result["machine"] for result in results.hosts.values())
+    reports, cell_count = results.list_bench_reports(), len(layout.cells)
+    retries = sum((Counter(report["retries"]) for report in reports), Counter[str]())
+    lines = [
+        f"Cells: {cell_count}, with {layout.databases_per_cell * cell_count:,} databases and "
+        + f"{run.rate_per_cell * cell_count:,} requests/s in all",
+        f"Hosts: {len(layout.list_server_hosts())} servers, {len(layout.list_hosts())} in all",
+        *(f"Machines: {count} with {machine}" for machine, count in machines.items()),
+    ]
+    for role in ROLES:
+        nodes, offsets = layout.find_nodes(role=role), range(run.end_offset)
+        sizes = [
+            results.list_counter_values(it.host, it.name, "resident_bytes", offsets) for it in nodes
+        ]
+        peak_mib = max(max(values, default=0) for values in sizes) / 2**20
+        lines.append(f"Role {role}: {len(nodes)} nodes, each with at most {peak_mib:,.0f} MiB")
+    lines.append(f"Retries: {dict(retries)}")
+    lines.append(f"Audited rows: {sum(report['audit']['row_count'] for report in reports):,}")
+    return "\n".join(f"- {line}" for line in lines)
+
+
+def format_report(results: Results) -> str:
+    run, phases = results.run, results.run.list_phases()
+    sections = [f"# Scenario {run.scenario}", format_summary(results)]
+    if run.scenario == OVERLOAD:
+        sections += format_isolation(results)
+    else:
+        for phase, offsets in phases:
+            rows = (describe_cell(results, it, phase, offsets) for it in results.layout.cells)
+            title = f"## From {offsets.start} s to {offsets.stop} s: {phase.name} (latency in ms)"
+            sections += [title, format_table(rows)]
+    sections.append("## Per request: CPU in µs (with the cores of the busiest one) and traffic")
+    sections.append(format_table(describe_usage(results, *phase) for phase in phases))
+    return "\n\n".join(sections)

@@ -1,0 +1,60 @@
+"""Samples of what a host and its nodes use."""
+
+import os
+import re
+from contextlib import suppress
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+from .host import Host
+from .layout import Node
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+# A paused node never answers.
+METRICS_TIMEOUT_SECONDS = 0.3
+
+
+def describe_machine() -> str:
+    model = re.search(r"^model name\s*: (.*)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
+    memory_gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
+    return f"{os.cpu_count()} cores ({model[1] if model else 'unknown'}), {memory_gib:.0f} GiB"
+
+
+def read_machine_counters() -> dict[str, float]:
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, ticks)
+    return {
+        "busy_seconds": (user + nice + system + irq + softirq) / TICKS_PER_SECOND,
+        "stolen_seconds": steal / TICKS_PER_SECOND,
+    }
+
+
+def count_takeovers(node: Node) -> int:
+    connection = HTTPConnection(node.host, node.port, timeout=METRICS_TIMEOUT_SECONDS)
+    try:
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().decode()
+    finally:
+        connection.close()
+    return sum(map(int, re.findall(r"^celldb_takeovers_total\S* (\d+)", metrics, re.MULTILINE)))
+
+
+def read_node_counters(host: Host, node: Node) -> dict[str, float]:
+    """Leaves out the counters of a node that has exited or does not answer."""
+    counters: dict[str, float] = {}
+    with suppress(OSError):
+        if pid := host.find_pid(node):
+            # Fields 3 and later of proc_pid_stat(5).
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            counters["cpu_seconds"] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+            counters["resident_bytes"] = int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
+            if node.role == "compute":
+                counters["takeover_count"] = count_takeovers(node)
+    return counters
+
+
+def take_sample(host: Host, network_counters: dict[str, float]) -> dict[str, Any]:
+    """Returns cumulative counters by node name, and the machine's under the host's name."""
+    sample = {host.name: read_machine_counters() | network_counters}
+    return sample | {node.name: read_node_counters(host, node) for node in host.nodes}

@@ -1,0 +1,178 @@
+#!/usr/bin/env python3
+"""Runs the sale and its faults on a region of many hosts. See docs/region.md.
+
+The steps start, create, run and remove act on every host, through --remote-shell. With --host they
+act only on this machine, as that host.
+"""
+
+import argparse
+import gzip
+import json
+import os
+import resource
+import shlex
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from multihost.host import Host
+from multihost.layout import ROLES, Layout, place_region, plan_cell
+from multihost.network import ShellNetwork
+from multihost.report import format_report, list_violations
+from multihost.results import Results, get_result_path
+from multihost.runner import run_host
+from multihost.scenarios import SCENARIOS, Run
+
+HOST_STEPS = {
+    "start": "start the nodes that are not running, and wait until the region is healthy",
+    "create": "create the databases",
+    "run": "run a scenario; with --host, write that host's results to standard output",
+    "remove": "kill the nodes and delete their data",
+}
+
+
+def add_configure_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("hosts", type=Path, help="a TOML file with `clients` and `[zones]`")
+    parser.add_argument("--cells", type=int, default=1)
+    parser.add_argument("--databases-per-cell", type=int, default=4000)
+    parser.add_argument("--rate-per-cell", type=int, default=40_000, help="requests/s at peak")
+    for role in ROLES:
+        parser.add_argument(f"--{role}-nodes", type=int, help="per zone [default: celldb plan's]")
+    parser.add_argument("--base-port", type=int, default=7000)
+    parser.add_argument("--data-directory", default="/var/tmp/celldb-region", help="on each host")
+
+
+def add_run_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--results", type=Path, default=Path("results"), help="output directory")
+    parser.add_argument("--loading-seconds", type=int, default=90, help="time until the load")
+    parser.add_argument("--start-at", type=int, help="Unix time of the load; needed with --host")
+    parser.add_argument("--warm-up-seconds", type=int, default=5)
+    parser.add_argument("--phase-seconds", type=int, default=20)
+    parser.add_argument("--rate-per-cell", type=int, help="[default: the configured peak]")
+    parser.add_argument("--overload-factor", type=float, default=10)
+    parser.add_argument("--seed", type=int, default=1, help="of the first cell")
+    parser.add_argument("--bench-arguments", type=shlex.split, default=[], help="for celldb bench")
+    parser.add_argument(
+        "--partition-commands",
+        nargs=2,
+        metavar=("CUT", "RECONNECT"),
+        help="shell commands for each host of the dark zone [default: nftables rules]",
+    )
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--directory", type=Path, default=Path("dist/region"), help="for the layout"
+    )
+    parser.add_argument("--celldb", type=Path, default=Path("target/release/celldb"))
+    parser.add_argument("--host", help="the name of this machine in the layout")
+    parser.add_argument(
+        "--remote-shell",
+        default="ssh -o BatchMode=yes {host}",
+        help="runs its last argument as a shell command on {host} [default: %(default)s]",
+    )
+    steps = parser.add_subparsers(dest="step", required=True)
+    add_configure_arguments(steps.add_parser("configure", help="write the layout and region.toml"))
+    host_steps = {name: steps.add_parser(name, help=text) for name, text in HOST_STEPS.items()}
+    add_run_arguments(host_steps["run"])
+    report = steps.add_parser("report", help="merge the results; exit with 1 if a check failed")
+    report.add_argument("results", type=Path, help="a directory with HOST.json.gz for each host")
+    report.add_argument("--plot", type=Path, help="an image file for the timeline")
+    arguments = parser.parse_args()
+    if arguments.step == "run" and arguments.host and not arguments.start_at:
+        parser.error("run needs --start-at with --host")
+    return arguments
+
+
+def configure_region(arguments: argparse.Namespace) -> None:
+    database_count, rate = arguments.databases_per_cell, arguments.rate_per_cell
+    planned_counts, settings = plan_cell(arguments.celldb, database_count, rate)
+    counts = {role: vars(arguments)[f"{role}_nodes"] or planned_counts[role] for role in ROLES}
+    zones, nodes, clients = place_region(
+        arguments.hosts, arguments.cells, counts, arguments.base_port
+    )
+    layout = Layout(zones, nodes, clients, database_count, rate, arguments.data_directory)
+    layout.save(arguments.directory, settings)
+    print(f"nodes per zone and cell: {counts}; hosts: {len(layout.list_hosts())}")
+
+
+def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
+    if arguments.host not in layout.list_hosts():
+        raise ValueError(f"--host {arguments.host} is not in the layout")
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    host = Host(arguments.host, layout, arguments.celldb, arguments.directory / "region.toml")
+    if arguments.step != "run":
+        steps = {
+            "start": host.start_nodes,
+            "create": host.create_databases,
+            "remove": host.remove_nodes,
+        }
+        steps[arguments.step]()
+        return
+    run = Run(
+        scenario=arguments.scenario,
+        start_time=arguments.start_at,
+        warm_up_seconds=arguments.warm_up_seconds,
+        phase_seconds=arguments.phase_seconds,
+        rate_per_cell=arguments.rate_per_cell or layout.rate_per_cell,
+        overload_factor=arguments.overload_factor,
+        seed=arguments.seed,
+        bench_arguments=arguments.bench_arguments,
+    )
+    commands = arguments.partition_commands
+    results = run_host(host, run, ShellNetwork(*commands) if commands else None)
+    sys.stdout.buffer.write(gzip.compress(json.dumps(results, separators=(",", ":")).encode()))
+
+
+def run_remote_steps(arguments: argparse.Namespace, layout: Layout) -> None:
+    """Repeats this command on all hosts at once, in the same working directory."""
+    step_arguments, processes = sys.argv[1:], {}
+    if arguments.step == "run":
+        start_time = arguments.start_at or int(time.time()) + arguments.loading_seconds
+        step_arguments.append(f"--start-at={start_time}")
+        arguments.results.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as stack:
+        for host in layout.list_hosts():
+            step = shlex.join([sys.argv[0], f"--host={host}", *step_arguments])
+            command = shlex.split(arguments.remote_shell.replace("{host}", host))
+            command.append(f"cd {shlex.quote(os.getcwd())} && {step}")
+            output = None
+            if arguments.step == "run":
+                output = stack.enter_context(get_result_path(arguments.results, host).open("wb"))
+            processes[host] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output)
+        if failed_hosts := [host for host, process in processes.items() if process.wait()]:
+            sys.exit(f"error: {arguments.step} failed on {', '.join(failed_hosts)}")
+
+
+def print_report(arguments: argparse.Namespace, layout: Layout) -> None:
+    results = Results(layout, arguments.results)
+    print(format_report(results), end="\n\n")
+    if arguments.plot:
+        # Only this option needs matplotlib.
+        from multihost.plot import save_timeline
+
+        save_timeline(results, arguments.plot)
+    if violations := list_violations(results):
+        sys.exit("\n".join(["FAILED", *violations[:20]]))
+    print("PASSED")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    if arguments.step == "configure":
+        configure_region(arguments)
+    elif arguments.step == "report":
+        print_report(arguments, Layout.load(arguments.directory))
+    elif arguments.host:
+        run_local_step(arguments, Layout.load(arguments.directory))
+    else:
+        run_remote_steps(arguments, Layout.load(arguments.directory))
+
+
+if __name__ == "__main__":
+    main()
