@@ -13,7 +13,6 @@ mod progress;
 mod runtime;
 pub mod sale;
 mod table;
-mod timer;
 
 pub use commands::bench::{BenchArgs, run_bench};
 pub use commands::demo::{DemoArgs, run_demo};

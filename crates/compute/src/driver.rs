@@ -1,15 +1,15 @@
 //! The task that connects the [`Owner`](celldb_replication::Owner) to sockets and timers.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::Context;
-use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
+use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::LogMessage;
 use celldb_protocol::transfer::TransferMessage;
-use celldb_replication::{Message, OwnerEvent, TICK_INTERVAL};
+use celldb_replication::{HEARTBEAT_TICKS, Message, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
-use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender};
-use tokio::time::{Instant, MissedTickBehavior};
+use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Schedule, Sender};
 
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
@@ -24,6 +24,7 @@ pub(crate) struct Driver {
     maps: MapSubscription,
     log_channel: (Sender<LogMessage>, Receiver<LogMessage>),
     page_channel: (Sender<TransferMessage>, Receiver<TransferMessage>),
+    tick_count: u64,
 }
 
 impl Driver {
@@ -37,22 +38,26 @@ impl Driver {
     ) -> Self {
         let (log_channel, page_channel) =
             (network.open_channel(Channel::Log), network.open_channel(Channel::Pages));
-        Self { client, directory, sessions, heartbeats, maps, log_channel, page_channel }
+        Self {
+            client,
+            directory,
+            sessions,
+            heartbeats,
+            maps,
+            log_channel,
+            page_channel,
+            tick_count: 0,
+        }
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
-        let mut ticker = tokio::time::interval(TICK_INTERVAL);
-        ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut meter_ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
-        meter_ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut round_timer = std::pin::pin!(tokio::time::sleep(TICK_INTERVAL));
-        let mut is_round_delayed = false;
+        let mut schedule = Schedule::new(TICK_INTERVAL, Duration::ZERO)?;
         loop {
             tokio::select! {
                 biased;
-                _ = meter_ticker.tick() => self.client.pacer.update_concurrency(),
-                () = &mut round_timer, if is_round_delayed => {}
-                _ = ticker.tick() => self.tick().context("the heartbeat thread has stopped")?,
+                is_tick = schedule.wait_for_deadline() => if is_tick? {
+                    self.tick().context("the heartbeat thread has stopped")?;
+                },
                 event = self.log_channel.1.recv() => self.handle_event(event, Message::Log),
                 event = self.page_channel.1.recv() => self.handle_event(event, Message::Transfer),
                 () = self.client.wait_for_output() => {}
@@ -69,33 +74,28 @@ impl Driver {
             }
             self.handle_owner_events();
             self.directory.release_waiters();
-            let deadline = self.send_round();
-            is_round_delayed = deadline.is_some();
-            if let Some(deadline) = deadline.filter(|deadline| *deadline != round_timer.deadline())
-            {
-                round_timer.as_mut().reset(deadline);
-            }
+            self.send_round(&mut schedule);
             self.send_messages();
         }
     }
 
-    /// Sends a round if one is needed, or returns the time until which it is delayed.
-    fn send_round(&self) -> Option<Instant> {
-        let mut owner = self.client.borrow_owner();
-        let needs_flush = owner.list_writers().any(|(_, writer)| writer.needs_flush());
-        if !needs_flush {
-            self.client.pacer.clear_waiters();
-            return None;
-        }
-        let deadline = self.client.pacer.get_deadline();
-        if deadline.is_none() {
+    /// Sends a round if one is needed and due.
+    fn send_round(&self, schedule: &mut Schedule) {
+        let (mut owner, pacer) = (self.client.borrow_owner(), &self.client.pacer);
+        if owner.list_writers().any(|(_, writer)| writer.needs_flush()) {
+            if !schedule.try_start_batch(pacer.is_batching()) {
+                return;
+            }
             owner.flush(&mut self.client.borrow_outbox());
-            self.client.pacer.record_round();
         }
-        deadline
+        pacer.clear_waiters();
     }
 
     fn tick(&mut self) -> Option<()> {
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+            self.client.pacer.update_concurrency();
+        }
         let (mut owner, mut outbox) = (self.client.borrow_owner(), self.client.borrow_outbox());
         for (log_node, heartbeat) in self.heartbeats.take_log_heartbeats()? {
             owner.handle_message(

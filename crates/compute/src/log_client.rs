@@ -27,7 +27,7 @@ impl LogClient {
     pub fn new(owner: Owner, uses_leases: bool) -> Self {
         Self {
             uses_leases,
-            pacer: RoundPacer::new(),
+            pacer: RoundPacer::default(),
             owner: owner.into(),
             outbox: RefCell::default(),
             fetches: RefCell::default(),

@@ -6,37 +6,24 @@
 //! See `journal/batching.md`.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use celldb_protocol::DatabaseId;
 use celldb_transport::{ConcurrencyMeter, set_coalescing};
-use tokio::time::Instant;
 
-/// Timers fire on whole milliseconds, so rounds are about 2 ms apart.
-const ROUND_INTERVAL: Duration = Duration::from_micros(1500);
 /// Rounds are spaced out from this many databases per measurement interval.
 const MIN_ACTIVE_DATABASE_COUNT: usize = 24;
 /// A round leaves early once a request is waiting for every this many active databases.
 const ACTIVE_DATABASES_PER_WAITER: usize = 2;
 
+#[derive(Default)]
 pub(crate) struct RoundPacer {
     meter: ConcurrencyMeter,
     active_database_count: Cell<usize>,
     /// Requests that have arrived at the output gate since the last round.
     waiter_count: Cell<usize>,
-    next_round_at: Cell<Instant>,
 }
 
 impl RoundPacer {
-    pub fn new() -> Self {
-        Self {
-            meter: ConcurrencyMeter::default(),
-            active_database_count: Cell::new(0),
-            waiter_count: Cell::new(0),
-            next_round_at: Cell::new(Instant::now()),
-        }
-    }
-
     pub fn record_request(&self, database: DatabaseId) {
         self.meter.record_activity(database.0);
     }
@@ -53,22 +40,12 @@ impl RoundPacer {
         set_coalescing(self.active_database_count.get() >= MIN_ACTIVE_DATABASE_COUNT);
     }
 
-    /// Returns the time before which no round should be sent, if that is in the future.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        Some(self.next_round_at.get())
-            .filter(|deadline| self.is_batching() && Instant::now() < *deadline)
-    }
-
     pub fn clear_waiters(&self) {
         self.waiter_count.set(0);
     }
 
-    pub fn record_round(&self) {
-        self.clear_waiters();
-        self.next_round_at.set(Instant::now() + ROUND_INTERVAL);
-    }
-
-    fn is_batching(&self) -> bool {
+    /// Returns whether the next round should wait for its period.
+    pub fn is_batching(&self) -> bool {
         let active_database_count = self.active_database_count.get();
         active_database_count >= MIN_ACTIVE_DATABASE_COUNT
             && self.waiter_count.get() * ACTIVE_DATABASES_PER_WAITER < active_database_count

@@ -3,22 +3,21 @@
 use std::io;
 use std::time::Duration;
 
-use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
+use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::transfer::TransferMessage;
-use celldb_replication::{LogServer, LogServerOutput, Message, TICK_INTERVAL};
+use celldb_replication::{HEARTBEAT_TICKS, LogServer, LogServerOutput, Message, TICK_INTERVAL};
 use celldb_storage::{FlushJob, FlushResult, MaintenanceJob, MaintenanceResult};
-use celldb_transport::{Channel, ConcurrencyMeter, Event, Network, Receiver, Sender};
+use celldb_transport::{Channel, ConcurrencyMeter, Event, Network, Receiver, Schedule, Sender};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::free_space::FreeSpaceMonitor;
 use crate::page_thread::PageThread;
 use crate::worker::Worker;
 
-/// Timers fire on whole milliseconds, so group commits are about 2 ms apart.
-const FLUSH_INTERVAL: Duration = Duration::from_micros(1500);
+/// How long after the rounds of the compute nodes a batched group commit starts.
+const FLUSH_OFFSET: Duration = Duration::from_micros(500);
 /// Group commits are spaced out from this many groups with requests per heartbeat
 /// interval. See `journal/batching.md`.
 const MIN_ACTIVE_GROUP_COUNT: usize = 24;
@@ -41,8 +40,8 @@ pub(crate) struct Driver {
     maintenance_worker: Worker<MaintenanceJob>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
     active_groups: ConcurrencyMeter,
-    flush_interval: Duration,
-    next_flush_at: Instant,
+    is_batching: bool,
+    tick_count: u64,
 }
 
 impl Driver {
@@ -71,28 +70,18 @@ impl Driver {
             })?,
             job_results,
             active_groups: ConcurrencyMeter::default(),
-            flush_interval: Duration::ZERO,
-            next_flush_at: Instant::now(),
+            is_batching: false,
+            tick_count: 0,
         })
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
-        let mut ticker = tokio::time::interval(TICK_INTERVAL);
-        ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut meter_ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
-        meter_ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut flush_timer = std::pin::pin!(tokio::time::sleep(TICK_INTERVAL));
-        let mut is_flush_delayed = false;
+        let mut schedule = Schedule::new(TICK_INTERVAL, FLUSH_OFFSET)?;
         loop {
             let mut is_tick = false;
             tokio::select! {
                 biased;
-                _ = meter_ticker.tick() => {
-                    self.update_concurrency();
-                    self.free_space.update_server(&mut self.server)?;
-                }
-                () = &mut flush_timer, if is_flush_delayed => {}
-                _ = ticker.tick() => is_tick = true,
+                result = schedule.wait_for_deadline() => is_tick = result?,
                 Some(result) = self.job_results.recv() => match result {
                     JobResult::Flush(result) => self.server.finish_flush(result)?,
                     JobResult::Maintenance(result) => self.server.finish_maintenance(result)?,
@@ -115,35 +104,29 @@ impl Driver {
             }
             self.server.set_page_backlog(self.page_thread.has_backlog());
             if is_tick {
-                self.server.tick();
-                if let Some(job) = self.server.start_maintenance() {
-                    self.maintenance_worker.submit_job(job);
-                }
+                self.tick()?;
             }
             self.process_output(is_tick);
-            is_flush_delayed = self.start_flush();
-            if is_flush_delayed && flush_timer.deadline() != self.next_flush_at {
-                flush_timer.as_mut().reset(self.next_flush_at);
+            if self.server.needs_flush()
+                && schedule.try_start_batch(self.is_batching)
+                && let Some(job) = self.server.start_flush()
+            {
+                self.flush_worker.submit_job(job);
             }
         }
     }
 
-    fn update_concurrency(&mut self) {
-        let is_concurrent = self.active_groups.take_count() >= MIN_ACTIVE_GROUP_COUNT;
-        self.flush_interval = if is_concurrent { FLUSH_INTERVAL } else { Duration::ZERO };
-    }
-
-    /// Starts a group commit if one is needed. Returns whether it has to wait for `next_flush_at`.
-    fn start_flush(&mut self) -> bool {
-        let now = Instant::now();
-        if now < self.next_flush_at {
-            return self.server.needs_flush();
+    fn tick(&mut self) -> anyhow::Result<()> {
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+            self.is_batching = self.active_groups.take_count() >= MIN_ACTIVE_GROUP_COUNT;
+            self.free_space.update_server(&mut self.server)?;
         }
-        if let Some(job) = self.server.start_flush() {
-            self.flush_worker.submit_job(job);
-            self.next_flush_at = now + self.flush_interval;
+        self.server.tick();
+        if let Some(job) = self.server.start_maintenance() {
+            self.maintenance_worker.submit_job(job);
         }
-        false
+        Ok(())
     }
 
     fn process_output(&mut self, is_tick: bool) {

@@ -21,5 +21,5 @@ pub use log_server::{LogServer, LogServerError, LogServerOptions, LogServerOutpu
 pub use outbox::{Message, Outbox};
 pub use owner::{Owner, OwnerEvent};
 pub use replica::{Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
-pub use time::{TICK_INTERVAL, Tick, count_ticks};
+pub use time::{HEARTBEAT_TICKS, TICK_INTERVAL, Tick, count_ticks};
 pub use writer::{Capacity, Writer};

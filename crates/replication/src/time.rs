@@ -12,7 +12,7 @@ pub type Tick = u64;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) const TICKS_PER_SECOND: Tick = count_ticks(Duration::from_secs(1));
-pub(crate) const HEARTBEAT_TICKS: Tick = count_ticks(HEARTBEAT_INTERVAL);
+pub const HEARTBEAT_TICKS: Tick = count_ticks(HEARTBEAT_INTERVAL);
 /// Interval at which an unanswered request is sent again.
 pub(crate) const RETRY_TICKS: Tick = TICKS_PER_SECOND / 10;
 

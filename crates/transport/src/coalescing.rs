@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 const POLLING_PERIOD: Duration = Duration::from_micros(250);
 
 thread_local! {
-static IS_COALESCING: Cell<bool> = const { Cell::new(false) };
+    static IS_COALESCING: Cell<bool> = const { Cell::new(false) };
     static RESUMED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 

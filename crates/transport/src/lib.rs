@@ -32,8 +32,10 @@ mod network;
 mod page_importer;
 mod process;
 mod request;
+mod schedule;
 mod socket;
 mod stream;
+mod timer;
 mod tls;
 
 pub use activity::{ActivityMeter, record_takeover};
@@ -52,8 +54,10 @@ pub use monitoring::start_monitoring;
 pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
 pub use request::RequestError;
+pub use schedule::Schedule;
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
 pub use stream::{read_message, write_message};
+pub use timer::PreciseTimer;
 pub use tls::{
     TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,
     load_gateway_client_tls,

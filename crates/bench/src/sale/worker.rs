@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use celldb_transport::PreciseTimer;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
@@ -15,7 +16,6 @@ use super::schedule::{Ranking, Schedule};
 use super::statistics::Statistics;
 use super::tenant::Tenant;
 use crate::postgres::{DatabaseUrl, QueryError};
-use crate::timer::PreciseTimer;
 
 /// The databases that are loaded or audited at once, over all threads.
 const MAINTENANCE_CONCURRENCY: usize = 32;

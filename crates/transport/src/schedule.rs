@@ -1,0 +1,97 @@
+//! The cell-wide schedule of ticks, quorum rounds and group commits.
+//!
+//! Nodes derive it from the wall clock, so all compute nodes send their rounds together, and each
+//! log node then stores them with one `fdatasync`. Clocks that disagree cost some latency and
+//! nothing else. See `journal/batching.md`.
+
+use std::io;
+use std::time::{Duration, Instant, SystemTime};
+
+use crate::PreciseTimer;
+
+/// The interval of rounds and of group commits, while a node batches them.
+const BATCH_PERIOD: Duration = Duration::from_millis(2);
+/// A tick that is later than this is logged.
+const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
+
+/// Wakes an event loop for its ticks and for its next batch, with one timer.
+pub struct Schedule {
+    timer: PreciseTimer,
+    tick_interval: Duration,
+    offset: Duration,
+    next_tick_at: Instant,
+    next_batch_at: Instant,
+    /// Whether [`Self::try_start_batch`] has refused a batch.
+    is_batch_waiting: bool,
+}
+
+impl Schedule {
+    /// Ticks and batches are due `offset` after each multiple of their period. `tick_interval`
+    /// should be a multiple of 2 ms, so that a tick shares a batch's wake-up.
+    pub fn new(tick_interval: Duration, offset: Duration) -> io::Result<Self> {
+        let (timer, now) = (PreciseTimer::new()?, Instant::now());
+        Ok(Self {
+            timer,
+            tick_interval,
+            offset,
+            next_tick_at: now,
+            next_batch_at: now,
+            is_batch_waiting: false,
+        })
+    }
+
+    /// Waits until a tick or a refused batch is due, and returns whether a tick is. Missed ticks
+    /// are skipped. It is cancel safe.
+    pub async fn wait_for_deadline(&mut self) -> io::Result<bool> {
+        let batch_deadline = Some(self.next_batch_at).filter(|_| self.is_batch_waiting);
+        let deadline = batch_deadline.unwrap_or(self.next_tick_at).min(self.next_tick_at);
+        self.timer.sleep_until(deadline).await?;
+        self.is_batch_waiting = false;
+        // Both deadlines are computed from separate clock readings, and may differ by their jitter.
+        let tick_time = Instant::now() + BATCH_PERIOD / 4;
+        let Some(delay) = tick_time.checked_duration_since(self.next_tick_at) else {
+            return Ok(false);
+        };
+        if delay > MAX_TICK_DELAY {
+            tracing::warn!(?delay, "the event loop was blocked");
+        }
+        self.next_batch_at = self.next_batch_at.min(Instant::now());
+        self.next_tick_at = self.get_next_time(self.tick_interval, BATCH_PERIOD / 2);
+        Ok(true)
+    }
+
+    /// Returns whether a batch may start now: once per period, or always unless `is_batching`.
+    /// After a refusal, [`Self::wait_for_deadline`] returns when the next period begins.
+    pub fn try_start_batch(&mut self, is_batching: bool) -> bool {
+        self.is_batch_waiting = is_batching && Instant::now() < self.next_batch_at;
+        if !self.is_batch_waiting {
+            self.next_batch_at = self.get_next_time(BATCH_PERIOD, BATCH_PERIOD / 8);
+        }
+        !self.is_batch_waiting
+    }
+
+    fn get_next_time(&self, period: Duration, min_delay: Duration) -> Instant {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Instant::now() + compute_delay(unix_time.saturating_sub(self.offset), period, min_delay)
+    }
+}
+
+/// Returns the time from `now` to the first multiple of `period` that is more than `min_delay` away.
+fn compute_delay(now: Duration, period: Duration, min_delay: Duration) -> Duration {
+    let phase = Duration::from_nanos_u128((now + min_delay).as_nanos() % period.as_nanos());
+    min_delay + period - phase
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn computes_delay_to_next_multiple() {
+        let compute_micros = |now| {
+            let [now, period, min_delay] = [now, 2000, 250].map(Duration::from_micros);
+            compute_delay(now, period, min_delay).as_micros()
+        };
+        assert_eq!([6000, 6300, 7749, 7750].map(compute_micros), [2000, 1700, 251, 2250]);
+    }
+}
