@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use celldb_protocol::heartbeat::ReplicaReport;
 use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
@@ -153,16 +154,21 @@ impl Succession {
 
     /// The pre-vote: a write quorum that this node can reach sees no live owner other than it.
     fn is_vacant(&self, group: GroupId, placement: &GroupPlacement, health: &HealthView) -> bool {
-        let vacancy_reports = health.list_reports(group, placement).filter(|report| {
+        let is_vacancy = |report: &ReplicaReport| {
             !report.is_owner_live
                 || report.promised.node == self.node
                 || report.promised.generation < placement.generation
-        });
-        let is_placement_current = health
-            .list_reports(group, placement)
-            .all(|report| report.promised.generation <= placement.generation);
-        placement.target.is_none()
-            && is_placement_current
-            && vacancy_reports.count() >= get_write_quorum(placement.members.len())
+        };
+        // This runs for every group on every tick, so it stops as soon as no quorum is left.
+        let spare_count = placement.members.len() - get_write_quorum(placement.members.len());
+        let mut objectors = placement
+            .members
+            .iter()
+            .filter(|member| !health.get_report(member.node, group).is_some_and(is_vacancy));
+        objectors.nth(spare_count).is_none()
+            && placement.target.is_none()
+            && health
+                .list_reports(group, placement)
+                .all(|report| report.promised.generation <= placement.generation)
     }
 }
