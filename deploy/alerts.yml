@@ -40,6 +40,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.cell }} has little CPU to absorb zone {{ $labels.lost_zone }}"
+      - alert: DatabaseQuarantined
+        expr: celldb_cell_quarantined_databases > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A database of {{ $labels.cell }} has crashed two compute nodes and is refused"
       - alert: CellAlmostFull
         expr: celldb_cell_databases / celldb_cell_database_limit > 0.9
         for: 15m

@@ -4,7 +4,9 @@ use std::io::{Write, stdout};
 
 use anyhow::ensure;
 use celldb_config::RegionConfig;
-use celldb_control::{MAX_NAMES_PER_REQUEST, Operation, apply_operation, list_databases};
+use celldb_control::{
+    MAX_NAMES_PER_REQUEST, Operation, apply_operation, lift_quarantine, list_databases,
+};
 
 use crate::config_option::ConfigOption;
 use crate::export;
@@ -43,6 +45,11 @@ enum DbCommand {
     RotatePassword(Names),
     /// Move databases to another cell while they serve, and print their new URLs
     Move(MoveArgs),
+    /// Let a database that has crashed its owners serve again; works while control is down
+    Unquarantine {
+        /// The database name
+        name: String,
+    },
     /// Create a database from the archive of another, and print its URL
     Restore(RestoreArgs),
     /// Print a consistent SQL dump of a database, which PostgreSQL loads
@@ -66,6 +73,7 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
         DbCommand::Move(arguments) => return moves::run(&config, arguments).await,
         DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
         DbCommand::Export { name } => return export::run(&config, &name).await,
+        DbCommand::Unquarantine { name } => return lift_quarantine(&config, &name).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
         DbCommand::Delete(names) => (Operation::Delete, names),
         DbCommand::Url(names) => (Operation::GetUrl, names),

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::group_log::{DatabaseLogHandle, GroupLog};
 use crate::log_client::LogClient;
+use crate::log_quota::LogQuota;
 
 struct OpenGroup {
     log: Rc<GroupLog>,
@@ -22,6 +23,8 @@ struct OpenGroup {
 pub(crate) struct Directory {
     engine: Engine,
     client: Rc<LogClient>,
+    /// The limit of each database.
+    max_log_bytes_per_second: u64,
     groups: RefCell<FxHashMap<GroupId, OpenGroup>>,
     suspended_databases: RefCell<Vec<DatabaseId>>,
 }
@@ -43,8 +46,14 @@ impl Drop for Suspension {
 }
 
 impl Directory {
-    pub fn new(engine: Engine, client: Rc<LogClient>) -> Self {
-        Self { engine, client, groups: RefCell::default(), suspended_databases: RefCell::default() }
+    pub fn new(engine: Engine, client: Rc<LogClient>, max_log_bytes_per_second: u64) -> Self {
+        Self {
+            engine,
+            client,
+            max_log_bytes_per_second,
+            groups: RefCell::default(),
+            suspended_databases: RefCell::default(),
+        }
     }
 
     pub fn add_group(&self, group: GroupId, epoch: Epoch) {
@@ -131,17 +140,18 @@ impl DatabaseDirectory for Directory {
     ) -> Option<Database> {
         let mut groups = self.groups.borrow_mut();
         let OpenGroup { log, databases } = groups.get_mut(&group)?;
+        let map = self.client.get_map();
         if log.get_epoch() != epoch
-            || self.client.get_map().is_removed(database)
+            || map.is_removed(database)
+            || map.find_quarantine(database).is_some()
             || self.suspended_databases.borrow().contains(&database)
         {
             return None;
         }
         let open = || {
-            self.engine.open_database(
-                database,
-                Rc::new(DatabaseLogHandle { group_log: log.clone(), database }),
-            )
+            let quota = Some(Rc::new(LogQuota::new(self.max_log_bytes_per_second)));
+            let handle = DatabaseLogHandle { group_log: log.clone(), database, quota };
+            self.engine.open_database(database, Rc::new(handle))
         };
         Some(databases.entry(database).or_insert_with(open).clone())
     }

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
+use crate::log_quota::LogQuota;
 use crate::moves::ChangeTracker;
 
 /// A task at the output gate. Dropping `sender` tells it that the epoch has ended.
@@ -117,9 +118,15 @@ impl GroupLog {
 pub(crate) struct DatabaseLogHandle {
     pub group_log: Rc<GroupLog>,
     pub database: DatabaseId,
+    /// Applies to the commits of clients, not to restores and moves.
+    pub quota: Option<Rc<LogQuota>>,
 }
 
 impl DatabaseLogHandle {
+    pub fn new(group_log: Rc<GroupLog>, database: DatabaseId) -> Self {
+        Self { group_log, database, quota: None }
+    }
+
     /// Returns whether the epoch lasts.
     pub fn is_owned(&self) -> bool {
         self.group_log.use_writer(|_| ()).is_ok()
@@ -161,6 +168,9 @@ impl DatabaseLog for DatabaseLogHandle {
         if let Some(tracker) = self.find_tracker() {
             tracker.record_commit(&payload);
         }
+        if let Some(quota) = &self.quota {
+            quota.record_append(payload.len());
+        }
         self.group_log.append(payload)
     }
 
@@ -169,6 +179,9 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     async fn wait_for_capacity(&self) -> Result<(), LogError> {
+        if let Some(quota) = &self.quota {
+            quota.wait_for_credit().await;
+        }
         if let Some(tracker) = self.find_tracker() {
             Box::pin(tracker.wait_for_credit()).await;
         }

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
 /// An event loop that makes no progress for this long is wedged, and its node falls silent.
-const WEDGE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const WEDGE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_QUEUED_HEARTBEAT_COUNT: usize = 1024;
 
 #[derive(Default)]

@@ -42,7 +42,7 @@ async fn import_pages(
     let Some(group_log) = directory.find_log(group).filter(|log| log.get_epoch() == epoch) else {
         return Ok(ImportOutcome::NotOwner);
     };
-    let log = DatabaseLogHandle { group_log, database };
+    let log = DatabaseLogHandle::new(group_log, database);
     log.wait_for_capacity().await?;
     // The engine caches what it has read of an open database, and would not see these pages.
     if !directory.is_unopened(group, database) {

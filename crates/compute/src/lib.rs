@@ -13,8 +13,10 @@ mod import;
 mod lease_clock;
 mod load;
 mod log_client;
+mod log_quota;
 mod moves;
 mod pacing;
+mod watchdog;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -44,22 +46,25 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
     let engine = Engine::new(EngineOptions {
         page_cache_bytes: settings.get_compute_cache_bytes() as usize,
+        max_database_memory_bytes: settings.get_max_database_memory_bytes() as usize,
+        max_database_bytes: settings.get_max_database_bytes(),
         temporary_directory: node.data_dir.clone(),
         ..EngineOptions::default()
     });
+    #[cfg(debug_assertions)]
+    celldb_session::fault_injection::load_fault(&node.data_dir);
+    let boot = BootId(rand::random());
+    let memory_limit_bytes = settings.get_compute_memory_limit_bytes();
+    watchdog::start_watchdog(network.clone(), boot, engine.clone(), memory_limit_bytes)?;
     let heartbeats = HeartbeatThread::start(&network, node.id, settings.get_failure_timeout())?;
     let mut maps = MapSubscription::start(&network)?;
     let map = maps.wait_for_new_map().await;
     tracing::info!(map_version = map.version, "joined the cell");
 
-    let owner = Owner::new(
-        node.id,
-        BootId(rand::random()),
-        count_ticks(settings.get_failure_timeout()),
-        map,
-    );
+    let owner = Owner::new(node.id, boot, count_ticks(settings.get_failure_timeout()), map);
     let client = Rc::new(LogClient::new(owner, settings.read_leases));
-    let directory = Rc::new(Directory::new(engine, client.clone()));
+    let max_log_rate = settings.get_max_database_log_bytes_per_second();
+    let directory = Rc::new(Directory::new(engine, client.clone(), max_log_rate));
     let sessions = SessionServer::new(directory.clone(), settings);
     let driver = Driver::new(
         &network,

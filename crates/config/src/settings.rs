@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use celldb_protocol::map::CapacityPlan;
 use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
@@ -34,6 +35,14 @@ pub struct CellSettings {
     pub max_client_connections: u32,
     /// Client connections that each gateway accepts for one database.
     pub max_database_connections: u32,
+    /// Memory that the open transactions of one database may hold together.
+    pub max_database_memory_mib: u64,
+    /// Size at which a database can no longer grow.
+    pub max_database_size_mib: u64,
+    /// Sustained rate at which one database may write to the log.
+    pub max_database_log_mib_per_second: u64,
+    /// Memory at which a compute node would be killed, if its machine has more than that.
+    pub compute_memory_limit_mib: Option<u64>,
     /// How often new commits are copied to the archive, if the cell has one.
     pub archive_interval_ms: u64,
     /// How long log nodes keep records that the cell no longer needs but the archive lacks.
@@ -64,6 +73,10 @@ impl Default for CellSettings {
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,
             max_database_connections: 2_000,
+            max_database_memory_mib: 2048,
+            max_database_size_mib: 1 << 20,
+            max_database_log_mib_per_second: 256,
+            compute_memory_limit_mib: None,
             archive_interval_ms: 5000,
             archive_retention_ms: 86_400_000,
             restore_window_days: 35.0,
@@ -107,6 +120,34 @@ impl CellSettings {
         self.log_disk_limit_mib * MIB
     }
 
+    pub fn get_max_database_memory_bytes(&self) -> u64 {
+        self.max_database_memory_mib * MIB
+    }
+
+    pub fn get_max_database_bytes(&self) -> u64 {
+        self.max_database_size_mib * MIB
+    }
+
+    pub fn get_max_database_log_bytes_per_second(&self) -> u64 {
+        self.max_database_log_mib_per_second * MIB
+    }
+
+    pub fn get_compute_memory_limit_bytes(&self) -> u64 {
+        self.compute_memory_limit_mib.map_or(u64::MAX, |limit| limit * MIB)
+    }
+
+    pub fn build_capacity_plan(&self) -> CapacityPlan {
+        let get_total = |average: f64| (average * CapacityPlan::DATABASE_COUNT).round() as u64;
+        CapacityPlan {
+            requests_per_second: get_total(self.planned_requests_per_second),
+            connection_count: get_total(self.planned_connections),
+            size_mib: get_total(self.planned_size_mib),
+            max_client_connections: self.max_client_connections.into(),
+            session_memory_mib: self.session_memory_mib,
+            page_disk_mib: self.page_disk_mib,
+        }
+    }
+
     /// Returns each setting's name, value and permitted range, for validation.
     pub(crate) fn list_ranges(&self) -> Vec<(&'static str, u64, RangeInclusive<u64>)> {
         vec![
@@ -118,6 +159,14 @@ impl CellSettings {
             ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
             ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),
+            ("max_database_memory_mib", self.max_database_memory_mib, 1..=1 << 24),
+            ("max_database_size_mib", self.max_database_size_mib, 1..=1 << 23),
+            ("max_database_log_mib_per_second", self.max_database_log_mib_per_second, 1..=1 << 20),
+            (
+                "compute_memory_limit_mib",
+                self.compute_memory_limit_mib.unwrap_or(1 << 24),
+                64..=1 << 24,
+            ),
             ("archive_interval_ms", self.archive_interval_ms, 100..=3_600_000),
             ("archive_retention_ms", self.archive_retention_ms, 0..=7 * 86_400_000),
             ("session_memory_mib", self.session_memory_mib, 1..=1 << 24),

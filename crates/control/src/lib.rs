@@ -16,6 +16,7 @@ mod membership;
 mod monitor;
 mod move_cleanup;
 mod move_client;
+mod quarantine;
 mod server;
 pub mod status;
 
@@ -26,5 +27,6 @@ pub use client::{apply_operation, create_databases, list_databases};
 pub use drain::{set_drained, wait_for_handoff};
 pub use membership::Membership;
 pub use move_client::move_database;
+pub use quarantine::lift_quarantine;
 pub use server::run;
 pub use status::get_status;

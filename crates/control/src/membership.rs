@@ -50,6 +50,8 @@ impl<'a> Membership<'a> {
         ensure!(health == Health::Healthy, "the cell is {health}; see `celldb status`");
         self.validate_config().await?;
         self.change_map(MapChange::AddNodes(self.config.build_node_entries(self.cell))).await?;
+        self.change_map(MapChange::SetCapacityPlan(self.cell.settings.build_capacity_plan()))
+            .await?;
         self.move_replicas(self.cell, plan_rebalance, report_progress).await
     }
 
@@ -82,7 +84,7 @@ impl<'a> Membership<'a> {
     }
 
     /// Commits `change`, and returns a map that contains it and every earlier change.
-    async fn change_map(&mut self, change: MapChange) -> anyhow::Result<Arc<CellMap>> {
+    pub(crate) async fn change_map(&mut self, change: MapChange) -> anyhow::Result<Arc<CellMap>> {
         let version = self.client.change_map(change, MAP_TIMEOUT).await?;
         let result = timeout(MAP_TIMEOUT, self.maps.wait_for_version(version)).await;
         result.ok().and(self.maps.get_map()).context("cannot read the cell map")

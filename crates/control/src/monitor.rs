@@ -37,6 +37,7 @@ fn export_cell(cell: &CellStatus, log_usage: f64) {
         ("celldb_cell_healthy", f64::from(cell.health == Health::Healthy)),
         ("celldb_cell_databases", cell.database_count as f64),
         ("celldb_cell_database_limit", cell.database_limit as f64),
+        ("celldb_cell_quarantined_databases", cell.quarantined_databases.len() as f64),
         ("celldb_cell_log_usage_ratio", log_usage),
     ] {
         gauge!(name, "cell" => cell.name.clone()).set(value);

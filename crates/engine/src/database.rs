@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, Lsn};
 use celldb_sql::catalog::Sequence;
-use celldb_sql_types::{SqlError, SqlResult, SqlState};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 use tokio::sync::OnceCell;
 
 use crate::connection::{Connection, SchemaFingerprint};
@@ -14,6 +14,7 @@ use crate::engine::EngineState;
 use crate::header::{Header, Position};
 use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
+use crate::memory::MemoryBudget;
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
 use crate::scheduler::Tenant;
@@ -29,6 +30,8 @@ pub(crate) struct DatabaseState {
     pub log: Rc<dyn DatabaseLog>,
     pub store: Rc<PageStore>,
     pub tenant: Rc<Tenant>,
+    pub memory: Rc<MemoryBudget>,
+    connection_count: Cell<usize>,
     pub locks: LockTable,
     pub recent_commits: RefCell<RecentCommits>,
     pub header: RefCell<Header>,
@@ -43,6 +46,8 @@ impl Database {
             id,
             store: PageStore::new(id, log.clone(), engine.page_cache.clone()),
             tenant: Rc::new(Tenant::new(engine.scheduler.clone())),
+            memory: MemoryBudget::new(engine.options.max_database_memory_bytes),
+            connection_count: Cell::new(0),
             engine,
             log,
             locks: LockTable::default(),
@@ -145,11 +150,23 @@ impl DatabaseState {
             let _waiter_token = self.tenant.register_waiter();
             interrupt.wait(pool.wait_for_connection(get_schema()))?;
         }
+        let limit = self.engine.options.max_active_connections.div_ceil(2);
+        if self.connection_count.get() >= limit {
+            return Err(sql_error!(
+                TOO_MANY_CONNECTIONS,
+                "the database has reached its limit of {limit} open transactions"
+            ));
+        }
+        self.connection_count.update(|count| count + 1);
         pool.acquire_connection(self.store.open_snapshot(), get_schema(), interrupt)
+            .inspect(|connection| connection.get_view().charge_pages_to(&self.memory))
+            .inspect_err(|_| self.connection_count.update(|count| count - 1))
     }
 
     /// Rolls back and pools `connection`. It never blocks.
     pub fn release_connection(&self, connection: Box<Connection>) {
+        self.connection_count.update(|count| count - 1);
+        connection.get_view().release_page_charge();
         self.engine.pool.release_connection(connection);
         if self.store.get_oldest_snapshot_lsn().is_none() {
             self.recent_commits.borrow_mut().forget_commits(self.store.get_head().lsn);

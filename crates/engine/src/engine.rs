@@ -21,12 +21,15 @@ pub struct EngineOptions {
     pub snapshot_bytes: usize,
     /// Limit on the pages that one transaction changes, and separately on its buffered results.
     pub max_transaction_bytes: usize,
+    /// Limit on the changed pages, histories and buffered results of all transactions of one database.
+    pub max_database_memory_bytes: usize,
     pub max_database_bytes: u64,
     /// Where large sorts spill.
     pub temporary_directory: PathBuf,
     /// Limit on the spill files of one transaction.
     pub max_temporary_bytes: u64,
-    /// Limit on open transactions, each of which holds a SQLite connection.
+    /// Limit on open transactions, each of which holds a SQLite connection. One database may have
+    /// half of them.
     pub max_active_connections: usize,
     pub max_idle_connections: usize,
     /// How long a statement runs before it lets other work use the thread.
@@ -41,6 +44,7 @@ impl Default for EngineOptions {
             page_cache_bytes: 512 << 20,
             snapshot_bytes: 256 << 20,
             max_transaction_bytes: 1 << 30,
+            max_database_memory_bytes: 2 << 30,
             max_database_bytes: 1 << 40,
             temporary_directory: std::env::temp_dir(),
             max_temporary_bytes: 16 << 30,

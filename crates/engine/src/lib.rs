@@ -18,6 +18,7 @@ mod header;
 mod interrupt;
 mod locks;
 mod log;
+mod memory;
 mod pages;
 mod pool;
 mod preemption;

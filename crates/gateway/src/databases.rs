@@ -100,6 +100,14 @@ pub fn find_entry(map: &CellMap, id: DatabaseId) -> Option<&DatabaseEntry> {
     map.databases.get(&id).or_else(|| Some(&map.moves.forwards.get(&id)?.entry))
 }
 
+/// Fails with 55000, which PostgreSQL gives for a database that accepts no connections.
+pub fn check_quarantine(map: &CellMap, id: DatabaseId) -> SqlResult<()> {
+    let Some(cause) = map.find_quarantine(id) else { return Ok(()) };
+    Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the database is quarantined")
+        .with_detail(format!("Two compute nodes failed in its requests, the second by {cause}."))
+        .with_hint("An operator can lift the quarantine with `celldb db unquarantine`."))
+}
+
 pub fn create_deletion_error() -> SqlError {
     sql_error!(DATABASE_DROPPED, "the database was deleted")
 }

@@ -19,7 +19,7 @@ use rand::Rng;
 use tokio_rustls::TlsAcceptor;
 
 use crate::clients::{Client, ClientTable};
-use crate::databases::{DatabaseIndex, create_deletion_error, find_entry};
+use crate::databases::{DatabaseIndex, check_quarantine, create_deletion_error, find_entry};
 use crate::forwarding::Forwarder;
 use crate::handshake::AuthenticatedClient;
 use crate::mailbox::Mailbox;
@@ -122,6 +122,16 @@ impl Gateway {
                 self.clients.borrow().deliver(id, Delivery::Fatal(error.into()));
             }
         }
+        self.end_quarantined_sessions(&map);
+    }
+
+    fn end_quarantined_sessions(&self, map: &CellMap) {
+        let sessions = self.clients.borrow().list_sessions(|id| map.find_quarantine(id).is_some());
+        for (id, database) in sessions {
+            if let Err(error) = check_quarantine(map, database) {
+                self.update_multiplexer(|multiplexer| multiplexer.abort_session(id, error));
+            }
+        }
     }
 
     pub fn check_connection_limits(&self, database: DatabaseId) -> SqlResult<()> {
@@ -164,6 +174,7 @@ impl Gateway {
         self.check_connection_limits(database)?;
         let map = self.databases.get_map().ok_or_else(create_deletion_error)?;
         let group = find_entry(&map, database).ok_or_else(create_deletion_error)?.group;
+        check_quarantine(&map, database)?;
         let mut random = rand::rng();
         let cancel_key =
             CancelKey { process_id: random.random_range(1..=i32::MAX), secret: random.random() };

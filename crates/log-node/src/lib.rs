@@ -50,8 +50,9 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             .as_ref()
             .map_or(0, |_| count_ticks(settings.get_archive_retention())),
     };
-    let initial_map =
+    let mut initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
+    initial_map.capacity_plan = Some(settings.build_capacity_plan());
     let server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     if cell.archive.is_some() {
         let interval = settings.get_archive_interval();

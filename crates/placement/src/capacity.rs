@@ -1,9 +1,12 @@
 //! The static capacity check: how many databases fit in a cell that has lost a zone.
 
-use std::fmt;
+use std::collections::BTreeMap;
+use std::{array, fmt};
 
-use celldb_protocol::ZONE_COUNT;
-use celldb_protocol::map::Role;
+use celldb_protocol::map::{CapacityPlan, NodeEntry, Role};
+use celldb_protocol::{CellMap, NodeId, ZONE_COUNT};
+
+use crate::change::{ChangeResult, require};
 
 /// CPU time per request of the payment workload, with data in the cache. The log figure is per
 /// replica. docs/capacity.md gives the measurement.
@@ -109,6 +112,53 @@ pub fn list_database_limits(
     limits
 }
 
+/// Returns the lowest limit of a cell with `nodes`.
+pub fn compute_database_limit(
+    nodes: &BTreeMap<NodeId, NodeEntry>,
+    plan: &CapacityPlan,
+) -> DatabaseLimit {
+    let count_nodes = |role| {
+        array::from_fn(|index| {
+            nodes
+                .values()
+                .filter(|node| node.role == role && usize::from(node.zone.0) == index)
+                .count()
+        })
+    };
+    let pool = Pool {
+        gateways: count_nodes(Role::Gateway),
+        compute_nodes: count_nodes(Role::Compute),
+        log_nodes: count_nodes(Role::Log),
+    };
+    let get_average = |total: u64| total as f64 / CapacityPlan::DATABASE_COUNT;
+    let demand = DatabaseDemand {
+        requests_per_second: get_average(plan.requests_per_second),
+        connection_count: get_average(plan.connection_count),
+        size_mib: get_average(plan.size_mib),
+    };
+    list_database_limits(&pool, &demand, &plan.into())[0]
+}
+
+/// Returns the limit that the cell itself enforces. A map of format 1 has none.
+pub fn find_database_limit(map: &CellMap) -> Option<DatabaseLimit> {
+    map.capacity_plan.as_ref().map(|plan| compute_database_limit(&map.nodes, plan))
+}
+
+/// Refuses the change from `map` to `next` if it leaves more databases past the limit. A cell that
+/// is past its limit can thus still delete databases, add nodes and repair itself.
+pub(crate) fn check_capacity(map: &CellMap, next: &CellMap) -> ChangeResult {
+    let Some(limit) = find_database_limit(next) else { return Ok(()) };
+    let count_databases = |map: &CellMap| map.databases.len() + map.moves.incoming.len();
+    let previous_excess = find_database_limit(map)
+        .map_or(0, |limit| count_databases(map).saturating_sub(limit.database_count));
+    let database_count = count_databases(next);
+    require(database_count.saturating_sub(limit.database_count) <= previous_excess, || {
+        format!(
+            "the cell refuses the change: it would have {database_count} databases, but {limit}"
+        )
+    })
+}
+
 /// Returns the smallest pool with equal zones that holds `database_count` databases.
 pub fn plan_pool(
     database_count: usize,
@@ -130,6 +180,16 @@ pub fn plan_pool(
             return Err(PoolTooLarge(limit.resource));
         }
         *counts = counts.map(|count| count + 1);
+    }
+}
+
+impl From<&CapacityPlan> for NodeResources {
+    fn from(plan: &CapacityPlan) -> Self {
+        Self {
+            gateway_connection_count: plan.max_client_connections as f64,
+            session_memory_mib: plan.session_memory_mib as f64,
+            page_disk_mib: plan.page_disk_mib as f64,
+        }
     }
 }
 

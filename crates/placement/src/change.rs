@@ -8,8 +8,10 @@ use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 
 use crate::MEMBERS_PER_ZONE;
+use crate::capacity::check_capacity;
 use crate::layout::assign_successions;
 use crate::moves::{apply_move_change, remove_move_state, require_no_move};
+use crate::quarantine::record_crash;
 use crate::removal::remove_node;
 
 /// PostgreSQL's limit on identifiers.
@@ -62,6 +64,9 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             set_verifier(&mut next, *database, previous_salt, verifier)?;
         }
         MapChange::SetDrained { nodes, is_drained } => set_drained(&mut next, nodes, *is_drained)?,
+        MapChange::RecordCrash { database, crash } => record_crash(&mut next, *database, *crash),
+        MapChange::LiftQuarantine(database) => drop(next.crashes.remove(database)),
+        MapChange::SetCapacityPlan(plan) => next.capacity_plan = Some(*plan),
         MapChange::NameHistory(id) => next.history_id = map.history_id.or(Some(*id)),
         MapChange::Move(change) => apply_move_change(&mut next, map, change)?,
         MapChange::RaiseControlTerm(term) => next.control_term = map.control_term.max(*term),
@@ -74,6 +79,8 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
         MapChange::RemoveNode(node) => remove_node(&mut next, *node)?,
     }
+    next.crashes.retain(|database, _| next.databases.contains_key(database));
+    check_capacity(map, &next)?;
     next.version += u64::from(next != *map);
     Ok(next)
 }

@@ -7,6 +7,7 @@ pub mod capacity;
 mod change;
 mod layout;
 mod moves;
+mod quarantine;
 mod rebalance;
 mod removal;
 mod repair;

@@ -77,6 +77,9 @@ fn begin_move(map: &mut CellMap, database: DatabaseId, destination: &str) -> Cha
     require(map.databases.contains_key(&database), || {
         format!("database {database} does not exist")
     })?;
+    require(map.find_quarantine(database).is_none(), || {
+        format!("database {database} is quarantined")
+    })?;
     let active_move = map.moves.find_active_move(database);
     if active_move.is_some_and(|outgoing| outgoing.destination == destination) {
         return Ok(());

@@ -16,6 +16,7 @@ pub mod map;
 pub mod map_service;
 pub mod moves;
 pub mod page;
+pub mod quarantine;
 mod record;
 pub mod routing;
 pub mod session;

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::moves::Moves;
+use crate::quarantine::{CrashCause, CrashRecord};
 use crate::{DatabaseId, GroupId, NodeId, ZoneId};
 
 /// Version of the stored encoding of [`CellMap`].
@@ -32,6 +33,29 @@ pub struct CellMap {
     pub moves: Moves,
     /// Control raises it to fence off its changes that may still be in flight.
     pub control_term: u64,
+    /// The databases that have made a compute node fail.
+    pub crashes: BTreeMap<DatabaseId, CrashRecord>,
+    /// The map refuses any change after which its databases would not fit this plan.
+    pub capacity_plan: Option<CapacityPlan>,
+}
+
+/// The inputs of the capacity check, besides the nodes. The map holds no floating-point numbers, so
+/// the demand is that of [`CapacityPlan::DATABASE_COUNT`] average databases together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CapacityPlan {
+    pub requests_per_second: u64,
+    pub connection_count: u64,
+    pub size_mib: u64,
+    /// Per gateway.
+    pub max_client_connections: u64,
+    /// Per compute node.
+    pub session_memory_mib: u64,
+    /// Per log node.
+    pub page_disk_mib: u64,
+}
+
+impl CapacityPlan {
+    pub const DATABASE_COUNT: f64 = 1e6;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,6 +121,12 @@ impl CellMap {
         database <= self.last_database_id
             && !self.databases.contains_key(&database)
             && !self.moves.incoming.contains_key(&database)
+    }
+
+    /// Returns the last crash that `database` has caused, if it is quarantined.
+    pub fn find_quarantine(&self, database: DatabaseId) -> Option<CrashCause> {
+        let record = self.crashes.get(&database).filter(|record| record.is_quarantined)?;
+        Some(record.last_crash.cause)
     }
 
     pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::log::ReplicaState;
-use crate::map::{Member, NodeEntry, ScramVerifier};
+use crate::map::{CapacityPlan, Member, NodeEntry, ScramVerifier};
 use crate::moves::MoveChange;
+use crate::quarantine::Crash;
 use crate::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,6 +91,14 @@ pub enum MapChange {
     /// Adds nodes, and spreads ownership over the compute nodes again. New log nodes are spares
     /// until a repair or a rebalance enlists them.
     AddNodes(BTreeMap<NodeId, NodeEntry>),
+    /// Adds to `CellMap::crashes`, which may quarantine the database.
+    RecordCrash {
+        database: DatabaseId,
+        crash: Crash,
+    },
+    /// Forgets the crashes of a database.
+    LiftQuarantine(DatabaseId),
+    SetCapacityPlan(CapacityPlan),
     /// Sets `CellMap::history_id`, unless it is set.
     NameHistory(u64),
     Move(MoveChange),

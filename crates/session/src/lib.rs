@@ -7,15 +7,19 @@
 mod attachment;
 mod context;
 mod copy;
+#[cfg(debug_assertions)]
+pub mod fault_injection;
 mod gate;
 mod link;
 mod output;
 mod receipt;
 mod rows;
+mod running;
 mod server;
 mod session;
 mod settings;
 mod spool;
 
 pub use link::MessageSender;
+pub use running::{RunningRequest, find_running_request};
 pub use server::{DatabaseDirectory, EventSource, SessionServer, is_panic_confined};

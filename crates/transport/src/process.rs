@@ -49,7 +49,7 @@ fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-fn read_resident_bytes() -> u64 {
+pub fn read_resident_bytes() -> u64 {
     let statm = fs::read_to_string("/proc/self/statm").unwrap_or_default();
     let page_count = statm.split(' ').nth(1).and_then(|field| field.parse::<u64>().ok());
     page_count.unwrap_or(0) * rustix::param::page_size() as u64

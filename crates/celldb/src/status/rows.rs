@@ -1,6 +1,8 @@
 //! The tables that the text output and the status page share.
 
-use celldb_control::status::{ActivityStatus, CellStatus, NodeStatus, ZoneStatus};
+use celldb_control::status::{
+    ActivityStatus, CellStatus, NodeStatus, QuarantinedDatabase, ZoneStatus,
+};
 
 const NO: &str = "NO";
 const DOWN: &str = "DOWN";
@@ -20,10 +22,13 @@ pub fn format_summary(cell: &CellStatus) -> String {
         0 => String::new(),
         count => format!(", log nodes verifying pages: {count}"),
     };
+    let describe =
+        |QuarantinedDatabase { name, cause }: &_| format!("; QUARANTINED after {cause}: {name}");
+    let quarantines: String = cell.quarantined_databases.iter().map(describe).collect();
     match cell.map_version {
         Some(_) => format!(
             "databases: {}/{}, groups with an owner: {owned_count}/{}, \
-             in repair: {repairing_count}{verification}",
+             in repair: {repairing_count}{verification}{quarantines}",
             cell.database_count,
             cell.database_limit,
             cell.groups.len()

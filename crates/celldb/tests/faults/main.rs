@@ -2,6 +2,7 @@
 //!
 //! The only time limit that they assert is the promised 30 s for recovery.
 
+mod capacity;
 mod commands;
 mod durability;
 mod fencing;

@@ -106,7 +106,7 @@ impl Mover {
                 let task = Move {
                     mover: Rc::clone(&self),
                     attempt,
-                    log: DatabaseLogHandle { group_log, database },
+                    log: DatabaseLogHandle::new(group_log, database),
                     source_map: MapClient::new(&self.network),
                 };
                 let span = info_span!("move", database = entry.name, to = outgoing.destination);

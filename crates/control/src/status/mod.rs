@@ -37,6 +37,14 @@ pub struct CellStatus {
     pub activities: Vec<ActivityStatus>,
     /// Highest rate first.
     pub busiest_databases: Vec<DatabaseLoad>,
+    pub quarantined_databases: Vec<QuarantinedDatabase>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct QuarantinedDatabase {
+    pub name: String,
+    /// How its last owner failed.
+    pub cause: String,
 }
 
 /// The requests that a compute node has finished in the last few seconds.

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
+use celldb_placement::capacity::find_database_limit;
 use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
-use celldb_protocol::{GroupId, NodeId, ZoneId};
+use celldb_protocol::{CellMap, GroupId, NodeId, ZoneId};
 
 use super::collect::{CellReport, ProcessReport};
 use super::{
     ActivityStatus, CellStatus, DatabaseLoad, DatabaseStatus, GroupStatus, Health, LogStatus,
-    NodeStatus, RegionStatus, ZoneStatus,
+    NodeStatus, QuarantinedDatabase, RegionStatus, ZoneStatus,
 };
 use crate::compute_database_limit;
 
@@ -42,12 +43,15 @@ pub(super) fn add_cell(
     let groups: Vec<_> = groups.into_values().collect();
     status.nodes.extend(cell.nodes.iter().map(|node| summarizer.summarize_node(node, &groups)));
     let zones = (0..).map(ZoneId).zip(&config.zones);
+    let stored_limit = report.map.as_deref().and_then(find_database_limit);
     status.cells.push(CellStatus {
         name: cell.name.clone(),
         health: summarizer.assess_health(&groups),
         map_version: report.map.as_ref().map(|map| map.version),
         database_count: databases().count(),
-        database_limit: compute_database_limit(config, cell).database_count,
+        database_limit: stored_limit
+            .unwrap_or_else(|| compute_database_limit(config, cell))
+            .database_count,
         verifying_node_count: report
             .log_nodes
             .values()
@@ -57,6 +61,11 @@ pub(super) fn add_cell(
         groups,
         activities: summarizer.list_activities().map(summarize_activity).collect(),
         busiest_databases: summarizer.list_busiest_databases(),
+        quarantined_databases: report
+            .map
+            .iter()
+            .flat_map(|map| list_quarantined_databases(map))
+            .collect(),
     });
 }
 
@@ -249,6 +258,13 @@ impl Summarizer<'_> {
     fn get_name(&self, node: NodeId) -> String {
         self.cell.find_node(node).map_or_else(|| format!("node-{node}"), |node| node.name.clone())
     }
+}
+
+fn list_quarantined_databases(map: &CellMap) -> impl Iterator<Item = QuarantinedDatabase> {
+    map.crashes.keys().filter_map(|database| {
+        let cause = map.find_quarantine(*database)?.to_string();
+        Some(QuarantinedDatabase { name: map.databases.get(database)?.name.clone(), cause })
+    })
 }
 
 fn summarize_activity((node, activity): (&NodeConfig, &Activity)) -> ActivityStatus {

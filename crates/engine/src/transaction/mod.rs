@@ -32,6 +32,7 @@ use celldb_sql::WaitPolicy;
 use celldb_sql::catalog::Catalog;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 
+use crate::memory::MemoryCharge;
 use crate::session::SessionState;
 use history::History;
 use inputs::Inputs;
@@ -98,6 +99,7 @@ pub struct Transaction {
     /// `None` until the transaction needs a snapshot.
     workspace: Option<Workspace>,
     history: History,
+    history_charge: MemoryCharge,
     savepoints: Vec<SavepointMark>,
     has_run_statement: bool,
     /// Whether a statement has failed, and no savepoint has been restored since.
@@ -118,6 +120,7 @@ impl Transaction {
             id: Cell::new(None),
         };
         Self {
+            history_charge: MemoryCharge::new(&context.session.database.memory),
             context,
             workspace: None,
             history: History::default(),

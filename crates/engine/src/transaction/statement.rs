@@ -11,6 +11,7 @@ use super::inputs::Inputs;
 use super::rebase::update_plan;
 use super::workspace::Run;
 use super::{Isolation, Transaction, is_transient};
+use crate::memory::MemoryCharge;
 
 /// A writer whose history is this large queues for the database lock, which ends the recording.
 const ESCALATION_HISTORY_BYTES: usize = 4 << 20;
@@ -22,6 +23,7 @@ struct RowBuffer {
     rows: Vec<Vec<Value>>,
     size: usize,
     max_size: usize,
+    charge: MemoryCharge,
 }
 
 impl RowSink for RowBuffer {
@@ -34,6 +36,7 @@ impl RowSink for RowBuffer {
                 self.max_size
             ));
         }
+        self.charge.resize(self.size)?;
         self.rows.write_row(row)
     }
 }
@@ -68,14 +71,15 @@ impl Transaction {
 
         let max_size = self.context.session.database.engine.options.max_transaction_bytes;
         let mut attempt_count = 0;
-        let (run, rows) = loop {
+        let (run, buffer) = loop {
             update_plan(&mut plan, &self.update_workspace()?.connection.catalog)?;
-            let mut buffer = RowBuffer { rows: Vec::new(), size: 0, max_size };
+            let charge = MemoryCharge::new(&self.context.session.database.memory);
+            let mut buffer = RowBuffer { rows: Vec::new(), size: 0, max_size, charge };
             let is_final = plan.is_read_only() || self.is_pinned();
             let output: &mut dyn RowSink = if is_final { sink } else { &mut buffer };
             let run = self.run_original(&plan, parameters, &mut inputs, output)?;
             if !run.is_stale || run.outcome.result.as_ref().is_err_and(is_transient) {
-                break (run, buffer.rows);
+                break (run, buffer);
             }
             self.get_workspace().is_valid = false;
             self.count_attempt(&mut attempt_count);
@@ -84,7 +88,7 @@ impl Transaction {
         let result = run.outcome.result.clone();
         self.record_statement(plan, parameters, inputs, run)?;
         let tag = result?;
-        rows.iter().try_for_each(|row| sink.write_row(row)).map(|()| tag)
+        buffer.rows.iter().try_for_each(|row| sink.write_row(row)).map(|()| tag)
     }
 
     fn acquire_statement_locks(&mut self, plan: &Plan) -> SqlResult<()> {
@@ -190,6 +194,6 @@ impl Transaction {
             }
             self.history.discard();
         }
-        Ok(())
+        self.history_charge.resize(self.history.get_size())
     }
 }

@@ -11,6 +11,7 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::read_ahead::{MAX_READ_AHEAD, ReadAhead};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
+use crate::memory::{MemoryBudget, MemoryCharge};
 use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, copy_page};
 
 /// At the start of each transaction, SQLite reads these bytes of the file and drops its page cache
@@ -31,6 +32,7 @@ pub(crate) struct View {
     pub(super) options: Rc<EngineOptions>,
     attachment: RefCell<Option<Attachment>>,
     pub overlay: RefCell<Overlay>,
+    page_charge: RefCell<Option<MemoryCharge>>,
     read_ahead: ReadAhead,
     read_count: Cell<u32>,
     pub(super) temporary_bytes: Cell<u64>,
@@ -45,6 +47,7 @@ impl View {
             attachment: RefCell::default(),
             overlay: RefCell::default(),
 
+            page_charge: RefCell::default(),
             read_ahead: ReadAhead::default(),
             read_count: Cell::new(0),
             temporary_bytes: Cell::new(0),
@@ -64,6 +67,15 @@ impl View {
     pub fn detach(&self) {
         self.overlay.take();
         self.attachment.take();
+    }
+
+    /// Counts the written pages against `budget`, until [`release_page_charge`](Self::release_page_charge).
+    pub fn charge_pages_to(&self, budget: &Rc<MemoryBudget>) {
+        self.page_charge.replace(Some(MemoryCharge::new(budget)));
+    }
+
+    pub fn release_page_charge(&self) {
+        self.page_charge.take();
     }
 
     pub fn get_snapshot(&self) -> SqlResult<Rc<Snapshot>> {
@@ -171,14 +183,15 @@ impl View {
         }
         let mut overlay = self.overlay.borrow_mut();
         overlay.write_page(get_page_number(offset), page);
-        if overlay.get_version_count() * PAGE_SIZE > max_transaction_bytes {
+        let byte_count = overlay.get_version_count() * PAGE_SIZE;
+        if byte_count > max_transaction_bytes {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "the transaction changes more than {max_transaction_bytes} bytes of pages"
             )
             .with_hint("Split the work into several transactions."));
         }
-        Ok(())
+        self.page_charge.borrow().as_ref().map_or(Ok(()), |charge| charge.resize(byte_count))
     }
 
     fn use_attachment<T>(

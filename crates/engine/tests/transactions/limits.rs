@@ -121,3 +121,16 @@ fn keeps_a_snapshot_that_opens_while_a_large_commit_is_encoded() {
         assert_eq!(fixture.take_over().run(query), "4000");
     });
 }
+
+#[test]
+fn leaves_half_of_the_open_transactions_to_other_databases() {
+    let options = EngineOptions { max_active_connections: 4, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        let query = "SELECT count(*) FROM accounts";
+        let clients = fixture.begin::<3>("BEGIN");
+        assert_eq!(clients.each_ref().map(|client| client.run(query)), ["3", "3", "53300"]);
+        assert_eq!(Fixture::create(&fixture.engine).run(query), "3");
+        clients[0].run_all("COMMIT");
+        assert_eq!(fixture.run(query), "3");
+    });
+}

@@ -22,6 +22,7 @@ use celldb_protocol::session::{
     ToCompute, ToGateway,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
+use celldb_sql_types::{SqlError, SqlState};
 use rustc_hash::FxHashMap;
 
 use self::link::Link;
@@ -136,6 +137,15 @@ impl Multiplexer {
         self.send_to_owner(id, ToCompute::Close);
         self.sessions.remove(&id);
         self.busy_sessions.remove(&id);
+    }
+
+    /// Ends a session with `error`. Its state becomes 08007 if a request may have committed (I4).
+    pub fn abort_session(&mut self, id: SessionId, mut error: SqlError) {
+        let request = self.sessions.get(&id).and_then(|session| session.request.as_ref());
+        if request.is_some_and(|request| request.attempt_count > 0) {
+            error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+        }
+        self.terminate_session(id, encode_fatal_error(&error).into());
     }
 
     /// Sends `data` to the owner, or holds it until there is one.

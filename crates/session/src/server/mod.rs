@@ -28,6 +28,7 @@ use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::link::{Link, LinkTable, MessageSender};
 use crate::receipt::ReceiptKey;
+use crate::running::run_as;
 use crate::session::{Job, Restoration, Session, SharedState};
 
 /// The databases that a compute node serves.
@@ -343,7 +344,7 @@ impl SessionServer {
             if let Some(predecessor) = predecessor {
                 predecessor.wait_until_idle().await;
             }
-            let session = session.run_job(job).await;
+            let session = run_as(slot.attachment.database.get_id(), session.run_job(job)).await;
             std::mem::forget(guard);
             server.finish_job(&slot, session);
         });

@@ -1,0 +1,81 @@
+//! A thread that reports to the cell map which database has made this process fail.
+//!
+//! Only the failing process knows the cause, so a kill, a pause or a lost zone reports nothing.
+//! See `journal/quarantine.md`.
+
+mod memory;
+mod signals;
+mod stall;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use celldb_engine::Engine;
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::quarantine::{Crash, CrashCause};
+use celldb_protocol::{BootId, DatabaseId};
+use celldb_session::find_running_request;
+use celldb_transport::{MapClient, Network, spawn_event_loop};
+use tokio::time::{MissedTickBehavior, sleep, timeout};
+
+use self::memory::MemoryMonitor;
+use self::stall::StallMonitor;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const CACHE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A crashed process waits for the other nodes to get the map, but not for those in a dark zone.
+const MAP_DELIVERY_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// Watches the calling thread, which must run the event loop.
+pub(crate) fn start_watchdog(
+    network: Network,
+    boot: BootId,
+    engine: Engine,
+    memory_limit_bytes: u64,
+) -> io::Result<()> {
+    let cache_bytes = Arc::new(AtomicU64::new(0));
+    let mut memory = MemoryMonitor::new(memory_limit_bytes, cache_bytes.clone());
+    let mut stalls = StallMonitor::watch_current_thread()?;
+    spawn_event_loop("watchdog", async move || {
+        let mut ticker = tokio::time::interval(SAMPLE_INTERVAL);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            ticker.tick().await;
+            if let Some(database) = signals::find_crashed_database() {
+                report_crash(&network, boot, database, CrashCause::Abort).await;
+                return signals::release_crashed_thread();
+            }
+            let request = find_running_request();
+            if let Some(database) = stalls.take_sample(request) {
+                report_crash(&network, boot, database, CrashCause::Stall).await;
+            }
+            if let Some(database) = memory.take_sample(request.map(|request| request.database)) {
+                report_crash(&network, boot, database, CrashCause::MemoryExhaustion).await;
+            }
+        }
+    })?;
+    tokio::task::spawn_local(async move {
+        loop {
+            cache_bytes.store(engine.get_statistics().page_cache_bytes as u64, Ordering::Relaxed);
+            sleep(CACHE_SAMPLE_INTERVAL).await;
+        }
+    });
+    signals::install_handlers()
+}
+
+/// Commits the crash, and delivers the map so that the next owner knows of a quarantine in time.
+async fn report_crash(network: &Network, boot: BootId, database: DatabaseId, cause: CrashCause) {
+    tracing::error!(%database, "a request has caused {cause}");
+    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let change = MapChange::RecordCrash { database, crash: Crash { boot, cause, unix_seconds } };
+    match MapClient::new(network).change_map(change, MAP_CHANGE_TIMEOUT).await {
+        Ok(version) => {
+            drop(timeout(MAP_DELIVERY_TIMEOUT, network.deliver_map(version)).await);
+            tracing::info!(%database, "recorded the crash in the cell map");
+        }
+        Err(error) => tracing::warn!(%database, %error, "cannot record the crash in the cell map"),
+    }
+}
