@@ -29,9 +29,11 @@ from comparison.region import (
     Bench,
     Node,
     Region,
-    Report,
     count_takeovers,
+    format_range,
     freeze_nodes,
+    get_p99_ms,
+    misconfigure_cell,
     replace_hosts,
     start_bench,
     start_region,
@@ -51,6 +53,7 @@ WARM_UP_SECONDS = 1
 OVERLOAD_SECONDS = 4
 RECOVERY_SECONDS = 6
 INTERVAL_SECONDS = 0.5
+GROUP_RETURN_SECONDS = 35
 # Longer than any condition. A background load is killed when its condition ends.
 BACKGROUND_SECONDS = 240
 
@@ -81,11 +84,6 @@ class Experiment:
             yield
 
 
-def get_p99_ms(report: Report) -> float:
-    """Returns the higher p99 of pipelined payments and look-ups, in a report or an interval."""
-    return float(max(report["latency"][kind]["p99_ms"] for kind in ["pipelined", "lookup"]))
-
-
 def measure_peak(experiment: Experiment, urls: list[str]) -> float:
     """Raises the offered rate until the cell is far behind, and returns the best goodput."""
     peak, rate = 0.0, 6 * experiment.rate
@@ -104,8 +102,10 @@ def measure_overload(experiment: Experiment, urls: list[str], compute_nodes: lis
     observer_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
     with experiment.start_observer(observer_urls, rate=experiment.rate) as observer:
         normal_p99_ms = get_p99_ms(observer.wait_for_report())
-    takeover_count = count_takeovers(compute_nodes)
     peak = measure_peak(experiment, abuser_urls)
+    # On the way to the peak, a node that is busy before the others sheds groups.
+    time.sleep(GROUP_RETURN_SECONDS)
+    takeover_count = count_takeovers(compute_nodes)
     with experiment.start_abuser(abuser_urls, rate=3 * peak, duration=OVERLOAD_SECONDS) as abuser:
         goodput = abuser.wait_for_report()["achieved_rate"]
 
@@ -151,26 +151,35 @@ def compare_conditions(
     conditions: list[tuple[str, Condition]],
     observers: dict[str, list[str]],
 ) -> list[str]:
-    """Runs the conditions in turn, and returns a table with a column for each observer's URLs."""
-    results: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    """Returns a table with a column for each observer's URLs.
+
+    Each run is compared with a run without a fault just before it. In the first row neither run of
+    a pair has a fault, so its ratios are the noise.
+    """
     rate = experiment.rate / len(observers)
-    for name, start_condition in conditions * experiment.repeat_count:
+
+    def measure_p99s(start_condition: Condition) -> list[float]:
         with start_condition(), ExitStack() as stack:
             benches = [
                 stack.enter_context(experiment.start_observer(urls, rate=rate))
                 for urls in observers.values()
             ]
-            for path, bench in zip(observers, benches, strict=True):
-                results[name][path].append(get_p99_ms(bench.wait_for_report()))
-                print(f"  {name}, {path}: {results[name][path][-1]:.1f} ms", file=sys.stderr)
+            return [get_p99_ms(bench.wait_for_report()) for bench in benches]
 
-    def format_cell(name: str, path: str) -> str:
-        values = results[name][path]
-        median, normal = statistics.median(values), statistics.median(results[NO_FAULT][path])
-        return f"{median:.1f} ({min(values):.1f}-{max(values):.1f}) {median / normal:.2f}x"
+    pairs: dict[str, list[list[tuple[float, float]]]] = defaultdict(list)
+    conditions = [(NO_FAULT, nullcontext), *conditions]
+    for name, start_condition in conditions * experiment.repeat_count:
+        experiment.region.wait_until_healthy()
+        normal_p99s, p99s = measure_p99s(nullcontext), measure_p99s(start_condition)
+        pairs[name].append(list(zip(normal_p99s, p99s, strict=True)))
+        print(f"  {name}: {normal_p99s} ms, then {p99s} ms", file=sys.stderr)
+
+    def format_cell(runs: tuple[tuple[float, float], ...]) -> str:
+        ratios = [p99 / normal_p99 for normal_p99, p99 in runs]
+        return f"{statistics.median(p99 for _, p99 in runs):.1f} ms, {format_range(ratios, 2)}"
 
     rows = [[title, *observers], ["---"] * (1 + len(observers))]
-    rows += [[name, *(format_cell(name, path) for path in observers)] for name in results]
+    rows += [[name, *map(format_cell, zip(*runs, strict=True))] for name, runs in pairs.items()]
     return [f"| {' | '.join(row)} |" for row in rows]
 
 
@@ -187,11 +196,10 @@ def run_tenant_scenario(experiment: Experiment) -> list[str]:
 
     conditions: list[tuple[str, Condition]] = [
         ("16 scans", Clients(run_scans, [abuser_url], experiment.abuser_cpus[:1], 16).run),
-        (NO_FAULT, nullcontext),
         ("1,500 x sale", run_sale),
         ("1,500 x SELECT 1", Clients(run_queries, [abuser_url], experiment.abuser_cpus, 1).run),
     ]
-    return compare_conditions(experiment, "One tenant", conditions, {"Others' p99, ms": urls})
+    return compare_conditions(experiment, "One tenant", conditions, {"Others' p99, ratio": urls})
 
 
 def run_cell_scenario(experiment: Experiment) -> list[str]:
@@ -201,17 +209,16 @@ def run_cell_scenario(experiment: Experiment) -> list[str]:
     normal_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
     routed_urls = region.create_databases(CELL_B, "routed", DATABASE_COUNT)
     observers = {
-        "B's p99, ms: direct": region.create_databases(CELL_B, "direct", DATABASE_COUNT),
+        "B's p99, ratio: direct": region.create_databases(CELL_B, "direct", DATABASE_COUNT),
         "router": replace_hosts(routed_urls, region.list_router_addresses(None)),
     }
     overload_rate = 9 * experiment.rate
     conditions: list[tuple[str, Condition]] = [
         ("10x load", lambda: experiment.run_background_load(abuser_urls, rate=overload_rate)),
-        (NO_FAULT, nullcontext),
         ("reconnect storm", Clients(reconnect, abuser_urls, experiment.abuser_cpus, 32).run),
         ("zone down", lambda: freeze_nodes(region.list_nodes(cell=CELL_A, zone=DOWN_ZONE))),
-        (NO_FAULT, nullcontext),
         ("frozen", lambda: freeze_nodes(region.list_nodes(cell=CELL_A))),
+        ("bad configuration", lambda: misconfigure_cell(region, CELL_A, CELL_B)),
     ]
     with experiment.run_background_load(normal_urls, rate=experiment.rate, threads=1):
         return compare_conditions(experiment, "Cell A", conditions, observers)
@@ -227,7 +234,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--celldb", type=Path, default=executable, help="default: the release build")
     add("--rate", type=float, default=4000, help="normal load of a cell; default: %(default)s")
     add("--duration", type=float, default=3, help="seconds per p99; default: %(default)s")
-    add("--repeats", type=int, default=3, help="runs per p99; default: %(default)s")
+    add("--repeats", type=int, default=3, help="pairs of runs; default: %(default)s")
     add("--base-port", type=int, default=7800, help="default: %(default)s")
     add("--data-dir", type=Path, help="on the disk to test; default: the temporary directory")
     return parser.parse_args()

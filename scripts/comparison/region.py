@@ -4,11 +4,12 @@ import json
 import os
 import re
 import signal
+import statistics
 import subprocess
 import tempfile
 import tomllib
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPConnection
 from pathlib import Path
@@ -24,17 +25,54 @@ def format_cpus(cpus: list[int]) -> str:
     return ",".join(map(str, cpus))
 
 
+def format_range(values: list[float], digit_count: int) -> str:
+    """Returns the median, the minimum and the maximum."""
+    figures = statistics.median(values), min(values), max(values)
+    return "{} ({}-{})".format(*(f"{figure:.{digit_count}f}" for figure in figures))
+
+
+def get_p99_ms(report: Report) -> float:
+    """Returns the higher p99 of pipelined payments and look-ups, in a report or an interval."""
+    return float(max(report["latency"][kind]["p99_ms"] for kind in ["pipelined", "lookup"]))
+
+
 @dataclass(frozen=True)
 class Region:
     executable: Path
     config_path: Path
     nodes: list[Node]
+    restarted_nodes: ExitStack
+    """Stops the processes that `restart_nodes` has started."""
 
     def create_databases(self, cell: str, prefix: str, count: int) -> list[str]:
         """Returns URLs that name the gateways of `cell`."""
         names = [f"{prefix}{index}" for index in range(count)]
         options = [f"--config={self.config_path}", f"--cell={cell}"]
         return run_command(self.executable, "db", "create", *options, *names).split()
+
+    def get_status(self) -> Report:
+        options = [f"--config={self.config_path}", "--json"]
+        status: Report = json.loads(run_command(self.executable, "status", *options))
+        return status
+
+    def wait_until_healthy(self) -> None:
+        def is_healthy() -> bool:
+            return all(cell["health"] == "healthy" for cell in self.get_status()["cells"])
+
+        wait_until(is_healthy, "healthy region")
+
+    def restart_nodes(self, nodes: list[Node], config_paths: list[Path]) -> None:
+        """Kills `nodes`, and starts each on its previous CPUs with its own configuration."""
+        cpus = [format_cpus(sorted(os.sched_getaffinity(node["pid"]))) for node in nodes]
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: all(map(has_exited, nodes)), "exit of the killed nodes")
+        for node, node_cpus, path in zip(nodes, cpus, config_paths, strict=True):
+            command: list[str | Path] = [self.executable, "node", f"--config={path}"]
+            command.append(f"--name={node['name']}")
+            log_path = self.config_path.with_name(f"{node['name']}.restarted.log")
+            server = run_server(command, node_cpus, log_path, signal.SIGKILL)
+            node["pid"] = self.restarted_nodes.enter_context(server).pid
 
     def list_nodes(self, **attributes: str) -> list[Node]:
         return [node for node in self.nodes if attributes.items() <= node.items()]
@@ -45,6 +83,29 @@ class Region:
         return [it["cell_addresses"][cell] if cell else it["client_address"] for it in routers]
 
 
+def has_exited(node: Node) -> bool:
+    """Returns whether every thread has ended, and so released the node's ports and locks."""
+    try:
+        threads = Path(f"/proc/{node['pid']}/task").iterdir()
+        return all((it / "stat").read_text().rpartition(")")[2].split()[0] == "Z" for it in threads)
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+@contextmanager
+def run_region(
+    executable: Path, directory: Path, cpus: list[int], options: Sequence[str]
+) -> Iterator[Region]:
+    """Runs `celldb dev` with `options`, which sizes the cells for `cpus`."""
+    command: list[str | Path] = [executable, "dev", "--data-dir", directory / "region", *options]
+    nodes_path = directory / "region/nodes.json"
+    server = run_server(command, format_cpus(cpus), directory / "dev.log", signal.SIGTERM)
+    with server, ExitStack() as restarted_nodes:
+        wait_until(nodes_path.exists, "nodes.json from celldb dev")
+        nodes = json.loads(nodes_path.read_text())
+        yield Region(executable, directory / "region/region.toml", nodes, restarted_nodes)
+
+
 @contextmanager
 def start_region(
     executable: Path, directory: Path, port: int, cell_cpus: list[list[int]], other_cpus: list[int]
@@ -53,14 +114,9 @@ def start_region(
 
     The routers' relay threads of different cells get different CPUs, if there are enough.
     """
-    command: list[str | Path] = [executable, "dev", "--data-dir", directory / "region"]
-    command += [f"--base-port={port}", f"--cells={len(cell_cpus)}"]
-    nodes_path = directory / "region/nodes.json"
-    with run_server(command, format_cpus(cell_cpus[0]), directory / "dev.log", signal.SIGTERM):
-        wait_until(nodes_path.exists, "nodes.json from celldb dev")
-        nodes = json.loads(nodes_path.read_text())
-        region = Region(executable, directory / "region/region.toml", nodes)
-        pin_nodes(nodes, other_cpus)
+    options = [f"--base-port={port}", f"--cells={len(cell_cpus)}"]
+    with run_region(executable, directory, cell_cpus[0], options) as region:
+        pin_nodes(region.nodes, other_cpus)
         for index, cpus in enumerate(cell_cpus):
             cell = f"cell{index + 1}"
             pin_cell(region.list_nodes(cell=cell), cpus)
@@ -100,6 +156,28 @@ def freeze_nodes(nodes: list[Node]) -> Iterator[None]:
     finally:
         for node in nodes:
             os.kill(node["pid"], signal.SIGCONT)
+
+
+@contextmanager
+def misconfigure_cell(region: Region, cell: str, other_cell: str) -> Iterator[None]:
+    """Runs each node of `cell` with the addresses of `other_cell`'s nodes for all its peers."""
+    text = region.config_path.read_text()
+    cells = {it["name"]: it["nodes"] for it in tomllib.loads(text)["cells"]}
+    pairs = list(zip(cells[cell], cells[other_cell], strict=True))
+    nodes = region.list_nodes(cell=cell)
+
+    def write_config(node: Node) -> Path:
+        swaps = {a["address"]: b["address"] for a, b in pairs if a["name"] != node["name"]}
+        swaps |= {other: own for own, other in swaps.items()}
+        path = region.config_path.with_name(f"{node['name']}.bad.toml")
+        path.write_text(re.sub(r"[\d.]+:\d+", lambda match: swaps.get(match[0], match[0]), text))
+        return path
+
+    region.restart_nodes(nodes, [write_config(node) for node in nodes])
+    try:
+        yield
+    finally:
+        region.restart_nodes(nodes, [region.config_path] * len(nodes))
 
 
 def count_takeovers(compute_nodes: list[Node]) -> int:
@@ -145,7 +223,7 @@ class Bench:
 
 @contextmanager
 def start_bench(
-    executable: Path, cpus: list[int], urls: list[str], **options: float
+    executable: Path, cpus: list[int], urls: list[str], **options: float | str
 ) -> Iterator[Bench]:
     """Runs the sale with `options`, at most until the context ends."""
     command = ["taskset", "--cpu-list", format_cpus(cpus), str(executable), "bench", "--json"]
