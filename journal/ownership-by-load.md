@@ -1,0 +1,34 @@
+# Owners by load
+
+## Problem
+
+Succession orders gave every compute node the same number of groups. With 4,000 databases under Zipf's law, the busiest has 11% of the traffic, as much as a whole node's share in a cell of nine. Its owner also carried six other groups, and after a zone loss it received its share of the orphans too.
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| The map's owner rewrites succession orders | Rejected: a commit and a new map for every node at each move of the hot spot, and the map's owner may be in the lost zone. |
+| Survivors each compute the assignment after the loss | Rejected: their views differ by a report. Two that both think they are first duel, and if neither does, the stall grows by 300 ms. |
+| **Each owner announces a successor per group in advance** | Survivors have the same last announcement, so a takeover needs no new message. |
+
+The nodes of one zone fail together, so their plans must not pile onto the same survivor. Each runs the same greedy assignment over the whole zone, heaviest group first, and uses the announced choice for groups that are not its own. A group keeps its successor unless another is 5% of a core better.
+
+In the model of `crates/placement/tests/balance.rs`, six nodes carry 2.8 cores, so the four survivors of a zone loss average 0.70. Over 64 positions of the hot tenant:
+
+| Successors | Busiest survivor, worst case |
+|---|---|
+| From the map | 1.19 cores |
+| By load | 0.79 cores |
+
+## Measuring a group's load
+
+Request counts would take an endless scan for an idle group. The scheduler already reads the clock when a transaction ends or yields, so those times divide the thread's CPU time among the groups, at the cost of one addition. CPU time, unlike busy wall time, does not rise on a noisy host, where a move would not help.
+
+## Not moving
+
+- A first rule called the cell overloaded when its *mean* load was above the threshold. With a low threshold one saturated node then hides two idle ones. It now counts busy nodes.
+- After an overload the hot group's backlog lasts longest, which looks like a hot spot. Hence 10 s without shedding. A failover has the same shape but needs the shedding, so the loss of a node suspends that rule.
+- A group used to go to any healthy node that precedes its owner. That would undo the choice of successors right after a failover, so it now returns only to the first.
+- A group that came back within 60 s counted as a failed handoff and doubled a pause that also delays drains. It no longer does if a healthy node handed it back.
+- A handoff ended sessions that held advisory locks. A voluntary one now leaves their group alone.

@@ -1,0 +1,33 @@
+# Finding the database that crashes its owners
+
+## Problem
+
+A gateway already refused to run a request a third time after two of its owners had failed. That protects nothing against a client that reconnects and sends the statement again: each attempt takes another compute node, and nothing restarts them on a fixed pool's worst day.
+
+The hard part is attribution. A node has hundreds of databases with requests in flight when it dies, and the busiest tenant is among them every time.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Evidence | Why not |
+|---|---|
+| Gateways count the owner failures that each database had a request in | Two zone losses or two plain kills convict every busy database of a group. |
+| After a failure, reopen the group's databases one at a time | It lengthens every failover, including the zone loss that matters most. |
+| The node writes the running database to its disk, and reports after its restart | Nothing may restart it, and a kill finds some innocent database running. |
+| **The failing process reports the running database to the cell map** | |
+
+The event loop stores the running database and a counter in two atomics at each poll of a request. A watchdog thread reads them every 50 ms.
+
+## Details that matter
+
+- A crashed thread waits in its signal handler until the report has committed and the other nodes have the map. Otherwise the closed sockets start a takeover within milliseconds, and the third owner runs the statement before it learns of the quarantine.
+- One report is not enough, because any bug strikes while some database runs. Three are too many, because the smallest cell has three compute nodes.
+- A stall must have used CPU. A thread that is stopped, swapped out or waiting for a disk is also inside some request.
+- The kernel's out-of-memory kill looks like any other kill, so the report comes before it. Growth of the resident size counts for the database that runs at the sample, without the page cache. Scaling all counts down in proportion when memory shrinks would make each count converge on the database's share of the CPU, and so convict the busiest tenant; a decrease therefore counts in full for everybody.
+- Counting in the allocator would be exact for allocations, but a page is often freed while another database runs, and every allocation would pay.
+- A quarantined database stays open on its owner, which only refuses new sessions. Closing it would need a fetch floor for a reopening in the same epoch.
+
+## Test
+
+`crates/celldb/tests/operations/quarantine.rs` runs a cell with three compute nodes and control stopped. With a panic, a stack overflow, an endless loop or a leak in one database, exactly two nodes fail, and a session of a neighbour in the same group continues on the third. `SIGABRT` twice, `SIGKILL` and `SIGSTOP` to the owners of an endless scan record nothing. The faults exist only in debug builds, and need a file in the node's data directory.
