@@ -7,7 +7,20 @@ Control may be in the zone that is lost. If it had a database of its own, that w
 Two things usually need state:
 
 - **Passwords.** `celldb dev` must print the same URL after a restart, and a `db create` whose reply is lost must not leave an unreachable database. Storing passwords in the cell map would put them on every gateway. A password is instead an HMAC of the verifier's salt under the control secret. The price is that this secret is as sensitive as all passwords together.
-- **Unique names across cells.** Control checks its copies of all maps. A cell that is down does not block creations elsewhere, unless it has been down since control started. One gap remains: if a creation times out, commits later, and the user has meanwhile created the same name in another cell, two cells have the name, and routers pick the first.
+- **Unique names across cells.** Control checks its copies of all maps. A cell that is down does not block creations elsewhere, unless it has been down since control started.
+
+## A creation that times out
+
+A creation that timed out could commit later, after the user had repeated it in another cell. Two cells then had the name.
+
+| Option | Result |
+|---|---|
+| Reserve the name in control until the cell answers again | Not enough. The request may still sit in the socket buffer of a paused log node, and a restart of control forgets the reservation. |
+| Choose the cell by a hash of the name | Gives up `--cell` and placement by room. |
+| Make each creation conditional on the map's version | Concurrent creations would reject each other. |
+| A term in the map, which every creation names | Chosen. |
+
+After any error, control keeps the names reserved, raises that cell's term, and reads the map. The creation is then either in the map or can never be. A control process that starts does the same in every cell before it creates anything. Other names and other cells are not blocked. Two control processes that run at once could still give a name to two cells.
 
 ## A database is usable when `db create` returns
 
@@ -18,6 +31,21 @@ Gateways poll the map every 50 ms. Asking the log nodes on every unknown name wo
 ## How the router finds a dark gateway
 
 A frozen process still acknowledges TCP segments, so kernel timeouts do not find it. The first design probed the client port with an `SSLRequest`. It was dropped before it ran: a reconnect storm fills that port's accept queue, the probe times out, and the router would close the healthy connections of a live gateway and feed the storm. The probe now requests `/health` on the node port, which has its own thread and queue.
+
+## What the cells shared in the router
+
+One run had shown another cell's p99 at 1.11x through the router during a reconnect storm, against 1.06x directly. Listeners, relay threads, queues and descriptors were already separate. Three things were not:
+
+- **CPUs.** The measurement pinned the relay threads, but the main thread, which accepts the storm, could run on any of their CPUs. An operator had no setting for either. `cell_cpus` now covers both.
+- **The main thread's time.** Nothing slowed a client that reconnects at once. Each cell's thread now paces its clients, and refusals are delayed.
+- **Descriptors below a limit of 4,096.** The reserve shrank with the limit, but the 1,024 pending clients did not.
+
+48 clients that send a startup packet, read the first reply and reconnect; a debug build on a busy machine, one run each:
+
+| Name | Before: connections/s | Main thread | After: connections/s | Main thread |
+|---|---|---|---|---|
+| A database | 7,011 | 32% of a core | 1,801 | 8% |
+| Unknown | 14,353 | 69% | 454 | 6% |
 
 ## Metrics on the node port
 

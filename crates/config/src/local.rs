@@ -144,6 +144,7 @@ fn build_router(
             .iter()
             .map(|cell| (cell.name.clone(), allocator.allocate_port(host)))
             .collect(),
+        cell_cpus: Default::default(),
         data_dir: data_dir.join(&name),
         name,
     }

@@ -47,6 +47,9 @@ pub struct RouterConfig {
     /// By cell name: where the router accepts PostgreSQL clients of only that cell.
     #[serde(default)]
     pub cell_addresses: BTreeMap<String, Address>,
+    /// By cell name: the CPUs of that cell's relay thread. The router's other threads avoid them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub cell_cpus: BTreeMap<String, Vec<usize>>,
     pub data_dir: PathBuf,
 }
 

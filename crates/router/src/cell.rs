@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use celldb_config::{CellConfig, RegionConfig, RouterConfig};
 use celldb_postgres_wire::{Reader, split_frame};
-use celldb_sql_types::sql_error;
+use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transport::{
     GatewayMonitor, TlsContext, bind_listener, configure_client_socket, serve_connections,
     spawn_event_loop,
@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_local;
 
 use crate::gateways::Gateways;
+use crate::pacer::ConnectionPacer;
 use crate::stream::{Stream, adopt_stream, refuse_client, write_bytes};
 
 /// The process id and the secret with which a client cancels its session's query.
@@ -28,12 +29,13 @@ type CancelKey = (i32, i32);
 pub(crate) struct RoutedClient {
     pub stream: Stream,
     pub packet: Vec<u8>,
+    pub permit: OwnedSemaphorePermit,
 }
 
 /// The main thread's handle on a cell's thread.
 pub(crate) struct CellProxy {
     /// Bounded by `permits`.
-    clients: mpsc::UnboundedSender<(RoutedClient, OwnedSemaphorePermit)>,
+    clients: mpsc::UnboundedSender<RoutedClient>,
     /// One per connection, on either port.
     permits: Arc<Semaphore>,
     sessions: Arc<Sessions>,
@@ -84,16 +86,15 @@ impl CellProxy {
         self.sessions.lock().contains(&key)
     }
 
-    /// Hands `client` to the cell's thread, or refuses it if the cell has no connection left.
-    pub async fn submit_client(&self, mut client: RoutedClient) -> io::Result<()> {
-        let Ok(permit) = Arc::clone(&self.permits).try_acquire_owned() else {
-            let error = sql_error!(
-                TOO_MANY_CONNECTIONS,
-                "the router has too many connections to this cell"
-            );
-            return refuse_client(client.stream.as_mut(), &error).await;
-        };
-        self.clients.send((client, permit)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    pub fn reserve_connection(&self) -> SqlResult<OwnedSemaphorePermit> {
+        Arc::clone(&self.permits).try_acquire_owned().map_err(|_| {
+            sql_error!(TOO_MANY_CONNECTIONS, "the router has too many connections to this cell")
+        })
+    }
+
+    /// Hands `client` to the cell's thread.
+    pub fn submit_client(&self, client: RoutedClient) -> io::Result<()> {
+        self.clients.send(client).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }
 
@@ -111,14 +112,14 @@ impl Relay {
 
     async fn serve_routed_clients(
         self: Rc<Self>,
-        mut clients: mpsc::UnboundedReceiver<(RoutedClient, OwnedSemaphorePermit)>,
+        mut clients: mpsc::UnboundedReceiver<RoutedClient>,
     ) {
-        while let Some((client, permit)) = clients.recv().await {
-            let relay = Rc::clone(&self);
-            spawn_local(async move {
-                relay.relay_routed(client).await;
-                drop(permit);
-            });
+        let pacer = ConnectionPacer::default();
+        while let Some(mut client) = clients.recv().await {
+            pacer.wait_for_turn().await;
+            if adopt_stream(&mut client.stream).is_ok() {
+                spawn_local(Rc::clone(&self).relay_routed(client));
+            }
         }
     }
 
@@ -132,10 +133,10 @@ impl Relay {
         .await;
     }
 
-    async fn relay_routed(&self, RoutedClient { mut stream, packet }: RoutedClient) {
+    async fn relay_routed(self: Rc<Self>, client: RoutedClient) {
+        let RoutedClient { mut stream, packet, permit: _permit } = client;
         let mut cancel_key = None;
         self.run_session(&mut stream, async |client, server, gateway_name| {
-            adopt_stream(client)?;
             let mut server = self.gateways.start_encryption(server, gateway_name).await?;
             write_bytes(&mut server, &packet).await?;
             relay_authentication(client, &mut server, &self.sessions, &mut cancel_key).await?;

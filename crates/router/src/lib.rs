@@ -6,8 +6,9 @@
 //! with any other cell. The router asks nobody anything per connection, and never tries another cell.
 
 mod cell;
-
 mod gateways;
+mod pacer;
+mod resources;
 mod shared_port;
 mod stream;
 mod table;
@@ -19,44 +20,39 @@ use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_protocol::routing::RouterMessage;
 use celldb_transport::{Channel, Event, Network, bind_listener};
-use rustix::process::{Resource, getrlimit};
 
 use crate::cell::CellProxy;
-use crate::shared_port::{MAX_PENDING_CLIENTS, SharedPort};
+use crate::resources::{ConnectionLimits, leave_cell_cpus, spawn_on_cpus};
+use crate::shared_port::SharedPort;
 use crate::table::RoutingTable;
 
 /// Runs the router named `node_name`. It must be called on a `LocalSet`.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
     let router = config.routers.iter().find(|router| router.name == node_name);
     let router = router.with_context(|| format!("{node_name} is not a router"))?;
+    for cell in router.cell_cpus.keys() {
+        config.get_cell(cell).context("cell_cpus is invalid")?;
+    }
     let listener = bind_listener(&router.client_address)?;
     let table = Rc::new(RoutingTable::load(
         &router.data_dir,
         config.cells.iter().map(|cell| cell.name.as_str()),
     ));
-    let connection_limit = compute_connection_limit(config.cells.len());
-    let cells =
-        config.cells.iter().map(|cell| CellProxy::start(&config, router, cell, connection_limit));
-    let shared_port = SharedPort::new(
-        &config,
-        node_name,
-        Rc::clone(&table),
-        cells.collect::<anyhow::Result<_>>()?,
-    )?;
+    let limits = ConnectionLimits::from_process_limit(config.cells.len());
+    leave_cell_cpus(router).context("cell_cpus leaves no CPU for the shared port")?;
+    let cells = config.cells.iter().map(|cell| {
+        let cpus = router.cell_cpus.get(&cell.name).map_or(&[][..], Vec::as_slice);
+        spawn_on_cpus(cpus, || CellProxy::start(&config, router, cell, limits.relayed_count))
+            .with_context(|| format!("cannot use the CPUs {cpus:?} for {}", cell.name))?
+    });
+    let cells = cells.collect::<anyhow::Result<_>>()?;
+    let shared_port =
+        SharedPort::new(&config, node_name, Rc::clone(&table), cells, limits.pending_count)?;
     let network = Network::bind(&config, node_name)?;
     tokio::select! {
         () = shared_port.serve(listener) => Ok(()),
         () = receive_routes(&network, &table) => Ok(()),
     }
-}
-
-/// Divides the file descriptors evenly, so that no cell can use up those of another. A connection
-/// needs two.
-fn compute_connection_limit(cell_count: usize) -> usize {
-    let descriptor_count =
-        getrlimit(Resource::Nofile).current.map_or(u32::MAX as usize, |limit| limit as usize);
-    let reserved_count = (2 * MAX_PENDING_CLIENTS).min(descriptor_count / 2);
-    (descriptor_count - reserved_count) / 2 / cell_count
 }
 
 async fn receive_routes(network: &Network, table: &RoutingTable) {

@@ -8,20 +8,21 @@ use std::time::Duration;
 
 use celldb_config::RegionConfig;
 use celldb_postgres_wire::startup::StartupPacket;
-use celldb_sql_types::sql_error;
+use celldb_sql_types::{SqlError, sql_error};
 use celldb_transport::{configure_client_socket, load_client_facing_tls, serve_connections};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsStream};
 
 use crate::cell::{CellProxy, RoutedClient};
 use crate::stream::{ByteStream, Stream, refuse_client};
 use crate::table::RoutingTable;
 
-/// Bounds the clients that have not named their database yet.
-pub(crate) const MAX_PENDING_CLIENTS: usize = 1024;
+/// Slows down clients that come back at once after a refusal.
+const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct SharedPort {
@@ -30,6 +31,10 @@ pub(crate) struct SharedPort {
     cells: Vec<CellProxy>,
     tls_acceptor: Option<TlsAcceptor>,
     is_tls_required: bool,
+    /// Bounds the clients that have not named their database yet.
+    pending_permits: Arc<Semaphore>,
+    /// Bounds the clients whose refusal is being delayed.
+    refusal_permits: Arc<Semaphore>,
 }
 
 impl SharedPort {
@@ -38,6 +43,7 @@ impl SharedPort {
         node_name: &str,
         table: Rc<RoutingTable>,
         cells: Vec<CellProxy>,
+        pending_limit: usize,
     ) -> anyhow::Result<Rc<Self>> {
         let tls_acceptor =
             load_client_facing_tls(&config.security, node_name)?.map(TlsAcceptor::from);
@@ -46,11 +52,13 @@ impl SharedPort {
             cells,
             tls_acceptor,
             is_tls_required: config.security.is_client_tls_required(),
+            pending_permits: Arc::new(Semaphore::new(pending_limit)),
+            refusal_permits: Arc::new(Semaphore::new(pending_limit)),
         }))
     }
 
     pub async fn serve(self: Rc<Self>, listener: TcpListener) {
-        serve_connections(listener, Arc::new(Semaphore::new(MAX_PENDING_CLIENTS)), |socket| {
+        serve_connections(listener, Arc::clone(&self.pending_permits), |socket| {
             let port = Rc::clone(&self);
             // A client that fails before it is routed concerns nobody else.
             async move { drop(timeout(STARTUP_TIMEOUT, port.negotiate_encryption(socket)).await) }
@@ -78,7 +86,7 @@ impl SharedPort {
 
     async fn route_client(
         &self,
-        mut stream: Stream,
+        stream: Stream,
         (packet, bytes): Packet,
         has_tls: bool,
     ) -> io::Result<()> {
@@ -97,12 +105,26 @@ impl SharedPort {
                 Err(sql_error!(PROTOCOL_VIOLATION, "the connection is already encrypted"))
             }
         };
-        match cell {
-            Ok(index) => {
-                self.cells[index].submit_client(RoutedClient { stream, packet: bytes }).await
+        match cell
+            .and_then(|index| Ok((&self.cells[index], self.cells[index].reserve_connection()?)))
+        {
+            Ok((cell, permit)) => {
+                cell.submit_client(RoutedClient { stream, packet: bytes, permit })
             }
-            Err(error) => refuse_client(stream.as_mut(), &error).await,
+            Err(error) => self.refuse_slowly(stream, error).await,
         }
+    }
+
+    async fn refuse_slowly(&self, mut stream: Stream, error: SqlError) -> io::Result<()> {
+        let Ok(permit) = Arc::clone(&self.refusal_permits).try_acquire_owned() else {
+            return refuse_client(stream.as_mut(), &error).await;
+        };
+        spawn_local(async move {
+            sleep(REFUSAL_DELAY).await;
+            timeout(STARTUP_TIMEOUT, refuse_client(stream.as_mut(), &error)).await.ok();
+            drop(permit);
+        });
+        Ok(())
     }
 }
 

@@ -1,11 +1,14 @@
 //! The router.
 
+use std::fs;
 use std::time::Duration;
 
+use tokio::process::Command;
 use tokio_postgres::NoTls;
 
 use crate::harness::{
-    TestRegion, connect, get_sqlstate, read_value, replace_hosts, wait_until, write_value,
+    EXECUTABLE, TestRegion, connect, get_sqlstate, read_value, replace_hosts, wait_until,
+    write_value,
 };
 
 #[tokio::test]
@@ -67,4 +70,64 @@ async fn forwards_cancel_request() {
     })
     .await;
     assert_eq!(query.await.unwrap().map_err(get_sqlstate), Err("57014".to_owned()));
+}
+
+#[tokio::test]
+async fn serves_one_cell_while_other_has_used_its_descriptors() {
+    let region = TestRegion::start(2).await;
+    let router = &region.get_config().routers[0];
+    let full_url =
+        replace_hosts(&region.create_database("--cell cell1 first").await, &router.client_address);
+    let other_url =
+        replace_hosts(&region.create_database("--cell cell2 second").await, &router.client_address);
+    write_value(&other_url, 2).await;
+    region.region.kill_node("control").unwrap();
+    region.region.kill_node(&router.name).unwrap();
+    let _process = Command::new("sh")
+        .args(["-c", r#"ulimit -n 256 && exec "$@" 2>/dev/null"#, "sh", EXECUTABLE])
+        .args(["node", "--name", &router.name, "--config"])
+        .arg(region.region.get_config_path())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    wait_until("the router serves", async || read_value(&other_url).await == Ok(2)).await;
+
+    // 32 connections per cell, one of which is reserved for the next client of the cell's own port.
+    let mut clients = Vec::new();
+    for _ in 0..31 {
+        clients.push(connect(&full_url).await.unwrap());
+    }
+    assert_eq!(connect(&full_url).await.err().unwrap(), "53300");
+    for _ in 0..24 {
+        clients.push(connect(&other_url).await.unwrap());
+    }
+    assert_eq!(read_value(&other_url).await, Ok(2));
+    assert_eq!(read_value(&other_url.replace("/second?", "/third?")).await, Err("3D000".into()));
+}
+
+#[tokio::test]
+async fn gives_cell_its_own_cpu() {
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    if allowed.count() < 2 {
+        return;
+    }
+    let cpu = (0..).find(|&cpu| allowed.is_set(cpu)).unwrap();
+    let region = TestRegion::start_with(1, |config, _| {
+        config.routers[0].cell_cpus.insert("cell1".to_owned(), vec![cpu]);
+    })
+    .await;
+    let mut nodes = region.region.list_nodes().into_iter();
+    let pid = nodes.find(|node| node.name == region.get_config().routers[0].name).unwrap().pid;
+    let get_cpus = |thread_name: &str| {
+        let mut tasks = fs::read_dir(format!("/proc/{}/task", pid.unwrap())).unwrap().flatten();
+        let has_name = |task: &fs::DirEntry| {
+            fs::read_to_string(task.path().join("comm"))
+                .is_ok_and(|name| name.trim() == thread_name)
+        };
+        let id = tasks.find(has_name).unwrap().file_name().to_str().unwrap().parse().unwrap();
+        rustix::thread::sched_getaffinity(rustix::process::Pid::from_raw(id)).unwrap()
+    };
+    let (relay_cpus, shared_cpus) = (get_cpus("cell1"), get_cpus("celldb"));
+    assert_eq!((relay_cpus.count(), relay_cpus.is_set(cpu)), (1, true));
+    assert_eq!((shared_cpus.count(), shared_cpus.is_set(cpu)), (allowed.count() - 1, false));
 }
