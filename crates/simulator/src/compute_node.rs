@@ -55,7 +55,9 @@ pub(crate) struct ComputeProcess {
     pub owner: Owner,
     databases: BTreeMap<DatabaseId, OpenDatabase>,
     pub new_requests: Vec<Request>,
-    outbox: Outbox,
+    /// The results of the fetches that an external engine has started.
+    pub external_fetches: BTreeMap<FetchId, FetchedPages>,
+    pub outbox: Outbox,
     now: Tick,
 }
 
@@ -68,6 +70,7 @@ impl ComputeProcess {
             owner: Owner::new(node, boot, failure_timeout, Arc::default()),
             databases: BTreeMap::new(),
             new_requests: Vec::new(),
+            external_fetches: BTreeMap::new(),
             outbox: Outbox::default(),
             now: 0,
         }
@@ -200,7 +203,9 @@ impl ComputeProcess {
                 }
                 open_database.cached_pages.insert(page_number);
             }
+            return Ok(());
         }
+        self.external_fetches.insert(id, fetched.clone());
         Ok(())
     }
 

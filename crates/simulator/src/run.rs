@@ -26,21 +26,62 @@ pub fn run_seed_with_leases(seed: u64) -> Result<Statistics, Violation> {
     run_cell(options, random)
 }
 
-fn run_cell(options: CellOptions, mut random: SmallRng) -> Result<Statistics, Violation> {
-    let mut cell = Cell::new(random.random(), options.clone());
-    let budget = FaultBudget::choose(&cell, &mut random);
-    let conditions = choose_conditions(&mut random);
-    tracing::info!(?options, ?budget, ?conditions);
+/// A cell with the network conditions, the faults and the load that a seed determines.
+pub struct RandomRun {
+    pub cell: Cell,
+    budget: FaultBudget,
+    conditions: NetworkConditions,
+    schedule: Option<FaultSchedule>,
+    random: SmallRng,
+}
 
-    // A new cell needs all of its log nodes once, to learn that their disks are rightly empty.
-    cell.wait_for_recovery(&cell.list_nodes())?;
-    cell.run_for(SECOND / 5)?;
-    cell.set_network_conditions(conditions);
-    let mut schedule = FaultSchedule::new(&cell, &budget, SmallRng::from_rng(&mut random));
-    let duration = [2, 3, 3, 4, 6, 12][random.random_range(0..6)] * SECOND;
-    schedule.run(&mut cell, duration)?;
-    cell.set_network_conditions(NetworkConditions::default());
+impl RandomRun {
+    /// Returns a cell that has started and has no faults yet.
+    pub fn from_seed(seed: u64, options: CellOptions) -> Result<RandomRun, Violation> {
+        RandomRun::start(options, SmallRng::seed_from_u64(seed))
+    }
 
+    pub fn start_faults(&mut self) {
+        self.cell.set_network_conditions(self.conditions);
+        let random = SmallRng::from_rng(&mut self.random);
+        self.schedule = Some(FaultSchedule::new(&self.cell, &self.budget, random));
+    }
+
+    pub fn end_faults(&mut self) {
+        if let Some(schedule) = self.schedule.take() {
+            schedule.end_faults(&mut self.cell);
+        }
+        self.cell.set_network_conditions(NetworkConditions::default());
+    }
+
+    pub fn run_step(&mut self) -> Result<(), Violation> {
+        match &mut self.schedule {
+            Some(schedule) => schedule.run_step(&mut self.cell),
+            None => self.cell.run_step(),
+        }
+    }
+
+    fn start(options: CellOptions, mut random: SmallRng) -> Result<RandomRun, Violation> {
+        let mut cell = Cell::new(random.random(), options.clone());
+        let budget = FaultBudget::choose(&cell, &mut random);
+        let conditions = choose_conditions(&mut random);
+        tracing::info!(?options, ?budget, ?conditions);
+
+        // A new cell needs all of its log nodes once, to learn that their disks are rightly empty.
+        cell.wait_for_recovery(&cell.list_nodes())?;
+        cell.run_for(SECOND / 5)?;
+        Ok(RandomRun { cell, budget, conditions, schedule: None, random })
+    }
+}
+
+fn run_cell(options: CellOptions, random: SmallRng) -> Result<Statistics, Violation> {
+    let mut run = RandomRun::start(options, random)?;
+    run.start_faults();
+    let duration = [2, 3, 3, 4, 6, 12][run.random.random_range(0..6)] * SECOND;
+    (0..duration).try_for_each(|_| run.run_step())?;
+    run.end_faults();
+
+    let RandomRun { mut cell, budget, mut random, .. } = run;
     let lost_nodes = match random.random_range(0..4) {
         0 => budget.zone_nodes,
         1 => lose_zone_and_node(&mut cell, &budget)?,

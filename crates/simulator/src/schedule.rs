@@ -110,37 +110,38 @@ impl FaultSchedule {
         }
     }
 
-    /// Runs the cell for `duration`, and then ends all faults.
-    pub fn run(&mut self, cell: &mut Cell, duration: Step) -> Result<(), Violation> {
-        for _ in 0..duration {
-            let now = cell.get_time();
-            for (_, fault) in self.active_faults.extract_if(.., |(end_time, _)| *end_time <= now) {
-                cell.end_fault(&fault);
-            }
-            for (_, duration, fault) in self.planned_faults.extract_if(.., |plan| plan.0 <= now) {
-                cell.start_fault(&fault);
-                self.active_faults.push((now + duration, fault));
-            }
-            if self.planned_faults.is_empty() && self.random.random_bool(self.fault_probability) {
-                self.start_random_fault(cell);
-            }
-            if self.random.random_bool(self.request_probability) {
-                self.submit_random_request(cell);
-            }
-            let group = self.choose_group(cell);
-            let previous_epoch = cell.get_epoch(group);
-            cell.run_step()?;
-            if cell.get_epoch(group) != previous_epoch
-                && self.random.random_bool(self.takeover_fault_probability)
-            {
-                self.interrupt_owner(cell, group);
-            }
+    /// Starts and ends the faults that are due, and runs the cell for one step.
+    pub fn run_step(&mut self, cell: &mut Cell) -> Result<(), Violation> {
+        let now = cell.get_time();
+        for (_, fault) in self.active_faults.extract_if(.., |(end_time, _)| *end_time <= now) {
+            cell.end_fault(&fault);
         }
+        for (_, duration, fault) in self.planned_faults.extract_if(.., |plan| plan.0 <= now) {
+            cell.start_fault(&fault);
+            self.active_faults.push((now + duration, fault));
+        }
+        if self.planned_faults.is_empty() && self.random.random_bool(self.fault_probability) {
+            self.start_random_fault(cell);
+        }
+        if self.random.random_bool(self.request_probability) {
+            self.submit_random_request(cell);
+        }
+        let group = self.choose_group(cell);
+        let previous_epoch = cell.get_epoch(group);
+        cell.run_step()?;
+        if cell.get_epoch(group) != previous_epoch
+            && self.random.random_bool(self.takeover_fault_probability)
+        {
+            self.interrupt_owner(cell, group);
+        }
+        Ok(())
+    }
+
+    pub fn end_faults(mut self, cell: &mut Cell) {
         self.active_faults.drain(..).for_each(|(_, fault)| cell.end_fault(&fault));
         for node in &cell.nodes {
             node.machine.disks.iter().for_each(|disk| disk.clear_failure());
         }
-        Ok(())
     }
 
     /// Former owners get requests too.

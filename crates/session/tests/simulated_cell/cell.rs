@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use celldb_config::CellSettings;
 use celldb_engine::testing::MemoryLog;
-use celldb_engine::{Database, Engine, EngineOptions};
+use celldb_engine::{Database, DatabaseLog, Engine, EngineOptions};
 use celldb_gateway::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOptions};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{HOLD_TIMEOUT, ServedGroup, SessionId, SessionState, count_ticks};
@@ -26,7 +26,7 @@ use crate::network::{Endpoint, Inbox, Network};
 pub const GATEWAYS: [NodeId; 2] = [NodeId(1), NodeId(2)];
 pub const COMPUTE_NODES: [NodeId; 2] = [NodeId(3), NodeId(4)];
 pub const GROUP: GroupId = GroupId(1);
-const DATABASE: DatabaseId = DatabaseId(1);
+pub const DATABASE: DatabaseId = DatabaseId(1);
 
 /// Disables one safety rule from outside, by falsifying what the rule relies on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,10 +178,13 @@ impl ComputeNode {
         Rc::new(Self { engine, directory, server })
     }
 
+    pub fn serve_database(&self, epoch: Epoch, log: Rc<dyn DatabaseLog>) {
+        self.directory.served.replace(Some((epoch, self.engine.open_database(DATABASE, log))));
+    }
+
     fn serve_epoch(self: &Rc<Self>, epoch: Epoch, log: Rc<EpochLog>) {
         self.stop_serving(|_| true);
-        let database = self.engine.open_database(DATABASE, Rc::clone(&log) as _);
-        self.directory.served.replace(Some((epoch, database)));
+        self.serve_database(epoch, Rc::clone(&log) as _);
         let node = Rc::clone(self);
         spawn_local(async move {
             log.wait_until_fenced().await;
@@ -189,7 +192,7 @@ impl ComputeNode {
         });
     }
 
-    fn stop_serving(&self, is_selected: impl FnOnce(Epoch) -> bool) {
+    pub fn stop_serving(&self, is_selected: impl FnOnce(Epoch) -> bool) {
         let served = self.directory.served.borrow_mut().take_if(|(epoch, _)| is_selected(*epoch));
         if let Some((_, database)) = served {
             database.close();
@@ -202,7 +205,7 @@ pub struct SimulatedCell {
     pub environment: Rc<Environment>,
     pub network: Rc<Network>,
     pub gateways: [Rc<Gateway>; 2],
-    compute_nodes: [Rc<ComputeNode>; 2],
+    pub compute_nodes: [Rc<ComputeNode>; 2],
     epoch: Cell<Epoch>,
     log: RefCell<Rc<EpochLog>>,
 }

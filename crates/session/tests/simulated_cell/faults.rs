@@ -8,10 +8,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use celldb_protocol::NodeId;
 use tokio::task::spawn_local;
 
 use crate::cell::{COMPUTE_NODES, GATEWAYS, Mutation, SimulatedCell, simulate, sleep_millis};
 use crate::client::{Client, Messages};
+use crate::replicated_log::ReplicatedLog;
 
 const CLIENT_COUNT: usize = 6;
 const FAULT_COUNT: usize = 25;
@@ -202,14 +204,18 @@ async fn read_numbers(
     Ok(numbers)
 }
 
-fn inject_fault(cell: &Rc<SimulatedCell>) {
+/// The kinds of fault up to this one affect only the links between gateways and compute nodes.
+const LAST_LINK_FAULT: u64 = 3;
+const LAST_MODEL_FAULT: u64 = 7;
+
+fn inject_fault(cell: &Rc<SimulatedCell>, owner: NodeId, last_kind: u64) {
     let environment = &cell.environment;
-    let (gateway, owner) = (environment.choose(&GATEWAYS), cell.get_owner_id());
+    let gateway = environment.choose(&GATEWAYS);
     let (source, target) =
         environment.choose(&[(gateway, owner), (gateway, owner), (owner, gateway)]);
     let milliseconds = environment.choose(&[20, 150, 400, 1200]);
     let (network, log) = (Rc::clone(&cell.network), cell.get_log());
-    match environment.draw_number(0..=7) {
+    match environment.draw_number(0..=last_kind) {
         0 => network.delay_messages(source, target, Duration::from_millis(milliseconds)),
         1 => network.reset_connection(source, target, true),
         // A request stays in the old connection while its retry uses a new one.
@@ -259,39 +265,65 @@ fn run_later(milliseconds: u64, action: impl FnOnce() + 'static) {
 
 fn run_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
     simulate(seed, mutation, async |cell| {
-        let mut client = Client::connect(&cell, 0).await;
-        check_answer(
-            &client.query("CREATE TABLE numbers (number bigint)").await,
-            "CREATE TABLE; idle",
-        )?;
-        let (history, is_stopped) = (Rc::<RefCell<History>>::default(), Rc::new(Cell::new(false)));
-        let mut workers = Vec::new();
-        for _ in 0..CLIENT_COUNT {
-            let mut worker = Worker {
-                client: Client::open(&cell, 0, &[]),
-                cell: Rc::clone(&cell),
-                history: Rc::clone(&history),
-            };
-            worker.reconnect().await?;
-            workers.push(spawn_local(worker.run(Rc::clone(&is_stopped))));
-        }
-        for _ in 0..FAULT_COUNT {
-            sleep_millis(cell.environment.draw_number(1..=250)).await;
-            inject_fault(&cell);
-        }
-        is_stopped.set(true);
-        for worker in workers {
-            worker.await.unwrap()?;
-        }
-        // Every delayed message arrives before the final read.
-        sleep_millis(3000).await;
-        let numbers = read_numbers(&mut client, &history).await?;
-        let history = history.take();
-        match numbers.difference(&history.committed_numbers).next() {
-            Some(number) => Err(format!("aborted transaction committed: {number}")),
-            None => Ok(history),
-        }
+        let inject_faults = async {
+            for _ in 0..FAULT_COUNT {
+                sleep_millis(cell.environment.draw_number(1..=250)).await;
+                inject_fault(&cell, cell.get_owner_id(), LAST_MODEL_FAULT);
+            }
+        };
+        run_clients(&cell, inject_faults).await
     })
+}
+
+/// Like [`run_seed`], with the real log under the simulator's faults. Odd seeds use read leases.
+fn run_replicated_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
+    simulate(seed, mutation, async |cell| {
+        let log = ReplicatedLog::start(&cell, seed, seed % 2 == 1);
+        let inject_faults = async {
+            log.start_faults();
+            for _ in 0..FAULT_COUNT {
+                sleep_millis(cell.environment.draw_number(1..=500)).await;
+                inject_fault(&cell, cell.environment.choose(&COMPUTE_NODES), LAST_LINK_FAULT);
+            }
+            log.end_faults();
+        };
+        run_clients(&cell, inject_faults).await
+    })
+}
+
+async fn run_clients(
+    cell: &Rc<SimulatedCell>,
+    inject_faults: impl Future<Output = ()>,
+) -> Result<History, Violation> {
+    let mut client = Client::connect(cell, 0).await;
+    check_answer(
+        &client.query("CREATE TABLE numbers (number bigint)").await,
+        "CREATE TABLE; idle",
+    )?;
+    let (history, is_stopped) = (Rc::<RefCell<History>>::default(), Rc::new(Cell::new(false)));
+    let mut workers = Vec::new();
+    for _ in 0..CLIENT_COUNT {
+        let mut worker = Worker {
+            client: Client::open(cell, 0, &[]),
+            cell: Rc::clone(cell),
+            history: Rc::clone(&history),
+        };
+        worker.reconnect().await?;
+        workers.push(spawn_local(worker.run(Rc::clone(&is_stopped))));
+    }
+    inject_faults.await;
+    is_stopped.set(true);
+    for worker in workers {
+        worker.await.unwrap()?;
+    }
+    // Every delayed message arrives before the final read.
+    sleep_millis(3000).await;
+    let numbers = read_numbers(&mut client, &history).await?;
+    let history = history.take();
+    match numbers.difference(&history.committed_numbers).next() {
+        Some(number) => Err(format!("aborted transaction committed: {number}")),
+        None => Ok(history),
+    }
 }
 
 fn get_seeds() -> Range<u64> {
@@ -300,8 +332,9 @@ fn get_seeds() -> Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-#[test]
-fn every_client_learns_the_true_outcome() {
+type RunSeed = fn(u64, Option<Mutation>) -> Result<History, Violation>;
+
+fn check_seeds(run_seed: RunSeed) {
     let (mut commit_count, mut abort_count) = (0, 0);
     for seed in get_seeds() {
         let history =
@@ -314,12 +347,27 @@ fn every_client_learns_the_true_outcome() {
 }
 
 #[test]
+fn every_client_learns_the_true_outcome() {
+    check_seeds(run_seed);
+}
+
+#[test]
+fn every_client_learns_the_true_outcome_on_the_real_log() {
+    check_seeds(run_replicated_seed);
+}
+
+#[test]
 fn a_seed_repeats_its_run() {
+    assert_eq!(run_replicated_seed(1, None), run_replicated_seed(1, None));
     assert_eq!(run_seed(1, None), run_seed(1, None));
 }
 
 /// Asserts that `mutation` leads to a violation that starts with `expected`.
 fn assert_violation(mutation: Mutation, expected: &str) {
+    assert_violation_in(run_seed, mutation, expected);
+}
+
+fn assert_violation_in(run_seed: RunSeed, mutation: Mutation, expected: &str) {
     let is_failing = |&seed: &u64| {
         run_seed(seed, Some(mutation)).is_err_and(|violation| violation.starts_with(expected))
     };
@@ -363,4 +411,10 @@ fn the_gate_must_wait_for_durability() {
 #[test]
 fn the_gate_must_wait_for_a_round_sent_after_the_request() {
     assert_violation(Mutation::AcceptEarlierRound, "missing row");
+}
+
+#[test]
+fn the_real_log_also_needs_the_durability_wait_and_receipts() {
+    assert_violation_in(run_replicated_seed, Mutation::SkipDurabilityWait, "missing row");
+    assert_violation_in(run_replicated_seed, Mutation::SkipReceiptLookup, "duplicate commit");
 }

@@ -1,5 +1,5 @@
 //! Tests on a simulated cell: the real multiplexer, session server and engine, on virtual time,
-//! with a simulated network and log.
+//! with a simulated network. The log is a model, except in the tests that use `replicated_log`.
 
 mod cell;
 mod client;
@@ -9,5 +9,6 @@ mod faults;
 mod log;
 mod network;
 mod protocol;
+mod replicated_log;
 mod settings;
 mod transactions;

@@ -191,3 +191,18 @@ fn late_release_of_earlier_epoch_keeps_lease() -> TestResult {
     let read = read_after_successor_write(&mut cell)?;
     assert_no_answer(&mut cell, read)
 }
+
+#[test]
+fn replaced_owner_gets_no_new_lease() -> TestResult {
+    let mut cell = start_cell_with_lease()?;
+    isolate_owner(&mut cell)?;
+    read_after_successor_write(&mut cell)?;
+    cell.hold_messages(|envelope| {
+        envelope.recipient == OWNER
+            && !matches!(get_body(envelope), Some(LogBody::LeaseGrant { .. }))
+    });
+    cell.end_fault(&Fault::Isolate { nodes: vec![OWNER] });
+    cell.run_for(2 * SHORT_TIME)?;
+    let read = cell.submit_request(OWNER, DATABASE, Access::Read(0));
+    assert_no_answer(&mut cell, read)
+}
