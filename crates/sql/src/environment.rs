@@ -7,6 +7,7 @@ use celldb_sql_types::{Context, EnumType, TimeContext, TimeZone, Timestamp, Valu
 
 use crate::Host;
 use crate::catalog::Catalog;
+use crate::hash_table::HashTable;
 
 pub(crate) type StoredRows = Rc<Vec<Vec<Value>>>;
 
@@ -16,11 +17,13 @@ pub(crate) struct Environment<'a> {
     pub host: &'a dyn Host,
     /// The rows of each [`StoredTable`](crate::tree::StoredTable) that has run, by its index.
     pub stored_rows: RefCell<Vec<StoredRows>>,
+    /// The tables of the hash joins of all open cursors. A cursor removes its own when it closes.
+    pub hash_tables: RefCell<Vec<Rc<HashTable>>>,
 }
 
 impl<'a> Environment<'a> {
     pub fn new(catalog: &'a Catalog, host: &'a dyn Host) -> Self {
-        Self { catalog, host, stored_rows: RefCell::default() }
+        Self { catalog, host, stored_rows: RefCell::default(), hash_tables: RefCell::default() }
     }
 }
 

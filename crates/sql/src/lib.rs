@@ -9,6 +9,7 @@ mod ddl;
 mod deparse;
 mod environment;
 mod execute;
+mod hash_table;
 mod host;
 mod lower;
 mod normalize;

@@ -219,7 +219,7 @@ impl Binder<'_> {
             // The outputs are never evaluated.
             binder.conditional_depth += 1;
             let query = binder.bind_subquery(query)?;
-            Ok(binder.create_exists(query))
+            Ok(Expr::from_condition(ExprKind::Exists(Box::new(query))))
         })
     }
 

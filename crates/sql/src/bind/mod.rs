@@ -22,7 +22,6 @@ mod rewrite;
 mod row_identifier;
 mod scope;
 mod select;
-mod semi_join;
 mod subscript_assignment;
 mod table;
 

@@ -244,8 +244,7 @@ impl Writer<'_> {
             return self.write_binding(binding_index, expr);
         }
         if self.qualifies_columns {
-            let prefix = if self.matching_sources.contains(&column.source) { 'm' } else { 's' };
-            write!(self, "{prefix}{}.", column.source.0)?;
+            write!(self, "s{}.", column.source.0)?;
         }
         match column.field {
             Field::Table { id, .. } => write!(self, "c{id}"),

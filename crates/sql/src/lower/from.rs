@@ -1,33 +1,37 @@
-//! Lowering of `FROM`.
+//! Lowering of `FROM` and `WHERE`.
 
 use celldb_sql_parser::ast::JoinKind;
 use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
 use super::query::Role;
-use super::right_join::swap_operands;
 use crate::routine::Callee;
 use crate::tree::{Expr, FromItem, Join, QueryBody, Select, SourceId};
 
 impl Writer<'_> {
-    pub(super) fn write_from(&mut self, select: &Select) -> SqlResult<()> {
+    pub(super) fn write_from_and_filter(&mut self, select: &Select) -> SqlResult<()> {
+        let correlation = self.plan_correlated_probe(select);
         for (index, item) in select.from.iter().enumerate() {
             self.push(match item {
                 _ if index == 0 => " FROM ",
                 FromItem::Function { call, .. } if call.is_inner_loop => " CROSS JOIN ",
                 _ => " JOIN ",
             })?;
+            if let (0, Some(correlation)) = (index, &correlation) {
+                self.write_between("", |writer| writer.write_probe(correlation), " CROSS JOIN ")?;
+            }
             // In SQLite a comma binds as tightly as a join, which matters only to these kinds.
-            self.write_from_item(item, index > 0 && has_right_join(item), select.filter.as_ref())?;
+            self.write_from_item(item, index > 0 && has_right_join(item), select)?;
         }
-        Ok(())
+        self.write_list(" WHERE ", &select.filter, Self::write_condition)?;
+        correlation.map_or(Ok(()), |correlation| self.write_rowid_test(" AND ", &correlation))
     }
 
     fn write_from_item(
         &mut self,
         item: &FromItem,
         encloses_join: bool,
-        filter: Option<&Expr>,
+        select: &Select,
     ) -> SqlResult<()> {
         match item {
             FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
@@ -52,9 +56,9 @@ impl Writer<'_> {
             }
             FromItem::Computed { id, callee } => self.write_materialized_call(*id, callee, None),
             FromItem::Join(join) if encloses_join => {
-                self.write_between("(", |writer| writer.write_join(join, filter), ")")
+                self.write_between("(", |writer| writer.write_join(join, select), ")")
             }
-            FromItem::Join(join) => self.write_join(join, filter),
+            FromItem::Join(join) => self.write_join(join, select),
         }
     }
 
@@ -96,25 +100,15 @@ impl Writer<'_> {
         write!(self, ") SELECT * FROM w{0}) AS s{0}", id.0)
     }
 
-    fn write_join(&mut self, join: &Join, filter: Option<&Expr>) -> SqlResult<()> {
+    fn write_join(&mut self, join: &Join, select: &Select) -> SqlResult<()> {
         if let Some(swapped) = swap_operands(join) {
-            return self.write_join(&swapped, filter);
+            return self.write_join(&swapped, select);
         }
-        self.write_from_item(&join.left, false, filter)?;
-        let matched_source = self.write_matching_join(join)?;
-        self.push(match join.kind {
-            JoinKind::Inner => " JOIN ",
-            JoinKind::Left => " LEFT JOIN ",
-            JoinKind::Right => " RIGHT JOIN ",
-            JoinKind::Full => " FULL JOIN ",
-        })?;
-        if let Some(SourceId(id)) = matched_source {
-            self.write_from_item(&join.right, true, filter)?;
-            return write!(self, " ON s{id}.rowid = m{id}.rowid");
+        self.write_from_item(&join.left, false, select)?;
+        if let Some(hash_join) = self.plan_hash_join(join, select) {
+            return self.write_hash_join(join, &hash_join);
         }
-        if let Some(join) = self.find_computed_key(join, filter) {
-            return self.write_computed_key_join(join);
-        }
+        self.push(get_keyword(join.kind))?;
         match &join.right {
             // The join cannot be reordered, so the function would run once for each row on the left.
             FromItem::Function { id, call }
@@ -122,13 +116,35 @@ impl Writer<'_> {
             {
                 self.write_materialized_call(*id, &call.callee, Some(&call.arguments))?;
             }
-            right => self.write_from_item(right, true, filter)?,
+            right => self.write_from_item(right, true, select)?,
         }
         self.write_list(" ON ", &join.condition, Self::write_condition)
     }
 }
 
-fn has_right_join(item: &FromItem) -> bool {
+pub(super) fn has_right_join(item: &FromItem) -> bool {
     let FromItem::Join(join) = item else { return false };
     matches!(join.kind, JoinKind::Right | JoinKind::Full) || has_right_join(&join.left)
+}
+
+pub(super) fn get_keyword(kind: JoinKind) -> &'static str {
+    match kind {
+        JoinKind::Inner => " JOIN ",
+        JoinKind::Left => " LEFT JOIN ",
+        JoinKind::Right => " RIGHT JOIN ",
+        JoinKind::Full => " FULL JOIN ",
+    }
+}
+
+/// Returns the equivalent of `join` with its table on the right, if it has one only on the left.
+/// Only a table on the right can be hashed, and SQLite would scan anything else there repeatedly.
+fn swap_operands(join: &Join) -> Option<Join> {
+    let kind = match (join.kind, &join.left, &join.right) {
+        (_, _, FromItem::Table { .. }) => return None,
+        (JoinKind::Right, FromItem::Table { .. }, _) => JoinKind::Left,
+        (JoinKind::Full, FromItem::Table { .. }, _) => JoinKind::Full,
+        _ => return None,
+    };
+    let (left, right) = (join.right.clone(), join.left.clone());
+    Some(Join { kind, left, right, condition: join.condition.clone() })
 }

@@ -6,14 +6,12 @@
 //!
 //! [`Callee`]: crate::routine::Callee
 
-mod computed_key;
 mod condition;
-
 mod expression;
 mod extremes;
 mod from;
+mod hash_join;
 mod query;
-mod right_join;
 mod selectivity;
 mod window;
 
@@ -92,8 +90,7 @@ struct Writer<'a> {
     is_repeating: bool,
     /// The table of each source that has been in scope most recently.
     tables: FxHashMap<SourceId, &'a Table>,
-    /// The tables whose columns are now those of their second reference. See [`right_join`].
-    matching_sources: Vec<SourceId>,
+
     text: String,
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
@@ -109,7 +106,7 @@ impl<'a> Writer<'a> {
             qualifies_columns: true,
             is_repeating: false,
             tables,
-            matching_sources: Vec::new(),
+
             text,
             bindings,
             parameter_bindings,

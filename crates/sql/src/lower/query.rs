@@ -94,8 +94,7 @@ impl Writer<'_> {
         }
         self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
         self.write_outputs(select, role)?;
-        self.write_from(select)?;
-        self.write_list(" WHERE ", &select.filter, Self::write_condition)?;
+        self.write_from_and_filter(select)?;
         if let Some(Grouping { keys, having }) = &select.grouping {
             // SQLite would take an integer constant as the number of an output.
             self.write_list(" GROUP BY ", keys, |writer, key| {

@@ -85,6 +85,8 @@ pub(crate) struct Cursor<'a> {
     /// Owns `handle`. It is `None` only during `drop`.
     entry: Option<CacheEntry>,
     bound_count: c_int,
+    /// The number of hash tables that belong to enclosing cursors.
+    outer_hash_table_count: usize,
 }
 
 impl<'a> Cursor<'a> {
@@ -103,7 +105,16 @@ impl<'a> Cursor<'a> {
             }
         };
         let (hash, handle) = (text.hash, entry.statement.0.as_ptr());
-        Ok(Self { connection, environment, hash, handle, entry: Some(entry), bound_count: 0 })
+        let outer_hash_table_count = environment.hash_tables.borrow().len();
+        Ok(Self {
+            connection,
+            environment,
+            hash,
+            handle,
+            entry: Some(entry),
+            bound_count: 0,
+            outer_hash_table_count,
+        })
     }
 
     /// Sets the next parameter.
@@ -189,6 +200,7 @@ impl Drop for Cursor<'_> {
             ffi::sqlite3_clear_bindings(self.handle);
         }
         self.connection.callback_state.take_error();
+        self.environment.hash_tables.borrow_mut().truncate(self.outer_hash_table_count);
         if let Some(entry) =
             self.entry.take().filter(|entry| entry.text.len() <= MAX_CACHED_TEXT_BYTES)
         {

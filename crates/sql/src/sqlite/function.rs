@@ -2,7 +2,7 @@
 //!
 //! `call`, `call_volatile` and `aggregate` each take a descriptor and then the callee's arguments.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 use std::rc::Rc;
 use std::{ptr, slice};
 
@@ -15,39 +15,25 @@ use crate::environment::Environment;
 use crate::routine::{AggregateState, Callee, collect_arguments, find_callee};
 
 const ANY_ARGUMENT_COUNT: c_int = -1;
+const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
+
+type RowCallback = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+type FinalCallback = unsafe extern "C" fn(*mut sqlite3_context);
 
 static COLLATIONS: &[Collation] = &Collation::CUSTOM;
 
 pub(super) fn register(connection: &SqlConnection) -> SqlResult<()> {
     let handle = connection.get_handle();
     let state = Rc::as_ptr(&connection.callback_state).cast_mut().cast();
-    let volatile = ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
-    for (name, flags) in
-        [(c"call", volatile | ffi::SQLITE_DETERMINISTIC), (c"call_volatile", volatile)]
-    {
-        // SAFETY: `state` outlives the SQLite connection.
-        connection.check_result(unsafe {
-            let (name, count) = (name.as_ptr(), ANY_ARGUMENT_COUNT);
-            ffi::sqlite3_create_function_v2(
-                handle,
-                name,
-                count,
-                flags,
-                state,
-                Some(call_scalar),
-                None,
-                None,
-                None,
-            )
-        })?;
-    }
+    register_function(connection, c"call", true, Some(call_scalar), None, None)?;
+    register_function(connection, c"call_volatile", false, Some(call_scalar), None, None)?;
     // SAFETY: `state` outlives the SQLite connection.
     connection.check_result(unsafe {
         ffi::sqlite3_create_window_function(
             handle,
             c"aggregate".as_ptr(),
             ANY_ARGUMENT_COUNT,
-            volatile,
+            FUNCTION_FLAGS,
             state,
             Some(add_row),
             Some(finalize_aggregate),
@@ -75,13 +61,33 @@ pub(super) fn register(connection: &SqlConnection) -> SqlResult<()> {
     Ok(())
 }
 
-/// The arguments of a dispatching function.
-struct Arguments<'a>(&'a [*mut sqlite3_value]);
+/// Registers either a scalar function with `call`, or an aggregate with `add_row` and `finish`.
+pub(super) fn register_function(
+    connection: &SqlConnection,
+    name: &CStr,
+    is_deterministic: bool,
+    call: Option<RowCallback>,
+    add_row: Option<RowCallback>,
+    finish: Option<FinalCallback>,
+) -> SqlResult<()> {
+    let state = Rc::as_ptr(&connection.callback_state).cast_mut().cast();
+    let flags = FUNCTION_FLAGS | if is_deterministic { ffi::SQLITE_DETERMINISTIC } else { 0 };
+    // SAFETY: `state` outlives the SQLite connection.
+    connection.check_result(unsafe {
+        let (handle, name, count) = (connection.get_handle(), name.as_ptr(), ANY_ARGUMENT_COUNT);
+        ffi::sqlite3_create_function_v2(
+            handle, name, count, flags, state, call, add_row, finish, None,
+        )
+    })
+}
+
+/// The arguments of a callback.
+pub(super) struct Arguments<'a>(pub &'a [*mut sqlite3_value]);
 
 impl Arguments<'_> {
     /// # Safety
     /// `count` and `values` must be those of the running callback.
-    unsafe fn new(count: c_int, values: *mut *mut sqlite3_value) -> Self {
+    pub unsafe fn new(count: c_int, values: *mut *mut sqlite3_value) -> Self {
         // SAFETY: SQLite passes `count` values.
         Self(if count > 0 { unsafe { slice::from_raw_parts(values, count as usize) } } else { &[] })
     }
@@ -115,7 +121,7 @@ impl Arguments<'_> {
 ///
 /// # Safety
 /// `context` must be the context of the running callback.
-unsafe fn run_callback(
+pub(super) unsafe fn run_callback(
     context: *mut sqlite3_context,
     body: impl FnOnce(&Environment) -> SqlResult<()>,
 ) {
@@ -144,15 +150,16 @@ unsafe extern "C" fn call_scalar(
     }
 }
 
-/// SQLite zeroes the memory of an aggregate, and zero is `None`.
-type AggregateSlot = Option<Box<AggregateState>>;
-
+/// Returns the state of an aggregate. SQLite zeroes its memory, and zero is `None`.
+///
 /// # Safety
-/// `context` must be the context of the running aggregate callback.
-unsafe fn get_slot<'a>(context: *mut sqlite3_context) -> Option<&'a mut AggregateSlot> {
-    let size = size_of::<AggregateSlot>() as c_int;
+/// `context` must be the context of the running aggregate callback, all of which use the same `T`.
+pub(super) unsafe fn get_slot<'a, T>(
+    context: *mut sqlite3_context,
+) -> Option<&'a mut Option<Box<T>>> {
+    let size = size_of::<Option<Box<T>>>() as c_int;
     // SAFETY: SQLite returns null, or the same aligned memory of `size` bytes for every callback.
-    unsafe { ffi::sqlite3_aggregate_context(context, size).cast::<AggregateSlot>().as_mut() }
+    unsafe { ffi::sqlite3_aggregate_context(context, size).cast::<Option<Box<T>>>().as_mut() }
 }
 
 unsafe extern "C" fn add_row(
@@ -163,7 +170,9 @@ unsafe extern "C" fn add_row(
     // SAFETY: SQLite passes a valid context and arguments.
     unsafe {
         let arguments = Arguments::new(count, values);
-        let Some(slot) = get_slot(context) else { return ffi::sqlite3_result_error_nomem(context) };
+        let Some(slot) = get_slot::<AggregateState>(context) else {
+            return ffi::sqlite3_result_error_nomem(context);
+        };
         run_callback(context, |environment| {
             let state = match slot {
                 Some(state) => state,
@@ -182,7 +191,7 @@ unsafe extern "C" fn remove_row(
 ) {
     // SAFETY: SQLite passes a valid context.
     unsafe {
-        if let Some(Some(state)) = get_slot(context) {
+        if let Some(Some(state)) = get_slot::<AggregateState>(context) {
             run_callback(context, |_| state.remove_oldest_row());
         }
     }
@@ -192,7 +201,7 @@ unsafe extern "C" fn remove_row(
 unsafe extern "C" fn get_aggregate_result(context: *mut sqlite3_context) {
     // SAFETY: SQLite passes a valid context.
     unsafe {
-        if let Some(Some(state)) = get_slot(context) {
+        if let Some(Some(state)) = get_slot::<AggregateState>(context) {
             run_callback(context, |environment| {
                 let result = state.get_result(environment)?;
                 set_result(context, &result, state.callee.get_result_type(), environment)
@@ -205,7 +214,7 @@ unsafe extern "C" fn finalize_aggregate(context: *mut sqlite3_context) {
     // SAFETY: SQLite passes a valid context.
     unsafe {
         get_aggregate_result(context);
-        if let Some(slot) = get_slot(context) {
+        if let Some(slot) = get_slot::<AggregateState>(context) {
             *slot = None;
         }
     }

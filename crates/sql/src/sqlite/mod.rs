@@ -1,8 +1,10 @@
 //! The boundary with SQLite's C interface. All of the crate's `unsafe` code is here.
 
+mod call_rows;
 mod callback;
 mod cursor;
 mod function;
+mod hash_join;
 mod table_function;
 
 use std::cell::RefCell;
@@ -13,9 +15,9 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use rusqlite::config::DbConfig;
 use rusqlite::ffi;
 
+pub(crate) use call_rows::MAX_COLUMN_COUNT as MAX_FUNCTION_COLUMN_COUNT;
 use callback::CallbackState;
 pub(crate) use cursor::{Cursor, StatementText};
-pub(crate) use table_function::MAX_COLUMN_COUNT as MAX_FUNCTION_COLUMN_COUNT;
 
 use crate::Host;
 use crate::catalog::Catalog;
@@ -56,7 +58,8 @@ impl SqlConnection {
             result.map_err(|error| connection.convert_error(error))?;
         }
         function::register(&connection)?;
-        table_function::register(&connection)?;
+        table_function::register::<call_rows::CallRows>(&connection)?;
+        hash_join::register(&connection)?;
         Ok(connection)
     }
 

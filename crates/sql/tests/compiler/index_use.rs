@@ -43,6 +43,9 @@ fn summarize_step(database: &Database, sqlite_text: &str, step: &str) -> Option<
     if step.starts_with("USE TEMP B-TREE") {
         return Some("sort".to_owned());
     }
+    if step.starts_with("SCAN m") {
+        return Some("probe".to_owned());
+    }
     let words: Vec<_> = step.split(' ').collect();
     let [access @ ("SCAN" | "SEARCH"), alias, ..] = words[..] else { return None };
     let is_scanned = |table: &&celldb_sql::catalog::Table| {
@@ -210,15 +213,15 @@ fn joins_through_indexes() {
 }
 
 #[test]
-fn builds_temporary_indexes_instead_of_repeating_scans() {
+fn builds_hash_tables_instead_of_repeating_scans() {
     assert_plans(&[
         (
             "SELECT note FROM generate_series(1, 99) n LEFT JOIN refunds ON note = n::text",
-            "index refunds",
+            "probe, scan refunds, search refunds, search refunds",
         ),
         (
             "SELECT note FROM generate_series(1, 99) n LEFT JOIN refunds ON length(note) = n",
-            "scan refunds, index refunds",
+            "probe, scan refunds, search refunds, search refunds",
         ),
     ]);
 }
@@ -274,7 +277,7 @@ fn reads_extremes_from_the_ends_of_an_index() {
 }
 
 #[test]
-fn indexes_a_table_of_a_right_or_full_join() {
+fn searches_a_table_of_a_right_or_full_join() {
     let mut database = Database::new(
         "CREATE TABLE a (k text, n integer); INSERT INTO a VALUES ('x', 1), ('y', 2), (NULL, 3);
          CREATE TABLE b (k text, n integer);
@@ -288,7 +291,8 @@ fn indexes_a_table_of_a_right_or_full_join() {
                 "SELECT a.n, b.n FROM a {kind} JOIN {right} ON a.k = b.k AND a.n < b.n ORDER BY 1, 2"
             );
             assert_eq!(database.run(&query).unwrap(), expected_rows, "{query}");
-            assert!(explain(&database, &query).contains("index "), "{query}");
+            let plan = explain(&database, &query);
+            assert!(plan.contains("probe") || plan.contains("index "), "{query}");
         }
     }
 }

@@ -3,6 +3,7 @@
 
 mod database;
 mod grouping;
+mod hash_joins;
 mod index_use;
 mod limits;
 mod locks;
