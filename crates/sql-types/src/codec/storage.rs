@@ -65,6 +65,7 @@ pub fn encode_storage<'a>(
     })
 }
 
+#[inline]
 pub fn decode_storage(
     stored: StoredValue<'_>,
     data_type: Type,

@@ -97,7 +97,7 @@ fn get_time_item(name: &str, micros: i64) -> Option<Item> {
 
 fn get_date_item(name: &str, date: CivilDate) -> Option<Item> {
     let year = to_era_year(date.year);
-    let (iso_year, iso_week) = date.get_iso_week();
+
     let get_last_digits = |year: i64| match name.len() {
         4 => Number(year.abs(), 4),
         width => Number(year.abs() % 10i64.pow(width as u32), width),
@@ -106,7 +106,7 @@ fn get_date_item(name: &str, date: CivilDate) -> Option<Item> {
     let weekday_name = WEEKDAY_NAMES[date.get_weekday() as usize];
     Some(match name {
         "YYYY" | "YYY" | "YY" | "Y" => get_last_digits(year),
-        "IYYY" | "IYY" | "IY" | "I" => get_last_digits(to_era_year(iso_year)),
+        "IYYY" | "IYY" | "IY" | "I" => get_last_digits(to_era_year(date.get_iso_week().0)),
         "Y,YYY" => Verbatim(format!("{},{:03}", year.abs() / 1000, year.abs() % 1000)),
         "CC" => Number(year.signum() * ((year.abs() - 1) / 100 + 1), 2),
         "AD" | "BC" => Name(if year > 0 { "Ad" } else { "Bc" }, 0),
@@ -118,12 +118,12 @@ fn get_date_item(name: &str, date: CivilDate) -> Option<Item> {
         "DAY" => Name(weekday_name, 9),
         "DY" => Name(&weekday_name[..3], 0),
         "DDD" => Number(date.get_day_of_year(), 3),
-        "IDDD" => Number((iso_week - 1) * 7 + date.get_iso_weekday(), 3),
+        "IDDD" => Number((date.get_iso_week().1 - 1) * 7 + date.get_iso_weekday(), 3),
         "DD" => Number(date.day, 2),
         "D" => Number(date.get_weekday() + 1, 1),
         "ID" => Number(date.get_iso_weekday(), 1),
         "WW" => Number((date.get_day_of_year() + 6) / 7, 2),
-        "IW" => Number(iso_week, 2),
+        "IW" => Number(date.get_iso_week().1, 2),
         "W" => Number((date.day + 6) / 7, 1),
         "J" => Number(date.to_days() + EPOCH_JULIAN_DAY, 1),
         _ => return None,

@@ -20,7 +20,13 @@ const SIGN_NEGATIVE_INFINITY: u16 = 0xf000;
 const GROUP_BASE: u16 = 10_000;
 
 impl Numeric {
+    #[inline]
     pub fn parse(input: &str) -> SqlResult<Self> {
+        parse_short_decimal(input)
+            .map_or_else(|| Self::parse_any(input), |decimal| Ok(Self(Finite(decimal))))
+    }
+
+    fn parse_any(input: &str) -> SqlResult<Self> {
         let trimmed = trim_spaces(input);
         let (is_negative, text) = split_sign(trimmed);
         let magnitude = match parse_short_decimal(text) {
@@ -130,6 +136,7 @@ impl fmt::Display for Numeric {
 }
 
 /// Parses up to 19 digits with an optional decimal point in one pass.
+#[inline]
 fn parse_short_decimal(text: &str) -> Option<Decimal> {
     if !(1..=19).contains(&text.len()) || text == "." {
         return None;
@@ -206,6 +213,7 @@ fn compare_magnitudes(left: &[u8], right: &[u8]) -> Ordering {
     let has_nonzero_tail = |text: &[u8]| text[length..].iter().any(|byte| *byte > b'0');
     get_integer_length(left)
         .cmp(&get_integer_length(right))
-        .then_with(|| left[..length].cmp(&right[..length]))
+        // These are a few bytes, for which a loop is faster than a call of `memcmp`.
+        .then_with(|| left[..length].iter().cmp(&right[..length]))
         .then_with(|| has_nonzero_tail(left).cmp(&has_nonzero_tail(right)))
 }

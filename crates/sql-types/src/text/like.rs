@@ -3,7 +3,7 @@
 use crate::function::registry::Registry;
 use crate::{SqlError, SqlResult, count_steps};
 
-/// Matches without recursion: after a mismatch, the last `%` absorbs one more character.
+/// Matches without recursion: after a mismatch, the last `%` absorbs more characters.
 fn match_like(mut text: &str, mut pattern: &str, ignores_case: bool) -> SqlResult<bool> {
     let mut retry: Option<(&str, &str)> = None;
     loop {
@@ -35,11 +35,27 @@ fn match_like(mut text: &str, mut pattern: &str, ignores_case: bool) -> SqlResul
         (text, pattern) = match retry {
             _ if is_match => (text_characters.as_str(), pattern_characters.as_str()),
             Some((retry_text, retry_pattern)) => {
-                count_steps(1 + retry_text.len() - text.len())?;
-                *retry.insert((&retry_text[retry_text.ceil_char_boundary(1)..], retry_pattern))
+                let next_text = find_candidate(retry_text, retry_pattern, ignores_case);
+                count_steps(2 * retry_text.len() - text.len() - next_text.len())?;
+                *retry.insert((next_text, retry_pattern))
             }
             None => return Ok(false),
         };
+    }
+}
+
+/// Skips the first character of `text`, and those with which a match of `pattern` cannot start.
+fn find_candidate<'a>(text: &'a str, pattern: &str, ignores_case: bool) -> &'a str {
+    let text = &text[text.ceil_char_boundary(1)..];
+    match pattern.as_bytes().first() {
+        None => "",
+        Some(b'_' | b'\\') => text,
+        // The first byte of a character never occurs inside another.
+        Some(first) => {
+            let is_first =
+                |byte: u8| byte == *first || ignores_case && byte.eq_ignore_ascii_case(first);
+            &text[text.bytes().position(is_first).unwrap_or(text.len())..]
+        }
     }
 }
 

@@ -49,8 +49,9 @@ pub(crate) fn split_template(
     let mut tokens = Vec::new();
     let mut is_quoted = false;
     loop {
-        let pattern =
-            patterns.iter().find_map(|name| Some((*name, match_pattern(template, name)?)));
+        let initial = template.bytes().next().map(|byte| byte.to_ascii_uppercase());
+        let mut candidates = patterns.iter().filter(|name| name.bytes().next() == initial);
+        let pattern = candidates.find_map(|name| Some((*name, match_pattern(template, name)?)));
         if let Some((name, case)) = pattern.filter(|_| !is_quoted) {
             tokens.push(Token::Pattern { name, case });
             template = &template[name.len()..];
