@@ -67,7 +67,11 @@ impl RowExpr {
 
 impl<'a> Executor<'a> {
     pub fn open_query(self, query: &SqliteQuery, inputs: &Inputs) -> SqlResult<Cursor<'a>> {
-        let mut cursor = Cursor::open(&query.text, self.connection, self.environment)?;
+        let has_value =
+            |index| inputs.parameters.get(index).is_some_and(|value: &Value| !value.is_null());
+        let text = query.specialize_text(has_value);
+        let mut cursor =
+            Cursor::open(text.as_ref().unwrap_or(&query.text), self.connection, self.environment)?;
         for binding in &query.bindings {
             cursor.bind(&*self.evaluate(binding, inputs)?, binding.data_type)?;
         }

@@ -19,7 +19,7 @@ impl Writer<'_> {
     fn write_test(&mut self, condition: &Expr) -> SqlResult<()> {
         match &condition.kind {
             ExprKind::And(operands) => self.write_connective(" AND ", operands),
-            ExprKind::Or(operands) => self.write_connective(" OR ", operands),
+            ExprKind::Or(operands) => self.write_disjunction(operands),
             ExprKind::Column(_) => self.write_wrapped("(", condition, " = 1)"),
             ExprKind::Not(operand) if operand.as_column().is_some() => {
                 self.write_wrapped("(", operand, " = 0)")
@@ -32,7 +32,7 @@ impl Writer<'_> {
     }
 
     /// Writes a balanced tree, because SQLite limits the depth of expressions.
-    fn write_connective(&mut self, keyword: &str, operands: &[Expr]) -> SqlResult<()> {
+    pub(super) fn write_connective(&mut self, keyword: &str, operands: &[Expr]) -> SqlResult<()> {
         if let [operand] = operands {
             return self.write_condition(operand);
         }

@@ -11,6 +11,7 @@ mod expression;
 mod extremes;
 mod from;
 mod hash_join;
+mod optional_filter;
 mod query;
 mod selectivity;
 mod window;
@@ -20,6 +21,7 @@ use std::fmt::{self, Write};
 use celldb_sql_types::{SqlResult, Type, sql_error};
 use rustc_hash::FxHashMap;
 
+use self::optional_filter::OptionalFilter;
 use self::query::Role;
 use crate::catalog::{Catalog, Table};
 use crate::sqlite::StatementText;
@@ -34,6 +36,8 @@ pub(crate) struct SqliteQuery {
     /// The parameter or input column that each SQLite parameter stands for.
     pub bindings: Vec<Expr>,
     pub column_types: Vec<Type>,
+    /// In the order of their offsets.
+    optional_filters: Vec<OptionalFilter>,
 }
 
 /// What the SQLite statements of one plan have in common.
@@ -57,11 +61,12 @@ impl Lowering<'_> {
         let mut writer = Writer::new(self.catalog, is_input);
         writer.write_common_tables(self.common_tables.iter().chain(&query.common_tables))?;
         writer.write_body(query, Role::Result)?;
-        let Writer { text, bindings, .. } = writer;
+        let Writer { text, bindings, optional_filters, .. } = writer;
         Ok(SqliteQuery {
             text: StatementText::new(text),
             bindings,
             column_types: query.get_column_types(),
+            optional_filters,
         })
     }
 }
@@ -95,6 +100,7 @@ struct Writer<'a> {
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
     parameter_bindings: FxHashMap<usize, usize>,
+    optional_filters: Vec<OptionalFilter>,
 }
 
 impl<'a> Writer<'a> {
@@ -110,6 +116,7 @@ impl<'a> Writer<'a> {
             text,
             bindings,
             parameter_bindings,
+            optional_filters: Vec::new(),
         }
     }
 

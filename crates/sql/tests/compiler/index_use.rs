@@ -1,5 +1,7 @@
 //! SQLite's plans for lowered statements.
 
+use celldb_sql_types::Value;
+
 use crate::database::Database;
 
 const SCHEMA: &str = "
@@ -295,4 +297,26 @@ fn searches_a_table_of_a_right_or_full_join() {
             assert!(plan.contains("probe") || plan.contains("index "), "{query}");
         }
     }
+}
+
+#[test]
+fn searches_by_an_optional_filter_that_has_a_value() {
+    let mut database = Database::new(
+        "CREATE TABLE t (id integer PRIMARY KEY, k integer); INSERT INTO t VALUES (1, 5), (2, 0), (3, 6)",
+    );
+    let query = "SELECT id FROM t WHERE ($1::integer IS NULL OR id = $1) AND (k > $2 OR $2 IS NULL OR k = 0)";
+    let plan = database.compile(query).unwrap();
+    for (parameters, expected_ids) in [
+        ([Value::Null, Value::Null], &["1", "2", "3"][..]),
+        ([Value::Null, Value::Int(5)], &["2", "3"]),
+        ([Value::Int(1), Value::Null], &["1"]),
+        ([Value::Int(1), Value::Int(5)], &[]),
+    ] {
+        assert_eq!(database.execute(&plan, &parameters).unwrap(), expected_ids, "{parameters:?}");
+    }
+    // A scan would divide by the zero in another row.
+    let plan =
+        database.compile("DELETE FROM t WHERE 30 / k > 0 AND ($1::integer IS NULL OR id = $1)");
+    database.execute(&plan.unwrap(), &[Value::Int(3)]).unwrap();
+    assert_eq!(database.run("SELECT id FROM t").unwrap(), ["1", "2"]);
 }
