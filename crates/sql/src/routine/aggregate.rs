@@ -1,5 +1,6 @@
 //! The state of a call of an aggregate that SQLite does not have.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
@@ -149,6 +150,23 @@ impl AggregateState {
     }
 }
 
+/// A row with a copy of its first key, so that most comparisons do not wait for the row's memory.
+struct SortEntry<'a> {
+    first_key: Cow<'a, Value>,
+    row: &'a [Value],
+}
+
+impl<'a> SortEntry<'a> {
+    fn new(row: &'a [Value], key_index: usize) -> Self {
+        let key = &row[key_index];
+        let is_inline = key.get_size() <= size_of::<Value>();
+        Self {
+            first_key: if is_inline { Cow::Owned(key.clone()) } else { Cow::Borrowed(key) },
+            row,
+        }
+    }
+}
+
 impl SortedRows {
     fn get_result(&self, types: &[Type], environment: &Environment) -> SqlResult<Value> {
         let argument_count = types.len() - self.directions.len();
@@ -156,22 +174,27 @@ impl SortedRows {
         if self.is_distinct {
             keys.extend((0..argument_count).map(|index| (index, SortDirection::default())));
         }
-        let compare_rows = |left: &[Value], right: &[Value]| {
+        let first_index = keys.first().map_or(0, |&(index, _)| index);
+        let compare_rows = |left: &SortEntry, right: &SortEntry| {
             let compare_key = |&(index, direction): &(usize, SortDirection)| {
-                compare_keys(&left[index], &right[index], types[index], direction, environment)
+                let [left, right] = [left, right].map(|entry| {
+                    if index == first_index { &*entry.first_key } else { &entry.row[index] }
+                });
+                compare_keys(left, right, types[index], direction, environment)
             };
             keys.iter()
                 .map(compare_key)
                 .find(|ordering| ordering.is_ne())
                 .unwrap_or(Ordering::Equal)
         };
-        let mut rows: Vec<_> = self.buffer.get_rows().iter().collect();
+        let mut rows: Vec<_> =
+            self.buffer.get_rows().iter().map(|row| SortEntry::new(row, first_index)).collect();
         rows.sort_by(|left, right| compare_rows(left, right));
         if self.is_distinct {
             rows.dedup_by(|left, right| compare_rows(left, right).is_eq());
         }
         let mut accumulator = (self.create_accumulator)();
-        for row in rows {
+        for SortEntry { row, .. } in rows {
             accumulator.add_row(&row[..argument_count], environment)?;
         }
         accumulator.get_result(environment)

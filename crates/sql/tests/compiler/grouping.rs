@@ -1,4 +1,4 @@
-//! Grouping with a hash table, compared with SQLite's sort, which subqueries always use.
+//! Grouping with a hash table, compared with SQLite's sort, which a volatile query always uses.
 
 use crate::database::Database;
 
@@ -27,13 +27,23 @@ fn hashing_gives_the_rows_of_sorting() {
         "SELECT 2::bigint, n % 4, sum(id) FROM t GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 2 OFFSET 2",
         "WITH c AS (SELECT n FROM t) SELECT n, bool_or(n > 2) FROM c GROUP BY n",
         "SELECT n, count(*) FROM t WHERE id < 0 GROUP BY n",
+        "SELECT n, level, sum(id), grouping(n, level) FROM t GROUP BY CUBE (n, level)",
+        "SELECT id, total FROM t LEFT JOIN (SELECT n, sum(id) AS total FROM t GROUP BY n) s USING (n)",
+        "WITH c AS (SELECT n, count(*) FROM t GROUP BY n), d AS (SELECT count, max(n) FROM c GROUP BY 1) SELECT * FROM c FULL JOIN d USING (count)",
+        "WITH RECURSIVE c AS (SELECT n, count(*) FROM t GROUP BY n UNION SELECT n - 1, count FROM c WHERE n > 0) SELECT * FROM c",
+        "SELECT n FROM t GROUP BY n EXCEPT (WITH c AS (SELECT id FROM t) SELECT id % 3 FROM c GROUP BY 1)",
+        "SELECT * FROM (SELECT 1 / n FROM t GROUP BY 1) s LIMIT 0",
     ] {
         let mut run_query = |query: &str| {
             let mut rows = database.run(query).unwrap();
             rows.sort();
             rows
         };
-        assert_eq!(run_query(query), run_query(&format!("SELECT * FROM ({query}) s")), "{query}");
+        assert_eq!(
+            run_query(query),
+            run_query(&format!("SELECT * FROM ({query}) s WHERE clock_timestamp() IS NOT NULL")),
+            "{query}"
+        );
     }
 }
 

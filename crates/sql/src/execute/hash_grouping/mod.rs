@@ -3,6 +3,7 @@
 //! Without statistics the number of groups is unknown. A query therefore starts here, and if its
 //! groups exceed the memory limit, which happens before any result, it starts again in SQLite.
 
+mod extract;
 mod split;
 
 use std::cmp::Ordering;
@@ -12,26 +13,34 @@ use std::rc::Rc;
 use celldb_sql_types::{SqlResult, Type, Value, compare_values, hash_value};
 use rustc_hash::{FxHashMap, FxHasher};
 
-use self::split::{GroupColumn, Split, split_select};
+use self::extract::{Extracted, extract_groupings};
+use self::split::{GroupColumn, Split};
 use super::Executor;
 use super::evaluate::Inputs;
 use crate::RowSink;
 use crate::environment::Environment;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::routine::{AggregateState, Callee, has_null};
-use crate::tree::{Query, QueryBody};
+use crate::tree::{FromItem, Query, QueryBody};
 
-/// PostgreSQL's default for a hash table. About 10,000 groups of four columns.
-const MAX_TABLE_BYTES: usize = 8 << 20;
+/// For all groupings of a statement. About 20,000 groups of four columns.
+const MAX_TABLE_BYTES: usize = 16 << 20;
 /// The approximate memory of a [`State`], without the content of its value.
 const STATE_BYTES: usize = 128;
 
 #[derive(Debug)]
 pub(super) struct HashGrouping {
+    groupings: Vec<Grouping>,
+    /// Reads the rows of each grouping from the stored table with its index.
+    output: SqliteQuery,
+}
+
+/// The lowered form of a [`Split`].
+#[derive(Debug)]
+struct Grouping {
     input: SqliteQuery,
     key_count: usize,
     columns: Vec<GroupColumn>,
-    output: SqliteQuery,
 }
 
 /// How the rows of a group become one value.
@@ -62,45 +71,86 @@ struct Group {
 }
 
 impl HashGrouping {
-    /// Returns `None` unless `query`, the only step of its statement, can be grouped by hashing.
+    /// Returns `None` unless `query`, the only step of its statement, has groupings to hash.
     pub fn new(query: &Query, lowering: Lowering) -> SqlResult<Option<Self>> {
-        let QueryBody::Select(select) = &query.body else { return Ok(None) };
-        let Some(Split { input, key_count, columns, output }) = split_select(select) else {
-            return Ok(None);
-        };
+        let mut queries = lowering.common_tables.iter().map(|table| &table.query).chain([query]);
         // A second start would repeat the effects of a volatile function.
-        let mut shared_queries = lowering.common_tables.iter().map(|table| &table.query);
-        if query.is_volatile() || shared_queries.any(Query::is_volatile) {
+        if !queries.clone().any(may_have_grouping) || queries.any(Query::is_volatile) {
             return Ok(None);
         }
-        let common_tables = query.common_tables.clone();
-        let input = lowering.lower_query(&Query { common_tables, ..Query::from_select(input) })?;
-        let output =
-            Lowering { common_tables: &[], ..lowering }.lower_query(&Query::from_select(output))?;
-        Ok(Some(Self { input, key_count, columns, output }))
+        let common_tables = [lowering.common_tables, &query.common_tables].concat();
+        let (mut output, mut groupings) = (Query { common_tables, ..query.clone() }, Vec::new());
+        for Extracted { split, common_tables } in extract_groupings(&mut output) {
+            let Split { input, key_count, columns } = split;
+            let input = Lowering { common_tables: &common_tables, ..lowering }
+                .lower_query(&Query::from_select(input))?;
+            groupings.push(Grouping { input, key_count, columns });
+        }
+        if groupings.is_empty() {
+            return Ok(None);
+        }
+        let output = Lowering { common_tables: &[], ..lowering }.lower_query(&output)?;
+        Ok(Some(Self { groupings, output }))
     }
 
-    /// Returns the number of rows passed to `sink`, or `None` if there are too many groups.
+    /// Returns the number of rows passed to `sink`, or `None` if SQLite has to run the query.
     pub fn run(
         &self,
         executor: Executor,
         inputs: &Inputs,
         sink: &mut dyn RowSink,
     ) -> SqlResult<Option<u64>> {
-        let environment = executor.environment;
-        let Some(mut groups) = self.collect_groups(executor, inputs)? else { return Ok(None) };
-        // As after a sort, the order of the result does not depend on the order of the rows.
-        groups.sort_by(|left, right| self.compare_keys(&left.key, &right.key, environment));
-        let rows = groups.into_iter().map(|group| group.into_row(environment));
-        environment.stored_rows.replace(vec![Rc::new(rows.collect::<SqlResult<_>>()?)]);
+        let (mut tables, mut table_bytes) = (Vec::new(), 0);
+        for grouping in &self.groupings {
+            match grouping.compute_rows(executor, inputs, &mut table_bytes) {
+                Ok(Some(rows)) => tables.push(Rc::new(rows)),
+                // The query may never need the value that has caused a data exception.
+                Err(error) if !error.state.as_str().starts_with("22") => return Err(error),
+                Ok(None) | Err(_) => return Ok(None),
+            }
+        }
+        executor.environment.stored_rows.replace(tables);
         executor.stream_query(&self.output, inputs, sink).map(Some)
     }
+}
 
-    fn collect_groups(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Option<Vec<Group>>> {
+/// Spares the most common queries the search.
+fn may_have_grouping(query: &Query) -> bool {
+    let QueryBody::Select(select) = &query.body else { return true };
+    select.grouping.is_some() || !matches!(select.from[..], [] | [FromItem::Table { .. }])
+}
+
+impl Grouping {
+    /// Returns one row for each group, or `None` once `table_bytes` exceeds its limit.
+    fn compute_rows(
+        &self,
+        executor: Executor,
+        inputs: &Inputs,
+        table_bytes: &mut usize,
+    ) -> SqlResult<Option<Vec<Vec<Value>>>> {
+        let environment = executor.environment;
+        let Some(mut groups) = self.collect_groups(executor, inputs, table_bytes)? else {
+            return Ok(None);
+        };
+        // As after a sort, the order of the result does not depend on the order of the rows.
+        groups.sort_by(|left, right| self.compare_keys(&left.key, &right.key, environment));
+        groups
+            .into_iter()
+            .map(|group| group.into_row(environment))
+            .collect::<SqlResult<_>>()
+            .map(Some)
+    }
+
+    fn collect_groups(
+        &self,
+        executor: Executor,
+        inputs: &Inputs,
+        table_bytes: &mut usize,
+    ) -> SqlResult<Option<Vec<Group>>> {
         let (environment, types) = (executor.environment, &self.input.column_types);
         let mut cursor = executor.open_query(&self.input, inputs)?;
         let mut buckets = FxHashMap::<u64, Vec<Group>>::default();
-        let (mut row, mut table_bytes) = (Vec::new(), 0);
+        let mut row = Vec::new();
         while cursor.advance()? {
             cursor.read_row(types, &mut row)?;
             let key = &row[..self.key_count];
@@ -109,8 +159,8 @@ impl HashGrouping {
             let group = match bucket.iter().position(is_match) {
                 Some(index) => &mut bucket[index],
                 None => {
-                    table_bytes += self.columns.len() * STATE_BYTES;
-                    table_bytes += row.iter().map(Value::get_size).sum::<usize>();
+                    *table_bytes += self.columns.len() * STATE_BYTES;
+                    *table_bytes += row.iter().map(Value::get_size).sum::<usize>();
                     bucket.push_mut(self.create_group(&row)?)
                 }
             };
@@ -118,10 +168,10 @@ impl HashGrouping {
                 if column.filter.is_none_or(|index| matches!(row[index], Value::Bool(true))) {
                     let range = &column.arguments;
                     let (arguments, types) = (&row[range.clone()], &types[range.clone()]);
-                    table_bytes += state.add_row(arguments, types, environment)?;
+                    *table_bytes += state.add_row(arguments, types, environment)?;
                 }
             }
-            if table_bytes > MAX_TABLE_BYTES {
+            if *table_bytes > MAX_TABLE_BYTES {
                 return Ok(None);
             }
         }

@@ -12,7 +12,7 @@ use crate::tree::{
     Aggregate, AggregateFunction, Expr, ExprKind, Field, FromItem, Grouping, Select, SourceId,
 };
 
-/// The only source of [`Split::output`].
+/// The only source of the query that reads the groups.
 const GROUPS: SourceId = SourceId(0);
 /// The aggregates of this crate whose state does not grow with the number of rows.
 const FIXED_SIZE_AGGREGATES: [&str; 7] =
@@ -24,8 +24,6 @@ pub(super) struct Split {
     pub key_count: usize,
     /// Starts with one column for each key.
     pub columns: Vec<GroupColumn>,
-    /// Computes the result from the stored table 0, which has `columns`.
-    pub output: Select,
 }
 
 /// A value that is computed for each group, from the columns of [`Split::input`].
@@ -36,8 +34,9 @@ pub(super) struct GroupColumn {
     pub filter: Option<usize>,
 }
 
-/// Returns `None` if `select` has no `GROUP BY`, or if SQLite must do the grouping.
-pub(super) fn split_select(select: &Select) -> Option<Split> {
+/// Returns the grouping, and the query that computes the result from its groups in the stored table
+/// `table_index`. Returns `None` if `select` has no `GROUP BY`, or if SQLite must do the grouping.
+pub(super) fn split_select(select: &Select, table_index: usize) -> Option<(Split, Select)> {
     let Grouping { keys, having } = select.grouping.as_ref()?;
     if keys.is_empty() || may_skip_groups(select, keys, having.as_ref()) {
         return None;
@@ -54,6 +53,7 @@ pub(super) fn split_select(select: &Select) -> Option<Split> {
         order_by: select.order_by.clone(),
         limit: select.limit.clone(),
         offset: select.offset.clone(),
+        is_barrier: select.is_barrier,
         ..Select::default()
     };
     output.get_projection_mut().try_for_each(|expr| splitter.replace_grouped_values(expr))?;
@@ -63,16 +63,12 @@ pub(super) fn split_select(select: &Select) -> Option<Split> {
     let Splitter { inputs, columns, values } = splitter;
     let types = values.iter().map(|value| value.data_type).collect();
     let callee = Callee::from_builtin(&internal::STORED_ROWS, Vec::new(), types);
-    let callee = Rc::new(callee.with_options(vec![0]));
+    let callee = Rc::new(callee.with_options(vec![table_index as i64]));
     output.from = vec![FromItem::Computed { id: GROUPS, callee }];
     let (from, filter) = (select.from.clone(), select.filter.clone());
     let input = Select { outputs: inputs, from, filter, ..Select::default() };
-    (columns.len() <= MAX_FUNCTION_COLUMN_COUNT).then_some(Split {
-        input,
-        key_count: keys.len(),
-        columns,
-        output,
-    })
+    (columns.len() <= MAX_FUNCTION_COLUMN_COUNT)
+        .then_some((Split { input, key_count: keys.len(), columns }, output))
 }
 
 /// Returns whether SQLite may avoid reading some groups: it moves a `HAVING` condition on the keys
