@@ -150,7 +150,8 @@ impl DatabaseDirectory for Directory {
         }
         let open = || {
             let quota = Some(Rc::new(LogQuota::new(self.max_log_bytes_per_second)));
-            let handle = DatabaseLogHandle { group_log: log.clone(), database, quota };
+            let handle =
+                DatabaseLogHandle { quota, ..DatabaseLogHandle::new(log.clone(), database) };
             self.engine.open_database(database, Rc::new(handle))
         };
         Some(databases.entry(database).or_insert_with(open).clone())

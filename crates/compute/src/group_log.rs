@@ -8,13 +8,18 @@ use bytes::Bytes;
 use celldb_engine::{DatabaseLog, LogError};
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, PageNumber, Round};
-use celldb_replication::{Capacity, Writer};
+use celldb_replication::{Capacity, TICK_INTERVAL, Writer};
 use tokio::sync::oneshot;
 
 use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 use crate::log_quota::LogQuota;
 use crate::moves::ChangeTracker;
+
+/// A payment is about 2 KB.
+const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
+/// Per commit, so that a load continues while two replicas copy their pages.
+const MAX_PAGE_WAIT_TICKS: usize = 50;
 
 /// A task at the output gate. Dropping `sender` tells it that the epoch has ended.
 struct Waiter {
@@ -120,11 +125,25 @@ pub(crate) struct DatabaseLogHandle {
     pub database: DatabaseId,
     /// Applies to the commits of clients, not to restores and moves.
     pub quota: Option<Rc<LogQuota>>,
+    /// Whether the last commit had at least [`MIN_BULK_COMMIT_BYTES`].
+    pub is_loading: Cell<bool>,
 }
 
 impl DatabaseLogHandle {
     pub fn new(group_log: Rc<GroupLog>, database: DatabaseId) -> Self {
-        Self { group_log, database, quota: None }
+        Self { group_log, database, quota: None, is_loading: Cell::new(false) }
+    }
+
+    /// Slows a bulk load to the rate at which the replicas apply it to their pages. A takeover waits
+    /// for those pages, and must not take longer the more has been loaded.
+    async fn wait_for_replica_pages(&self) -> Result<(), LogError> {
+        for _ in 0..MAX_PAGE_WAIT_TICKS {
+            if !self.group_log.use_writer(|writer| writer.has_lagging_pages())? {
+                break;
+            }
+            tokio::time::sleep(TICK_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Returns whether the epoch lasts.
@@ -171,6 +190,7 @@ impl DatabaseLog for DatabaseLogHandle {
         if let Some(quota) = &self.quota {
             quota.record_append(payload.len());
         }
+        self.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
         self.group_log.append(payload)
     }
 
@@ -184,6 +204,9 @@ impl DatabaseLog for DatabaseLogHandle {
         }
         if let Some(tracker) = self.find_tracker() {
             Box::pin(tracker.wait_for_credit()).await;
+        }
+        if self.is_loading.get() {
+            self.wait_for_replica_pages().await?;
         }
         loop {
             let (capacity, commit_lsn) = self

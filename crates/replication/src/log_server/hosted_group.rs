@@ -25,7 +25,7 @@ const BACKFILL_BYTES: usize = 512 << 10;
 pub(super) struct HostedGroup {
     group: GroupId,
     pub replica: Replica,
-    pages: Option<PageFeed>,
+    pub pages: Option<PageFeed>,
     backfill: Backfill,
     /// The other log nodes, in the order in which to ask them for records and pages. Former
     /// members come last, but may hold the only copy.
@@ -95,7 +95,8 @@ impl HostedGroup {
         let mut context = ReplicaContext {
             is_disk_full: environment.is_disk_full(),
             checkpoint_lsn: self.get_page_progress().checkpoint_lsn,
-            has_current_pages: self.has_current_pages(),
+            has_current_pages: self.has_current_pages()
+                && !self.pages.as_ref().is_some_and(PageFeed::is_lagging),
             log: &mut environment.store,
             outbox: &mut environment.outbox,
             disk_clocks: environment.disk_clock.get_clocks(),

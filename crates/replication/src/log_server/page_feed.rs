@@ -4,9 +4,12 @@ use celldb_protocol::{GroupId, Lsn, NodeId, Record};
 use celldb_storage::{PageCommand, PageProgress};
 
 use super::environment::Environment;
+use crate::time::{TICKS_PER_SECOND, Tick};
 
 /// Pages that are this many records behind the commit LSN are not offered for fetches.
 const MAX_CURRENT_LAG: u64 = 10_000;
+/// Pages lag once a committed record has waited this long to be passed on. A takeover would wait too.
+const MAX_FEED_DELAY: Tick = TICKS_PER_SECOND / 20;
 
 #[derive(Debug, Default)]
 pub(super) struct PageFeed {
@@ -16,6 +19,10 @@ pub(super) struct PageFeed {
     fed_lsn: Lsn,
     /// Whether the record after `fed_lsn` is committed but missing from the log.
     is_blocked: bool,
+    /// The highest LSN that a fetch has needed.
+    awaited_lsn: Lsn,
+    /// A commit LSN that has not been passed on, and the number of ticks since it was known.
+    delayed_commit: Option<(Lsn, Tick)>,
 }
 
 impl PageFeed {
@@ -32,6 +39,29 @@ impl PageFeed {
         self.get_progress().is_readable
             && !self.is_blocked
             && commit_lsn.0.saturating_sub(self.fed_lsn.0) <= MAX_CURRENT_LAG
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.delayed_commit.is_some_and(|(_, delay)| delay > MAX_FEED_DELAY)
+    }
+
+    /// Returns whether a fetch waits for records, and the page service has applied all that it got.
+    pub fn is_awaited(&self) -> bool {
+        self.awaited_lsn > self.fed_lsn && self.get_progress().applied_lsn == self.fed_lsn
+    }
+
+    /// Takes note of a fetch. Returns whether it needs records that have not been passed on.
+    pub fn await_lsn(&mut self, lsn: Lsn) -> bool {
+        self.awaited_lsn = self.awaited_lsn.max(lsn);
+        lsn > self.fed_lsn
+    }
+
+    /// Counts one tick towards [`Self::is_lagging`].
+    pub fn measure_delay(&mut self, commit_lsn: Lsn) {
+        self.delayed_commit = match self.delayed_commit {
+            Some((lsn, delay)) if lsn > self.fed_lsn => Some((lsn, delay + 1)),
+            _ => (commit_lsn > self.fed_lsn).then_some((commit_lsn, 0)),
+        };
     }
 
     pub fn handle_progress(&mut self, progress: PageProgress) {

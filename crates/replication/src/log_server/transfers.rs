@@ -5,6 +5,9 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::{Fetch, TransferMessage};
 use celldb_storage::{FetchToken, PageCommand, PageEvent};
 
+use super::environment::Environment;
+use super::hosted_group::HostedGroup;
+use super::page_feed::PageFeed;
 use super::{LogServer, LogServerError};
 
 /// Further fetches are refused until the page service has answered some.
@@ -72,17 +75,13 @@ impl LogServer {
     /// the budgets are shared fairly.
     pub(super) fn advance_transfers(&mut self) {
         let environment = &mut self.environment;
-        let mut feed_budget = if self.has_page_backlog { 0 } else { FEED_BYTES_PER_TICK };
         let mut request_budget =
             if environment.is_disk_stalled() { 0 } else { BACKFILL_REQUESTS_PER_TICK };
         let mut groups: Vec<_> = self.groups.values_mut().collect();
         let first_index = environment.now as usize % groups.len().max(1);
         groups.rotate_left(first_index);
+        feed_page_service(&mut groups, self.has_page_backlog, environment);
         for hosted_group in groups {
-            if feed_budget > 0 {
-                feed_budget = feed_budget
-                    .saturating_sub(hosted_group.feed_pages(FEED_BYTES_PER_GROUP, environment));
-            }
             if request_budget > 0 {
                 let health = self.map_owner.owner.get_health();
                 let has_sent_request = if hosted_group.is_retired() {
@@ -112,7 +111,10 @@ impl LogServer {
             return;
         }
         hosted_group.replica.observe_commit(epoch, min_lsn, &mut environment.store);
-        if hosted_group.get_page_progress().applied_lsn < min_lsn && !self.has_page_backlog {
+        if let Some(pages) = &mut hosted_group.pages
+            && pages.await_lsn(min_lsn)
+            && (pages.is_awaited() || !self.has_page_backlog)
+        {
             hosted_group.feed_pages(FEED_BYTES_PER_GROUP, environment);
         }
         environment.page_commands.push(PageCommand::Fetch {
@@ -132,5 +134,32 @@ impl LogServer {
         self.environment
             .outbox
             .send_transfer(token.0, TransferMessage::FetchReply { id: token.1, pages });
+    }
+}
+
+/// Passes one tick's records to the page service: first those for which a fetch waits, even if it
+/// has a backlog, and then those of all groups in turn.
+fn feed_page_service(
+    groups: &mut [&mut HostedGroup],
+    has_backlog: bool,
+    environment: &mut Environment,
+) {
+    let mut budget = FEED_BYTES_PER_TICK;
+    let mut feed_groups = |is_selected: fn(&PageFeed) -> bool| {
+        let previous_budget = budget;
+        for group in groups.iter_mut().filter(|group| group.pages.as_ref().is_some_and(is_selected))
+        {
+            if budget > 0 {
+                budget = budget.saturating_sub(group.feed_pages(FEED_BYTES_PER_GROUP, environment));
+            }
+        }
+        budget < previous_budget
+    };
+    feed_groups(PageFeed::is_awaited);
+    while !has_backlog && feed_groups(|_| true) {}
+    for group in groups {
+        if let Some(pages) = &mut group.pages {
+            pages.measure_delay(group.replica.get_commit_lsn());
+        }
     }
 }

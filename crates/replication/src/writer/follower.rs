@@ -5,6 +5,7 @@ use std::time::Duration;
 use celldb_protocol::map::Member;
 use celldb_protocol::{Lsn, Round};
 
+use super::Writer;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
 /// A replica that leaves a round unanswered for this long stops receiving records, which bounds
@@ -58,5 +59,18 @@ impl Follower {
         self.durable_lsn = None;
         self.checkpoint_lsn = Lsn::ZERO;
         self.has_current_pages = false;
+    }
+}
+
+impl Writer {
+    /// Returns whether the loss of a zone could leave only full replicas whose pages lag, so that
+    /// the next owner would have to wait for them. One lagging replica delays nobody.
+    pub fn has_lagging_pages(&self) -> bool {
+        let is_lagging = |follower: &&Follower| {
+            follower.member.is_full
+                && !follower.has_current_pages
+                && follower.is_responsive(self.now)
+        };
+        self.followers.iter().filter(is_lagging).count() > 1
     }
 }
