@@ -7,10 +7,49 @@ import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from .system import Deployment, RunningSystem, run_command, run_server, wait_until
 
 DOWN_ZONE = "c"
+
+Node = dict[str, Any]
+
+
+def list_nodes(deployment: Deployment) -> list[Node]:
+    nodes: list[Node] = json.loads((deployment.directory / "region/nodes.json").read_text())
+    return nodes
+
+
+def run_celldb(deployment: Deployment, executable: Path, *arguments: str) -> str:
+    config_path = deployment.directory / "region/region.toml"
+    return run_command(executable, *arguments, "--config", config_path)
+
+
+def create_databases(deployment: Deployment, executable: Path, names: list[str]) -> list[str]:
+    """Returns the URLs of the new databases."""
+    return run_celldb(deployment, executable, "db", "create", *names).split()
+
+
+def find_owner(deployment: Deployment, executable: Path, database_name: str) -> Node:
+    databases = json.loads(run_celldb(deployment, executable, "status", "--json"))["databases"]
+    owner = next(entry["owner"] for entry in databases if entry["name"] == database_name)
+    return next(node for node in list_nodes(deployment) if node["name"] == owner)
+
+
+@contextmanager
+def freeze_owner(deployment: Deployment, executable: Path, database_name: str) -> Iterator[None]:
+    """Stops the compute and log nodes in the zone of the database's owner, until the context ends."""
+    zone = find_owner(deployment, executable, database_name)["zone"]
+    nodes = [node for node in list_nodes(deployment) if node["zone"] == zone]
+    pids = [node["pid"] for node in nodes if node["role"] in ["compute", "log"]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 @contextmanager
@@ -23,15 +62,14 @@ def start_celldb(
     clients are in the primary's zone.
     """
     data_directory = deployment.directory / "region"
-    nodes_path, config_path = data_directory / "nodes.json", data_directory / "region.toml"
     command: list[str | Path] = [executable, "dev", "--data-dir", data_directory]
     command += [f"--base-port={port}", f"--cache-mib={deployment.cache_mib}"]
     command += ["--distinct-addresses"]
     with run_server(command, deployment.cpus, deployment.directory / "dev.log", signal.SIGTERM):
-        wait_until(nodes_path.exists, "nodes.json from celldb dev")
-        nodes = json.loads(nodes_path.read_text())
+        wait_until((data_directory / "nodes.json").exists, "nodes.json from celldb dev")
+        nodes = list_nodes(deployment)
         names = [f"tenant{index}" for index in range(deployment.database_count)]
-        urls = run_command(executable, "db", "create", "--config", config_path, *names).split()
+        urls = create_databases(deployment, executable, names)
         if has_zone_down:
             for node in nodes:
                 if node["zone"] == DOWN_ZONE:
@@ -39,11 +77,7 @@ def start_celldb(
             nodes = [node for node in nodes if node["zone"] != DOWN_ZONE]
         gateways = [node for node in nodes if node["role"] == "gateway"]
         if len(names) == 1:
-            status = json.loads(
-                run_command(executable, "status", "--config", config_path, "--json")
-            )
-            owner = next(entry["owner"] for entry in status["databases"] if entry["name"] in names)
-            zone = next(node["zone"] for node in nodes if node["name"] == owner)
+            zone = find_owner(deployment, executable, names[0])["zone"]
             gateways = [gateway for gateway in gateways if gateway["zone"] == zone]
         hosts = ",".join(gateway["address"] for gateway in gateways)
         yield RunningSystem(
