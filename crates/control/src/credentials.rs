@@ -4,6 +4,7 @@
 //! yet control can print a database's URL again, and a new salt rotates it.
 
 use std::num::NonZeroU32;
+use std::sync::Mutex;
 use std::thread;
 
 use celldb_config::{CellConfig, RegionConfig, Secret};
@@ -21,6 +22,9 @@ type Salt = [u8; 16];
 
 /// Returns the verifier for each of `salts`. It blocks, and uses all cores.
 pub(crate) fn compute_verifiers(secret: &Secret, salts: &[Salt]) -> Vec<ScramVerifier> {
+    // Concurrent calls would each start a thread per core, and starve control's event loop.
+    static ALL_CORES: Mutex<()> = Mutex::new(());
+    let _guard = ALL_CORES.lock();
     let thread_count = thread::available_parallelism().map_or(1, usize::from);
     let compute_chunk = |chunk: &[Salt]| -> Vec<_> {
         chunk.iter().map(|salt| compute_verifier(&derive_password(secret, salt), *salt)).collect()
