@@ -14,7 +14,7 @@ from typing import Any
 
 from comparison.system import run_command, wait_until
 
-from .layout import OVERLOAD_BURST_COUNT, Layout, Node
+from .layout import Layout, Node, TenantSet
 
 
 @dataclass(frozen=True)
@@ -81,19 +81,19 @@ class Host:
         with suppress(FileNotFoundError):
             shutil.rmtree(self.layout.get_data_directory(node))
 
+    def get_url_path(self, tenant_set: TenantSet) -> Path:
+        return Path(self.layout.data_directory, f"{self.name}-{tenant_set.prefix}.urls")
+
     def create_databases(self) -> None:
-        """Creates the databases of all cells, if this is control's host."""
-        if not self.runs_control:
+        """Creates the databases that this host's clients use, and saves their URLs."""
+        if not (cell := self.layout.find_client_cell(self.name)):
             return
-        start_time, layout = time.monotonic(), self.layout
-        batches = [(cell, layout.list_tenants(cell)) for cell in layout.cells]
-        for burst_index in range(OVERLOAD_BURST_COUNT):
-            batches.append((layout.cells[0], layout.list_burst_tenants(burst_index)))
-        for cell, names in batches:
-            self.run_celldb("db", "create", f"--cell={cell}", *names)
-        database_count = sum(len(names) for _, names in batches)
-        seconds = time.monotonic() - start_time
-        print(f"created {database_count} databases in {seconds:.1f} s", file=sys.stderr)
+        clients = self.layout.clients[cell]
+        for tenant_set in [self.layout.get_tenants(cell), *self.layout.list_burst_tenants(cell)]:
+            names = tenant_set.list_names()[clients.index(self.name) :: len(clients)]
+            path = self.get_url_path(tenant_set)
+            path.touch(mode=0o600)
+            path.write_text(self.run_celldb("db", "create", f"--cell={cell}", *names))
 
     def run_celldb(self, *arguments: str) -> str:
         return run_command(self.executable, *arguments, f"--config={self.config_path}")

@@ -32,6 +32,18 @@ class Node:
 
 
 @dataclass(frozen=True)
+class TenantSet:
+    """The databases of one sale."""
+
+    cell: str
+    prefix: str
+    count: int
+
+    def list_names(self) -> list[str]:
+        return [f"{self.prefix}{index}" for index in range(self.count)]
+
+
+@dataclass(frozen=True)
 class Layout:
     zones: list[str]
     nodes: list[Node]
@@ -74,12 +86,13 @@ class Layout:
     def get_data_directory(self, node: Node) -> Path:
         return Path(self.data_directory, node.name)
 
-    def list_tenants(self, cell: str) -> list[str]:
-        return [f"{cell}-tenant{index}" for index in range(self.databases_per_cell)]
+    def get_tenants(self, cell: str) -> TenantSet:
+        return TenantSet(cell, f"{cell}-tenant", self.databases_per_cell)
 
-    def list_burst_tenants(self, burst_index: int) -> list[str]:
-        """Returns the databases of the first cell that get one burst of overload."""
-        return [f"burst{burst_index}-tenant{index}" for index in range(DATABASES_PER_BURST)]
+    def list_burst_tenants(self, cell: str) -> list[TenantSet]:
+        """Returns the databases for each burst of overload. Only the first cell has any."""
+        indexes = range(OVERLOAD_BURST_COUNT if cell == self.cells[0] else 0)
+        return [TenantSet(cell, f"burst{index}-tenant", DATABASES_PER_BURST) for index in indexes]
 
 
 def plan_cell(executable: Path, database_count: int, rate: int) -> tuple[dict[str, int], str]:

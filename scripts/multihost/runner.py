@@ -15,6 +15,7 @@ from dataclasses import asdict
 from typing import Any
 
 from .host import Host
+from .layout import TenantSet
 from .network import Network, NftNetwork
 from .scenarios import OVERLOAD, Faults, Run, get_dark_zone
 from .usage import describe_machine, take_sample
@@ -27,13 +28,16 @@ def sleep_until(run: Run, offset: int) -> None:
     time.sleep(max(0.0, run.start_time + offset - time.time()))
 
 
-def run_bench(host: Host, cell: str, names: list[str], arguments: list[str]) -> Any:
-    """Runs this host's shard of the sale on the databases `names`, and returns its report."""
-    clients = host.layout.clients[cell]
-    shard = f"--shard={clients.index(host.name)}/{len(clients)}"
+def run_bench(host: Host, tenant_set: TenantSet, arguments: list[str]) -> Any:
+    """Runs this host's shard of the sale on `tenant_set`, and returns its report."""
+    clients = host.layout.clients[tenant_set.cell]
+    shard = [f"--shard-index={clients.index(host.name)}", f"--shard-count={len(clients)}"]
+    shard += [
+        f"--total-databases={tenant_set.count}",
+        f"--url-file={host.get_url_path(tenant_set)}",
+    ]
     process = subprocess.run(
-        [host.executable, "bench", "--json", "--url-file=-", shard, *arguments],
-        input=host.run_celldb("db", "url", *names),
+        [host.executable, "bench", "--json", *shard, *arguments],
         capture_output=True,
         text=True,
         check=False,
@@ -55,16 +59,15 @@ def run_sale(host: Host, cell: str, run: Run) -> Any:
     if run.has_dark_zone:
         gateways = layout.find_nodes(cell=cell, role="gateway", zone=get_dark_zone(layout))
         arguments += [f"--dark-gateway={node.client_address}" for node in gateways]
-    return run_bench(host, cell, layout.list_tenants(cell), arguments + run.bench_arguments)
+    return run_bench(host, layout.get_tenants(cell), arguments + run.bench_arguments)
 
 
-def run_burst(host: Host, run: Run, burst_index: int, offsets: range) -> Any:
-    """Overloads the first cell. Requests fail after 1 s, so that the backlog ends with the load."""
+def run_burst(host: Host, run: Run, tenant_set: TenantSet, offsets: range) -> Any:
+    """Overloads a cell. Requests fail after 1 s, so that the backlog ends with the load."""
     arguments = [f"--start-at={run.start_time + offsets.start}", f"--duration={len(offsets)}"]
     arguments += [f"--rate={run.rate_per_cell * run.overload_factor}", "--request-timeout=1"]
     arguments += ["--warm-up=0", "--history=20", "--hot-spot-period=3600"]
-    names = host.layout.list_burst_tenants(burst_index)
-    return run_bench(host, host.layout.cells[0], names, arguments)
+    return run_bench(host, tenant_set, arguments)
 
 
 def collect_samples(host: Host, network: Network | None, run: Run) -> list[Any]:
@@ -79,7 +82,9 @@ def collect_samples(host: Host, network: Network | None, run: Run) -> list[Any]:
 def count_owned_databases(host: Host, run: Run) -> Counter[str]:
     """Returns the number of the sale's databases that each compute node owns."""
     sleep_until(run, STATUS_OFFSET)
-    tenants = {name for cell in host.layout.cells for name in host.layout.list_tenants(cell)}
+    tenants = {
+        name for cell in host.layout.cells for name in host.layout.get_tenants(cell).list_names()
+    }
     return Counter(it["owner"] for it in host.get_status()["databases"] if it["name"] in tenants)
 
 
@@ -101,10 +106,10 @@ def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
         if cell:
             tasks["sale"] = pool.submit(run_sale, host, cell, run)
         burst_offsets = [offsets for phase, offsets in run.list_phases() if phase.name == OVERLOAD]
+        burst_tenants = host.layout.list_burst_tenants(cell) if cell else []
         bursts = [
-            pool.submit(run_burst, host, run, burst_index, offsets)
-            for burst_index, offsets in enumerate(burst_offsets)
-            if cell == host.layout.cells[0]
+            pool.submit(run_burst, host, run, tenant_set, offsets)
+            for tenant_set, offsets in zip(burst_tenants, burst_offsets, strict=False)
         ]
         faults = Faults(host, network, cleanup)
         for phase, offsets in run.list_phases():

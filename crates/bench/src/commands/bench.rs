@@ -28,15 +28,14 @@ pub struct BenchArgs {
     /// Add the latency histograms of each interval to the JSON, so that shards can be merged
     #[arg(long, requires = "json")]
     histograms: bool,
-    /// Serve only every COUNT-th database, from INDEX on; other processes with the same URLs and
-    /// workload serve the rest
-    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
-    shard: Shard,
+
     /// Start the load at this Unix time; fail if loading the databases takes longer
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u32>,
     #[command(flatten, next_help_heading = "Workload")]
     options: SaleOptions,
+    #[command(flatten, next_help_heading = "Several processes")]
+    shard: Option<Shard>,
 }
 
 pub fn run_bench(mut args: BenchArgs) -> anyhow::Result<ExitCode> {

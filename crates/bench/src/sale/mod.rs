@@ -61,19 +61,19 @@ impl Sale {
         if options.hot_tenant {
             urls.truncate(1);
         }
-        let tenant_indexes: Vec<_> = options.shard.list_tenants(urls.len()).collect();
-        ensure!(!tenant_indexes.is_empty(), "--shard selects none of {} databases", urls.len());
-        let rate = options.get_rate(urls.len()) / options.shard.count as f64;
+        let shard = options.shard.unwrap_or(Shard::cover_all(urls.len()));
+        shard.validate(urls.len())?;
+        let rate = options.get_rate(shard.total_databases) / shard.shard_count as f64;
         let default_thread_count = (rate / REQUESTS_PER_THREAD).ceil() as usize;
         let worker_count =
-            options.threads.map_or(default_thread_count, usize::from).min(tenant_indexes.len());
-        let plan = Arc::new(Plan { options, urls, tenant_indexes, dark_gateways, worker_count });
+            options.threads.map_or(default_thread_count, usize::from).min(urls.len());
+        let plan = Arc::new(Plan { options, urls, shard, dark_gateways, worker_count });
         let (event_sender, events) = mpsc::unbounded_channel();
         let workers = (0..worker_count)
             .map(|index| spawn_worker(plan.clone(), index, event_sender.clone()))
             .collect::<anyhow::Result<_>>()?;
         let mut sale = Self { plan, workers, events };
-        let mut progress = Progress::new("loading", sale.plan.tenant_indexes.len());
+        let mut progress = Progress::new("loading", sale.plan.urls.len());
         while !progress.is_complete() {
             if let Event::TenantPrepared = sale.receive_event().await? {
                 progress.advance();
@@ -109,7 +109,7 @@ impl Sale {
     pub async fn audit(&mut self) -> anyhow::Result<AuditReport> {
         self.broadcast(|| Command::Audit);
         let mut report = AuditReport::default();
-        let mut progress = Progress::new("auditing", self.plan.tenant_indexes.len());
+        let mut progress = Progress::new("auditing", self.plan.urls.len());
         while !progress.is_complete() {
             if let Event::TenantAudited { name, result } = self.receive_event().await? {
                 match result {

@@ -69,9 +69,9 @@ pub struct SaleOptions {
     /// Seed of the data and of the request schedule
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// The tenants that this process serves.
+    /// The tenants that this process serves, if not all.
     #[arg(skip)]
-    pub shard: Shard,
+    pub shard: Option<Shard>,
     /// Whether the timeline keeps its latency histograms.
     #[arg(skip)]
     pub keeps_histograms: bool,

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::statistics::{LatencySummary, PerKind, Statistics};
 use super::worker::Plan;
-use super::{SaleOptions, Shard, TimelineInterval};
+use super::{SaleOptions, TimelineInterval};
 use crate::table::{Incidents, write_counts, write_field};
 
 /// The p99 objective for pipelined payments and for look-ups, on one machine.
@@ -21,6 +21,7 @@ const RECOVERY_HOLD_TIME: Duration = Duration::from_secs(4);
 pub struct LoadReport {
     pub options: SaleOptions,
     pub database_count: usize,
+    /// The rate of all shards together.
     pub offered_rate: f64,
     /// Requests that succeeded per second of the measured period.
     pub achieved_rate: f64,
@@ -65,7 +66,7 @@ impl LoadReport {
         let latency = total.latencies.summarize();
         Self {
             database_count: plan.urls.len(),
-            offered_rate: options.get_rate(plan.urls.len()),
+            offered_rate: options.get_rate(plan.shard.total_databases),
             achieved_rate: if seconds > 0.0 { request_count as f64 / seconds } else { 0.0 },
             meets_latency_objective: is_within_objective(&latency) && total.failures.count == 0,
             latency,
@@ -151,9 +152,7 @@ impl fmt::Display for SaleReport {
         write_field(formatter, "databases", load.database_count)?;
         let rates = format!("{:.0} of {:.0} offered", load.achieved_rate, load.offered_rate);
         write_field(formatter, "requests per second", rates)?;
-        if let Shard { index, count: count @ 2.. } = load.options.shard {
-            write_field(formatter, "shard", format!("{index}/{count}"))?;
-        }
+
         if !load.server_cpu_us.is_empty() {
             let parts: Vec<_> = load
                 .server_cpu_us

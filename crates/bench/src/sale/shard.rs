@@ -1,42 +1,48 @@
 //! The division of one sale among several load generator processes.
 
-use std::str::FromStr;
-
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde::Serialize;
 
-/// One process's share of the tenants: every `count`-th, from `index` on.
+/// One process's share of the tenants.
 ///
 /// Every process generates the whole schedule from the same seed, so together they send exactly
 /// the requests that one process would.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, clap::Args, Serialize)]
+#[group(requires_all = ["shard_index", "shard_count", "total_databases"])]
 pub struct Shard {
-    pub index: usize,
-    pub count: usize,
-}
-
-impl Default for Shard {
-    fn default() -> Self {
-        Self { index: 0, count: 1 }
-    }
+    /// The URLs are those of databases INDEX, INDEX + COUNT and so on, counted from 0
+    #[arg(long, value_name = "INDEX", required = false)]
+    pub shard_index: usize,
+    /// Processes that run the sale together, with the same workload options
+    #[arg(long, value_name = "COUNT", required = false)]
+    pub shard_count: usize,
+    /// Databases of all processes together
+    #[arg(long, value_name = "N", required = false)]
+    pub total_databases: usize,
 }
 
 impl Shard {
-    /// Returns the indexes of this shard's tenants, out of `tenant_count`.
-    pub fn list_tenants(self, tenant_count: usize) -> impl ExactSizeIterator<Item = usize> {
-        (self.index..tenant_count).step_by(self.count)
+    /// Returns the only shard of a sale on `total_databases` databases.
+    pub fn cover_all(total_databases: usize) -> Self {
+        Self { shard_index: 0, shard_count: 1, total_databases }
     }
-}
 
-impl FromStr for Shard {
-    type Err = anyhow::Error;
+    /// Returns the tenant index of each of this process's URLs.
+    pub fn list_tenants(self) -> impl ExactSizeIterator<Item = usize> {
+        (self.shard_index..self.total_databases).step_by(self.shard_count)
+    }
 
-    /// Parses `INDEX/COUNT`.
-    fn from_str(text: &str) -> anyhow::Result<Self> {
-        let (index, count) = text.split_once('/').context("expected INDEX/COUNT, such as 0/4")?;
-        let (index, count) = (index.parse()?, count.parse()?);
-        ensure!(index < count, "the index {index} must be less than the count {count}");
-        Ok(Self { index, count })
+    pub fn validate(self, url_count: usize) -> anyhow::Result<()> {
+        ensure!(
+            self.shard_index < self.shard_count,
+            "--shard-index must be less than --shard-count"
+        );
+        let expected_count = self.list_tenants().len();
+        ensure!(
+            url_count == expected_count,
+            "the shard needs {expected_count} URLs, not {url_count}"
+        );
+        Ok(())
     }
 }
 
@@ -44,19 +50,20 @@ impl FromStr for Shard {
 mod tests {
     use super::*;
 
-    #[test]
-    fn assigns_each_tenant_to_one_shard() {
-        let list_tenants =
-            |text: &str| Vec::from_iter(text.parse::<Shard>().unwrap().list_tenants(7));
-        assert_eq!(
-            ["0/3", "1/3", "2/3"].map(list_tenants),
-            [vec![0, 3, 6], vec![1, 4], vec![2, 5]]
-        );
+    fn create_shard(shard_index: usize) -> Shard {
+        Shard { shard_index, shard_count: 3, total_databases: 7 }
     }
 
     #[test]
-    fn rejects_index_outside_count() {
-        let error = "0/0".parse::<Shard>().unwrap_err();
-        assert_eq!(error.to_string(), "the index 0 must be less than the count 0");
+    fn assigns_each_tenant_to_one_shard() {
+        let tenants = [0, 1, 2].map(|index| Vec::from_iter(create_shard(index).list_tenants()));
+        assert_eq!(tenants, [vec![0, 3, 6], vec![1, 4], vec![2, 5]]);
+    }
+
+    #[test]
+    fn rejects_wrong_index_and_url_count() {
+        let get_error = |index| create_shard(index).validate(3).unwrap_err().to_string();
+        assert_eq!(get_error(3), "--shard-index must be less than --shard-count");
+        assert_eq!(get_error(1), "the shard needs 2 URLs, not 3");
     }
 }

@@ -10,11 +10,11 @@ use celldb_transport::PreciseTimer;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
-use super::SaleOptions;
 use super::recorder::Recorder;
 use super::schedule::{Ranking, Schedule};
 use super::statistics::Statistics;
 use super::tenant::Tenant;
+use super::{SaleOptions, Shard};
 use crate::postgres::{DatabaseUrl, QueryError};
 
 /// The databases that are loaded or audited at once, over all threads.
@@ -25,9 +25,9 @@ const POOL_LEAD_TIME: Duration = Duration::from_secs(1);
 /// The configuration that all threads share.
 pub struct Plan {
     pub options: SaleOptions,
+    /// One for each tenant of `shard`.
     pub urls: Vec<DatabaseUrl>,
-    /// The indexes into `urls` of the shard that this process serves.
-    pub tenant_indexes: Vec<usize>,
+    pub shard: Shard,
     pub dark_gateways: Vec<String>,
     pub worker_count: usize,
 }
@@ -68,10 +68,12 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(plan: Arc<Plan>, worker_index: usize, events: UnboundedSender<Event>) -> Self {
-        let indexes = plan.tenant_indexes.iter().skip(worker_index).step_by(plan.worker_count);
+        let urls =
+            plan.shard.list_tenants().zip(&plan.urls).skip(worker_index).step_by(plan.worker_count);
         let create_tenant =
-            |index| Tenant::new(index, &plan.urls[index], &plan.options, &plan.dark_gateways);
-        let tenants = indexes.map(|&index| (index, Rc::new(create_tenant(index)))).collect();
+            |index, url| Tenant::new(index, url, &plan.options, &plan.dark_gateways);
+        let tenants =
+            urls.map(|(index, url)| (index, Rc::new(create_tenant(index, url)))).collect();
         let recorder = Rc::new(Recorder::new(plan.options.warm_up));
         Self { plan, index: worker_index, tenants, recorder, events }
     }
@@ -94,7 +96,7 @@ impl Worker {
     }
 
     fn create_schedule(&self) -> Schedule {
-        Schedule::new(&self.plan.options, self.plan.urls.len())
+        Schedule::new(&self.plan.options, self.plan.shard.total_databases)
     }
 
     fn get_maintenance_concurrency(&self) -> usize {
@@ -164,9 +166,9 @@ impl Worker {
     async fn resize_pools(&self, start: Instant) {
         let options = &self.plan.options;
         let schedule = self.create_schedule();
-        let mut ranking = Ranking::new(options, self.plan.urls.len());
+        let mut ranking = Ranking::new(options, self.plan.shard.total_databases);
         let mut get_pool_sizes = |offset| {
-            let mut sizes = vec![0; self.plan.urls.len()];
+            let mut sizes = vec![0; self.plan.shard.total_databases];
             for (rank, tenant_index) in ranking.advance_to(offset).iter().enumerate() {
                 sizes[*tenant_index] = schedule.get_pool_size(rank);
             }
