@@ -112,16 +112,18 @@ def start_region(
 ) -> Iterator[Region]:
     """Starts one cell on each of `cell_cpus`, and the routers and control on `other_cpus`.
 
-    The routers' relay threads of different cells get different CPUs, if there are enough.
+    Each cell's relay threads, and the routers' other threads, get their own CPUs if there are
+    enough.
     """
     options = [f"--base-port={port}", f"--cells={len(cell_cpus)}"]
     with run_region(executable, directory, cell_cpus[0], options) as region:
-        pin_nodes(region.nodes, other_cpus)
+        share_count = len(cell_cpus) + 1
+        shares = [other_cpus[index::share_count] or other_cpus for index in range(share_count)]
+        pin_nodes(region.nodes, shares[-1])
         for index, cpus in enumerate(cell_cpus):
             cell = f"cell{index + 1}"
             pin_cell(region.list_nodes(cell=cell), cpus)
-            relay_cpus = other_cpus[index :: len(cell_cpus)] or other_cpus
-            pin_nodes(region.list_nodes(role="router"), relay_cpus, thread_suffix=cell)
+            pin_nodes(region.list_nodes(role="router"), shares[index], thread_suffix=cell)
         yield region
 
 
