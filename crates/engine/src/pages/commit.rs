@@ -86,7 +86,7 @@ impl Snapshot {
             for &page_number in batch {
                 let page = match self.find_page(page_number)? {
                     Some(page) => page,
-                    None => self.fetch_page(page_number, 0, interrupt)?,
+                    None => self.fetch_page(page_number, interrupt)?,
                 };
                 replaced.insert(page_number, page);
             }

@@ -39,22 +39,29 @@ impl Snapshot {
             .or_else(|| self.store.get_cached_page(page_number)))
     }
 
-    /// Starts fetching the missing pages among `page_number` and the next `read_ahead`.
-    pub fn start_fetch(&self, page_number: PageNumber, read_ahead: u32) {
-        let read_ahead = read_ahead.min((self.store.cache.get_capacity() / 8) as u32);
-        let end = page_number.saturating_add(read_ahead + 1).min(self.version.page_count);
-        self.store.start_fetch(page_number..end);
+    /// Returns how many pages one fetch may request early, without evicting those of another.
+    pub fn get_max_prefetch_count(&self) -> usize {
+        self.store.cache.get_capacity() / 8
     }
 
-    /// Blocks to fetch a page that [`find_page`](Self::find_page) has just missed. The same fetch
-    /// includes the missing pages among the next `read_ahead`.
+    /// Starts one fetch for the missing pages among `page_numbers`.
+    pub fn start_fetch(&self, page_numbers: impl IntoIterator<Item = PageNumber>) {
+        self.store.start_fetch(
+            page_numbers.into_iter().filter(|&number| number < self.version.page_count),
+        );
+    }
+
+    pub fn is_fetching(&self, page_number: PageNumber) -> bool {
+        self.store.fetches.borrow().contains_key(&page_number)
+    }
+
+    /// Blocks to fetch a page that [`find_page`](Self::find_page) has just missed.
     pub fn fetch_page(
         &self,
         page_number: PageNumber,
-        read_ahead: u32,
         interrupt: &Interrupt,
     ) -> SqlResult<Rc<Page>> {
-        self.start_fetch(page_number, read_ahead);
+        self.start_fetch([page_number]);
         let fetch = self.store.fetches.borrow().get(&page_number).cloned();
         let mut page = None;
         if let Some(fetch) = fetch {

@@ -32,7 +32,7 @@ fn create_interrupt() -> Interrupt {
 fn read_page(snapshot: &Snapshot, page_number: PageNumber) -> SqlResult<u8> {
     match snapshot.find_page(page_number)? {
         Some(page) => Ok(page[0]),
-        None => Ok(snapshot.fetch_page(page_number, 0, &create_interrupt())?[0]),
+        None => Ok(snapshot.fetch_page(page_number, &create_interrupt())?[0]),
     }
 }
 

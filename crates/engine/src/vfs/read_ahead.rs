@@ -1,56 +1,182 @@
 //! Detects scans, and chooses the pages to fetch before SQLite reads them.
+//!
+//! The leaves of a B-tree can be anywhere in the file, so a scan is recognized by their positions in
+//! their parent, which also names the leaves that follow. Pages without a known parent, such as the
+//! overflow pages of a large value, are expected to be in ascending order.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
-use celldb_protocol::PageNumber;
+use celldb_protocol::{Page, PageNumber};
 
-/// A miss continues a scan if it is at most this many pages past the previous fetch. The pages of a
-/// table are interleaved with those of its indexes and of other tables.
-const MAX_SCAN_GAP: u32 = 16;
-pub(super) const MAX_READ_AHEAD: u32 = 255;
+use crate::pages::HEADER_PAGE_COUNT;
+
+/// A miss continues a scan if it skips at most this many pages. Transferring those costs less than
+/// another round trip.
+const MAX_GAP: usize = 8;
+/// A long scan has two windows in flight, so that the transfer overlaps with its work.
+pub(super) const MAX_WINDOW_PAGE_COUNT: usize = 128;
+const WINDOW_GROWTH_FACTOR: usize = 4;
+/// A statement may alternate between several tables and indexes.
+const MAX_SCAN_COUNT: usize = 8;
+
+/// The first byte of an interior page of an index and of a table, in SQLite's file format.
+const INTERIOR_PAGE_TYPES: [u8; 2] = [2, 5];
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
-    /// The first page and the read-ahead of the last fetch that SQLite has needed.
-    last_fetch: Cell<Option<(PageNumber, u32)>>,
-    /// The first page of the window that a long scan has requested in advance.
-    next_window: Cell<Option<PageNumber>>,
+    /// The parent of the next page that SQLite reads, if it is descending.
+    last_interior_page: Cell<Option<PageNumber>>,
+    /// The most recently used is last.
+    scans: RefCell<Vec<Scan>>,
+    /// The first page and the size of the last window outside a B-tree.
+    last_run: Cell<Option<(PageNumber, usize)>>,
+}
+
+/// Progress through the children of one interior page.
+struct Scan {
+    /// In the direction of the scan.
+    children: Vec<PageNumber>,
+    is_descending: bool,
+    /// The index of the first child that has not been requested.
+    next_index: usize,
+    window_size: usize,
+    /// When SQLite reads this child, the next window is requested.
+    trigger: Option<PageNumber>,
 }
 
 impl ReadAhead {
     pub fn reset(&self) {
-        self.last_fetch.set(None);
-        self.next_window.set(None);
+        self.last_interior_page.set(None);
+        self.scans.borrow_mut().clear();
+        self.last_run.set(None);
     }
 
-    /// Returns 0 for an isolated miss, and a window that quadruples while misses ascend.
-    pub fn record_miss(&self, page_number: PageNumber) -> u32 {
-        let read_ahead = match self.last_fetch.get() {
-            Some((first, read_ahead))
-                if page_number > first && page_number - first <= read_ahead + MAX_SCAN_GAP =>
-            {
-                (read_ahead * 4 + 3).min(MAX_READ_AHEAD)
+    /// Returns the pages to fetch, `page_number` first. `find_page` returns a page if it is cached.
+    pub fn record_miss<P: AsRef<Page>>(
+        &self,
+        page_number: PageNumber,
+        max_window_size: usize,
+        find_page: impl FnOnce(PageNumber) -> Option<P>,
+    ) -> Vec<PageNumber> {
+        let mut scans = self.scans.borrow_mut();
+        let known_scan = scans.iter().rposition(|scan| scan.children.contains(&page_number));
+        let mut scan = match known_scan {
+            Some(index) => scans.remove(index),
+            None => {
+                let parent = self.last_interior_page.get().and_then(find_page);
+                let children = parent.and_then(|parent| list_children(parent.as_ref()));
+                match children.filter(|children| children.contains(&page_number)) {
+                    Some(children) => start_scan(&mut scans, children, page_number),
+                    None => return self.extend_run(page_number, max_window_size),
+                }
             }
-            _ => 0,
         };
-        self.last_fetch.set(Some((page_number, read_ahead)));
-        if read_ahead == MAX_READ_AHEAD {
-            self.next_window.set(Some(page_number));
+        let window = scan.seek(page_number, max_window_size);
+        if scans.len() == MAX_SCAN_COUNT {
+            scans.remove(0);
         }
-        read_ahead
+        scans.push(scan);
+        window
     }
 
-    /// Returns the first page of a window to fetch in the background, if the scan has just entered
-    /// the window before it. The transfer then overlaps with the scan.
-    pub fn record_read(&self, page_number: PageNumber) -> Option<PageNumber> {
-        let first = self.next_window.get()?;
-        if page_number.checked_sub(first)? > MAX_READ_AHEAD {
-            return None;
+    /// Returns pages to fetch in the background, if a long scan has just entered a new window.
+    pub fn record_read(&self, page_number: PageNumber, page: &Page) -> Option<Vec<PageNumber>> {
+        if INTERIOR_PAGE_TYPES.contains(&page[0]) {
+            self.last_interior_page.set(Some(page_number));
         }
-        self.last_fetch.set(Some((first, MAX_READ_AHEAD)));
-        self.next_window.set(first.checked_add(MAX_READ_AHEAD + 1));
-        self.next_window.get()
+        let mut scans = self.scans.borrow_mut();
+        let scan = scans.iter_mut().find(|scan| scan.trigger == Some(page_number))?;
+        scan.trigger = scan.children.get(scan.next_index).copied();
+        Some(scan.take_window())
     }
+
+    fn extend_run(&self, page_number: PageNumber, max_window_size: usize) -> Vec<PageNumber> {
+        let window_size = match self.last_run.get() {
+            Some((first, size))
+                if page_number > first && (page_number - first) as usize <= size + MAX_GAP =>
+            {
+                grow_window(size, max_window_size)
+            }
+            _ => 1,
+        };
+        self.last_run.set(Some((page_number, window_size)));
+        (page_number..=PageNumber::MAX).take(window_size).collect()
+    }
+}
+
+/// Returns the scan of a new parent. If one of `scans` has just left the parent before it, the new
+/// scan replaces it and keeps its direction and window.
+fn start_scan(
+    scans: &mut Vec<Scan>,
+    mut children: Vec<PageNumber>,
+    missed_page: PageNumber,
+) -> Scan {
+    let previous = scans.iter().rposition(|scan| {
+        let first_child = if scan.is_descending { children.last() } else { children.first() };
+        scan.window_size > 1
+            && scan.next_index == scan.children.len()
+            && first_child == Some(&missed_page)
+    });
+    let Some(previous) = previous.map(|index| scans.remove(index)) else {
+        return Scan {
+            children,
+            is_descending: false,
+            next_index: 0,
+            window_size: 0,
+            trigger: None,
+        };
+    };
+    if previous.is_descending {
+        children.reverse();
+    }
+    Scan { children, next_index: 0, ..previous }
+}
+
+impl Scan {
+    /// Returns the window that starts at `missed_page`, which must be one of the children.
+    fn seek(&mut self, missed_page: PageNumber, max_window_size: usize) -> Vec<PageNumber> {
+        let mut index = self.children.iter().take_while(|child| **child != missed_page).count();
+        if self.window_size == 1 && index + 1 < self.next_index {
+            self.children.reverse();
+            self.is_descending = !self.is_descending;
+            index = self.children.len() - 1 - index;
+            self.next_index = self.children.len() + 1 - self.next_index;
+        }
+        let is_continued = (self.next_index..=self.next_index + MAX_GAP).contains(&index);
+        self.window_size =
+            if is_continued { grow_window(self.window_size, max_window_size) } else { 1 };
+        self.next_index = index;
+        self.trigger = Some(missed_page).filter(|_| self.window_size == max_window_size.max(2));
+        self.take_window()
+    }
+
+    fn take_window(&mut self) -> Vec<PageNumber> {
+        let start = self.next_index;
+        self.next_index = self.children.len().min(start + self.window_size);
+        self.children[start..self.next_index].to_vec()
+    }
+}
+
+fn grow_window(size: usize, max_size: usize) -> usize {
+    (size * WINDOW_GROWTH_FACTOR).min(max_size).max(1)
+}
+
+/// Returns the children of an interior page in key order, or `None` if `page` is something else.
+fn list_children(page: &Page) -> Option<Vec<PageNumber>> {
+    const CELL_COUNT_OFFSET: usize = 3;
+    const LAST_CHILD_OFFSET: usize = 8;
+    const CELL_POINTERS_OFFSET: usize = 12;
+    let read_u16 =
+        |offset: usize| Some(usize::from(u16::from_be_bytes(*page.get(offset..)?.first_chunk()?)));
+    // SQLite numbers its pages from 1.
+    let read_child = |offset: usize| {
+        u32::from_be_bytes(*page.get(offset..)?.first_chunk()?)
+            .checked_sub(1)?
+            .checked_add(HEADER_PAGE_COUNT)
+    };
+    let cell_offsets =
+        (0..read_u16(CELL_COUNT_OFFSET)?).map(|index| read_u16(CELL_POINTERS_OFFSET + 2 * index));
+    cell_offsets.chain([Some(LAST_CHILD_OFFSET)]).map(|offset| read_child(offset?)).collect()
 }
 
 #[cfg(test)]
@@ -58,14 +184,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn stays_one_window_ahead_of_a_long_scan() {
+    fn reads_ahead_in_ascending_pages_without_a_parent() {
         let read_ahead = ReadAhead::default();
-        let misses = [100, 101, 105, 121].map(|page| read_ahead.record_miss(page));
-        assert_eq!(misses, [0, 3, 15, 63]);
-        assert_eq!(read_ahead.record_read(122), None);
-        assert_eq!(read_ahead.record_miss(185), MAX_READ_AHEAD);
-        let windows: Vec<_> = (185..700).filter_map(|page| read_ahead.record_read(page)).collect();
-        assert_eq!(windows, [441, 697, 953]);
-        assert_eq!([5, 9000].map(|page| read_ahead.record_read(page)), [None, None]);
+        let count_pages = |page| read_ahead.record_miss(page, 32, |_| None::<Box<Page>>).len();
+        assert_eq!([100, 101, 105, 129, 161, 7].map(count_pages), [1, 4, 16, 32, 32, 1]);
+    }
+
+    #[test]
+    fn rejects_a_page_whose_cells_are_outside_it() {
+        assert_eq!(list_children(&[0xff; _]), None);
     }
 }

@@ -214,6 +214,24 @@ async fn reads_ahead_in_scan_but_not_in_lookup() {
 }
 
 #[tokio::test]
+async fn reads_ahead_in_scattered_leaves_in_both_directions() {
+    run_test(EngineOptions::default(), |fixture| {
+        // The values are in no order, so the leaves of the index split at random.
+        fixture.write("CREATE INDEX by_value ON items (value, padding)");
+        fixture.write(&format_insert(40_000, 40));
+        for direction in ["ASC", "DESC"] {
+            let fixture = fixture.take_over();
+            let scan = format!("SELECT sum(value) FROM (SELECT value FROM items ORDER BY value {direction} LIMIT 99999)");
+            assert_eq!(fixture.query(&scan), Ok(19_980_000));
+            let statistics = fixture.log.get_statistics();
+            let (fetch_count, page_count) = (statistics.fetch_count, statistics.fetched_page_count);
+            assert!(fetch_count < 40 && (500..800).contains(&page_count), "{fetch_count} fetches of {page_count} pages");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn yields_while_sorter_writes_its_buffer() {
     let options = EngineOptions { time_slice: Duration::ZERO, ..EngineOptions::default() };
     run_test(options, |fixture| {

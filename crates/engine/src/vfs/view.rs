@@ -8,7 +8,7 @@ use celldb_protocol::page::PAGE_CONTENT_SIZE;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
-use super::read_ahead::{MAX_READ_AHEAD, ReadAhead};
+use super::read_ahead::{MAX_WINDOW_PAGE_COUNT, ReadAhead};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 use crate::memory::{MemoryBudget, MemoryCharge};
@@ -159,13 +159,22 @@ impl View {
             }
             let page = match snapshot.find_page(page_number)? {
                 Some(page) => page,
+                None if snapshot.is_fetching(page_number) => {
+                    snapshot.fetch_page(page_number, interrupt)?
+                }
                 None => {
-                    let read_ahead = self.read_ahead.record_miss(page_number);
-                    snapshot.fetch_page(page_number, read_ahead, interrupt)?
+                    let window_size = snapshot.get_max_prefetch_count().min(MAX_WINDOW_PAGE_COUNT);
+                    let find_page = |parent| snapshot.find_page(parent).ok()?;
+                    snapshot.start_fetch(self.read_ahead.record_miss(
+                        page_number,
+                        window_size,
+                        find_page,
+                    ));
+                    snapshot.fetch_page(page_number, interrupt)?
                 }
             };
-            if let Some(first_page) = self.read_ahead.record_read(page_number) {
-                snapshot.start_fetch(first_page, MAX_READ_AHEAD);
+            if let Some(window) = self.read_ahead.record_read(page_number, &page) {
+                snapshot.start_fetch(window);
             }
             Ok(Some(page))
         })
