@@ -2,16 +2,16 @@
 
 use std::ops::Range;
 
+use super::fields::{read_csv_field, read_text_field};
+use super::options::{CopyFormat, CopyOptions, Header};
+use super::{BINARY_SIGNATURE, BINARY_TRAILER, END_MARKER};
 use celldb_postgres_wire::{MAX_MESSAGE_BYTES, Reader};
 use celldb_sql::ResultColumn;
 use celldb_sql_types::{
     FixedTimeContext, SqlError, SqlResult, Type, Value, decode_utf8, parse_binary, parse_text,
     sql_error,
 };
-
-use super::fields::{read_csv_field, read_text_field};
-use super::options::{CopyFormat, CopyOptions, Header};
-use super::{BINARY_SIGNATURE, BINARY_TRAILER, END_MARKER};
+use memchr::{memchr2, memchr3};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Section {
@@ -124,7 +124,17 @@ impl CopyDecoder {
     fn take_line(&mut self) -> Option<(Range<usize>, &'static str)> {
         let CopyOptions { format, quote, escape, .. } = self.options;
         let (start, scan) = (self.offset, &mut self.scan);
-        for &byte in &self.input[start + scan.length..] {
+        loop {
+            if !scan.is_escaped {
+                let rest = &self.input[start + scan.length..];
+                scan.length += match (format, scan.is_in_quotes) {
+                    (CopyFormat::Text, _) => memchr3(b'\n', b'\r', b'\\', rest),
+                    (_, false) => memchr3(b'\n', b'\r', quote, rest),
+                    (_, true) => memchr2(quote, escape, rest),
+                }
+                .unwrap_or(rest.len());
+            }
+            let Some(&byte) = self.input.get(start + scan.length) else { break };
             if std::mem::take(&mut scan.is_escaped) {
                 // The byte has no special meaning.
             } else if matches!(byte, b'\n' | b'\r') && !scan.is_in_quotes {

@@ -16,10 +16,7 @@ pub struct Field {
 pub fn read_text_field(line: &mut &[u8], options: &CopyOptions, content: &mut Vec<u8>) -> Field {
     let start = *line;
     let is_last = loop {
-        let is_special = |&byte: &u8| byte == options.delimiter || byte == b'\\';
-        let (plain, rest) = line.split_at(line.iter().position(is_special).unwrap_or(line.len()));
-        content.extend_from_slice(plain);
-        *line = rest;
+        copy_until(line, [options.delimiter, b'\\'], content);
         match line.split_off_first() {
             None => break true,
             Some(&byte) if byte == options.delimiter => break false,
@@ -28,6 +25,13 @@ pub fn read_text_field(line: &mut &[u8], options: &CopyOptions, content: &mut Ve
     };
     let source = &start[..start.len() - line.len() - usize::from(!is_last)];
     Field { is_null: source == options.null_text.as_bytes(), is_last }
+}
+
+/// Moves the bytes before the first of `special_bytes` from `line` to `content`.
+fn copy_until(line: &mut &[u8], [first, second]: [u8; 2], content: &mut Vec<u8>) {
+    let (plain, rest) = line.split_at(memchr::memchr2(first, second, line).unwrap_or(line.len()));
+    content.extend_from_slice(plain);
+    *line = rest;
 }
 
 /// Removes what follows a backslash from `line`, and returns the byte that it stands for.
@@ -68,6 +72,8 @@ pub fn read_csv_field(
 ) -> SqlResult<Field> {
     let (mut is_in_quotes, mut has_quotes) = (false, false);
     let is_last = loop {
+        let other_special = if is_in_quotes { options.escape } else { options.delimiter };
+        copy_until(line, [options.quote, other_special], content);
         match line.split_off_first() {
             None if is_in_quotes => {
                 return Err(sql_error!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"));
