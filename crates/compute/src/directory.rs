@@ -73,9 +73,11 @@ impl Directory {
         self.groups.borrow().get(&group).map(|open_group| open_group.log.clone())
     }
 
-    /// Returns whether `database` exists and no request has opened it in the current epoch.
+    /// Returns whether `database` exists, is not moving away, and no request has opened it in the current epoch.
     pub fn is_unopened(&self, group: GroupId, database: DatabaseId) -> bool {
-        !self.client.get_map().is_removed(database)
+        let map = self.client.get_map();
+        !map.is_removed(database)
+            && map.moves.find_active_move(database).is_none()
             && self
                 .groups
                 .borrow()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use celldb_placement::balance::Balancer;
 use celldb_protocol::{CellMap, GroupId, NodeId};
-use celldb_session::SessionServer;
+use celldb_session::{HoldScope, SessionServer};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
@@ -45,15 +45,16 @@ pub(crate) async fn run_handoffs(
 
         let previous_count = failed_attempts.remove(&group).map_or(0, |(count, _)| count);
         let attempt_count = previous_count + u32::from(is_drained);
-        sessions.hold_group(group);
+        let scope = HoldScope::Group(group);
+        sessions.hold_requests(scope);
         let is_due = is_slow
-            || wait_until_idle(&sessions, group).await
+            || (wait_until_idle(&sessions, scope).await && !sessions.has_immovable_session(group))
             || (is_drained && attempt_count >= FORCED_ATTEMPT_COUNT);
         if is_due && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox()) {
             balancer.borrow_mut().record_handoff(group, target);
             client.wake_driver();
         } else {
-            sessions.release_group(group);
+            sessions.release_requests(scope);
             failed_attempts.insert(group, (attempt_count, Instant::now()));
         }
     }
@@ -90,11 +91,11 @@ fn is_drained(map: &CellMap, node: NodeId) -> bool {
     map.nodes.get(&node).is_some_and(|entry| entry.is_drained)
 }
 
-/// Returns whether no session of `group` would notice a handoff now.
-pub(crate) async fn wait_until_idle(sessions: &SessionServer, group: GroupId) -> bool {
+/// Returns whether the open transactions in `scope`, which is held, have finished in time.
+pub(crate) async fn wait_until_idle(sessions: &SessionServer, scope: HoldScope) -> bool {
     let deadline = Instant::now() + HOLD_TIMEOUT;
-    while sessions.count_open_transactions(group) > 0 && Instant::now() < deadline {
+    while sessions.count_open_transactions(scope) > 0 && Instant::now() < deadline {
         sleep(HOLD_POLL_INTERVAL).await;
     }
-    sessions.count_open_transactions(group) == 0 && !sessions.has_immovable_session(group)
+    sessions.count_open_transactions(scope) == 0
 }

@@ -3,7 +3,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_placement::{apply_change, create_map, plan_rebalance, plan_repair};
 use celldb_protocol::map::{GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
-use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZoneId};
+use celldb_protocol::moves::{IncomingMove, MoveAttempt, MoveChange};
+use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
 
 const GROUP: GroupId = GroupId(1);
 
@@ -233,4 +234,68 @@ fn rebalances_onto_new_log_nodes_one_node_at_a_time() {
     let list_members =
         |map: &CellMap| Vec::from_iter(map.groups.values().map(|group| group.members.clone()));
     assert_eq!(list_members(&map), list_members(&expected));
+}
+
+#[test]
+fn rejects_creation_of_ended_control_term() {
+    let MapChange::CreateDatabases(databases) = build_creation(&["shop"], 1) else {
+        unreachable!()
+    };
+    let creation = MapChange::CreateDatabasesInTerm { control_term: 0, databases };
+    let map = apply_change(&build_map(2, 1, 1), &MapChange::RaiseControlTerm(1)).unwrap();
+    let reason = "control term 0 has ended".to_owned();
+    assert_eq!(apply_change(&map, &creation), Err(MapChangeError::Invalid { reason }));
+}
+
+fn build_attempt(begin_version: u64, counter: u32) -> MoveAttempt {
+    MoveAttempt {
+        database: DatabaseId(1),
+        begin_version,
+        epoch: Epoch { counter, ..Epoch::default() },
+    }
+}
+
+fn try_move_step(map: &mut CellMap, step: MoveChange) -> bool {
+    apply_change(map, &MapChange::Move(step)).map(|next| *map = next).is_ok()
+}
+
+#[test]
+fn lets_only_latest_attempt_abort_move() {
+    let mut map = apply_change(&build_map(2, 1, 1), &build_creation(&["shop"], 1)).unwrap();
+    let begin = MoveChange::Begin { database: DatabaseId(1), destination: "cell2".into() };
+    let abort = |attempt| MoveChange::Abort { attempt, reason: String::new() };
+    assert!(try_move_step(&mut map, begin.clone()));
+    let (stale, latest) = (build_attempt(map.version, 1), build_attempt(map.version, 2));
+    assert!(try_move_step(&mut map, MoveChange::Claim(latest)));
+    assert!(!try_move_step(&mut map, MoveChange::Claim(stale)));
+    assert!(!try_move_step(&mut map, abort(stale)));
+    assert!(try_move_step(&mut map, abort(latest)));
+    assert!(!try_move_step(&mut map, MoveChange::Claim(latest)));
+    assert!(try_move_step(&mut map, begin));
+    assert!(!try_move_step(&mut map, abort(latest)), "a delayed abort of the previous move");
+}
+
+#[test]
+fn keeps_only_copy_of_latest_attempt() {
+    let source = apply_change(&build_map(2, 1, 1), &build_creation(&["shop"], 1)).unwrap();
+    let prepare = |counter| {
+        MoveChange::Prepare(IncomingMove {
+            source_cell: "cell1".into(),
+            attempt: build_attempt(3, counter),
+            entry: source.databases[&DatabaseId(1)].clone(),
+        })
+    };
+    let mut map = build_map(2, 1, 1);
+    assert_eq!(
+        [1, 2, 2, 1].map(|counter| try_move_step(&mut map, prepare(counter))),
+        [true, true, true, false]
+    );
+    let database = DatabaseId(2);
+    assert_eq!(Vec::from_iter(map.moves.incoming.keys()), [&database]);
+    assert!(map.databases.is_empty() && map.is_removed(DatabaseId(1)));
+
+    assert!(try_move_step(&mut map, MoveChange::Activate { database, lsn_offset: 9 }));
+    assert!(try_move_step(&mut map, MoveChange::Discard { database }));
+    assert!(!try_move_step(&mut map, prepare(2)));
+    assert_eq!(Vec::from_iter(map.databases.keys()), [&database]);
 }

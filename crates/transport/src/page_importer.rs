@@ -22,7 +22,7 @@ const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub enum ImportError {
     #[error("the cell's log is full")]
     DiskFull,
-    #[error("the new database was used or deleted while its pages were being loaded")]
+    #[error("the new database was used, moved or deleted while its pages were being loaded")]
     NotNew,
     #[error("a page has the wrong size")]
     Malformed,

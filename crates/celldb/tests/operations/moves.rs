@@ -239,6 +239,34 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
 }
 
 #[tokio::test]
+async fn resolves_commit_from_its_receipt_in_the_new_cell() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    write_value(&url, 1).await;
+    let (holder, writer) = (connect(&url).await.unwrap(), connect(&url).await.unwrap());
+    holder
+        .batch_execute(
+            "BEGIN; SELECT value FROM item FOR UPDATE; UPDATE item SET value = 0 WHERE value = 1",
+        )
+        .await
+        .unwrap();
+    // The request commits, and then waits for the row lock before it has sent any reply.
+    let sql =
+        "BEGIN; INSERT INTO item VALUES (2); COMMIT; UPDATE item SET value = 3 WHERE value = 1";
+    let request = tokio::spawn(async move { writer.batch_execute(sql).await });
+    let read_values = async || {
+        let sql = "SELECT array_agg(value ORDER BY value) FROM item";
+        connect(&url).await.unwrap().query_one(sql, &[]).await.unwrap().get::<_, Vec<i32>>(0)
+    };
+    wait_until("the request has committed", async || read_values().await == [1, 2]).await;
+
+    region.move_database("shop", "cell2").await;
+    request.await.unwrap().unwrap();
+    assert_eq!(holder.batch_execute("COMMIT").await.map_err(get_sqlstate), Err("40001".to_owned()));
+    assert_eq!(read_values().await, [2, 3]);
+}
+
+#[tokio::test]
 async fn forwards_with_tls() {
     let region = TestRegion::start_with(2, enable_tls).await;
     let (config, url) = (region.get_config(), region.create_database("--cell cell1 shop").await);

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use celldb_engine::DatabaseLog;
 use celldb_protocol::moves::MoveProgress;
 use celldb_protocol::{Lsn, PageNumber};
+use celldb_session::HoldScope;
 use celldb_transport::PageImporter;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -82,12 +83,12 @@ impl<'a> DatabaseCopy<'a> {
         self.task.check_not_cancelled()?;
         self.tracker.stop_throttling();
         let (mover, log) = (&self.task.mover, &self.task.log);
-        let group = log.group_log.get_group();
+        let scope = HoldScope::Database(log.database);
         // A transaction that outlasts the hold gets 40001, as in a takeover.
-        mover.sessions.hold_group(group);
-        wait_until_idle(&mover.sessions, group).await;
+        mover.sessions.hold_requests(scope);
+        wait_until_idle(&mover.sessions, scope).await;
         let suspension = mover.directory.suspend_database(log);
-        mover.sessions.release_group(group);
+        mover.sessions.release_requests(scope);
 
         let pages = self.tracker.take_pages();
         info!(page_count = pages.len(), "suspended the database");

@@ -25,6 +25,21 @@ pub struct Admission<Job> {
     pub is_refused: bool,
 }
 
+/// The requests that a hold keeps from beginning a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HoldScope {
+    /// For a handoff.
+    Group(GroupId),
+    /// For a move to another cell.
+    Database(DatabaseId),
+}
+
+impl HoldScope {
+    pub fn contains(self, group: GroupId, database: DatabaseId) -> bool {
+        self == Self::Group(group) || self == Self::Database(database)
+    }
+}
+
 struct Waiting<Job> {
     job: Job,
     group: GroupId,
@@ -67,7 +82,7 @@ pub struct AdmissionQueue<Job> {
     queues: FxHashMap<DatabaseId, VecDeque<Waiting<Job>>>,
     /// The keys of `queues`, in the order of their turns.
     turns: VecDeque<DatabaseId>,
-    held_groups: BTreeMap<GroupId, Vec<(DatabaseId, Job)>>,
+    holds: BTreeMap<HoldScope, Vec<(GroupId, DatabaseId, Job)>>,
     budget: TurnBudget,
     current_tick: u64,
 }
@@ -77,7 +92,7 @@ impl<Job> AdmissionQueue<Job> {
         Self {
             queues: FxHashMap::default(),
             turns: VecDeque::new(),
-            held_groups: BTreeMap::new(),
+            holds: BTreeMap::new(),
             budget: TurnBudget::default(),
             current_tick: 0,
         }
@@ -96,7 +111,7 @@ impl<Job> AdmissionQueue<Job> {
     /// Returns whether a request may skip the queue, because nothing waits in it.
     pub fn try_bypass(&mut self, group: GroupId, database: DatabaseId) -> bool {
         self.is_empty()
-            && !self.held_groups.contains_key(&group)
+            && !self.holds.keys().any(|scope| scope.contains(group, database))
             && self.budget.try_charge(database, self.current_tick)
     }
 
@@ -130,8 +145,8 @@ impl<Job> AdmissionQueue<Job> {
                 skipped_count += 1;
                 continue;
             };
-            match self.held_groups.get_mut(&group) {
-                Some(held_jobs) => held_jobs.push((database, job)),
+            match self.holds.iter_mut().find(|(scope, _)| scope.contains(group, database)) {
+                Some((_, held_jobs)) => held_jobs.push((group, database, job)),
                 None => return Some(Admission { job, is_refused: is_expired(arrival_tick) }),
             }
         }
@@ -142,13 +157,13 @@ impl<Job> AdmissionQueue<Job> {
         self.current_tick += 1;
     }
 
-    pub fn hold_group(&mut self, group: GroupId) {
-        self.held_groups.entry(group).or_default();
+    pub fn hold_requests(&mut self, scope: HoldScope) {
+        self.holds.entry(scope).or_default();
     }
 
     /// The time that a request was held does not count toward its refusal.
-    pub fn release_group(&mut self, group: GroupId) {
-        for (database, job) in self.held_groups.remove(&group).unwrap_or_default() {
+    pub fn release_requests(&mut self, scope: HoldScope) {
+        for (group, database, job) in self.holds.remove(&scope).unwrap_or_default() {
             self.push(group, database, job);
         }
     }
@@ -202,14 +217,23 @@ mod tests {
     }
 
     #[test]
+    fn hold_of_one_database_spares_its_group() {
+        let mut queue = AdmissionQueue::new();
+        queue.hold_requests(HoldScope::Database(DatabaseId(1)));
+        queue.push(GroupId(1), DatabaseId(1), "held");
+        queue.push(GroupId(1), DatabaseId(2), "other");
+        assert_eq!(drain_queue(&mut queue), [("other", false)]);
+    }
+
+    #[test]
     fn held_requests_wait_without_aging() {
         let mut queue = AdmissionQueue::new();
         queue.push(GroupId(1), DatabaseId(1), "held");
-        queue.hold_group(GroupId(1));
+        queue.hold_requests(HoldScope::Group(GroupId(1)));
         queue.push(GroupId(2), DatabaseId(2), "other");
         assert_eq!(drain_queue(&mut queue), [("other", false)]);
         (0..=MAX_WAIT_TICK_COUNT).for_each(|_| queue.handle_tick());
-        queue.release_group(GroupId(1));
+        queue.release_requests(HoldScope::Group(GroupId(1)));
         assert_eq!(drain_queue(&mut queue), [("held", false)]);
     }
 }

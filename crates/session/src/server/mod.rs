@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 
 use tokio::time::MissedTickBehavior;
 
+pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
@@ -156,22 +157,23 @@ impl SessionServer {
         }
     }
 
-    /// Holds the requests of `group` that would begin a transaction, for a handoff.
-    pub fn hold_group(&self, group: GroupId) {
-        self.queue.borrow_mut().hold_group(group);
+    /// Holds the requests in `scope` that would begin a transaction.
+    pub fn hold_requests(&self, scope: HoldScope) {
+        self.queue.borrow_mut().hold_requests(scope);
     }
 
     /// Ends a hold. The held requests begin with the next message from any gateway.
-    pub fn release_group(&self, group: GroupId) {
-        self.queue.borrow_mut().release_group(group);
+    pub fn release_requests(&self, scope: HoldScope) {
+        self.queue.borrow_mut().release_requests(scope);
     }
 
-    /// Counts the sessions of `group` that have an open transaction or a running request.
-    pub fn count_open_transactions(&self, group: GroupId) -> usize {
+    /// Counts the sessions in `scope` that have an open transaction or a running request.
+    pub fn count_open_transactions(&self, scope: HoldScope) -> usize {
         self.active_slots
             .borrow()
             .values()
-            .filter(|slot| slot.attachment.group == group && slot.has_open_work.get())
+            .filter(|slot| scope.contains(slot.attachment.group, slot.attachment.database.get_id()))
+            .filter(|slot| slot.has_open_work.get())
             .count()
     }
 
@@ -188,7 +190,7 @@ impl SessionServer {
     /// Detaches every session of `group`, which the node no longer serves, and ends any hold.
     pub fn drop_group(&self, group: GroupId) {
         self.detach_sessions(|attachment| attachment.group == group);
-        self.release_group(group);
+        self.release_requests(HoldScope::Group(group));
     }
 
     fn handle_tick(&self) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use celldb_session::HoldScope;
 use tokio::time::Instant;
 
 use crate::cell::{COMPUTE_NODES, GATEWAYS, GROUP, SimulatedCell, run_scenario, sleep_millis};
@@ -280,12 +281,15 @@ fn a_handoff_lets_open_transactions_finish_and_holds_new_ones() {
         open.query("BEGIN; INSERT INTO items VALUES (1)").await;
         held.query("BEGIN").await;
         let server = &cell.get_owner().server;
-        server.hold_group(GROUP);
+        server.hold_requests(HoldScope::Group(GROUP));
         held.submit(Messages::new().query("SELECT id FROM items"));
         sleep_millis(2000).await;
-        assert_eq!((server.count_open_transactions(GROUP), held.count_unread_replies()), (1, 0));
+        assert_eq!(
+            (server.count_open_transactions(HoldScope::Group(GROUP)), held.count_unread_replies()),
+            (1, 0)
+        );
         open.check_queries(&[("COMMIT", "COMMIT; idle")]).await;
-        assert_eq!(server.count_open_transactions(GROUP), 0);
+        assert_eq!(server.count_open_transactions(HoldScope::Group(GROUP)), 0);
         cell.fail_over(false);
         server.drop_group(GROUP);
         assert_eq!(held.receive().await, "<id>; (1); SELECT 1; open");

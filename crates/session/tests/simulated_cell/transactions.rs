@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use celldb_session::HoldScope;
 
 use crate::cell::{GROUP, run_scenario, simulate_with_time_slice, sleep_millis};
 use crate::client::{Client, Messages};
@@ -156,13 +157,13 @@ fn overload_refuses_statements_but_keeps_transaction_boundaries() {
             clients.push(Client::connect(&cell, 1).await);
         }
         // The hold makes all requests enter the queue at once.
-        cell.get_owner().server.hold_group(GROUP);
+        cell.get_owner().server.hold_requests(HoldScope::Group(GROUP));
         for (id, client) in clients.iter().enumerate() {
             let insert = format!("INSERT INTO items VALUES ({id})");
             client.submit(Messages::new().query("BEGIN").query(&insert).query("COMMIT"));
         }
         sleep_millis(100).await;
-        cell.get_owner().server.release_group(GROUP);
+        cell.get_owner().server.release_requests(HoldScope::Group(GROUP));
         // Virtual time stands still while tasks are ready, so the test makes each turn take long.
         for _ in 0..20 {
             tokio::time::advance(HEARTBEAT_INTERVAL).await;
