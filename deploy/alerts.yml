@@ -57,3 +57,8 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "New commits of {{ $labels.cell }} are not backed up"
+      - alert: ArchiveGap
+        expr: increase(celldb_archive_gaps_total[1h]) > 0 or celldb_archive_gaps_total > 0 unless celldb_archive_gaps_total offset 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some recent times of {{ $labels.cell }} cannot be restored"

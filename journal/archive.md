@@ -14,9 +14,21 @@ Backups must not add a dependency to the serving path, and an outage must never 
 
 Truncation follows a checkpoint at once, so a polling client would miss records all the time. Holding truncation until the archiver confirms would let an archive outage fill the disks. Log nodes instead delay only their local removal, for a bounded time and size, and the archiver records a gap when that is not enough.
 
+The first version kept every record for two to four minutes, archived or not. Any longer outage left a gap, however little had been written. By the code, it also left gaps without an outage once four minutes of log exceeded the size bound, because a node then dropped everything at once. The archiver now confirms what it has stored, so the bound is spent only on an outage. The confirmation is kept in memory: a restarted node keeps everything until the next one.
+
 ## Time
 
-Commits carry no timestamp, and adding one would cost bytes in every record. The archiver instead notes when it saw each commit LSN. That gives a safe bound, at the resolution of one round. A restore refuses a time at which the archiver was not running, even if it later caught up without a gap, because it cannot tell which commits came first.
+Commits carry no timestamp, and adding one would cost bytes in every record. The archiver instead notes when it saw each commit LSN. That gives a safe bound, at the resolution of one round. At first, a restore therefore refused any time at which the archiver was not running. Control is likely to be down on the worst day, which is when such a restore is wanted.
+
+| Who else notes the time | Verdict |
+|---|---|
+| The archiver, in memory while the store is down | Does not cover an outage of control |
+| The log node's state machine, in ticks | Ticks are skipped under load and in a pause, so an old note would look newer and a restore would silently lack commits |
+| A task beside it, with the monotonic clock | Chosen. Nodes sample at the same multiples of the interval, and report ages, so no clocks are compared. A time counts if three replicas with a live owner sampled it, which is the rule of an ordinary round |
+
+## Expiry
+
+A lifecycle rule by age was the first advice. It deletes the only base of a database once bases have failed for longer than that age, and a directory has no such rule. The archiver now runs the restore's own choice of base for the start of the window, and deletes only what precedes it.
 
 ## Mistakes
 

@@ -31,6 +31,10 @@ The simulator also found three ways to stay unavailable: a new owner of the map 
 
 Promotion of tail replicas during a long outage was first paced at one group per second, like other voluntary changes. A test with a small log limit then refused writes for 38 s. A promotion interrupts nobody, so all groups now get theirs at once.
 
-## Known cost
+## One grace period, not two
 
-A cold start with one zone absent takes 11 s: one grace period of 5 s for the map, and another for the groups.
+A cold start with one zone absent took 11 s: 5 s of grace for the map, and another 5 s for the groups, whose recovery starts only once the map is read.
+
+Counting the groups' grace from the start of the process is unsafe. A node that starts a minute before the others would accept the first four responders although all six are coming, and then tolerate one undetected rollback instead of three. The groups now skip the wait only for members that have never sent a heartbeat, once no other log node has appeared for 5 s. A zone that is between 5 and 10 s late is no longer waited for.
+
+With real processes on a busy machine, the first query after such a start succeeded after 6.1 s, in one run. A zone that is heard even once keeps both waits: the first version of the simulator's test took 10.6 s, because heartbeats of the stopped zone were still in flight.

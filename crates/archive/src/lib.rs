@@ -10,6 +10,7 @@
 
 mod archiver;
 mod base;
+mod catalog;
 mod cell_reader;
 mod expiry;
 mod image;
@@ -20,6 +21,7 @@ mod store;
 mod timeline;
 
 pub use archiver::start_archivers;
+pub use catalog::list_archived_names;
 pub use image::DatabaseImage;
 pub use import::import_image;
 pub use jiff::Timestamp;

@@ -13,11 +13,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
 use crate::base::CHUNK_PAGE_COUNT;
+use crate::catalog::list_histories;
 use crate::image::DatabaseImage;
 use crate::state::{
     ArchivedDatabase, Base, GroupState, MAX_ROUND_DELAY, Segment, find_next_segment,
 };
-use crate::store::{Archive, BaseName, get_segment_key, open_store};
+use crate::store::{Archive, BaseName, get_segment_key};
 
 const CONCURRENT_READ_COUNT: usize = 8;
 
@@ -100,23 +101,13 @@ async fn find_source(
     target: RestoreTarget,
 ) -> anyhow::Result<Source> {
     let mut sources = Vec::new();
-    for cell in &config.cells {
-        let Some(location) = &cell.archive else { continue };
+    for (cell, archive, state) in list_histories(config).await? {
         let tolerance = cell.settings.get_archive_interval() + MAX_ROUND_DELAY;
-        for archive in Archive::list_histories(open_store(location)?).await? {
-            let state = archive.read_state().await?;
-            for (id, database) in
-                state.databases.into_iter().filter(|(_, database)| database.name == name)
-            {
-                let group_state = state.groups.get(&database.group).copied().unwrap_or_default();
-                sources.push(Source {
-                    archive: archive.clone(),
-                    id,
-                    database,
-                    group_state,
-                    tolerance,
-                });
-            }
+        for (id, database) in
+            state.databases.into_iter().filter(|(_, database)| database.name == name)
+        {
+            let group_state = state.groups.get(&database.group).copied().unwrap_or_default();
+            sources.push(Source { archive: archive.clone(), id, database, group_state, tolerance });
         }
     }
     ensure!(!sources.is_empty(), "no archive has a database named {name:?}");

@@ -17,19 +17,24 @@ use anyhow::{Context, ensure};
 use celldb_config::ArchiveLocation;
 use celldb_protocol::encoding::{decode_sealed, encode_sealed};
 use celldb_protocol::{DatabaseId, GroupId, Lsn, PageNumber};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::state::{ArchiveState, Base, Segment};
 
 const FORMAT_VERSION: u8 = 1;
+
+/// Hides the causes of an error of the store, whose own message repeats them all.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct StoreError(object_store::Error);
 
 /// One history of one cell.
 #[derive(Clone)]
@@ -80,7 +85,7 @@ impl Archive {
     }
 
     pub async fn list_histories(store: Arc<dyn ObjectStore>) -> anyhow::Result<Vec<Self>> {
-        let roots = store.list_with_delimiter(None).await?.common_prefixes;
+        let roots = store.list_with_delimiter(None).await.map_err(StoreError)?.common_prefixes;
         Ok(roots.into_iter().map(|root| Self { store: Arc::clone(&store), root }).collect())
     }
 
@@ -88,7 +93,10 @@ impl Archive {
     pub async fn read_state(&self) -> anyhow::Result<ArchiveState> {
         match self.read_object("state").await {
             Err(error)
-                if matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. })) =>
+                if matches!(
+                    error.downcast_ref(),
+                    Some(StoreError(object_store::Error::NotFound { .. }))
+                ) =>
             {
                 Ok(ArchiveState::default())
             }
@@ -137,12 +145,12 @@ impl Archive {
     pub async fn delete_objects(&self, keys: impl Iterator<Item = String>) -> anyhow::Result<()> {
         let paths: Vec<_> = keys.map(|key| Ok(self.get_path(&key))).collect();
         let deletions = self.store.delete_stream(stream::iter(paths).boxed());
-        Ok(deletions.try_for_each(async |_| Ok(())).await?)
+        Ok(deletions.try_for_each(async |_| Ok(())).await.map_err(StoreError)?)
     }
 
     pub async fn read_object<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<T> {
         let path = self.get_path(key);
-        let bytes = self.store.get(&path).await?.bytes().await?;
+        let bytes = self.store.get(&path).and_then(GetResult::bytes).await.map_err(StoreError)?;
         decode_sealed(FORMAT_VERSION, &bytes)
             .with_context(|| format!("cannot read archive object {path}"))
     }
@@ -152,7 +160,10 @@ impl Archive {
         key: &str,
         value: &(impl Serialize + ?Sized),
     ) -> anyhow::Result<()> {
-        self.store.put(&self.get_path(key), encode_sealed(FORMAT_VERSION, value).into()).await?;
+        self.store
+            .put(&self.get_path(key), encode_sealed(FORMAT_VERSION, value).into())
+            .await
+            .map_err(StoreError)?;
         Ok(())
     }
 
@@ -162,7 +173,13 @@ impl Archive {
         let get_key = |object: ObjectMeta| {
             Path::from_iter(object.location.prefix_match(&prefix).into_iter().flatten()).into()
         };
-        Ok(self.store.list(Some(&prefix)).map_ok(get_key).try_collect().await?)
+        Ok(self
+            .store
+            .list(Some(&prefix))
+            .map_ok(get_key)
+            .try_collect()
+            .await
+            .map_err(StoreError)?)
     }
 
     fn get_path(&self, key: &str) -> Path {

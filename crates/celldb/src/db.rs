@@ -36,6 +36,9 @@ enum DbCommand {
         /// List only the databases of this cell
         #[arg(long)]
         cell: Option<String>,
+        /// Read the names from the archives, which outlive a lost cell
+        #[arg(long)]
+        archived: bool,
     },
     /// Delete databases and their data
     Delete(Names),
@@ -69,7 +72,10 @@ struct Names {
 pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     let (operation, Names { names }) = match arguments.command {
-        DbCommand::List { cell } => return print_names(&config, cell).await,
+        DbCommand::List { cell, archived: false } => return print_names(&config, cell).await,
+        DbCommand::List { cell, archived: true } => {
+            return print_archived_names(&config, cell).await;
+        }
         DbCommand::Move(arguments) => return moves::run(&config, arguments).await,
         DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
         DbCommand::Export { name } => return export::run(&config, &name).await,
@@ -86,6 +92,12 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+async fn print_archived_names(config: &RegionConfig, cell: Option<String>) -> anyhow::Result<()> {
+    cell.as_deref().map(|name| config.get_cell(name)).transpose()?;
+    let names = celldb_archive::list_archived_names(config, cell.as_deref()).await?;
+    Ok(names.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?)
 }
 
 async fn print_names(config: &RegionConfig, cell: Option<String>) -> anyhow::Result<()> {

@@ -32,12 +32,22 @@ enum LogFormat {
 }
 
 pub async fn run(arguments: NodeArgs) -> anyhow::Result<()> {
+    start_logging(arguments.log_format);
+    let result = run_process(&arguments).await;
+    // A reader of JSON lines would not understand the plain error that other commands print.
+    if let (Err(error), LogFormat::Json) = (&result, arguments.log_format) {
+        tracing::error!("{error:#}");
+        process::exit(1);
+    }
+    result
+}
+
+async fn run_process(arguments: &NodeArgs) -> anyhow::Result<()> {
     let config = Arc::new(arguments.config.load()?);
     let name = &arguments.name;
     let process = config.get_process(name)?;
     let role = process.role;
     let _lock = lock_data_dir(process.data_dir)?;
-    start_logging(arguments.log_format);
     abort_on_panic();
     celldb_transport::start_monitoring(&process)?;
     tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");

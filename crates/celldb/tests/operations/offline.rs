@@ -158,3 +158,13 @@ async fn explains_typing_mistakes_without_repeating_secrets() {
         ["gateway-a1 and log-b1 are in different zones, but share the host a1.db.example.com"]
     );
 }
+
+#[tokio::test]
+async fn logs_fatal_error_as_json() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, path, _ports) = write_config(directory.path());
+    let output = run_with_config(&path, "node --name nobody --log-format json").await.unwrap_err();
+    let line: serde_json::Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(line["level"], "ERROR");
+    assert_eq!(line["fields"]["message"], r#"the configuration has no node named "nobody""#);
+}

@@ -120,8 +120,11 @@ async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
         region.run("db restore other copy").await,
         build_failure(r#"no archive has a database named "other""#)
     );
+    region.create_database("kept").await;
     region.run("db delete shop").await.unwrap();
     assert_eq!(restore(&region, "").await, Ok(3005));
+    let list_archived = async || region.run("db list --archived").await.unwrap();
+    wait_until("the deletions are archived", async || list_archived().await == "kept\n").await;
 
     for process in region.get_config().list_processes() {
         region.region.kill_node(process.name).unwrap();
@@ -132,6 +135,7 @@ async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
         .list_processes()
         .for_each(|process| region.region.start_node(process.name).unwrap());
     region.region.wait_until_serving().await.unwrap();
+    assert_eq!(list_archived().await, "kept\n");
     assert_eq!(restore(&region, &time_option).await, Ok(3000));
 
     // The restored database is writable, and its sequence continues.
