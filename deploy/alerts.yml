@@ -52,7 +52,8 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} will soon refuse new databases"
       - alert: ArchiveBehind
-        expr: time() - celldb_archive_time_seconds > 60
+        # Control runs the archiver, so the last value must outlive it.
+        expr: time() - max by (cell) (max_over_time(celldb_archive_time_seconds[1d])) > 60
         for: 1m
         labels: { severity: page }
         annotations:
