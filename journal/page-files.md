@@ -43,3 +43,17 @@ A copy first demanded every page at the LSN of the database list or later. With 
 ## What real processes found
 
 Scrubbing had one cursor for all groups. After a restart its first pass ran before any group was loaded, and then it paused for 60 s. Two flipped bits stayed unrepaired until the other copies were lost, and the group stopped. The simulator's pause of 1 s hid that. Each group now has its own cursor, and its first pass starts when it is loaded.
+
+## Checkpoints delayed the log
+
+In every run of a full cell, the p99 of payments rose from 7 to 14 ms about 16 s after the start. I had blamed the zone fault, which comes at about that time, and the quorum of four out of four that follows it. A run without a fault did the same. A log of slow flushes showed one of 14-20 ms every second from the first checkpoint on: its `fdatasync` put a whole group's pages on the device at once, and the log's flush queued behind them.
+
+A checkpoint now writes its pages back 32 at a time with `sync_file_range` before it syncs. In a small C program on a busy machine, one thread flushed 4 KiB every 2 ms while another synced 3,000 scattered pages every 100 ms. Two runs each:
+
+| Pages at a time | p99 of a flush, ms | Time per checkpoint, ms |
+|---|---|---|
+| All | 19.8, 10.7 | 93, 65 |
+| 128 | 6.9, 10.7 | 61, 77 |
+| 32 | 3.9, 5.3 | 74, 89 |
+| 32, with a pause of 1 ms | 5.8, 3.2 | 191, 186 |
+| 8 | 5.6, 9.0 | 132, 118 |

@@ -104,6 +104,21 @@ impl DiskFile for File {
         if is_written { Ok(()) } else { super::write_zero_blocks(self, offset, length) }
     }
 
+    #[cfg(target_os = "linux")]
+    fn write_back_range(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+        // SAFETY: the call takes no pointers, and `self` keeps the descriptor open.
+        match unsafe { libc::sync_file_range(self.as_raw_fd(), offset, length, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         File::sync_data(self)
     }

@@ -4,6 +4,7 @@ mod file;
 mod simulated;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use file::FileDisk;
@@ -45,6 +46,12 @@ pub trait DiskFile: Send + Sync {
     /// the file meanwhile.
     fn write_zeros(&self, offset: u64, length: u64) -> io::Result<()> {
         write_zero_blocks(self, offset, length)
+    }
+
+    /// Writes the changes in `range` to the device, so that a later sync has less to do at once. It
+    /// makes nothing durable. A failure is as final as that of a sync.
+    fn write_back_range(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
     }
 
     /// Makes earlier writes and the file's length durable. After a failure, those writes may be

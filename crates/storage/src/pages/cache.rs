@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 use super::layout::{Slot, get_slot_offset};
 use crate::DiskFile;
 
+const MAX_WRITTEN_SLOT_COUNT: usize = 1 << 18;
+
 struct Frame {
     key: Option<(GroupId, Slot)>,
     is_dirty: bool,
@@ -24,6 +26,8 @@ struct Frame {
 
 pub struct PageCache {
     files: BTreeMap<GroupId, Arc<dyn DiskFile>>,
+    /// The slots that were written to each file since [`Self::take_written_slots`].
+    written_slots: FxHashMap<GroupId, Vec<Slot>>,
     frames: Vec<Frame>,
     frame_indexes: FxHashMap<(GroupId, Slot), usize>,
     clock_hand: usize,
@@ -34,6 +38,7 @@ impl PageCache {
     pub fn new(capacity: usize) -> PageCache {
         PageCache {
             files: BTreeMap::new(),
+            written_slots: FxHashMap::default(),
             frames: Vec::new(),
             frame_indexes: FxHashMap::default(),
             clock_hand: 0,
@@ -52,6 +57,7 @@ impl PageCache {
     /// Closes the group's file and discards its changes.
     pub fn remove_file(&mut self, group: GroupId) {
         self.files.remove(&group);
+        self.written_slots.remove(&group);
         for frame in &mut self.frames {
             if let Some(key) = frame.key.take_if(|key| key.0 == group) {
                 self.frame_indexes.remove(&key);
@@ -121,6 +127,12 @@ impl PageCache {
             .map_or(Ok(()), |index| self.write_frame(index))
     }
 
+    /// Returns the slots of `group` that were written since the last call, up to a limit, in any
+    /// order and with repetitions.
+    pub fn take_written_slots(&mut self, group: GroupId) -> Vec<Slot> {
+        self.written_slots.remove(&group).unwrap_or_default()
+    }
+
     fn write_frame(&mut self, index: usize) -> io::Result<()> {
         let frame = &mut self.frames[index];
         if frame.is_dirty
@@ -128,6 +140,10 @@ impl PageCache {
         {
             self.files[&group].write_at(get_slot_offset(slot), &*frame.page)?;
             frame.is_dirty = false;
+            let written_slots = self.written_slots.entry(group).or_default();
+            if written_slots.len() < MAX_WRITTEN_SLOT_COUNT {
+                written_slots.push(slot);
+            }
         }
         Ok(())
     }

@@ -15,12 +15,16 @@ use super::{Context, PageEvent, PageService};
 use crate::header::Header;
 use crate::{Disk, DiskFile};
 
+/// The pages that a job has in flight on the device. A flush of the log waits behind them.
+const PAGES_PER_WRITE_BACK: usize = 32;
+
 /// Holds open files, not names, so it cannot affect a group that is removed and added again.
 pub struct CheckpointJob {
     disk: Arc<dyn Disk>,
     page_file: Arc<dyn DiskFile>,
     manifest_file: Arc<dyn DiskFile>,
     manifest: Manifest,
+    written_slots: Vec<Slot>,
     removed_extents: Vec<Extent>,
 }
 
@@ -29,8 +33,18 @@ pub struct CheckpointJob {
 pub struct CheckpointResult(io::Result<()>);
 
 impl CheckpointJob {
-    pub fn run(self) -> CheckpointResult {
-        CheckpointResult(self.sync_files())
+    pub fn run(mut self) -> CheckpointResult {
+        CheckpointResult(self.write_back_pages().and_then(|()| self.sync_files()))
+    }
+
+    /// A sync would queue all pages on the device at once. See `journal/page-files.md`.
+    fn write_back_pages(&mut self) -> io::Result<()> {
+        self.written_slots.sort_unstable();
+        self.written_slots.dedup();
+        self.written_slots.chunks(PAGES_PER_WRITE_BACK).try_for_each(|slots| {
+            let end_slot = slots[slots.len() - 1] + 1;
+            self.page_file.write_back_range(get_slot_offset(slots[0])..get_slot_offset(end_slot))
+        })
     }
 
     fn sync_files(&self) -> io::Result<()> {
@@ -91,8 +105,9 @@ impl PageService {
         for slot in slots.drain(..slots.len().min(self.context.options.checkpoint_pages_per_tick)) {
             self.context.cache.write_back(group, slot)?;
         }
-        if slots.is_empty() {
-            self.context.events.extend(checkpoint.job.take().map(PageEvent::RunCheckpoint));
+        if let Some(mut job) = checkpoint.job.take_if(|_| slots.is_empty()) {
+            job.written_slots = self.context.cache.take_written_slots(group);
+            self.context.events.push(PageEvent::RunCheckpoint(job));
         }
         Ok(())
     }
@@ -161,6 +176,7 @@ impl PageService {
                 page_file,
                 manifest_file: self.disk.open_file(&manifest_name)?,
                 manifest,
+                written_slots: Vec::new(),
                 removed_extents,
             }),
         }))
