@@ -48,3 +48,25 @@ CREATE VIEW newer AS SELECT id, name FROM no_rows GROUP BY id -- A trailing comm
 CREATE OR REPLACE VIEW older (renamed) AS SELECT name FROM newer;
 COMMENT ON VIEW older IS 'Replaced';
 COMMENT ON COLUMN older.renamed IS 'From newer';
+
+-- The stars and the natural join of a view keep their columns.
+CREATE TABLE narrow (id integer, code text);
+INSERT INTO narrow VALUES (1, 'a'), (1, 'a');
+CREATE VIEW distinct_count AS SELECT count(*) FROM (SELECT DISTINCT * FROM narrow) AS s;
+CREATE VIEW joined AS SELECT * FROM narrow NATURAL LEFT JOIN no_rows;
+ALTER TABLE narrow ADD COLUMN name serial;
+
+CREATE EXTENSION "uuid-ossp";
+CREATE FUNCTION format_code(code text, prefix text DEFAULT 'x') RETURNS text
+    LANGUAGE sql IMMUTABLE STRICT AS $$SELECT prefix || code$$;
+CREATE FUNCTION list_narrow() RETURNS SETOF narrow LANGUAGE sql AS 'SELECT * FROM narrow';
+CREATE FUNCTION list_joined() RETURNS SETOF joined LANGUAGE sql AS 'SELECT * FROM joined';
+CREATE FUNCTION set_code() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN NEW.code := format_code(NEW.code, TG_ARGV[0]); RETURN NEW; END $$;
+COMMENT ON FUNCTION format_code IS 'Adds a prefix';
+ALTER TABLE narrow ALTER code SET DEFAULT format_code(uuid_generate_v4()::text);
+CREATE TRIGGER set_code BEFORE INSERT OR UPDATE OF code ON narrow
+    FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION set_code('t');
+CREATE TRIGGER disabled AFTER DELETE ON narrow EXECUTE FUNCTION set_code();
+ALTER TABLE narrow DISABLE TRIGGER disabled;
+COMMENT ON TRIGGER set_code ON narrow IS 'Fires';

@@ -7,7 +7,7 @@ use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::SessionState;
 use celldb_sql::SettingDescription;
-use celldb_sql_types::{SqlError, SqlResult, TimeZone};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::settings::Settings;
 
@@ -86,7 +86,8 @@ impl SessionContext for Context {
     }
 
     fn send_notice(&self, notice: SqlError) {
-        self.add_notice(Severity::Notice, notice);
+        let is_warning = notice.state == SqlState::WARNING;
+        self.add_notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
     }
 
     fn get_lock_timeout(&self) -> Option<Duration> {

@@ -30,7 +30,7 @@ pub enum TokenKind<'a> {
     Parameter(u16),
     /// `!=` is `<>`.
     Operator(&'a str),
-    /// `::`, `:=`, `=>` or any other single character.
+    /// `::`, `:=`, `..`, `=>` or any other single character.
     Punctuation(&'a str),
 }
 
@@ -115,7 +115,7 @@ impl<'a> Lexer<'a> {
             [b'$', b'0'..=b'9', ..] => self.read_parameter()?,
             [b'$', ..] => self.read_dollar_string()?,
             [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => self.read_number()?,
-            [b':', b':' | b'=', ..] => TokenKind::Punctuation(self.take(2)),
+            [b':', b':' | b'=', ..] | [b'.', b'.', ..] => TokenKind::Punctuation(self.take(2)),
             [byte, ..] if is_identifier_start(*byte) => self.read_word(),
             [byte, ..] if is_operator_byte(*byte) => self.read_operator(),
             _ => TokenKind::Punctuation(self.take(1)),

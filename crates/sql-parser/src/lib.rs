@@ -34,6 +34,19 @@ pub fn parse_statements(text: &str) -> SqlResult<Vec<ParsedStatement<'_>>> {
     Parser::parse_all(text, Parser::parse_statements)
 }
 
+/// Parses the body of a function.
+pub fn parse_body(text: &str, language: ast::Language) -> SqlResult<ast::procedural::Body> {
+    let parse = match language {
+        ast::Language::Sql => Parser::parse_sql_body,
+        ast::Language::PlPgSql => Parser::parse_procedural_body,
+    };
+    // A position would refer to `text`, not to the statement that contains it.
+    Parser::parse_all(text, parse).map_err(|mut error| {
+        error.position = None;
+        error
+    })
+}
+
 pub fn parse_expression(text: &str) -> SqlResult<ast::Expr> {
     Parser::parse_all(text, Parser::parse_expression)
 }

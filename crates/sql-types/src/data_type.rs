@@ -62,6 +62,8 @@ pub enum Type {
     Tid,
     /// A transaction id.
     Xid8,
+    /// The result of a trigger function.
+    Trigger,
 }
 
 /// The OID of an array's element type, which keeps [`Type`] `Copy`.
@@ -162,6 +164,7 @@ define_built_in_types! {
     Any 2276 0 "any" "\"any\"" 4 Pseudo;
     AnyArray 2277 0 "anyarray" "anyarray" -1 Pseudo;
     Void 2278 0 "void" "void" 4 Pseudo;
+    Trigger 2279 0 "trigger" "trigger" 4 Pseudo;
     AnyElement 2283 0 "anyelement" "anyelement" 4 Pseudo;
     AnyNonArray 2776 0 "anynonarray" "anynonarray" 4 Pseudo;
     Uuid 2950 2951 "uuid" "uuid" 16 User;

@@ -4,123 +4,165 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{SqlError, SqlResult};
+
 /// A five-character SQLSTATE code.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SqlState([u8; 5]);
 
+macro_rules! define_states {
+    ($($name:ident $code:literal)+) => {
+        impl SqlState {
+            $(pub const $name: Self = Self(*$code);)+
+            const NAMES: &[(&str, Self)] = &[$((stringify!($name), Self::$name)),+];
+        }
+    };
+}
+
+define_states! {
+    SUCCESSFUL_COMPLETION b"00000"
+    WARNING b"01000"
+    SERVER_REJECTED_CONNECTION b"08004"
+    CONNECTION_FAILURE b"08006"
+    TRANSACTION_RESOLUTION_UNKNOWN b"08007"
+    PROTOCOL_VIOLATION b"08P01"
+    FEATURE_NOT_SUPPORTED b"0A000"
+    STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER b"0Z002"
+    CASE_NOT_FOUND b"20000"
+    CARDINALITY_VIOLATION b"21000"
+    DATA_EXCEPTION b"22000"
+    STRING_DATA_RIGHT_TRUNCATION b"22001"
+    NUMERIC_VALUE_OUT_OF_RANGE b"22003"
+    NULL_VALUE_NOT_ALLOWED b"22004"
+    ERROR_IN_ASSIGNMENT b"22005"
+    INVALID_DATETIME_FORMAT b"22007"
+    DATETIME_FIELD_OVERFLOW b"22008"
+    INVALID_TIME_ZONE_DISPLACEMENT_VALUE b"22009"
+    SEQUENCE_GENERATOR_LIMIT_EXCEEDED b"2200H"
+    SUBSTRING_ERROR b"22011"
+    DIVISION_BY_ZERO b"22012"
+    INVALID_PRECEDING_OR_FOLLOWING_SIZE b"22013"
+    INVALID_ARGUMENT_FOR_NTILE b"22014"
+    INTERVAL_FIELD_OVERFLOW b"22015"
+    INVALID_ARGUMENT_FOR_NTH_VALUE b"22016"
+    INVALID_REGULAR_EXPRESSION b"2201B"
+    INVALID_ARGUMENT_FOR_LOGARITHM b"2201E"
+    INVALID_ARGUMENT_FOR_POWER_FUNCTION b"2201F"
+    INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION b"2201G"
+    INVALID_ROW_COUNT_IN_LIMIT_CLAUSE b"2201W"
+    INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE b"2201X"
+    CHARACTER_NOT_IN_REPERTOIRE b"22021"
+    INVALID_PARAMETER_VALUE b"22023"
+    INVALID_ESCAPE_SEQUENCE b"22025"
+    ARRAY_SUBSCRIPT_ERROR b"2202E"
+    INVALID_TEXT_REPRESENTATION b"22P02"
+    INVALID_BINARY_REPRESENTATION b"22P03"
+    BAD_COPY_FILE_FORMAT b"22P04"
+    UNTRANSLATABLE_CHARACTER b"22P05"
+    INTEGRITY_CONSTRAINT_VIOLATION b"23000"
+    RESTRICT_VIOLATION b"23001"
+    NOT_NULL_VIOLATION b"23502"
+    FOREIGN_KEY_VIOLATION b"23503"
+    UNIQUE_VIOLATION b"23505"
+    CHECK_VIOLATION b"23514"
+    EXCLUSION_VIOLATION b"23P01"
+    INVALID_CURSOR_STATE b"24000"
+    ACTIVE_SQL_TRANSACTION b"25001"
+    READ_ONLY_SQL_TRANSACTION b"25006"
+    NO_ACTIVE_SQL_TRANSACTION b"25P01"
+    IN_FAILED_SQL_TRANSACTION b"25P02"
+    IDLE_IN_TRANSACTION_SESSION_TIMEOUT b"25P03"
+    INVALID_SQL_STATEMENT_NAME b"26000"
+    INVALID_AUTHORIZATION_SPECIFICATION b"28000"
+    INVALID_PASSWORD b"28P01"
+    DEPENDENT_OBJECTS_STILL_EXIST b"2BP01"
+    FUNCTION_EXECUTED_NO_RETURN_STATEMENT b"2F005"
+    INVALID_CURSOR_NAME b"34000"
+    EXTERNAL_ROUTINE_INVOCATION_EXCEPTION b"39000"
+    INVALID_SAVEPOINT_SPECIFICATION b"3B001"
+    INVALID_CATALOG_NAME b"3D000"
+    INVALID_SCHEMA_NAME b"3F000"
+    SERIALIZATION_FAILURE b"40001"
+    STATEMENT_COMPLETION_UNKNOWN b"40003"
+    DEADLOCK_DETECTED b"40P01"
+    INSUFFICIENT_PRIVILEGE b"42501"
+    SYNTAX_ERROR b"42601"
+    INVALID_NAME b"42602"
+    INVALID_COLUMN_DEFINITION b"42611"
+    NAME_TOO_LONG b"42622"
+    DUPLICATE_COLUMN b"42701"
+    AMBIGUOUS_COLUMN b"42702"
+    UNDEFINED_COLUMN b"42703"
+    UNDEFINED_OBJECT b"42704"
+    DUPLICATE_OBJECT b"42710"
+    DUPLICATE_ALIAS b"42712"
+    DUPLICATE_FUNCTION b"42723"
+    AMBIGUOUS_FUNCTION b"42725"
+    GROUPING_ERROR b"42803"
+    DATATYPE_MISMATCH b"42804"
+    WRONG_OBJECT_TYPE b"42809"
+    INVALID_FOREIGN_KEY b"42830"
+    CANNOT_COERCE b"42846"
+    UNDEFINED_FUNCTION b"42883"
+    GENERATED_ALWAYS b"428C9"
+    UNDEFINED_TABLE b"42P01"
+    UNDEFINED_PARAMETER b"42P02"
+    DUPLICATE_CURSOR b"42P03"
+    DUPLICATE_PREPARED_STATEMENT b"42P05"
+    DUPLICATE_SCHEMA b"42P06"
+    DUPLICATE_TABLE b"42P07"
+    AMBIGUOUS_PARAMETER b"42P08"
+    AMBIGUOUS_ALIAS b"42P09"
+    INVALID_COLUMN_REFERENCE b"42P10"
+    INVALID_FUNCTION_DEFINITION b"42P13"
+    INVALID_TABLE_DEFINITION b"42P16"
+    INVALID_OBJECT_DEFINITION b"42P17"
+    INDETERMINATE_DATATYPE b"42P18"
+    INVALID_RECURSION b"42P19"
+    WINDOWING_ERROR b"42P20"
+    INSUFFICIENT_RESOURCES b"53000"
+    DISK_FULL b"53100"
+    OUT_OF_MEMORY b"53200"
+    TOO_MANY_CONNECTIONS b"53300"
+    CONFIGURATION_LIMIT_EXCEEDED b"53400"
+    PROGRAM_LIMIT_EXCEEDED b"54000"
+    STATEMENT_TOO_COMPLEX b"54001"
+    TOO_MANY_COLUMNS b"54011"
+    TOO_MANY_ARGUMENTS b"54023"
+    OBJECT_NOT_IN_PREREQUISITE_STATE b"55000"
+    OBJECT_IN_USE b"55006"
+    CANT_CHANGE_RUNTIME_PARAM b"55P02"
+    LOCK_NOT_AVAILABLE b"55P03"
+    UNSAFE_NEW_ENUM_VALUE_USAGE b"55P04"
+    QUERY_CANCELED b"57014"
+    ADMIN_SHUTDOWN b"57P01"
+    CANNOT_CONNECT_NOW b"57P03"
+    DATABASE_DROPPED b"57P04"
+    IO_ERROR b"58030"
+    RAISE_EXCEPTION b"P0001"
+    NO_DATA_FOUND b"P0002"
+    TOO_MANY_ROWS b"P0003"
+    ASSERT_FAILURE b"P0004"
+    INTERNAL_ERROR b"XX000"
+    DATA_CORRUPTED b"XX001"
+}
+
 impl SqlState {
-    pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
-    pub const WARNING: Self = Self(*b"01000");
-    pub const CONNECTION_FAILURE: Self = Self(*b"08006");
-    pub const SERVER_REJECTED_CONNECTION: Self = Self(*b"08004");
-    pub const TRANSACTION_RESOLUTION_UNKNOWN: Self = Self(*b"08007");
-    pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
-    pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
-    pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
-    pub const DATA_EXCEPTION: Self = Self(*b"22000");
-    pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self(*b"22001");
-    pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");
-    pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
-    pub const INVALID_DATETIME_FORMAT: Self = Self(*b"22007");
-    pub const DATETIME_FIELD_OVERFLOW: Self = Self(*b"22008");
-    pub const INVALID_TIME_ZONE_DISPLACEMENT_VALUE: Self = Self(*b"22009");
-    pub const SEQUENCE_GENERATOR_LIMIT_EXCEEDED: Self = Self(*b"2200H");
-    pub const SUBSTRING_ERROR: Self = Self(*b"22011");
-    pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
-    pub const INVALID_PRECEDING_OR_FOLLOWING_SIZE: Self = Self(*b"22013");
-    pub const INVALID_ARGUMENT_FOR_NTILE: Self = Self(*b"22014");
-    pub const INTERVAL_FIELD_OVERFLOW: Self = Self(*b"22015");
-    pub const INVALID_ARGUMENT_FOR_NTH_VALUE: Self = Self(*b"22016");
-    pub const INVALID_REGULAR_EXPRESSION: Self = Self(*b"2201B");
-    pub const INVALID_ARGUMENT_FOR_LOGARITHM: Self = Self(*b"2201E");
-    pub const INVALID_ARGUMENT_FOR_POWER_FUNCTION: Self = Self(*b"2201F");
-    pub const INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION: Self = Self(*b"2201G");
-    pub const INVALID_ROW_COUNT_IN_LIMIT_CLAUSE: Self = Self(*b"2201W");
-    pub const INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE: Self = Self(*b"2201X");
-    pub const CHARACTER_NOT_IN_REPERTOIRE: Self = Self(*b"22021");
-    pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
-    pub const INVALID_ESCAPE_SEQUENCE: Self = Self(*b"22025");
-    pub const ARRAY_SUBSCRIPT_ERROR: Self = Self(*b"2202E");
-    pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
-    pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
-    pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
-    pub const UNTRANSLATABLE_CHARACTER: Self = Self(*b"22P05");
-    pub const RESTRICT_VIOLATION: Self = Self(*b"23001");
-    pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
-    pub const FOREIGN_KEY_VIOLATION: Self = Self(*b"23503");
-    pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
-    pub const CHECK_VIOLATION: Self = Self(*b"23514");
-    pub const INVALID_CURSOR_STATE: Self = Self(*b"24000");
-    pub const ACTIVE_SQL_TRANSACTION: Self = Self(*b"25001");
-    pub const READ_ONLY_SQL_TRANSACTION: Self = Self(*b"25006");
-    pub const NO_ACTIVE_SQL_TRANSACTION: Self = Self(*b"25P01");
-    pub const IN_FAILED_SQL_TRANSACTION: Self = Self(*b"25P02");
-    pub const IDLE_IN_TRANSACTION_SESSION_TIMEOUT: Self = Self(*b"25P03");
-    pub const INVALID_SQL_STATEMENT_NAME: Self = Self(*b"26000");
-    pub const INVALID_AUTHORIZATION_SPECIFICATION: Self = Self(*b"28000");
-    pub const INVALID_PASSWORD: Self = Self(*b"28P01");
-    pub const DEPENDENT_OBJECTS_STILL_EXIST: Self = Self(*b"2BP01");
-    pub const INVALID_CURSOR_NAME: Self = Self(*b"34000");
-    pub const INVALID_SAVEPOINT_SPECIFICATION: Self = Self(*b"3B001");
-    pub const INVALID_CATALOG_NAME: Self = Self(*b"3D000");
-    pub const INVALID_SCHEMA_NAME: Self = Self(*b"3F000");
-    pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
-    pub const STATEMENT_COMPLETION_UNKNOWN: Self = Self(*b"40003");
-    pub const DEADLOCK_DETECTED: Self = Self(*b"40P01");
-    pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
-    pub const SYNTAX_ERROR: Self = Self(*b"42601");
-    pub const INVALID_NAME: Self = Self(*b"42602");
-    pub const INVALID_COLUMN_DEFINITION: Self = Self(*b"42611");
-    pub const NAME_TOO_LONG: Self = Self(*b"42622");
-    pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
-    pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
-    pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
-    pub const UNDEFINED_OBJECT: Self = Self(*b"42704");
-    pub const DUPLICATE_OBJECT: Self = Self(*b"42710");
-    pub const DUPLICATE_ALIAS: Self = Self(*b"42712");
-    pub const AMBIGUOUS_FUNCTION: Self = Self(*b"42725");
-    pub const GROUPING_ERROR: Self = Self(*b"42803");
-    pub const DATATYPE_MISMATCH: Self = Self(*b"42804");
-    pub const WRONG_OBJECT_TYPE: Self = Self(*b"42809");
-    pub const INVALID_FOREIGN_KEY: Self = Self(*b"42830");
-    pub const CANNOT_COERCE: Self = Self(*b"42846");
-    pub const UNDEFINED_FUNCTION: Self = Self(*b"42883");
-    pub const GENERATED_ALWAYS: Self = Self(*b"428C9");
-    pub const UNDEFINED_TABLE: Self = Self(*b"42P01");
-    pub const UNDEFINED_PARAMETER: Self = Self(*b"42P02");
-    pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
-    pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
-    pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
-    pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
-    pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");
-    pub const AMBIGUOUS_ALIAS: Self = Self(*b"42P09");
-    pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
-    pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
-    pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
-    pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
-    pub const INVALID_RECURSION: Self = Self(*b"42P19");
-    pub const WINDOWING_ERROR: Self = Self(*b"42P20");
-    pub const INSUFFICIENT_RESOURCES: Self = Self(*b"53000");
-    pub const DISK_FULL: Self = Self(*b"53100");
-    pub const OUT_OF_MEMORY: Self = Self(*b"53200");
-    pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");
-    pub const CONFIGURATION_LIMIT_EXCEEDED: Self = Self(*b"53400");
-    pub const PROGRAM_LIMIT_EXCEEDED: Self = Self(*b"54000");
-    pub const STATEMENT_TOO_COMPLEX: Self = Self(*b"54001");
-    pub const TOO_MANY_COLUMNS: Self = Self(*b"54011");
-    pub const TOO_MANY_ARGUMENTS: Self = Self(*b"54023");
-    pub const OBJECT_NOT_IN_PREREQUISITE_STATE: Self = Self(*b"55000");
-    pub const OBJECT_IN_USE: Self = Self(*b"55006");
-    pub const CANT_CHANGE_RUNTIME_PARAM: Self = Self(*b"55P02");
-    pub const LOCK_NOT_AVAILABLE: Self = Self(*b"55P03");
-    pub const UNSAFE_NEW_ENUM_VALUE_USAGE: Self = Self(*b"55P04");
-    pub const QUERY_CANCELED: Self = Self(*b"57014");
-    pub const ADMIN_SHUTDOWN: Self = Self(*b"57P01");
-    pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
-    pub const DATABASE_DROPPED: Self = Self(*b"57P04");
-    pub const IO_ERROR: Self = Self(*b"58030");
-    pub const INTERNAL_ERROR: Self = Self(*b"XX000");
-    pub const DATA_CORRUPTED: Self = Self(*b"XX001");
+    /// Returns the state with a code such as `23505`, or a name such as `unique_violation`.
+    pub fn from_condition(condition: &str) -> SqlResult<Self> {
+        let is_code =
+            |code: &[u8; 5]| code.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'A'..=b'Z'));
+        let code = condition.as_bytes().try_into().ok().filter(is_code).map(Self);
+        let named = Self::NAMES.iter().find(|(name, _)| name.eq_ignore_ascii_case(condition));
+        code.or(named.map(|&(_, state)| state)).ok_or_else(|| {
+            SqlError::unsupported(format_args!("the exception condition \"{condition}\""))
+        })
+    }
+
+    /// Returns whether `self` is `other`, or is in the class that `other` stands for.
+    pub fn is_covered_by(self, other: Self) -> bool {
+        self == other || (other.0.ends_with(b"000") && self.0[..2] == other.0[..2])
+    }
 
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).unwrap_or("XX000")

@@ -5,9 +5,11 @@ use std::rc::Rc;
 
 use celldb_sql_types::{Context, EnumType, TimeContext, TimeZone, Timestamp, Value};
 
-use crate::Host;
+use crate::bind::TableUse;
 use crate::catalog::Catalog;
+use crate::execute::CallHistory;
 use crate::hash_table::HashTable;
+use crate::{Host, SqlConnection};
 
 pub(crate) type StoredRows = Rc<Vec<Vec<Value>>>;
 
@@ -15,6 +17,10 @@ pub(crate) type StoredRows = Rc<Vec<Vec<Value>>>;
 pub(crate) struct Environment<'a> {
     pub catalog: &'a Catalog,
     pub host: &'a dyn Host,
+    pub connection: &'a SqlConnection,
+    /// Absent outside a query, `INSERT`, `UPDATE` or `DELETE`.
+    pub tables: Option<&'a TableUse>,
+    pub call_history: CallHistory,
     /// The rows of each [`StoredTable`](crate::tree::StoredTable) that has run, by its index.
     pub stored_rows: RefCell<Vec<StoredRows>>,
     /// The tables of the hash joins of all open cursors. A cursor removes its own when it closes.
@@ -22,8 +28,20 @@ pub(crate) struct Environment<'a> {
 }
 
 impl<'a> Environment<'a> {
-    pub fn new(catalog: &'a Catalog, host: &'a dyn Host) -> Self {
-        Self { catalog, host, stored_rows: RefCell::default(), hash_tables: RefCell::default() }
+    pub fn with_tables(self, tables: &'a TableUse) -> Self {
+        Self { tables: Some(tables), ..self }
+    }
+
+    pub fn new(catalog: &'a Catalog, host: &'a dyn Host, connection: &'a SqlConnection) -> Self {
+        Self {
+            catalog,
+            host,
+            connection,
+            tables: None,
+            call_history: CallHistory::default(),
+            stored_rows: RefCell::default(),
+            hash_tables: RefCell::default(),
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod plan;
 mod plan_cache;
 mod routine;
 mod row_buffer;
+pub mod row_image;
 mod schema_support;
 mod sqlite;
 mod system_catalog;

@@ -37,14 +37,18 @@ impl RowSink for RowBuffer {
 }
 
 /// Counts the bytes of the rows in one collection.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct MemoryBudget {
     used_bytes: usize,
 }
 
 impl MemoryBudget {
     pub fn charge(&mut self, row: &[Value]) -> SqlResult<()> {
-        self.used_bytes += size_of::<Vec<Value>>() + row.iter().map(Value::get_size).sum::<usize>();
+        self.charge_bytes(size_of::<Vec<Value>>() + row.iter().map(Value::get_size).sum::<usize>())
+    }
+
+    pub fn charge_bytes(&mut self, byte_count: usize) -> SqlResult<()> {
+        self.used_bytes += byte_count;
         if self.used_bytes > MAX_BUFFERED_BYTES {
             let error = sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,

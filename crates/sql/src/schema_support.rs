@@ -30,6 +30,14 @@ pub(crate) fn bind_table_expression(
     create_binder(catalog).bind_table_expression(expr, Some(table), Clause::Definition)
 }
 
+/// Returns the objects that a stored expression over the columns of `table` names.
+pub(crate) fn find_used_objects(expr: &ast::Expr, table: &Table, catalog: &Catalog) -> Vec<Oid> {
+    let mut binder = create_binder(catalog);
+    // An expression that no longer binds still depends on what it named before the error.
+    binder.bind_table_expression(expr, Some(table), Clause::Definition).ok();
+    Vec::from_iter(binder.findings.usage.object_ids)
+}
+
 /// Binds a check or an index predicate.
 pub(crate) fn bind_table_condition(
     expr: &ast::Expr,

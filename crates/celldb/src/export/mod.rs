@@ -29,6 +29,7 @@ const DUMP_HEADER: &str =
 SET client_encoding = 'UTF8';
 SET standard_conforming_strings = on;
 SET search_path = public;
+SET check_function_bodies = off;
 SET TimeZone = 'UTC';
 
 BEGIN;

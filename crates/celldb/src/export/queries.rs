@@ -1,11 +1,59 @@
 //! Queries of the system catalogs. Each row of their results is one statement of the dump.
 
-pub const BEFORE_DATA: &[&str] = &[ENUMS, SEQUENCES, TABLES, SEQUENCE_OWNERS, IDENTITIES, DEFAULTS];
+pub const BEFORE_DATA: &[&str] = &[
+    EXTENSIONS,
+    ENUMS,
+    SEQUENCES,
+    FUNCTIONS,
+    TABLES,
+    TABLE_FUNCTIONS,
+    SEQUENCE_OWNERS,
+    IDENTITIES,
+    DEFAULTS,
+];
 
 /// Constraints follow the data, which a `NOT VALID` one may reject. A foreign key needs its index.
-pub const AFTER_DATA: &[&str] = &[KEYS_AND_CHECKS, INDEXES, FOREIGN_KEYS, VIEWS];
+pub const AFTER_DATA: &[&str] =
+    &[KEYS_AND_CHECKS, INDEXES, FOREIGN_KEYS, VIEWS, VIEW_FUNCTIONS, TRIGGERS];
 
-pub const COMMENTS: &[&str] = &[RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS];
+pub const COMMENTS: &[&str] =
+    &[RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS, CODE_COMMENTS];
+
+const EXTENSIONS: &str = "
+    SELECT format('CREATE EXTENSION IF NOT EXISTS %I', extname)
+    FROM pg_catalog.pg_extension WHERE extname <> 'plpgsql' ORDER BY extname";
+
+/// Selects the functions by the last kind of relation whose row type they need: none, `r` or `v`.
+macro_rules! select_functions {
+    ($kind:literal) => {
+        concat!(
+            "SELECT rtrim(pg_get_functiondef(p.oid), chr(10)) FROM pg_catalog.pg_proc p WHERE (
+                SELECT coalesce(max(relkind::text), '') FROM pg_catalog.pg_class
+                WHERE reltype <> 0 AND (reltype = prorettype OR reltype = ANY (proargtypes))) = '",
+            $kind,
+            "' ORDER BY p.oid"
+        )
+    };
+}
+const FUNCTIONS: &str = select_functions!("");
+const TABLE_FUNCTIONS: &str = select_functions!("r");
+const VIEW_FUNCTIONS: &str = select_functions!("v");
+
+const TRIGGERS: &str = r"
+    SELECT pg_get_triggerdef(t.oid) || CASE WHEN tgenabled = 'D'
+        THEN format(E';\nALTER TABLE public.%I DISABLE TRIGGER %I', relname, tgname) ELSE '' END
+    FROM pg_catalog.pg_trigger t JOIN pg_catalog.pg_class c ON c.oid = tgrelid
+    ORDER BY relname, tgname";
+
+const CODE_COMMENTS: &str = "
+    SELECT format('COMMENT ON FUNCTION public.%I(%s) IS %L',
+        proname, pg_get_function_identity_arguments(p.oid), description)
+    FROM pg_catalog.pg_description JOIN pg_catalog.pg_proc p ON p.oid = objoid
+    UNION ALL
+    SELECT format('COMMENT ON TRIGGER %I ON public.%I IS %L', tgname, relname, description)
+    FROM pg_catalog.pg_description JOIN pg_catalog.pg_trigger t ON t.oid = objoid
+    JOIN pg_catalog.pg_class c ON c.oid = tgrelid
+    ORDER BY 1";
 
 const ENUMS: &str = "
     SELECT format('CREATE TYPE public.%I AS ENUM (%s)', typname, (

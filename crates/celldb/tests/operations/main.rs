@@ -4,6 +4,7 @@ mod clients;
 mod databases;
 mod dev;
 mod formats;
+mod functions;
 mod harness;
 mod isolation;
 mod load;

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use celldb_sql::{CommandTag, Plan, RowSink, TransactionState};
+use celldb_sql::{CommandTag, Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -14,7 +14,7 @@ use super::row_changes::RowChange;
 pub(super) enum SavepointCommand {
     Create,
     Release { depth: usize },
-    RollBack { depth: usize, state: TransactionState },
+    RollBack { depth: usize },
 }
 
 /// Everything that the client has learned from a statement.

@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use celldb_sql::Plan;
 use celldb_sql::catalog::Catalog;
+use celldb_sql::{Plan, SqlConnection, TransactionState};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::history::{RecordedStatement, SavepointCommand, Step};
@@ -75,7 +75,7 @@ impl Transaction {
 
     /// Returns `false` if the replay has locked something that changed while it ran.
     fn replay_history(&mut self) -> SqlResult<bool> {
-        let Self { context, workspace: Some(workspace), history, .. } = self else {
+        let Self { context, workspace: Some(workspace), history, savepoints, .. } = self else {
             return Ok(true);
         };
         workspace.reset(&context.session)?;
@@ -93,6 +93,7 @@ impl Transaction {
         if is_serializable {
             workspace.connection.sql.reset_transaction_state();
         }
+        let mut savepoint_states = Vec::new();
         for step in &mut history.steps {
             match step {
                 Step::Statement(statement) => {
@@ -103,13 +104,35 @@ impl Transaction {
                 Step::RowChanges(changes) => workspace.apply_changes(context, changes)?,
                 Step::Savepoint(command) => {
                     workspace.apply_savepoint_command(command)?;
-                    if is_serializable && let SavepointCommand::RollBack { state, .. } = command {
-                        workspace.connection.sql.restore_transaction_state(state);
+                    if is_serializable {
+                        replay_savepoint_state(
+                            command,
+                            &workspace.connection.sql,
+                            &mut savepoint_states,
+                        );
                     }
                 }
             }
         }
+        savepoints.iter_mut().zip(savepoint_states).for_each(|(mark, state)| mark.state = state);
         Ok(true)
+    }
+}
+
+/// Applies `command` to `states`, which has the state at each open savepoint. The states of the
+/// original run are of no use, because its deferred triggers hold rows of another snapshot.
+fn replay_savepoint_state(
+    command: &SavepointCommand,
+    sql: &SqlConnection,
+    states: &mut Vec<TransactionState>,
+) {
+    match *command {
+        SavepointCommand::Create => states.push(sql.get_transaction_state()),
+        SavepointCommand::Release { depth } => states.truncate(depth),
+        SavepointCommand::RollBack { depth } => {
+            states.truncate(depth + 1);
+            sql.restore_transaction_state(&states[depth]);
+        }
     }
 }
 

@@ -4,9 +4,11 @@
 //! copied instead: row locks have kept the rows unchanged, and key locks have kept new keys free.
 
 use celldb_sql::RowId;
-use rusqlite::types::Value;
-use rusqlite::{Connection, OptionalExtension, params_from_iter};
-use rustc_hash::FxHashMap;
+use celldb_sql::row_image::{
+    RowImage, delete_row, get_image_size, insert_row, read_row, restore_row, update_row,
+};
+use rusqlite::Connection;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::vfs::{RowWrite, WriteKind};
 
@@ -51,22 +53,36 @@ enum RowReference {
     Inserted { index: usize },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ChangeKind {
+    Insert,
+    Update,
+    Delete,
+    /// Adds a row that a `Delete` of the same statement has removed, with the same rowid.
+    Restore,
+}
+
+impl From<WriteKind> for ChangeKind {
+    fn from(kind: WriteKind) -> Self {
+        match kind {
+            WriteKind::Insert => Self::Insert,
+            WriteKind::Update => Self::Update,
+            WriteKind::Delete => Self::Delete,
+        }
+    }
+}
+
 pub(super) struct RowChange {
-    kind: WriteKind,
+    kind: ChangeKind,
     table_id: u32,
     row: RowReference,
     /// The row at the end of its statement, or `None` if it no longer existed.
-    image: Option<Vec<Value>>,
+    image: Option<RowImage>,
 }
 
 impl RowChange {
     pub fn get_size(&self) -> usize {
-        let get_value_size = |value: &Value| match value {
-            Value::Text(text) => size_of::<Value>() + text.len(),
-            Value::Blob(bytes) => size_of::<Value>() + bytes.len(),
-            _ => size_of::<Value>(),
-        };
-        size_of::<Self>() + self.image.iter().flatten().map(get_value_size).sum::<usize>()
+        size_of::<Self>() + self.image.as_deref().map_or(0, get_image_size)
     }
 }
 
@@ -76,13 +92,32 @@ pub(super) fn capture_changes(
     writes: &[RowWrite],
     inserted_rows: &mut InsertedRows,
 ) -> rusqlite::Result<Vec<RowChange>> {
-    let capture_change = |&RowWrite { kind, row }: &RowWrite| {
-        if kind == WriteKind::Insert {
+    let mut written_rows = FxHashSet::default();
+    let first_writes: Vec<_> =
+        writes.iter().filter(|write| written_rows.insert(write.row)).collect();
+    // Only each row's last image is known, and in the order of the writes those could collide in a
+    // unique index. So if a row was written twice, all old rows are removed before any is added.
+    let steps: Vec<_> = if first_writes.len() == writes.len() {
+        writes.iter().map(|write| (write.kind.into(), write.row)).collect()
+    } else {
+        let select_rows = |is_new: bool, kind| {
+            first_writes
+                .iter()
+                .filter(move |write| (write.kind == WriteKind::Insert) == is_new)
+                .map(move |write| (kind, write.row))
+        };
+        select_rows(false, ChangeKind::Delete)
+            .chain(select_rows(false, ChangeKind::Restore))
+            .chain(select_rows(true, ChangeKind::Insert))
+            .collect()
+    };
+    let capture_change = |(kind, row): (ChangeKind, RowId)| {
+        if kind == ChangeKind::Insert {
             inserted_rows.add_row(row);
         }
         let image = match kind {
-            WriteKind::Delete => None,
-            WriteKind::Insert | WriteKind::Update => read_row(sqlite, row)?,
+            ChangeKind::Delete => None,
+            ChangeKind::Insert | ChangeKind::Update | ChangeKind::Restore => read_row(sqlite, row)?,
         };
         let reference = match inserted_rows.indexes.get(&row) {
             Some(&index) => RowReference::Inserted { index },
@@ -90,7 +125,7 @@ pub(super) fn capture_changes(
         };
         Ok(RowChange { kind, table_id: row.table_id, row: reference, image })
     };
-    writes.iter().map(capture_change).collect()
+    steps.into_iter().map(capture_change).collect()
 }
 
 pub(super) fn apply_changes(
@@ -99,7 +134,7 @@ pub(super) fn apply_changes(
     inserted_rows: &mut InsertedRows,
 ) -> rusqlite::Result<()> {
     for &RowChange { kind, table_id, row, ref image } in changes {
-        if kind == WriteKind::Insert {
+        if kind == ChangeKind::Insert {
             // No table has id 0, so a row that its own statement deleted matches nothing.
             let inserted =
                 image.as_ref().map(|image| insert_row(sqlite, table_id, image)).transpose()?;
@@ -112,50 +147,11 @@ pub(super) fn apply_changes(
         };
         match image {
             _ if row.table_id != table_id => {}
+            Some(image) if kind == ChangeKind::Restore => restore_row(sqlite, row, image)?,
             Some(image) => update_row(sqlite, row, image)?,
-            None if kind == WriteKind::Delete => delete_row(sqlite, row)?,
+            None if kind == ChangeKind::Delete => delete_row(sqlite, row)?,
             None => {}
         }
     }
     Ok(())
-}
-
-fn prepare_select(
-    sqlite: &Connection,
-    table_id: u32,
-) -> rusqlite::Result<rusqlite::CachedStatement<'_>> {
-    sqlite.prepare_cached(&format!("SELECT * FROM t{table_id} WHERE rowid = ?"))
-}
-
-fn read_row(sqlite: &Connection, row: RowId) -> rusqlite::Result<Option<Vec<Value>>> {
-    let read_columns = |row: &rusqlite::Row| {
-        (0..row.as_ref().column_count()).map(|index| row.get(index)).collect()
-    };
-    prepare_select(sqlite, row.table_id)?.query_row([row.rowid], read_columns).optional()
-}
-
-/// The image includes the rowid if it is the primary key. Otherwise SQLite allocates one.
-fn insert_row(sqlite: &Connection, table_id: u32, image: &[Value]) -> rusqlite::Result<RowId> {
-    let sql = format!("INSERT INTO t{table_id} VALUES ({})", format_placeholders(image));
-    let rowid = sqlite.prepare_cached(&sql)?.insert(params_from_iter(image))?;
-    Ok(RowId { table_id, rowid })
-}
-
-fn update_row(sqlite: &Connection, row: RowId, image: &[Value]) -> rusqlite::Result<()> {
-    let columns =
-        prepare_select(sqlite, row.table_id)?.column_names().collect::<Vec<_>>().join(", ");
-    let placeholders = format_placeholders(image);
-    let sql =
-        format!("UPDATE t{} SET ({columns}) = ({placeholders}) WHERE rowid = ?", row.table_id);
-    let rowid = Value::Integer(row.rowid);
-    sqlite.prepare_cached(&sql)?.execute(params_from_iter(image.iter().chain([&rowid]))).map(drop)
-}
-
-fn delete_row(sqlite: &Connection, row: RowId) -> rusqlite::Result<()> {
-    let sql = format!("DELETE FROM t{} WHERE rowid = ?", row.table_id);
-    sqlite.prepare_cached(&sql)?.execute([row.rowid]).map(drop)
-}
-
-fn format_placeholders(image: &[Value]) -> String {
-    vec!["?"; image.len()].join(", ")
 }

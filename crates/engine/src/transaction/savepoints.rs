@@ -16,7 +16,7 @@ pub struct Savepoint {
 
 #[derive(Clone)]
 pub(super) struct SavepointMark {
-    state: TransactionState,
+    pub state: TransactionState,
     step_count: usize,
     lock_count: usize,
 }
@@ -62,10 +62,7 @@ impl Transaction {
         self.savepoints.truncate(savepoint.depth + 1);
         self.history.mark_rolled_back(mark.step_count);
         self.context.locks.release_later_locks(mark.lock_count);
-        self.run_savepoint_command(SavepointCommand::RollBack {
-            depth: savepoint.depth,
-            state: mark.state.clone(),
-        })?;
+        self.run_savepoint_command(SavepointCommand::RollBack { depth: savepoint.depth })?;
         if let Some(workspace) = &mut self.workspace {
             workspace.connection.sql.restore_transaction_state(&mark.state);
             // A replay may have taken some of the released locks for an earlier statement.

@@ -123,6 +123,7 @@ impl Transaction {
     ) -> SqlResult<Run> {
         let workspace = self.workspace.as_mut().expect("update_workspace has opened the workspace");
         inputs.unskipped_rows.clear();
+        let trigger_count = workspace.connection.sql.get_deferred_trigger_count();
         let run = workspace.run_statement(
             &self.context,
             RunMode::Original,
@@ -131,6 +132,9 @@ impl Transaction {
             Some(output),
         )?;
         inputs.discard_unused_calls();
+        if run.is_stale {
+            workspace.connection.sql.discard_deferred_triggers(trigger_count);
+        }
         if plan.is_ddl() && run.outcome.result.is_ok() {
             self.context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
         }

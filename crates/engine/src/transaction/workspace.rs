@@ -160,7 +160,7 @@ impl Workspace {
                 self.connection.release_savepoints(depth);
                 self.savepoints.truncate(depth);
             }
-            SavepointCommand::RollBack { depth, .. } => {
+            SavepointCommand::RollBack { depth } => {
                 self.connection.roll_back_to_savepoint(depth)?;
                 self.savepoints.truncate(depth + 1);
                 self.inserted_rows.truncate(self.savepoints[depth]);

@@ -4,6 +4,7 @@ mod harness;
 
 mod database_lock;
 mod durability;
+mod functions;
 mod limits;
 mod random_histories;
 mod read_committed;

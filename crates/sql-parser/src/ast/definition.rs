@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Expr, QualifiedName, Query, TypeName};
+use super::{CodeObject, CreateFunction, CreateTrigger, Expr, QualifiedName, Query, TypeName};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Definition {
@@ -23,6 +23,21 @@ pub enum Definition {
         name: QualifiedName,
         labels: Vec<String>,
     },
+    CreateFunction(CreateFunction),
+    CreateTrigger(CreateTrigger),
+    CreateExtension {
+        name: String,
+        if_not_exists: bool,
+    },
+    /// `ALTER FUNCTION ... OWNER TO`, which has no effect because a database has one role.
+    SetFunctionOwner(CodeObject),
+    /// All of `objects` are of one kind.
+    DropCode {
+        objects: Vec<CodeObject>,
+        if_exists: bool,
+        is_cascade: bool,
+    },
+    Do(super::procedural::Body),
     /// `ALTER` of an object of any kind. The parser accepts only the actions of that kind.
     Alter {
         kind: ObjectKind,
@@ -52,6 +67,11 @@ impl Definition {
     pub fn get_object_names(&self) -> &[QualifiedName] {
         match self {
             Self::CreateSchema { .. }
+            | Self::CreateExtension { .. }
+            | Self::SetFunctionOwner(_)
+            | Self::DropCode { .. }
+            | Self::Do(_)
+            | Self::Comment { target: CommentTarget::Code(_), .. }
             | Self::Alter { kind: ObjectKind::Schema, .. }
             | Self::Drop(DropObjects { kind: ObjectKind::Schema, .. })
             | Self::Comment { target: CommentTarget::Object(ObjectKind::Schema, _), .. } => &[],
@@ -61,6 +81,8 @@ impl Definition {
             | Self::CreateSequence { name, .. }
             | Self::CreateView(CreateView { name, .. })
             | Self::CreateEnum { name, .. }
+            | Self::CreateFunction(CreateFunction { name, .. })
+            | Self::CreateTrigger(CreateTrigger { table: name, .. })
             | Self::Alter { name, .. }
             | Self::Comment {
                 target:
@@ -320,6 +342,11 @@ pub enum AlterAction {
         new_name: String,
     },
     ValidateConstraint(String),
+    /// `ENABLE TRIGGER` or `DISABLE TRIGGER`. `name` is `None` for `USER`.
+    SetTriggerEnabled {
+        name: Option<String>,
+        is_enabled: bool,
+    },
     SetConstraintDeferral {
         name: String,
         deferral: Deferral,
@@ -374,6 +401,7 @@ pub struct DropObjects {
 #[derive(Clone, Debug, PartialEq)]
 pub enum CommentTarget {
     Object(ObjectKind, QualifiedName),
+    Code(CodeObject),
     Column { relation: QualifiedName, name: String },
     Constraint { table: QualifiedName, name: String },
 }

@@ -6,7 +6,9 @@
 mod definition;
 mod expression;
 mod modification;
+pub mod procedural;
 mod query;
+mod routine;
 mod utility;
 
 use std::fmt;
@@ -15,6 +17,7 @@ pub use definition::*;
 pub use expression::*;
 pub use modification::*;
 pub use query::*;
+pub use routine::*;
 pub use utility::*;
 
 /// One SQL statement.

@@ -74,6 +74,17 @@ impl Parser<'_> {
         } else if self.accept_sequence(&["alter", "constraint"]) {
             let name = self.parse_identifier()?;
             Ok(AlterAction::SetConstraintDeferral { name, deferral: self.parse_deferral()? })
+        } else if self.peek_symbol(1) == "trigger"
+            && let Some(is_enabled) = self
+                .accept_choice(&[(&["enable", "trigger"], true), (&["disable", "trigger"], false)])
+        {
+            if !is_enabled {
+                self.refuse(&["all"], "DISABLE TRIGGER ALL, which disables foreign keys,")?;
+            }
+            let name = (!self.accept_any(&["user", "all"]))
+                .then(|| self.parse_identifier())
+                .transpose()?;
+            Ok(AlterAction::SetTriggerEnabled { name, is_enabled })
         } else if self.accept("alter") {
             self.accept("column");
             let name = self.parse_identifier()?;

@@ -42,7 +42,10 @@ impl Parser<'_> {
     pub(super) fn parse_definition(&mut self) -> SqlResult<Definition> {
         match self.parse_label()?.as_str() {
             "create" => self.parse_create(),
+            "alter" if self.is_at("function") => self.parse_alter_function(),
             "alter" => self.parse_alter(),
+            "do" => self.parse_do(),
+            "drop" if self.is_at_code_object() => self.parse_drop_code(),
             "drop" => self.parse_drop().map(Definition::Drop),
             "truncate" => self.parse_truncate(),
             "comment" => self.parse_comment(),
@@ -74,6 +77,16 @@ impl Parser<'_> {
             return Err(self.create_unsupported_error("a temporary table, view or sequence"));
         }
         let is_replacing = self.accept_sequence(&["or", "replace"]);
+        match self.peek_symbol(0) {
+            "function" => {
+                return self.parse_create_function(is_replacing).map(Definition::CreateFunction);
+            }
+            "trigger" | "constraint" => {
+                return self.parse_create_trigger(is_replacing).map(Definition::CreateTrigger);
+            }
+            "extension" => return self.parse_create_extension(),
+            _ => {}
+        }
         self.refuse_keywords("CREATE", &["recursive", "unlogged"])?;
         let is_unique = self.peek_symbol(1) == "index" && self.accept("unique");
         match self.parse_object_kind("CREATE")? {
@@ -268,6 +281,9 @@ impl Parser<'_> {
             let name = self.parse_identifier()?;
             self.expect("on")?;
             CommentTarget::Constraint { table: self.parse_name()?, name }
+        } else if self.is_at_code_object() {
+            let kind = self.parse_label()?;
+            CommentTarget::Code(self.parse_code_object(&kind)?)
         } else {
             CommentTarget::Object(self.parse_object_kind("COMMENT ON")?, self.parse_name()?)
         };

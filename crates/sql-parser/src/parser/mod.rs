@@ -13,10 +13,13 @@ mod modification;
 mod name;
 mod operator;
 mod primary;
+mod procedural;
 mod query;
+mod routine;
 mod session;
 mod statement;
 mod table;
+mod trigger;
 mod type_name;
 
 use std::fmt::Display;

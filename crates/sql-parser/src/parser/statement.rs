@@ -10,7 +10,7 @@ use crate::ast::{
 
 #[rustfmt::skip]
 const UNSUPPORTED_COMMANDS: &[&str] = &[
-    "call", "checkpoint", "cluster", "do", "explain", "grant", "import", "listen", "load", "notify",
+    "call", "checkpoint", "cluster", "explain", "grant", "import", "listen", "load", "notify",
     "reassign", "refresh", "reindex", "revoke", "security",
 ];
 
@@ -46,7 +46,7 @@ impl<'a> Parser<'a> {
         }
     }
 
-    fn parse_statement(&mut self) -> SqlResult<Statement> {
+    pub(super) fn parse_statement(&mut self) -> SqlResult<Statement> {
         self.refuse_keywords("", UNSUPPORTED_COMMANDS)?;
         match (self.peek_symbol(0), self.peek_symbol(1)) {
             ("commit" | "rollback", "prepared") | ("prepare", "transaction") => {
@@ -61,7 +61,7 @@ impl<'a> Parser<'a> {
             | ("declare" | "fetch" | "move" | "close" | "unlisten", _) => {
                 self.parse_session_statement().map(Statement::Session)
             }
-            ("create" | "alter" | "drop" | "truncate" | "comment", _)
+            ("create" | "alter" | "drop" | "truncate" | "comment" | "do", _)
             | ("vacuum" | "analyze" | "analyse", _) => self
                 .parse_definition()
                 .map(|definition| Statement::Definition(Box::new(definition))),

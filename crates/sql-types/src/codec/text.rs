@@ -56,8 +56,8 @@ pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> Sq
         Json => Value::Json(json::validate(input)?.to_owned()),
         Jsonb => Value::Jsonb(self::Jsonb::parse(input)?),
         Array(element) => Value::Array(array::parse(input, element.get_type(), context)?),
-        Tid | Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum | AnyCompatible
-        | AnyCompatibleArray => {
+        Tid | Trigger | Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum
+        | AnyCompatible | AnyCompatibleArray => {
             return Err(SqlError::unsupported(format_args!("input of type {data_type}")));
         }
     })

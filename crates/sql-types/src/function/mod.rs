@@ -6,13 +6,16 @@ pub(crate) mod registry;
 pub(crate) mod resolve;
 mod unsupported;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{AccumulatorFactory, Context, SqlError, SqlResult, Type, Value};
 
 pub type ScalarFunction = fn(&[Value], &dyn Context) -> SqlResult<Value>;
 pub type RowIterator = Box<dyn Iterator<Item = SqlResult<Vec<Value>>>>;
 pub type SetFunction = fn(&[Value], &dyn Context) -> SqlResult<RowIterator>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// Stored in the catalog, so the order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Volatility {
     Immutable,
     Stable,

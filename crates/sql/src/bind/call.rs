@@ -83,7 +83,22 @@ pub(super) fn create_undefined_error(name: &str, types: &[Type]) -> SqlError {
 
 impl Binder<'_> {
     pub(super) fn bind_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {
-        let mut arguments = self.bind_arguments(call)?;
+        let outer_scans = std::mem::take(&mut self.findings.tables.scanned);
+        let user_call = self.bind_user_call(call);
+        let tables = &mut self.findings.tables;
+        tables.scanned_by_arguments.extend(std::mem::replace(&mut tables.scanned, outer_scans));
+        if let Some(expr) = user_call? {
+            return Ok(expr);
+        }
+        let arguments = self.bind_arguments(call)?;
+        self.bind_built_in_call(call, arguments)
+    }
+
+    pub(super) fn bind_built_in_call(
+        &mut self,
+        call: &ast::FunctionCall,
+        mut arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
         let name = call.name.name.as_str();
         if call.name.schema.as_deref() == Some(USER_SCHEMA) {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
@@ -173,6 +188,11 @@ impl Binder<'_> {
                 );
             }
         };
+        self.check_set_call_position(&callee)?;
+        Ok(self.fold(Expr::from_call(callee, arguments)))
+    }
+
+    pub(super) fn check_set_call_position(&self, callee: &Callee) -> SqlResult<()> {
         let clause = self.get_scope().clause;
         if callee.returns_set()
             && !matches!(clause, Clause::Projection | Clause::GroupBy | Clause::FromFunction)
@@ -182,7 +202,7 @@ impl Binder<'_> {
                 clause.get_name()
             )));
         }
-        Ok(self.fold(Expr::from_call(callee, arguments)))
+        Ok(())
     }
 }
 

@@ -176,7 +176,8 @@ impl Binder<'_> {
         let test_null = |operand| {
             Expr::from_condition(ExprKind::IsNull(Box::new(operand))).negate_if(is_negated)
         };
-        match (test, &operand.kind) {
+        let expanded_row = self.expand_row_reference(operand)?.map(Syntax::Row);
+        match (test, expanded_row.as_ref().unwrap_or(&operand.kind)) {
             (IsTest::Null, Syntax::Row(fields)) => {
                 let tests = self.bind_exprs(fields)?.into_iter().map(test_null).collect();
                 Ok(Expr::from_conjuncts(tests)
@@ -313,7 +314,9 @@ impl Binder<'_> {
             return self.bind_json_subscript(array, index);
         }
         let mut index = self.bind_array_index(index)?;
-        if array.data_type.get_vector_element_type().is_some() {
+        // The arguments of a trigger are numbered from 0, as the elements of a vector are.
+        let is_trigger_arguments = matches!((&operand.kind, &array.kind), (Syntax::Column { name, .. }, ExprKind::Parameter(_)) if name == "tg_argv");
+        if is_trigger_arguments || array.data_type.get_vector_element_type().is_some() {
             array = self.convert_vector(array)?;
             index = self
                 .apply_operator("+", vec![index, Expr::from_constant(Value::Int(1), Type::Int4)])?;
@@ -373,8 +376,9 @@ impl Binder<'_> {
             _ => {}
         }
         let record = self.bind_expr(operand)?;
-        let columns = record.get_callee().map(get_declared_columns).unwrap_or_default();
-        let index = columns.iter().position(|&(column_name, _)| column_name == name);
+        let columns =
+            record.get_callee().map(|callee| self.get_result_fields(callee)).unwrap_or_default();
+        let index = columns.iter().position(|(column_name, _)| column_name == name);
         let index = index.filter(|_| record.data_type == Type::Record);
         let index =
             index.ok_or_else(|| SqlError::unsupported("selecting a field of this expression"))?;

@@ -6,7 +6,7 @@ use celldb_sql_parser::ast::{self, Alias, JoinCondition, JoinKind, QualifiedName
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_function, sql_error};
 
 use super::call::{check_plain_call, create_internal_call, create_undefined_error, get_types};
-use super::expression::{check_no_set_call, get_declared_columns};
+use super::expression::check_no_set_call;
 use super::limits::check_list_length;
 use super::rewrite::create_function_item;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
@@ -144,6 +144,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn record_table_scan(&mut self, table: &Table) {
+        self.findings.tables.scanned.insert(table.id);
         self.findings.needs_literals |= table
             .indexes
             .iter()
@@ -245,7 +246,12 @@ impl Binder<'_> {
         };
         check_no_set_call(expr.get_operands().into_iter(), "the arguments of a function in FROM")?;
         let scalar_name = alias.map_or(function_name, |alias| &alias.name);
+        let user_function = expr.get_callee().and_then(|callee| self.find_user_function(callee));
+
         let (callee, arguments) = match expr.kind {
+            ExprKind::Call { arguments, .. } if let Some(function) = user_function => {
+                (self.create_user_callee(function, get_types(&arguments), true), arguments)
+            }
             ExprKind::Call { callee, arguments } if callee.returns_set() => {
                 (Rc::unwrap_or_clone(callee), arguments)
             }
@@ -260,21 +266,40 @@ impl Binder<'_> {
                 return Ok((item, Range { kind: RangeKind::ScalarFunction, ..range }));
             }
         };
-        let mut columns: Vec<_> = match (get_declared_columns(&callee), &callee.result_types[..]) {
-            ([], [data_type]) => vec![ResultColumn::from_type(scalar_name, *data_type)],
-            ([], types) => types
-                .iter()
-                .map(|&data_type| ResultColumn::from_type(function_name, data_type))
-                .collect(),
-            (columns, _) => columns
-                .iter()
-                .map(|&(name, data_type)| ResultColumn::from_type(name, data_type))
-                .collect(),
-        };
+        let mut columns: Vec<_> =
+            match (&self.get_result_fields(&callee)[..], &callee.result_types[..]) {
+                ([], [data_type]) => vec![ResultColumn::from_type(scalar_name, *data_type)],
+                ([], types) => types
+                    .iter()
+                    .map(|&data_type| ResultColumn::from_type(function_name, data_type))
+                    .collect(),
+                (columns, _) => columns
+                    .iter()
+                    .map(|(name, data_type)| ResultColumn::from_type(name, *data_type))
+                    .collect(),
+            };
         columns.extend(has_ordinality.then(|| ResultColumn::from_type("ordinality", Type::Int8)));
         let kind = if columns.len() == 1 { RangeKind::ScalarFunction } else { RangeKind::Derived };
         let id = self.allocate_source_id();
-        let item = create_function_item(id, callee, arguments, false)?;
+        let runs_once = callee.volatility == Volatility::Volatile
+            && user_function.is_some()
+            && !arguments.iter().any(|argument| {
+                argument.references(|column| {
+                    self.get_scope().get_ranges().any(|range| range.source == column.source)
+                })
+            });
+        let mut item = create_function_item(id, callee, arguments, false)?;
+        if runs_once {
+            // As the inner loop of a join, the call would run again for each outer row.
+            let outputs = create_range("", id, kind, &columns)
+                .columns
+                .into_iter()
+                .map(|column| column.expr)
+                .collect();
+            let select =
+                Select { outputs, from: vec![item], is_barrier: true, ..Select::default() };
+            item = FromItem::Subquery { id, query: Box::new(Query::from_select(select)) };
+        }
         Ok((item, create_range(function_name, id, kind, &columns)))
     }
 

@@ -83,10 +83,17 @@ impl Binder<'_> {
         {
             check_row_lengths(rows)?;
             let bind_row = |row: &Vec<ast::Expr>| {
-                let values = row
-                    .iter()
-                    .map(|value| self.bind_value_or_default(value))
-                    .collect::<SqlResult<Vec<_>>>()?;
+                let mut values = Vec::with_capacity(row.len());
+                for value in row {
+                    match value.kind {
+                        ast::ExprKind::WholeRow(ref table) => values.extend(
+                            self.expand_star(Some(table), value.position)?
+                                .into_iter()
+                                .map(|column| Some(column.expr)),
+                        ),
+                        _ => values.push(self.bind_value_or_default(value)?),
+                    }
+                }
                 builder.check_value_count(values.len(), insert)?;
                 builder
                     .build_row(self, values)

@@ -24,6 +24,8 @@ mod scope;
 mod select;
 mod subscript_assignment;
 mod table;
+mod user_call;
+mod variable;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +40,7 @@ pub(crate) use row_identifier::check_not_row_identifier;
 pub(crate) use scope::Clause;
 use scope::Scope;
 pub(crate) use table::check_copied_column;
+pub(crate) use variable::{Shape, Variable};
 
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::tree::{Expr, SourceId, Statement, Step, StoredTable};
@@ -67,7 +70,10 @@ pub(crate) struct Binder<'a> {
 #[derive(Debug, Default)]
 pub(crate) struct Findings {
     pub usage: Usage,
+    pub tables: TableUse,
     pub locks_rows: bool,
+    /// A function that the statement calls may write or lock rows.
+    pub calls_writing_function: bool,
     /// Parameters cannot replace the literals, because expressions must be recognized as equal: for
     /// a partial or an expression index, or as the keys of grouping sets.
     pub needs_literals: bool,
@@ -76,10 +82,19 @@ pub(crate) struct Findings {
     pub eager_calls: Vec<Expr>,
 }
 
+/// The tables that a statement reads and writes, those behind views included.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TableUse {
+    pub scanned: BTreeSet<Oid>,
+    /// Scanned by the arguments of a user's function, which are complete before it runs.
+    pub scanned_by_arguments: BTreeSet<Oid>,
+    pub written: BTreeSet<Oid>,
+}
+
 /// The catalog objects that a statement names itself, without those behind views and defaults.
 #[derive(Debug, Default)]
 pub(crate) struct Usage {
-    /// Relations and enums.
+    /// Relations, enums, functions and extensions.
     pub object_ids: BTreeSet<Oid>,
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
     /// The name of a user's relation has no schema.

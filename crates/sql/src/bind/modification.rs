@@ -71,6 +71,7 @@ impl<'a> Binder<'a> {
         action: Action,
         returning: Returning,
     ) -> SqlResult<Modification> {
+        self.findings.tables.written.insert(table.id);
         let rules = if matches!(action, Action::Delete { .. }) {
             Default::default()
         } else {

@@ -79,6 +79,16 @@ impl Parameters {
         }
     }
 
+    /// Checks that the statement uses no parameter beyond the `declared_count` that have values.
+    pub fn check_declared(&self, declared_count: usize) -> SqlResult<()> {
+        match self.entries.len() {
+            number if number > declared_count => {
+                Err(sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${number}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the types of all parameters, once the whole statement is bound.
     pub fn get_types(&self) -> SqlResult<Vec<Type>> {
         let get_type = |(index, entry): (usize, &Entry)| match entry {

@@ -9,9 +9,7 @@ use celldb_sql_types::{
 
 use super::Binder;
 use super::call::{create_internal_call, create_record, get_types};
-use super::expression::{
-    check_no_set_call, create_scalar_subquery, get_array_type, get_declared_columns,
-};
+use super::expression::{check_no_set_call, create_scalar_subquery, get_array_type};
 use super::limits::MAX_LIST_LENGTH;
 use crate::routine::{Callee, Routine, internal};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
@@ -277,13 +275,17 @@ impl Binder<'_> {
         if calls.len() == 1
             && let Some((callee, arguments)) = invocations.pop()
         {
-            let result = create_set_result(&callee, get_function_columns(id, &callee));
+            let result = create_set_result(
+                &self.get_result_fields(&callee),
+                get_function_columns(id, &callee),
+            );
             return Ok((create_function_item(id, callee, arguments, true)?, vec![result]));
         }
         let mut arrays = Vec::new();
         for (callee, arguments) in invocations {
             let query = self.select_from_function(callee.clone(), arguments)?;
-            arrays.push(self.collect_array(query, |columns| create_set_result(&callee, columns))?);
+            let fields = self.get_result_fields(&callee);
+            arrays.push(self.collect_array(query, |columns| create_set_result(&fields, columns))?);
         }
         let callee =
             Callee::from_builtin(&internal::UNNEST_ARRAYS, get_types(&arrays), get_types(calls));
@@ -374,11 +376,11 @@ impl Binder<'_> {
 }
 
 /// Returns the value that a set-returning call has in a select list.
-fn create_set_result(callee: &Callee, mut columns: Vec<Expr>) -> Expr {
+fn create_set_result(fields: &[(String, Type)], mut columns: Vec<Expr>) -> Expr {
     if columns.len() == 1 {
         return columns.swap_remove(0);
     }
-    create_record(get_declared_columns(callee).iter().map(|&(name, _)| name).zip(columns))
+    create_record(fields.iter().map(|(name, _)| name.as_str()).zip(columns))
 }
 
 fn find_innermost_set_calls(expr: &Expr, calls: &mut Vec<Expr>) {

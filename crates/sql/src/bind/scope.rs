@@ -1,5 +1,6 @@
 //! The names that an expression can see, and their resolution.
 
+use celldb_sql_parser::ast::procedural::NamePriority;
 use celldb_sql_parser::ast::{self, Position, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
@@ -69,6 +70,8 @@ pub(super) struct Scope {
     /// Subqueries in outputs and keys all number their sources from here, so that equal subqueries
     /// give equal trees.
     pub first_subquery_id: Option<SourceId>,
+    /// Present if the names of this level are the variables of a function.
+    pub variable_priority: Option<NamePriority>,
 }
 
 /// The names that one `FROM` item, which may be a join, provides.
@@ -101,6 +104,8 @@ pub(super) enum RangeKind {
     ScalarFunction,
     /// A common table, a system relation or a function with several columns.
     Derived,
+    /// A row variable of a function, with the parameter that says whether it is null.
+    Variable(usize),
 }
 
 #[derive(Clone)]
@@ -193,6 +198,7 @@ impl Binder<'_> {
             clause,
             windows,
             first_subquery_id: None,
+            variable_priority: None,
         });
         let result = bind(self);
         self.scopes.pop();
@@ -248,7 +254,8 @@ impl Binder<'_> {
     /// Returns the column that an unqualified name refers to, in the innermost level that has one.
     pub(super) fn find_visible_column(&self, name: &str) -> SqlResult<Option<&NamedColumn>> {
         let find_in_scope = |scope| find_column(Scope::get_columns(scope), name).transpose();
-        self.scopes.iter().rev().find_map(find_in_scope).transpose()
+        let column = self.scopes.iter().rev().find_map(find_in_scope).transpose()?;
+        column.map(|column| self.resolve_variable_conflict(name, column)).transpose()
     }
 
     /// Binds a column reference that is written at `position`.
@@ -311,6 +318,8 @@ impl Binder<'_> {
         let fields = range.columns.iter().map(|column| (column.name.as_str(), column.expr.clone()));
         match range.kind {
             RangeKind::ScalarFunction => Ok(range.columns[0].expr.clone()),
+            RangeKind::Variable(index) => Ok(create_record(fields)
+                .replace_with_null_if(Expr::from_condition(ExprKind::Parameter(index)))),
             _ if !range.is_nullable => Ok(create_record(fields)),
             RangeKind::Table(_) => {
                 let is_missing =

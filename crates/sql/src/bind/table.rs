@@ -34,7 +34,36 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_stored(
+    /// Checks the `WHEN` condition of a trigger. `rows` says whether `old` and `new` exist.
+    pub fn check_trigger_condition(
+        &mut self,
+        condition: &ast::Expr,
+        table: &Table,
+        rows: [(&str, bool); 2],
+    ) -> SqlResult<()> {
+        let sources = [SourceId::TARGET, SourceId::EXCLUDED];
+        let mut names_column = false;
+        condition.clone().visit_mut(&mut |node| names_column |= matches!(&node.kind, ast::ExprKind::Column { name, .. } if table.find_column(name).is_some()));
+        let bound = self.enter_scope(Clause::Check, |binder| {
+            for ((name, _), source) in rows.into_iter().zip(sources) {
+                binder.add_namespace(Range::from_table(table, name, source).into())?;
+            }
+            binder.bind_condition(condition, "WHEN")
+        })?;
+        // A whole row depends on no single column.
+        self.findings.usage.table_columns.retain(|_| names_column);
+        match rows.into_iter().zip(sources).find(|&((_, exists), source)| {
+            !exists && bound.references(|column| column.source == source)
+        }) {
+            Some(((name, _), _)) => Err(sql_error!(
+                INVALID_OBJECT_DEFINITION,
+                "the WHEN condition of this trigger cannot reference {name} values"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn bind_stored(
         &mut self,
         stored: &StoredExpr,
         table: Option<&Table>,

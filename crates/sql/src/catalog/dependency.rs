@@ -2,7 +2,8 @@
 
 use celldb_sql_types::Type;
 
-use super::{Catalog, ColumnId, Object, Oid, Reference, Relation, StoredExpr, Table};
+use super::{Catalog, ColumnId, Object, Oid, Reference, Relation, StoredExpr, Table, ValueType};
+use crate::schema_support::find_used_objects;
 
 /// Anything that can be dropped. All but `Object` belong to the table in their first field.
 ///
@@ -49,7 +50,9 @@ pub(crate) struct Dependency {
 
 impl Catalog {
     pub(crate) fn get_dependencies(&self) -> Vec<Dependency> {
-        let mut graph = GraphBuilder { catalog: self, dependencies: Vec::new() };
+        let has_functions =
+            self.get_functions().next().is_some() || self.get_extensions().next().is_some();
+        let mut graph = GraphBuilder { catalog: self, has_functions, dependencies: Vec::new() };
         for object in self.get_objects() {
             let item = Item::Object(object.get_id());
             match object {
@@ -67,7 +70,36 @@ impl Catalog {
                     let owner = sequence.owner.map(|o| Item::Column(o.table_id, o.column_id));
                     graph.add(item, owner, true);
                 }
-                Object::Enum(_) => {}
+                Object::Function(function) => {
+                    let types = function
+                        .parameters
+                        .iter()
+                        .map(|parameter| parameter.value_type)
+                        .chain(function.get_result_type());
+                    graph.add(
+                        item,
+                        types.filter_map(ValueType::get_object_id).map(Item::Object),
+                        false,
+                    );
+                    for default in
+                        function.parameters.iter().flat_map(|parameter| &parameter.default)
+                    {
+                        graph.add_expression(item, &Table::default(), default);
+                    }
+                }
+                Object::Trigger(trigger) => {
+                    let object_ids =
+                        trigger.condition_object_ids.iter().chain([&trigger.function_id]);
+                    let column_ids = trigger.column_ids.iter().chain(&trigger.condition_column_ids);
+                    graph.add(item, object_ids.map(|&id| Item::Object(id)), false);
+                    graph.add(
+                        item,
+                        column_ids.map(|&id| Item::Column(trigger.table_id, id)),
+                        false,
+                    );
+                    graph.add(item, [Item::Object(trigger.table_id)], true);
+                }
+                Object::Enum(_) | Object::Extension(_) => {}
             }
         }
         graph.dependencies
@@ -76,6 +108,7 @@ impl Catalog {
 
 struct GraphBuilder<'a> {
     catalog: &'a Catalog,
+    has_functions: bool,
     dependencies: Vec<Dependency>,
 }
 
@@ -91,8 +124,8 @@ impl GraphBuilder<'_> {
         self.add(dependent, columns.chain([Item::Object(table.id)]), true);
     }
 
-    /// Adds the relations and enums that `expression` uses.
-    fn add_expression(&mut self, dependent: Item, expression: &StoredExpr) {
+    /// Adds the relations, enums, functions and extensions that `expression` uses.
+    fn add_expression(&mut self, dependent: Item, table: &Table, expression: &StoredExpr) {
         let catalog = self.catalog;
         let items = expression.references.iter().filter_map(|reference| match reference {
             Reference::Column(_) => None,
@@ -100,6 +133,13 @@ impl GraphBuilder<'_> {
             Reference::Relation(name) => catalog.find_relation(name).map(Item::from),
         });
         self.add(dependent, items, false);
+        if self.has_functions {
+            self.add(
+                dependent,
+                find_used_objects(&expression.expr, table, catalog).into_iter().map(Item::Object),
+                false,
+            );
+        }
     }
 
     fn add_columns(&mut self, table: &Table) {
@@ -114,10 +154,10 @@ impl GraphBuilder<'_> {
             if column.is_generated() {
                 let operands = table.get_used_column_ids(expression).into_iter();
                 self.add(item, operands.map(|id| Item::Column(table.id, id)), false);
-                self.add_expression(item, expression);
+                self.add_expression(item, table, expression);
             } else {
                 self.add_member(Item::Default(table.id, column.id), table, &[column.id]);
-                self.add_expression(Item::Default(table.id, column.id), expression);
+                self.add_expression(Item::Default(table.id, column.id), table, expression);
             }
         }
     }
@@ -126,7 +166,9 @@ impl GraphBuilder<'_> {
         for index in &table.indexes {
             let item = Item::Index(table.id, index.id);
             self.add_member(item, table, &table.get_index_column_ids(index));
-            index.get_expressions().for_each(|expression| self.add_expression(item, expression));
+            index
+                .get_expressions()
+                .for_each(|expression| self.add_expression(item, table, expression));
         }
     }
 
@@ -134,7 +176,7 @@ impl GraphBuilder<'_> {
         for check in &table.checks {
             let item = Item::Check(table.id, check.id);
             self.add_member(item, table, &table.get_used_column_ids(&check.condition));
-            self.add_expression(item, &check.condition);
+            self.add_expression(item, table, &check.condition);
         }
         for key in &table.foreign_keys {
             let item = Item::ForeignKey(table.id, key.id);

@@ -1,10 +1,11 @@
-//! The schema of one database: its tables, views, sequences and enums.
+//! The schema of one database: its tables, views, sequences, enums, functions and triggers.
 //!
 //! A [`Catalog`] is an immutable value. It is stored in the database that it describes, so it
 //! commits, rolls back and replicates with the data. Every object belongs to the schema `public`.
 
 mod dependency;
 mod object;
+mod routine;
 mod storage;
 mod stored_text;
 mod table;
@@ -18,6 +19,7 @@ use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult,
 
 pub(crate) use dependency::{Dependency, Item};
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
+pub use routine::{Extension, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType};
 pub use storage::CatalogCache;
 use storage::Entry;
 pub use stored_text::{Reference, StoredExpr, StoredQuery};
@@ -41,12 +43,21 @@ pub struct Catalog {
     restricted_enums: BTreeMap<Oid, EnumType>,
     next_id: Oid,
     hash: u128,
+    /// The content is no longer what `hash` stands for.
+    is_edited: bool,
 }
 
 impl Default for Catalog {
     fn default() -> Self {
         let (objects, relation_owners, restricted_enums) = Default::default();
-        Self { objects, relation_owners, restricted_enums, next_id: FIRST_USER_OID, hash: 0 }
+        Self {
+            objects,
+            relation_owners,
+            restricted_enums,
+            next_id: FIRST_USER_OID,
+            hash: 0,
+            is_edited: false,
+        }
     }
 }
 
@@ -55,6 +66,10 @@ impl Catalog {
     /// that receives the cached catalog or plans of another.
     pub fn get_hash(&self) -> u128 {
         self.hash
+    }
+
+    pub(crate) fn is_edited(&self) -> bool {
+        self.is_edited
     }
 
     /// Returns all objects in creation order, as do the other `get_` iterators.
@@ -110,7 +125,7 @@ impl Catalog {
 
     /// Returns a private copy in which the use of any of `labels`, each an enum and a rank, is 55P04.
     pub(crate) fn restrict_enum_labels(&self, labels: &[(Oid, i64)]) -> Self {
-        let mut catalog = self.clone();
+        let mut catalog = Self { is_edited: true, ..self.clone() };
         for &(id, rank) in labels {
             if let Some(definition) = self.find_enum(id) {
                 let restricted =
@@ -166,6 +181,20 @@ impl Catalog {
         resolve().map_err(|error: SqlError| error.with_position(type_name.name.position.0))
     }
 
+    /// Like [`Catalog::resolve_type`], but also accepts the row type of a table or a view.
+    pub(crate) fn resolve_value_type(&self, type_name: &TypeName) -> SqlResult<(ValueType, i32)> {
+        match (self.resolve_type(type_name), self.resolve_relation(&type_name.name)) {
+            (Err(_), Ok(relation @ (Relation::Table(_) | Relation::View(_))))
+                if !type_name.is_array =>
+            {
+                Ok((ValueType::Row(relation.get_id()), NO_TYPMOD))
+            }
+            (result, _) => {
+                result.map(|(data_type, modifier)| (ValueType::Scalar(data_type), modifier))
+            }
+        }
+    }
+
     fn resolve_type_name(&self, name: &QualifiedName) -> SqlResult<Type> {
         if matches!(name.schema.as_deref(), None | Some("pg_catalog")) {
             if let Some(built_in_type) = Type::from_name(&name.name) {
@@ -219,6 +248,7 @@ impl Catalog {
 
     /// Adds `object`, or replaces the object with the same id.
     pub(crate) fn put_object(&mut self, object: Object) {
+        self.is_edited = true;
         self.put_entry(Rc::new(object.into()));
     }
 

@@ -4,15 +4,18 @@ use celldb_sql_parser::ast::ObjectKind;
 use celldb_sql_types::{EnumType, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnId, Index, Oid, StoredQuery, Table};
+use super::{ColumnId, Extension, Function, Index, Oid, StoredQuery, Table, Trigger};
 
-/// The unit in which a catalog is stored.
+/// The unit in which a catalog is stored. The order of the variants is part of the disk format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Object {
     Table(Table),
     View(View),
     Sequence(Sequence),
     Enum(Enum),
+    Function(Function),
+    Trigger(Trigger),
+    Extension(Extension),
 }
 
 impl Object {
@@ -21,7 +24,10 @@ impl Object {
             Self::Table(Table { id, .. })
             | Self::View(View { id, .. })
             | Self::Sequence(Sequence { id, .. })
-            | Self::Enum(Enum { id, .. }) => *id,
+            | Self::Enum(Enum { id, .. })
+            | Self::Function(Function { id, .. })
+            | Self::Trigger(Trigger { id, .. })
+            | Self::Extension(Extension { id, .. }) => *id,
         }
     }
 
@@ -41,13 +47,21 @@ impl Object {
         if let Self::Enum(user_enum) = self { Some(user_enum) } else { None }
     }
 
+    pub fn as_function(&self) -> Option<&Function> {
+        if let Self::Function(function) = self { Some(function) } else { None }
+    }
+
+    pub fn as_trigger(&self) -> Option<&Trigger> {
+        if let Self::Trigger(trigger) = self { Some(trigger) } else { None }
+    }
+
     /// Returns the object itself if it is a relation, followed by its indexes.
     pub fn get_relations(&self) -> impl Iterator<Item = Relation<'_>> {
         let relation = match self {
             Self::Table(table) => Some(Relation::Table(table)),
             Self::View(view) => Some(Relation::View(view)),
             Self::Sequence(sequence) => Some(Relation::Sequence(sequence)),
-            Self::Enum(_) => None,
+            Self::Enum(_) | Self::Function(_) | Self::Trigger(_) | Self::Extension(_) => None,
         };
         let indexes = self
             .as_table()

@@ -15,14 +15,17 @@ use sha2::{Digest, Sha256};
 
 use super::{Catalog, Object, Oid};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// Version 1 is version 2 without functions, triggers and extensions. A catalog that has none of
+/// them keeps it, so that nodes of the previous release can read it during an upgrade.
+const OLDEST_FORMAT_VERSION: u8 = 1;
 const HEADER_ID: Oid = 0;
 const RECENT_CATALOG_COUNT: usize = 8;
 
 /// Bounds the memory of a catalog, and the time of a DDL statement, which reloads it.
 const MAX_CATALOG_BYTES: usize = 16 << 20;
 
-/// Follows the byte [`FORMAT_VERSION`] in row 0.
+/// Follows the byte with the format version in row 0.
 #[derive(Serialize, Deserialize)]
 struct Header {
     hash: u128,
@@ -125,10 +128,12 @@ fn read_header(connection: &Connection) -> SqlResult<Option<Header>> {
     let bytes: Vec<u8> =
         connection.query_row(query, [HEADER_ID], |row| row.get(0)).map_err(convert_error)?;
     match bytes.as_slice() {
-        [FORMAT_VERSION, header @ ..] => decode(header, HEADER_ID).map(Some),
+        [OLDEST_FORMAT_VERSION..=FORMAT_VERSION, header @ ..] => {
+            decode(header, HEADER_ID).map(Some)
+        }
         [version, ..] => Err(sql_error!(
             DATA_CORRUPTED,
-            "the catalog has format version {version}, expected {FORMAT_VERSION}"
+            "the catalog has format version {version}, expected at most {FORMAT_VERSION}"
         )),
         [] => Err(sql_error!(DATA_CORRUPTED, "the catalog's header is empty")),
     }
@@ -167,7 +172,18 @@ impl Catalog {
             ));
         }
         let header = Header { hash: compute_hash(&content), next_id: self.next_id };
-        changed_rows.push((HEADER_ID, encode(&(FORMAT_VERSION, header))?));
+        let is_old_kind = |object: &Object| {
+            matches!(
+                object,
+                Object::Table(_) | Object::View(_) | Object::Sequence(_) | Object::Enum(_)
+            )
+        };
+        let version = if self.get_objects().all(is_old_kind) {
+            OLDEST_FORMAT_VERSION
+        } else {
+            FORMAT_VERSION
+        };
+        changed_rows.push((HEADER_ID, encode(&(version, header))?));
         let removed_ids = previous.objects.keys().filter(|id| !self.objects.contains_key(id));
         write_rows(connection, removed_ids.copied(), changed_rows).map_err(convert_error)
     }

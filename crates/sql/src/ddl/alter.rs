@@ -111,6 +111,9 @@ impl SchemaEditor<'_> {
             AlterAction::RenameConstraint { name, new_name } => {
                 self.rename_constraint(table_id, &name, &new_name)?;
             }
+            AlterAction::SetTriggerEnabled { name, is_enabled } => {
+                self.set_triggers_enabled(table_id, name.as_deref(), is_enabled)?
+            }
             AlterAction::ValidateConstraint(name) => self.validate_constraint(table_id, &name)?,
             AlterAction::SetConstraintDeferral { name, deferral } => {
                 self.set_constraint_deferral(table_id, &name, deferral)?;

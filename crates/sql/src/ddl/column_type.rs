@@ -50,6 +50,7 @@ impl SchemaEditor<'_> {
 
     fn check_type_is_changeable(&self, table: &Table, column: &Column) -> SqlResult<()> {
         self.check_unused_by_views(table.id, Some(column.id), "changing the type of a column")?;
+        self.check_unused_by_triggers(table.id, column.id, "changing the type of a column")?;
         let generated_columns = table.columns.iter().filter(|other| other.is_generated());
         let mut expressions = generated_columns.filter_map(Column::get_expression);
         if expressions.any(|expression| table.get_used_column_ids(expression).contains(&column.id))

@@ -25,6 +25,7 @@ impl SchemaEditor<'_> {
                 Object::Enum(Enum { comment, ..self.resolve_enum(name)?.clone() })
             }
             CommentTarget::Object(kind, name) => self.comment_relation(*kind, name, comment)?,
+            CommentTarget::Code(target) => self.comment_code_object(target, comment)?,
             CommentTarget::Column { relation, name } => {
                 self.comment_column(relation, name, comment)?
             }

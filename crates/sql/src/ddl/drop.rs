@@ -135,6 +135,11 @@ impl SchemaEditor<'_> {
             (Some(Object::Enum(user_enum)), _) => {
                 Some(format!("type {}", user_enum.definition.name))
             }
+            (Some(Object::Function(function)), _) => Some(format!("function {}", function.name)),
+            (Some(Object::Trigger(trigger)), _) => Some(format!("trigger {}", trigger.name)),
+            (Some(Object::Extension(extension)), _) => {
+                Some(format!("extension {}", extension.name))
+            }
             (_, Item::Object(id) | Item::Index(_, id)) => {
                 self.catalog.find_relation_by_id(id).map(describe_relation)
             }

@@ -5,7 +5,7 @@ use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, T
 
 use super::naming::check_creation_schema;
 use super::{SchemaEditor, create_missing_error};
-use crate::catalog::{Enum, Object, Reference, is_in_user_schema};
+use crate::catalog::{Enum, Object, Oid, Reference, Trigger, is_in_user_schema};
 
 impl SchemaEditor<'_> {
     pub(super) fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> SqlResult<()> {
@@ -61,12 +61,14 @@ impl SchemaEditor<'_> {
             }
             AlterAction::RenameEnumLabel { label, new_label } => {
                 self.check_unused_by_views(user_enum.id, None, "renaming a label of an enum")?;
+                self.check_unused_by_code(user_enum.id, &reference)?;
                 user_enum.definition.rename_label(label, new_label)?;
                 self.rename_label_constants(&reference, label, new_label)?;
             }
             AlterAction::Rename(new_name) => {
                 self.check_enum_name(new_name)?;
                 self.check_unused_by_views(user_enum.id, None, "renaming an enum")?;
+                self.check_unused_by_code(user_enum.id, &reference)?;
                 user_enum.definition.name.clone_from(new_name);
                 self.rewrite_expressions(None, &reference, |node| {
                     if let ExprKind::Cast { type_name, .. } = node {
@@ -77,6 +79,36 @@ impl SchemaEditor<'_> {
             _ => {}
         }
         self.catalog.put_object(Object::Enum(user_enum));
+        Ok(())
+    }
+
+    /// Refuses a renaming that a trigger's condition or a parameter's default would not follow.
+    fn check_unused_by_code(&self, id: Oid, reference: &Reference) -> SqlResult<()> {
+        let mut defaults = self
+            .catalog
+            .get_functions()
+            .flat_map(|function| &function.parameters)
+            .flat_map(|parameter| &parameter.default);
+        let has_column = |trigger: &Trigger| {
+            let columns = self
+                .catalog
+                .get_table(trigger.table_id)
+                .into_iter()
+                .flat_map(|table| &table.columns);
+            columns
+                .filter(|column| trigger.condition_column_ids.contains(&column.id))
+                .any(|column| column.data_type == Type::Enum(id))
+        };
+        if defaults.any(|default| default.references.contains(reference))
+            || self
+                .catalog
+                .get_triggers()
+                .any(|trigger| trigger.condition_object_ids.contains(&id) || has_column(trigger))
+        {
+            return Err(SqlError::unsupported(
+                "renaming an enum or a label that a trigger's condition or a parameter's default uses",
+            ));
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, Volatility, sql_err
 use super::SchemaEditor;
 use crate::catalog::{Column, ColumnDefault, StoredExpr, Table};
 use crate::deparse::Canonicalizer;
-use crate::environment::Environment;
+
 use crate::schema_support::{bind_column_value, bind_table_condition, bind_table_expression};
 
 impl SchemaEditor<'_> {
@@ -18,7 +18,7 @@ impl SchemaEditor<'_> {
         literal_type: Type,
     ) -> SqlResult<StoredExpr> {
         bind_table_expression(expr, table, &self.catalog)?;
-        let environment = &Environment::new(&self.catalog, self.host);
+        let environment = &self.create_environment();
         Canonicalizer { table, environment }.create_stored(expr, literal_type)
     }
 
@@ -57,7 +57,7 @@ impl SchemaEditor<'_> {
         Ok(ColumnDefault::Generated(stored))
     }
 
-    fn store_column_value(
+    pub(super) fn store_column_value(
         &self,
         expr: &Expr,
         table: &Table,
@@ -73,7 +73,14 @@ impl SchemaEditor<'_> {
         table: &Table,
         context: &str,
     ) -> SqlResult<()> {
-        match bind_table_expression(&stored.expr, table, &self.catalog)?.get_volatility() {
+        let bound = bind_table_expression(&stored.expr, table, &self.catalog)?;
+        // Replacing the function would silently invalidate the stored values.
+        if bound.contains(&|node| {
+            node.get_callee().is_some_and(|callee| callee.get_user_function_id().is_some())
+        }) {
+            return Err(SqlError::unsupported(format!("a user's function in {context}")));
+        }
+        match bound.get_volatility() {
             Volatility::Immutable => Ok(()),
             _ => Err(sql_error!(
                 INVALID_OBJECT_DEFINITION,

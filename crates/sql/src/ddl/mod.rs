@@ -12,6 +12,7 @@ mod drop;
 mod enum_type;
 mod expression;
 mod foreign_key;
+mod function;
 mod identity;
 mod index;
 mod like;
@@ -20,15 +21,17 @@ mod physical;
 mod rename;
 mod sequence;
 mod table;
+mod trigger;
 mod validation;
 mod view;
 
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{Definition, ObjectKind, QualifiedName, Statement};
+use celldb_sql_parser::ast::{CodeObject, Definition, ObjectKind, QualifiedName, Statement};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 
 use crate::catalog::{Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists};
+use crate::environment::Environment;
 use crate::{CommandTag, Host, SqlConnection, system_catalog};
 
 /// Bounds the steps that compare each element of a statement with the others.
@@ -51,6 +54,16 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::CreateSequence { .. } => "CREATE SEQUENCE",
         Definition::CreateView(_) => "CREATE VIEW",
         Definition::CreateEnum { .. } => "CREATE TYPE",
+        Definition::CreateFunction(_) => "CREATE FUNCTION",
+        Definition::CreateTrigger(_) => "CREATE TRIGGER",
+        Definition::CreateExtension { .. } => "CREATE EXTENSION",
+        Definition::SetFunctionOwner(_) => "ALTER FUNCTION",
+        Definition::DropCode { objects, .. } => match objects.first() {
+            Some(CodeObject::Trigger { .. }) => "DROP TRIGGER",
+            Some(CodeObject::Extension(_)) => "DROP EXTENSION",
+            _ => "DROP FUNCTION",
+        },
+        Definition::Do(_) => "DO",
         Definition::Alter { kind, .. } => match kind {
             ObjectKind::Schema => "ALTER SCHEMA",
             ObjectKind::Table => "ALTER TABLE",
@@ -104,6 +117,16 @@ pub(crate) fn execute(
         Definition::Alter { kind, name, if_exists, actions } => {
             editor.alter_object(*kind, name, *if_exists, actions)?;
         }
+        Definition::CreateFunction(function) => editor.create_function(function)?,
+        Definition::CreateTrigger(trigger) => editor.create_trigger(trigger)?,
+        Definition::CreateExtension { name, if_not_exists } => {
+            editor.create_extension(name, *if_not_exists)?
+        }
+        Definition::SetFunctionOwner(function) => editor.resolve_code_object(function).map(drop)?,
+        Definition::DropCode { objects, if_exists, is_cascade } => {
+            editor.drop_code_objects(objects, *if_exists, *is_cascade)?
+        }
+        Definition::Do(_) => return Err(SqlError::internal("the interpreter must run DO itself")),
         Definition::Drop(drop) => editor.drop_objects(drop)?,
         Definition::Truncate { tables, restarts_identity, is_cascade } => {
             editor.truncate_tables(tables, *restarts_identity, *is_cascade)?;
@@ -125,6 +148,7 @@ fn check_list_length(definition: &Definition) -> SqlResult<()> {
         Definition::CreateEnum { labels, .. } => labels.len(),
         Definition::Alter { actions, .. } => actions.len(),
         Definition::Drop(drop) => drop.names.len(),
+        Definition::DropCode { objects, .. } => objects.len(),
         Definition::Truncate { tables, .. } => tables.len(),
         _ => 0,
     };
@@ -162,13 +186,19 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
+    fn create_environment(&self) -> Environment<'_> {
+        Environment::new(&self.catalog, self.host, self.connection)
+    }
+
     fn send_notice(&self, message: String) {
         self.host.send_notice(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
     }
 
     /// PostgreSQL refuses to change a table whose writes still wait for a deferred check.
     fn check_no_deferred_checks(&self, table_id: Oid) -> SqlResult<()> {
-        if self.connection.has_deferred_checks(table_id) {
+        if self.connection.has_deferred_checks(table_id)
+            || self.connection.has_deferred_triggers(table_id, &self.catalog)
+        {
             let name = &self.get_table(table_id)?.name;
             return Err(sql_error!(
                 OBJECT_IN_USE,

@@ -63,6 +63,7 @@ impl SchemaEditor<'_> {
         let table = self.get_table(table_id)?;
         check_column_name(table, new_name)?;
         self.check_unused_by_views(table_id, Some(column_id), "renaming a column")?;
+        self.check_unused_by_triggers(table_id, column_id, "renaming a column")?;
         // The new name could capture a name in a view that does not use this column.
         let is_affected = |view: &&View| {
             view.object_ids.contains(&table_id) && view.query.may_resolve_name(new_name)

@@ -10,6 +10,7 @@ use super::SchemaEditor;
 use super::column::append_column;
 use super::naming::find_duplicate;
 use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA};
+use crate::execute::run_with_truncate_triggers;
 use crate::schema_support::{QueryDescription, describe_query};
 
 impl SchemaEditor<'_> {
@@ -115,10 +116,10 @@ impl SchemaEditor<'_> {
         is_cascade: bool,
     ) -> SqlResult<()> {
         let table_ids = self.find_truncated_tables(names, is_cascade)?;
-        for &table_id in &table_ids {
-            self.check_no_deferred_checks(table_id)?;
-            self.delete_all_rows(table_id)?;
-        }
+        table_ids.iter().try_for_each(|&table_id| self.check_no_deferred_checks(table_id))?;
+        run_with_truncate_triggers(&self.create_environment(), &table_ids, || {
+            table_ids.iter().try_for_each(|&table_id| self.delete_all_rows(table_id))
+        })?;
         if restarts_identity {
             let owned_sequences = self.catalog.get_sequences().filter(|sequence| {
                 sequence.owner.is_some_and(|owner| table_ids.contains(&owner.table_id))

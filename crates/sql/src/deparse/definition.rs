@@ -126,7 +126,7 @@ fn format_included_columns(table: &Table, index: &Index) -> SqlResult<String> {
     })
 }
 
-fn format_columns(table: &Table, ids: &[ColumnId]) -> SqlResult<String> {
+pub(super) fn format_columns(table: &Table, ids: &[ColumnId]) -> SqlResult<String> {
     let names = table.get_column_names(ids)?;
     Ok(names.into_iter().map(quote_identifier).collect::<Vec<_>>().join(", "))
 }

@@ -6,20 +6,27 @@
 mod evaluate;
 mod foreign_key;
 mod hash_grouping;
+mod procedural;
 mod program;
 mod search;
 mod table_writer;
 mod transaction_state;
+mod trigger;
 mod write;
 
 use std::borrow::Cow;
 use std::rc::Rc;
 
+use celldb_sql_parser::ast::Definition;
 use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
 pub(crate) use foreign_key::ForeignKeyState;
+pub(crate) use procedural::{
+    CallHistory, ProceduralState, call_for_rows, call_for_value, check_sql_function,
+};
 pub(crate) use program::Program;
 pub use transaction_state::TransactionState;
+pub(crate) use trigger::run_with_truncate_triggers;
 
 use crate::environment::Environment;
 use crate::plan::{Plan, PlanKind};
@@ -48,7 +55,7 @@ pub fn execute(
     let restricted_plan = restrict_new_enum_labels(plan, connection)?;
     let plan = restricted_plan.as_deref().unwrap_or(plan);
     let catalog = plan.get_catalog();
-    let environment = &Environment::new(catalog, host);
+    let environment = &Environment::new(catalog, host, connection).with_tables(plan.get_tables());
     let executor = Executor { connection, environment };
     let row_count = match plan.get_kind() {
         PlanKind::Program(program) => {
@@ -64,6 +71,10 @@ pub fn execute(
             };
             Some(row_count)
         }
+        PlanKind::Definition(definition) if let Definition::Do(body) = &**definition => {
+            procedural::run_anonymous_block(body, environment)?;
+            None
+        }
         PlanKind::Definition(definition) => {
             return connection.with_context(catalog, host, || {
                 ddl::execute(definition, connection, catalog, host)
@@ -71,6 +82,7 @@ pub fn execute(
         }
         PlanKind::SetConstraints { constraint_ids, is_deferred } => {
             foreign_key::set_constraints(executor, constraint_ids.as_deref(), *is_deferred)?;
+            trigger::fire_deferred_triggers(executor, false)?;
             None
         }
         PlanKind::LockTables => None,

@@ -8,6 +8,7 @@ use super::Executor;
 use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
 use super::hash_grouping::HashGrouping;
+use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
 use crate::RowSink;
 use crate::catalog::Catalog;
@@ -26,8 +27,9 @@ pub(crate) struct Program {
     hash_grouping: Option<Box<HashGrouping>>,
     /// All steps read the state before the statement, so no write may precede the last read.
     defers_writes: bool,
-    /// A foreign key from the table to itself is checked with the deferred ones.
-    pub postpones_self_references: bool,
+    /// The statement inserts one row of a `COPY`, so a foreign key from the table to itself is
+    /// checked with the deferred ones.
+    pub is_copy: bool,
 }
 
 #[derive(Debug)]
@@ -85,12 +87,25 @@ impl Program {
             stored_table_count,
             hash_grouping,
             defers_writes,
-            postpones_self_references: false,
+            is_copy: false,
         })
     }
 
     pub fn writes_rows(&self) -> bool {
         self.steps.iter().any(|(step, _)| step.is_write())
+    }
+
+    pub fn has_statement_triggers(&self, catalog: &Catalog) -> bool {
+        self.get_trigger_sets().any(|triggers| triggers.has_statement_triggers(catalog))
+    }
+
+    fn get_trigger_sets(&self) -> impl Iterator<Item = &TriggerSet> {
+        self.steps
+            .iter()
+            .flat_map(|(step, _)| {
+                if let Step::Write(write) = step { write.get_trigger_sets() } else { [None; 2] }
+            })
+            .flatten()
     }
 
     /// Returns the SQLite query with which each step finds its rows.
@@ -110,7 +125,7 @@ impl Program {
     ) -> SqlResult<u64> {
         let mut events = KeyEvents::default();
         let row_count = self.run_steps(executor, parameters, sink, &mut events)?;
-        process_events(executor, events, self.postpones_self_references)?;
+        process_events(executor, events, self.is_copy)?;
         Ok(row_count)
     }
 

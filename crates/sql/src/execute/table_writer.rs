@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Executor;
 use super::evaluate::Inputs;
+use super::procedural::RowOperation;
 use super::search::{ColumnSet, FoundRow, RowSearch, find_target_columns};
 use crate::catalog::{IndexKeyValue, Oid, Table};
 use crate::lower::Lowering;
@@ -261,13 +262,13 @@ impl TableWriter {
     /// Writes `change`, and returns the rowid that the row then has.
     pub fn apply(&self, executor: Executor, table: &Table, change: &Change) -> SqlResult<i64> {
         let (result, row, rowid) = match *change {
-            Change::Delete { rowid } => return self.delete(executor, rowid).map(|()| rowid),
+            Change::Delete { rowid } => return self.delete(executor, table, rowid).map(|()| rowid),
             Change::Insert { ref row } => (self.insert(executor, table, row), row, None),
             // The engine tracks changes by rowid, so a row that gets another one is a new row.
             Change::Update { rowid, ref row }
                 if self.rowid_column.is_some_and(|index| row[index] != Value::Int(rowid)) =>
             {
-                self.delete(executor, rowid)?;
+                self.delete(executor, table, rowid)?;
                 (self.insert(executor, table, row), row, None)
             }
             Change::Update { rowid, ref row } => {
@@ -285,6 +286,8 @@ impl TableWriter {
     fn insert(&self, executor: Executor, table: &Table, row: &[Value]) -> SqlResult<i64> {
         run_statement(
             executor,
+            table,
+            RowOperation::Insert,
             &self.insert_text,
             row.iter().zip(table.columns.iter().map(|column| column.data_type)),
         )?;
@@ -300,11 +303,23 @@ impl TableWriter {
     ) -> SqlResult<()> {
         let values =
             self.written_columns.iter().map(|&index| (&row[index], table.columns[index].data_type));
-        run_statement(executor, &self.update_text, values.chain([(&Value::Int(rowid), Type::Int8)]))
+        run_statement(
+            executor,
+            table,
+            RowOperation::Update(rowid),
+            &self.update_text,
+            values.chain([(&Value::Int(rowid), Type::Int8)]),
+        )
     }
 
-    fn delete(&self, executor: Executor, rowid: i64) -> SqlResult<()> {
-        run_statement(executor, &self.delete_text, [(&Value::Int(rowid), Type::Int8)].into_iter())
+    fn delete(&self, executor: Executor, table: &Table, rowid: i64) -> SqlResult<()> {
+        run_statement(
+            executor,
+            table,
+            RowOperation::Delete(rowid),
+            &self.delete_text,
+            [(&Value::Int(rowid), Type::Int8)].into_iter(),
+        )
     }
 
     /// Returns the error for the oldest index in which another row has the key of `row`. SQLite
@@ -344,6 +359,8 @@ impl TableWriter {
 
 fn run_statement<'v>(
     executor: Executor,
+    table: &Table,
+    operation: RowOperation,
     text: &StatementText,
     values: impl Iterator<Item = (&'v Value, Type)>,
 ) -> SqlResult<()> {
@@ -351,7 +368,10 @@ fn run_statement<'v>(
     for (value, data_type) in values {
         cursor.bind(value, data_type)?;
     }
-    cursor.advance().map(drop)
+    let connection = executor.connection;
+    connection
+        .procedural
+        .track_write(connection, table.id, operation, || cursor.advance().map(drop))
 }
 
 /// `OR FAIL` spares SQLite a statement journal. It checks uniqueness before it writes anything.

@@ -1,6 +1,7 @@
 //! What a transaction's statements leave on its connection, besides their writes.
 
 use super::foreign_key::ConstraintTiming;
+use super::trigger::TriggerQueue;
 use crate::SqlConnection;
 use crate::catalog::Oid;
 
@@ -8,6 +9,7 @@ use crate::catalog::Oid;
 #[derive(Clone, Default)]
 pub struct TransactionState {
     pub(crate) constraints: ConstraintTiming,
+    pub(crate) deferred_triggers: TriggerQueue,
     /// The enum and the rank of each label from `ALTER TYPE ... ADD VALUE`.
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,
 }

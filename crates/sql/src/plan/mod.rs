@@ -9,7 +9,7 @@ use celldb_sql_parser::ast::{self, CopyTarget, Deferral, Definition, QualifiedNa
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
-use crate::bind::{Binder, Parameters};
+use crate::bind::{Binder, Parameters, TableUse};
 use crate::catalog::{Catalog, Oid};
 use crate::ddl;
 use crate::execute::Program;
@@ -69,6 +69,7 @@ pub struct Plan {
     command: &'static str,
     parameter_types: Vec<Type>,
     columns: Vec<ResultColumn>,
+    tables: TableUse,
     returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
@@ -121,6 +122,7 @@ impl Plan {
             command,
             parameter_types: declared_types.to_vec(),
             columns: Vec::new(),
+            tables: TableUse::default(),
             returns_rows: false,
             writes_rows,
             locks_rows: false,
@@ -164,11 +166,12 @@ impl Plan {
         let (parameter_types, columns) =
             (parameters.get_types()?, bound.main.get_columns().to_vec());
         let program = Program::new(bound, findings.eager_calls, catalog)?;
-        let writes_rows = program.writes_rows();
+        let writes_rows = program.writes_rows() || findings.calls_writing_function;
         Ok(Self {
             parameter_types,
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
+            tables: findings.tables,
             locks_rows: findings.locks_rows,
             uses_search_path: findings.usage.uses_search_path,
             needs_literals: findings.needs_literals,
@@ -240,6 +243,10 @@ impl Plan {
         program.get_queries().map(|query| query.text.as_str()).collect()
     }
 
+    pub(crate) fn get_tables(&self) -> &TableUse {
+        &self.tables
+    }
+
     pub(crate) fn get_kind(&self) -> &PlanKind {
         &self.kind
     }
@@ -267,28 +274,28 @@ fn resolve_constraints(
 ) -> SqlResult<Vec<Oid>> {
     let mut ids = Vec::new();
     for QualifiedName { name, .. } in names {
-        let foreign_keys: Vec<_> = catalog
-            .get_tables()
-            .flat_map(|table| &table.foreign_keys)
-            .filter(|key| key.name == *name)
-            .collect();
-        let names_other_constraint = catalog.get_tables().any(|table| {
-            table.checks.iter().any(|check| check.name == *name)
-                || table
-                    .indexes
-                    .iter()
-                    .any(|index| index.constraint.is_some() && index.name == *name)
-        });
-        if foreign_keys.is_empty() && !names_other_constraint {
+        let constraints = catalog
+            .get_constraints()
+            .map(|(_, constraint)| constraint)
+            .filter(|constraint| constraint.get_name() == name)
+            .map(|constraint| {
+                (
+                    constraint.get_id(),
+                    constraint.as_foreign_key().map_or(Deferral::NotDeferrable, |key| key.deferral),
+                )
+            });
+        let triggers = catalog
+            .get_triggers()
+            .filter(|trigger| trigger.name == *name)
+            .filter_map(|trigger| Some((trigger.id, trigger.deferral?)));
+        let matches: Vec<_> = constraints.chain(triggers).collect();
+        if matches.is_empty() {
             return Err(sql_error!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist"));
         }
-        if is_deferred
-            && (names_other_constraint
-                || foreign_keys.iter().any(|key| key.deferral == Deferral::NotDeferrable))
-        {
+        if is_deferred && matches.iter().any(|&(_, deferral)| deferral == Deferral::NotDeferrable) {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable"));
         }
-        ids.extend(foreign_keys.iter().map(|key| key.id));
+        ids.extend(matches.into_iter().map(|(id, _)| id));
     }
     Ok(ids)
 }

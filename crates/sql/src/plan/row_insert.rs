@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, ColumnName, CopyTarget, Statement};
-use celldb_sql_types::{SqlResult, Type};
+use celldb_sql_types::{SqlError, SqlResult, Type};
 
 use super::{Plan, PlanKind, PlanSource, ResultColumn};
 use crate::bind::{Binder, Parameters, check_copied_column};
@@ -29,7 +29,12 @@ pub fn compile_row_insert(copy: &CopyTarget, catalog: &Rc<Catalog>) -> SqlResult
     let copy = CopyTarget { table: table.clone(), columns, filter: filter.clone() };
     let mut plan = Plan::new(Rc::new(create_insert(&copy)), &[], catalog)?;
     if let PlanKind::Program(program) = &mut plan.kind {
-        program.postpones_self_references = true;
+        program.is_copy = true;
+        if program.has_statement_triggers(catalog) {
+            return Err(SqlError::unsupported(
+                "COPY into a table that has a FOR EACH STATEMENT trigger",
+            ));
+        }
     }
     let describe = |(column, &data_type): (&ColumnName, &Type)| {
         ResultColumn::from_type(&column.name, data_type)

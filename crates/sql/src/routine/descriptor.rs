@@ -12,6 +12,7 @@ use std::rc::Rc;
 use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use celldb_sql_types::{resolve_function, resolve_operator};
 
+use super::extension::EXTENSIONS;
 use super::{AggregateMode, Callee, Routine, SESSION_FUNCTIONS, internal};
 use crate::system_catalog;
 
@@ -111,7 +112,11 @@ fn find_routine(kind: &str, name: &str, types: &[Type], options: &[i64]) -> Opti
         "any" => find_element_operator().map(Routine::Any),
         "all" => find_element_operator().map(Routine::All),
         "builtin" => {
-            let session_builtins = SESSION_FUNCTIONS.iter().map(|function| &function.builtin);
+            let extension_functions = EXTENSIONS.iter().flat_map(|extension| extension.functions);
+            let session_builtins = SESSION_FUNCTIONS
+                .iter()
+                .chain(extension_functions)
+                .map(|function| &function.builtin);
             let mut builtins = internal::ALL.iter().copied().chain(session_builtins);
             builtins.find(|builtin| builtin.name == name).map(Routine::Builtin)
         }

@@ -101,6 +101,12 @@ pub static JSON_RECORDS: Builtin = define_set("json_records", super::json_record
 /// Options: an index into [`Environment::stored_rows`].
 pub static STORED_ROWS: Builtin = define_set("stored_rows", read_stored_rows);
 
+/// A user's function that returns one value. Options: its id.
+pub static USER_VALUE: Builtin =
+    define_scalar("user_value", Volatile, crate::execute::call_for_value);
+/// A user's function that is used as a table. Options: its id.
+pub static USER_ROWS: Builtin = define_set("user_rows", crate::execute::call_for_rows);
+
 pub(super) static ALL: &[&Builtin] = &[
     &CAST,
     &NULLIF,
@@ -131,6 +137,8 @@ pub(super) static ALL: &[&Builtin] = &[
     &UNNEST_RECORDS,
     &JSON_RECORDS,
     &STORED_ROWS,
+    &USER_VALUE,
+    &USER_ROWS,
 ];
 
 fn cast(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {

@@ -6,6 +6,7 @@
 mod aggregate;
 mod descriptor;
 pub(crate) mod enumeration;
+pub(crate) mod extension;
 pub(crate) mod internal;
 mod json_record;
 mod range_frame;
@@ -110,6 +111,14 @@ impl Callee {
     /// Returns the name of the function, or the symbol of the operator.
     pub fn get_name(&self) -> &'static str {
         self.routine.get_identity().1
+    }
+
+    /// Returns the id of the user's function that this calls.
+    pub fn get_user_function_id(&self) -> Option<u32> {
+        let is_user_call = [&internal::USER_VALUE, &internal::USER_ROWS]
+            .iter()
+            .any(|builtin| builtin.name == self.get_name());
+        self.options.first().filter(|_| is_user_call).map(|&id| id as u32)
     }
 
     pub fn get_result_type(&self) -> Type {

@@ -18,7 +18,7 @@ pub(crate) struct SessionFunction {
     pub result_type: Type,
 }
 
-const fn define(
+pub(super) const fn define(
     name: &'static str,
     signatures: &'static [&'static [Type]],
     result_type: Type,
@@ -39,7 +39,7 @@ const fn define_advisory(name: &'static str, result_type: Type) -> SessionFuncti
     define(name, &[&[Int8], &[Int4, Int4]], result_type, Volatile, handle_advisory_call)
 }
 
-const NO_ARGUMENTS: &[&[Type]] = &[&[]];
+pub(super) const NO_ARGUMENTS: &[&[Type]] = &[&[]];
 
 pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define("nextval", &[&[Regclass]], Int8, Volatile, advance_sequence),

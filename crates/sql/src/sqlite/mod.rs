@@ -22,7 +22,7 @@ pub(crate) use cursor::{Cursor, StatementText};
 use crate::Host;
 use crate::catalog::Catalog;
 use crate::environment::Environment;
-use crate::execute::{ForeignKeyState, TransactionState};
+use crate::execute::{ForeignKeyState, ProceduralState, TransactionState};
 
 /// A SQLite connection on which plans can run.
 ///
@@ -35,6 +35,7 @@ pub struct SqlConnection {
     sqlite: rusqlite::Connection,
     callback_state: Rc<CallbackState>,
     pub(crate) foreign_keys: ForeignKeyState,
+    pub(crate) procedural: ProceduralState,
     pub(crate) transaction_state: RefCell<TransactionState>,
 }
 
@@ -46,6 +47,7 @@ impl SqlConnection {
             sqlite,
             callback_state: Rc::default(),
             foreign_keys: ForeignKeyState::default(),
+            procedural: ProceduralState::default(),
             transaction_state: RefCell::default(),
         };
         for (option, is_enabled) in [
@@ -75,7 +77,7 @@ impl SqlConnection {
         host: &dyn Host,
         operation: impl FnOnce() -> T,
     ) -> T {
-        self.callback_state.with_environment(&Environment::new(catalog, host), operation)
+        self.callback_state.with_environment(&Environment::new(catalog, host, self), operation)
     }
 
     /// Converts the error of a statement that ran on [`SqlConnection::get_sqlite`].

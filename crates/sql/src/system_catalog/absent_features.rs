@@ -4,10 +4,6 @@ use super::SystemRelation;
 use super::definition::define_relation;
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_extension" 3079 {
-        oid: Oid, extname: Name, extowner: Oid, extnamespace: Oid, extrelocatable: Bool,
-        extversion: Text, extconfig: [Oid], extcondition: [Text],
-    }),
     define_relation!(System "pg_foreign_table" 3118 {
         ftrelid: Oid, ftserver: Oid, ftoptions: [Text],
     }),
@@ -43,11 +39,5 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_statistic_ext" 3381 {
         oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid,
         stxstattarget: Int4, stxkeys: Int2Vector, stxkind: [Char], stxexprs: Text,
-    }),
-    define_relation!(System "pg_trigger" 2620 {
-        oid: Oid, tgrelid: Oid, tgparentid: Oid, tgname: Name, tgfoid: Oid, tgtype: Int2,
-        tgenabled: Char, tgisinternal: Bool, tgconstrrelid: Oid, tgconstrindid: Oid,
-        tgconstraint: Oid, tgdeferrable: Bool, tginitdeferred: Bool, tgnargs: Int2,
-        tgattr: Int2Vector, tgargs: Bytea, tgqual: Text, tgoldtable: Name, tgnewtable: Name,
     }),
 ];

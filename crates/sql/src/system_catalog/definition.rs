@@ -66,6 +66,7 @@ macro_rules! implement_into_value {
     };
 }
 
+implement_into_value!(Value => |value| value);
 implement_into_value!(bool => |value| Value::Bool(value));
 implement_into_value!(i16, i32, u32, i64, usize, Schema => |value| Value::Int(value as i64));
 implement_into_value!(f32 => |value| Value::Float4(value));

@@ -3,7 +3,7 @@
 
 use super::SystemRelation;
 use super::definition::define_relation;
-use super::relations::{PG_CLASS_OID, PG_TYPE_OID};
+use super::relations::{PG_CLASS_OID, get_class_oid};
 use crate::catalog::{Catalog, ColumnId, Oid, View};
 
 const PG_REWRITE_OID: Oid = 2618;
@@ -20,7 +20,7 @@ fn get_view_dependencies(view: &View, catalog: &Catalog) -> Vec<Dependency> {
     let create =
         |referenced, kind| Dependency { dependent: (PG_REWRITE_OID, view.id), referenced, kind };
     let has_used_column = |id| view.table_columns.iter().any(|&(table_id, _)| table_id == id);
-    let get_class = |id| if catalog.find_enum(id).is_some() { PG_TYPE_OID } else { PG_CLASS_OID };
+    let get_class = |id| catalog.get_object(id).map_or(PG_CLASS_OID, get_class_oid);
     let objects = view
         .object_ids
         .iter()

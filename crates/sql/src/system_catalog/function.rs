@@ -12,9 +12,10 @@ use super::object_name::{format_type, parse_object_name};
 use super::relations::{Class, Description, get_descriptions};
 use super::{OWNER_OID, Schema};
 use crate::Host;
-use crate::catalog::{Catalog, Object, Oid, Relation, Table, USER_SCHEMA};
+use crate::catalog::{Catalog, Function, Object, Oid, Relation, Table, USER_SCHEMA};
 use crate::deparse::{
-    Style, format_constraint, format_expression, format_index, format_index_key, format_view,
+    Style, format_constraint, format_expression, format_function, format_function_arguments,
+    format_function_result, format_index, format_index_key, format_trigger, format_view,
 };
 
 type Implementation = fn(&Catalog, &dyn Host, &[Value]) -> SqlResult<Value>;
@@ -53,6 +54,28 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("pg_get_viewdef", &[OidType, Bool], Text, get_view_definition),
     define("pg_get_viewdef", &[Text], Text, get_view_definition),
     define("pg_get_viewdef", &[Text, Bool], Text, get_view_definition),
+    define("pg_get_triggerdef", &[OidType], Text, get_trigger_definition),
+    define("pg_get_triggerdef", &[OidType, Bool], Text, get_trigger_definition),
+    define("pg_get_functiondef", &[OidType], Text, |catalog, _, oid| {
+        describe_function(catalog, oid, format_function)
+    }),
+    define("pg_get_function_result", &[OidType], Text, |catalog, _, oid| {
+        describe_function(catalog, oid, format_function_result)
+    }),
+    define("pg_get_function_arguments", &[OidType], Text, |catalog, _, oid| {
+        describe_function(catalog, oid, |function, catalog| {
+            format_function_arguments(function, catalog, true)
+        })
+    }),
+    define("pg_get_function_identity_arguments", &[OidType], Text, |catalog, _, oid| {
+        describe_function(catalog, oid, |function, catalog| {
+            format_function_arguments(function, catalog, false)
+        })
+    }),
+    define("pg_function_is_visible", &[OidType], Bool, |catalog, _, oid| {
+        describe_function(catalog, oid, |_, _| true)
+    }),
+    define("pg_get_function_sqlbody", &[OidType], Text, get_null),
     define("pg_get_serial_sequence", &[Text, Text], Text, get_serial_sequence),
     define("pg_get_userbyid", &[OidType], Name, get_role_name),
     define("pg_encoding_to_char", &[Int4], Name, get_encoding_name),
@@ -83,8 +106,6 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("pg_get_partkeydef", &[OidType], Text, get_null),
     define("pg_get_ruledef", &[OidType, Bool], Text, get_null),
     define("pg_get_statisticsobjdef_columns", &[OidType], Text, get_null),
-    define("pg_get_triggerdef", &[OidType], Text, get_null),
-    define("pg_get_triggerdef", &[OidType, Bool], Text, get_null),
 ];
 
 /// Returns the overloads of the function `name`.
@@ -175,6 +196,31 @@ fn get_view_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> 
     };
     let view = catalog.get_object(oid).and_then(Object::as_view);
     Ok(view.map(|view| format_view(view, catalog)).transpose()?.into_value())
+}
+
+fn get_trigger_definition(
+    catalog: &Catalog,
+    _: &dyn Host,
+    arguments: &[Value],
+) -> SqlResult<Value> {
+    let trigger = catalog.get_object(get_oid(arguments)).and_then(Object::as_trigger);
+    Ok(trigger
+        .map(|trigger| format_trigger(trigger, catalog, get_style(arguments)))
+        .transpose()?
+        .into_value())
+}
+
+/// Returns null if the first argument is not the OID of a user's function.
+fn describe_function<T: IntoValue>(
+    catalog: &Catalog,
+    arguments: &[Value],
+    describe: fn(&Function, &Catalog) -> T,
+) -> SqlResult<Value> {
+    Ok(catalog
+        .get_function(get_oid(arguments))
+        .ok()
+        .map(|function| describe(function, catalog))
+        .into_value())
 }
 
 fn get_serial_sequence(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {

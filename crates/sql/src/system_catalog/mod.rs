@@ -13,6 +13,7 @@ mod function;
 mod information_schema;
 mod object_name;
 mod relations;
+mod routines;
 mod types;
 
 use celldb_sql_parser::ast::QualifiedName;
@@ -51,8 +52,8 @@ impl Schema {
 const UNSUPPORTED_RELATIONS: &str = "pg_aggregate pg_amop pg_amproc pg_auth* pg_available_* \
     pg_backend_memory_contexts pg_cast pg_config pg_conversion pg_cursors pg_db_role_setting \
     pg_default_acl pg_event_trigger pg_file_settings pg_foreign_* pg_group pg_hba_file_rules \
-    pg_ident_file_mappings pg_init_privs pg_language pg_largeobject* pg_locks pg_operator \
-    pg_opfamily pg_parameter_acl pg_policies pg_prepared_* pg_proc pg_publication_tables \
+    pg_ident_file_mappings pg_init_privs pg_largeobject* pg_locks pg_operator \
+    pg_opfamily pg_parameter_acl pg_policies pg_prepared_* pg_publication_tables \
     pg_replication_* pg_rules pg_seclabel* pg_shadow pg_shdepend \
     pg_shdescription pg_shmem_allocations pg_shseclabel pg_stat* pg_subscription* pg_timezone_* \
     pg_transform pg_ts_* pg_user_mapping*";
@@ -63,6 +64,7 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
         columns::RELATIONS,
         constraints::RELATIONS,
         dependencies::RELATIONS,
+        routines::RELATIONS,
         types::RELATIONS,
         database::RELATIONS,
         absent_features::RELATIONS,

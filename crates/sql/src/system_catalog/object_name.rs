@@ -51,11 +51,16 @@ fn resolve_name(name: &QualifiedName, data_type: Type, catalog: &Catalog) -> Sql
         }
         _ => {
             let function =
-                get_type_functions().find(|(_, function_name)| *function_name == name.name);
+                get_function_names(catalog).find(|(_, function_name)| *function_name == name.name);
             let error = || SqlError::unsupported(format!("looking up the function \"{name}\""));
             function.map(|(oid, _)| oid).ok_or_else(error)
         }
     }
+}
+
+fn get_function_names(catalog: &Catalog) -> impl Iterator<Item = (Oid, String)> {
+    get_type_functions()
+        .chain(catalog.get_functions().map(|function| (function.id, function.name.clone())))
 }
 
 /// Returns the name of the object `oid` of the kind `data_type`, or the number if there is none.
@@ -73,7 +78,7 @@ pub(crate) fn format_object_name(oid: Oid, data_type: Type, catalog: &Catalog) -
             let schema = Schema::ALL.into_iter().find(|&schema| schema as Oid == oid);
             schema.map(|schema| schema.get_name().to_owned())
         }
-        _ => get_type_functions()
+        _ => get_function_names(catalog)
             .find(|&(function_oid, _)| function_oid == oid)
             .map(|(_, name)| name),
     };

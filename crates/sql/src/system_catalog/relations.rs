@@ -3,9 +3,13 @@
 use celldb_sql_types::SqlResult;
 
 use super::definition::define_relation;
+use super::routines::{PG_EXTENSION_OID, PG_PROC_OID, PG_TRIGGER_OID};
 use super::{OWNER_OID, Schema, SystemRelation, get_system_relations};
 use crate::Host;
-use crate::catalog::{Catalog, Constraint, Object, Oid, Relation, Sequence, Table, USER_SCHEMA};
+use crate::catalog::{
+    Catalog, Constraint, Enum, Extension, Function, Object, Oid, Relation, Sequence, Table,
+    Trigger, USER_SCHEMA,
+};
 use crate::deparse::{Style, format_index, format_view};
 
 pub(super) const PG_CLASS_OID: Oid = 1259;
@@ -93,8 +97,21 @@ impl<'a> Class<'a> {
     /// PostgreSQL implements foreign keys as triggers, and psql looks for them only if this holds.
     fn has_triggers(self, catalog: &Catalog) -> bool {
         self.as_table().is_some_and(|table| {
-            !table.foreign_keys.is_empty() || !catalog.get_referencing_keys(table.id).is_empty()
+            !table.foreign_keys.is_empty()
+                || !catalog.get_referencing_keys(table.id).is_empty()
+                || catalog.get_triggers().any(|trigger| trigger.table_id == table.id)
         })
+    }
+}
+
+/// Returns the OID of the system catalog that lists `object`.
+pub(super) fn get_class_oid(object: &Object) -> Oid {
+    match object {
+        Object::Table(_) | Object::View(_) | Object::Sequence(_) => PG_CLASS_OID,
+        Object::Enum(_) => PG_TYPE_OID,
+        Object::Function(_) => PG_PROC_OID,
+        Object::Trigger(_) => PG_TRIGGER_OID,
+        Object::Extension(_) => PG_EXTENSION_OID,
     }
 }
 
@@ -137,7 +154,15 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
         };
         comments.push((oid, PG_CLASS_OID, 0, comment));
     }
-    comments.extend(object.as_enum().map(|found| (found.id, PG_TYPE_OID, 0, &found.comment)));
+    comments.extend(match object {
+        Object::Enum(Enum { comment, .. })
+        | Object::Function(Function { comment, .. })
+        | Object::Trigger(Trigger { comment, .. })
+        | Object::Extension(Extension { comment, .. }) => {
+            Some((object.get_id(), get_class_oid(object), 0, comment))
+        }
+        Object::Table(_) | Object::View(_) | Object::Sequence(_) => None,
+    });
     let describe = |(object_oid, class_oid, column_number, comment)| {
         Some(Description { object_oid, class_oid, column_number, text: Option::as_deref(comment)? })
     };

@@ -18,6 +18,7 @@ use self::helper::{HelperCache, Purpose, Reference};
 pub(super) use self::watcher::KeyWatcher;
 use super::Executor;
 use super::table_writer::format_values;
+use super::trigger::{TriggerQueue, fire_deferred_triggers};
 use super::write::check_interrupt;
 use crate::catalog::{Catalog, ColumnId, ForeignKey, Oid, Table};
 use crate::environment::Environment;
@@ -44,6 +45,8 @@ struct KeyEvent {
 
 #[derive(Default)]
 pub(super) struct KeyEvents {
+    /// The `AFTER` triggers, which fire when the queue is empty.
+    pub triggers: TriggerQueue,
     queue: VecDeque<KeyEvent>,
     budget: MemoryBudget,
 }
@@ -96,27 +99,27 @@ impl ForeignKeyState {
 }
 
 impl SqlConnection {
-    fn is_deferred(&self, constraint: &ForeignKey) -> bool {
+    pub(super) fn is_deferred(&self, constraint_id: Oid, deferral: Deferral) -> bool {
         let overrides = &self.transaction_state.borrow().constraints.overrides;
-        let latest = overrides.iter().rfind(|(id, _)| id.is_none_or(|id| id == constraint.id));
-        match constraint.deferral {
+        let latest = overrides.iter().rfind(|(id, _)| id.is_none_or(|id| id == constraint_id));
+        match deferral {
             Deferral::NotDeferrable => false,
             initial => latest
                 .map_or(initial == Deferral::InitiallyDeferred, |&(_, is_deferred)| is_deferred),
         }
     }
 
-    /// Checks the deferred foreign keys, as a transaction must before it commits. The checks stay
+    /// Checks the deferred constraints, as a transaction must before it commits. The checks stay
     /// pending until [`SqlConnection::reset_transaction_state`].
     pub fn check_deferred_constraints(
         &self,
         catalog: &Rc<Catalog>,
         host: &dyn Host,
     ) -> SqlResult<()> {
-        check_deferred(
-            Executor { connection: self, environment: &Environment::new(catalog, host) },
-            |_| true,
-        )
+        let executor =
+            Executor { connection: self, environment: &Environment::new(catalog, host, self) };
+        check_deferred(executor, |_| true)?;
+        fire_deferred_triggers(executor, true)
     }
 
     /// Returns whether a write to the table `table_id` still waits for a deferred check.
@@ -138,7 +141,9 @@ pub(super) fn set_constraints(
 ) -> SqlResult<()> {
     let connection = executor.connection;
     connection.transaction_state.borrow_mut().constraints.set_deferred(constraint_ids, is_deferred);
-    check_deferred(executor, |constraint| !connection.is_deferred(constraint))
+    check_deferred(executor, |constraint| {
+        !connection.is_deferred(constraint.id, constraint.deferral)
+    })
 }
 
 fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> SqlResult<()> {
@@ -155,11 +160,11 @@ fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> S
     Ok(())
 }
 
-/// Runs the checks and the referential actions of a statement.
+/// Runs the checks, the referential actions and the `AFTER` triggers of a statement.
 pub(super) fn process_events(
     executor: Executor,
     mut events: KeyEvents,
-    postpones_self_references: bool,
+    is_copy: bool,
 ) -> SqlResult<()> {
     let connection = executor.connection;
     let mut event_count = 0;
@@ -174,7 +179,10 @@ pub(super) fn process_events(
             (Side::Referenced, Some(_)) => reference.constraint.on_update,
         };
         match action {
-            ReferentialAction::NoAction if connection.is_deferred(reference.constraint) => {
+            ReferentialAction::NoAction
+                if connection
+                    .is_deferred(reference.constraint.id, reference.constraint.deferral) =>
+            {
                 let (written_table, _) = reference.get_side(event.side);
                 connection
                     .transaction_state
@@ -185,8 +193,7 @@ pub(super) fn process_events(
                 connection.foreign_keys.deferred_events.borrow_mut().push(event)?;
             }
             ReferentialAction::NoAction
-                if postpones_self_references
-                    && reference.table.id == reference.referenced_table.id =>
+                if is_copy && reference.table.id == reference.referenced_table.id =>
             {
                 connection.foreign_keys.deferred_events.borrow_mut().push(event)?;
             }
@@ -210,7 +217,7 @@ pub(super) fn process_events(
             }
         }
     }
-    Ok(())
+    events.triggers.fire_or_defer(executor, is_copy)
 }
 
 /// Checks that the key of `event` exists in the referenced table, or that no row refers to it.

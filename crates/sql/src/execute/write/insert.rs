@@ -1,5 +1,6 @@
 //! `INSERT` and its `ON CONFLICT` clause.
 
+use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -11,6 +12,7 @@ use crate::execute::evaluate::{Inputs, RowExpr};
 use crate::execute::foreign_key::KeyWatcher;
 use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
 use crate::execute::table_writer::{Change, TableWriter};
+use crate::execute::trigger::TriggerSet;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::row_buffer::RowBuffer;
 use crate::tree::{self, ColumnRef, Expr, InsertSource, TableRules};
@@ -24,6 +26,7 @@ pub(super) struct InsertPlan {
     rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
+    triggers: TriggerSet,
     /// Empty without `ON CONFLICT`.
     arbiter_ids: Vec<Oid>,
     conflict_update: Option<Box<ConflictUpdate>>,
@@ -119,7 +122,12 @@ impl InsertPlan {
             lowering,
         )?;
         let keys = KeyWatcher::for_insert(table)?;
-        Ok((Self { query, rows, writer, keys, arbiter_ids, conflict_update }, source_columns))
+        let triggers =
+            TriggerSet::new(lowering.catalog, table, TriggerOperation::Insert, &ColumnSet::new());
+        Ok((
+            Self { query, rows, writer, keys, triggers, arbiter_ids, conflict_update },
+            source_columns,
+        ))
     }
 
     pub fn reads_tables_for_each_row(&self) -> bool {
@@ -132,6 +140,13 @@ impl InsertPlan {
             .flat_map(|row| &row.variables)
             .any(|(_, value)| value.reads_tables())
             || self.conflict_update.as_deref().is_some_and(reads_tables)
+    }
+
+    pub fn get_trigger_sets(&self) -> [Option<&TriggerSet>; 2] {
+        [
+            Some(&self.triggers),
+            self.conflict_update.as_ref().map(|conflict| &conflict.update.triggers),
+        ]
     }
 
     pub fn get_source_query(&self) -> Option<&SqliteQuery> {
@@ -181,12 +196,16 @@ impl<'p> WriteRun<'_, 'p, '_> {
         {
             return Ok(());
         }
+        if !self.fire_before_triggers(&insert.triggers, None, Some(&mut row))? {
+            return Ok(());
+        }
         writer.compute_generated_columns(executor, &mut row)?;
         writer.check_row(executor, self.table, &row)?;
         let rowid = match (self.find_conflict(insert, &row, own_rows)?, &insert.conflict_update) {
             (None, _) => {
                 writer.lock_new_keys(executor, &row, None)?;
                 insert.keys.record(executor, None, Some(&row), self.state.events)?;
+                self.queue_after_triggers(&insert.triggers, None, Some(&row))?;
                 self.finish_row(writer, Change::Insert { row }, inputs)?
             }
             (Some(_), None) => None,

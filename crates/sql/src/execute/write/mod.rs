@@ -3,6 +3,9 @@
 mod insert;
 mod update;
 
+use std::collections::BTreeSet;
+
+use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlResult, Value};
 use rustc_hash::FxHashSet;
 
@@ -13,6 +16,7 @@ use super::evaluate::{Inputs, RowExpr};
 use super::foreign_key::{KeyEvents, KeyWatcher};
 use super::search::{ColumnSet, FoundRow, RowSearch, find_target_columns};
 use super::table_writer::{Change, TableWriter};
+use super::trigger::TriggerSet;
 use crate::catalog::{Oid, Table};
 use crate::lower::{Lowering, SqliteQuery};
 use crate::row_buffer::MemoryBudget;
@@ -49,7 +53,7 @@ enum WriteAction {
 #[derive(Debug)]
 enum RowOperation {
     Update(RowUpdate),
-    Delete { writer: TableWriter, keys: KeyWatcher },
+    Delete { writer: TableWriter, keys: KeyWatcher, triggers: TriggerSet },
 }
 
 /// What the steps of one running statement share.
@@ -58,6 +62,8 @@ pub(super) struct StatementState<'p, 'e> {
     pub inputs: &'e Inputs<'e>,
     defers_writes: bool,
     deferred_changes: Vec<(Oid, &'p TableWriter, Change)>,
+    /// The tables of `deferred_changes`.
+    unwritten_ids: BTreeSet<Oid>,
     budget: MemoryBudget,
     /// The existing rows that the statement has changed, if it could reach one again.
     changed_rows: FxHashSet<RowId>,
@@ -116,6 +122,19 @@ impl WritePlan {
         }
     }
 
+    /// Returns the triggers of the statement's operation, and those of `ON CONFLICT DO UPDATE`.
+    pub fn get_trigger_sets(&self) -> [Option<&TriggerSet>; 2] {
+        match &self.action {
+            WriteAction::Insert(insert) => insert.get_trigger_sets(),
+            WriteAction::Modify {
+                operation:
+                    RowOperation::Update(RowUpdate { triggers, .. })
+                    | RowOperation::Delete { triggers, .. },
+                ..
+            } => [Some(triggers), None],
+        }
+    }
+
     /// Returns the number of rows changed.
     pub fn run<'p>(
         &'p self,
@@ -125,6 +144,11 @@ impl WritePlan {
         let StatementState { executor, inputs, .. } = *state;
         let table = executor.environment.catalog.get_table(self.table_id)?;
         let inputs = &Inputs { joined_columns: &self.joined_columns, ..*inputs };
+        let trigger_sets =
+            self.get_trigger_sets().into_iter().flatten().filter(|triggers| !triggers.is_empty());
+        trigger_sets
+            .clone()
+            .try_for_each(|triggers| triggers.fire_before_statement(executor.environment))?;
         let mut run = WriteRun {
             plan: self,
             table,
@@ -141,6 +165,14 @@ impl WritePlan {
                     run.modify_row(operation, *has_join, &row, inputs)?;
                 }
             }
+        }
+        for triggers in trigger_sets.rev() {
+            triggers.queue_events(
+                executor.environment,
+                None,
+                None,
+                &mut run.state.events.triggers,
+            )?;
         }
         Ok(run.changed_count)
     }
@@ -181,6 +213,13 @@ fn plan_search(
         None => {
             let keys = KeyWatcher::for_delete(table, lowering.catalog)?;
             columns.extend(keys.get_columns());
+            let triggers = TriggerSet::new(
+                lowering.catalog,
+                table,
+                TriggerOperation::Delete,
+                &ColumnSet::new(),
+            );
+            columns.extend((0..table.columns.len()).filter(|_| !triggers.is_empty()));
             RowOperation::Delete {
                 writer: TableWriter::new(
                     table,
@@ -190,6 +229,7 @@ fn plan_search(
                     lowering,
                 )?,
                 keys,
+                triggers,
             }
         }
     };
@@ -243,8 +283,17 @@ impl<'e> StatementState<'_, 'e> {
         defers_writes: bool,
         events: &'e mut KeyEvents,
     ) -> Self {
-        let (deferred_changes, budget, changed_rows) = Default::default();
-        Self { executor, inputs, defers_writes, deferred_changes, budget, changed_rows, events }
+        let (deferred_changes, unwritten_ids, budget, changed_rows) = Default::default();
+        Self {
+            executor,
+            inputs,
+            defers_writes,
+            deferred_changes,
+            unwritten_ids,
+            budget,
+            changed_rows,
+            events,
+        }
     }
 
     pub fn apply_deferred_changes(self) -> SqlResult<()> {
@@ -299,12 +348,47 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let inputs = &Inputs { target, joined, ..*inputs };
         match operation {
             RowOperation::Update(update) => self.update_row(update, row.rowid, inputs).map(drop),
-            RowOperation::Delete { writer, keys } => {
+            RowOperation::Delete { writer, keys, triggers } => {
                 self.lock_row(row.rowid, LockMode::Delete)?;
+                if !self.fire_before_triggers(triggers, Some(target), None)? {
+                    return Ok(());
+                }
+                self.queue_after_triggers(triggers, Some(target), None)?;
                 keys.record(self.executor, Some(target), None, self.state.events)?;
                 self.finish_row(writer, Change::Delete { rowid: row.rowid }, inputs).map(drop)
             }
         }
+    }
+
+    /// Returns false if a trigger skips the row.
+    fn fire_before_triggers(
+        &self,
+        triggers: &TriggerSet,
+        old_row: Option<&[Value]>,
+        new_row: Option<&mut Vec<Value>>,
+    ) -> SqlResult<bool> {
+        let unwritten_ids = self.state.defers_writes.then_some(&self.state.unwritten_ids);
+        Ok(triggers.is_empty()
+            || triggers.fire_before_row(
+                self.executor.environment,
+                old_row,
+                new_row,
+                unwritten_ids,
+            )?)
+    }
+
+    fn queue_after_triggers(
+        &mut self,
+        triggers: &TriggerSet,
+        old_row: Option<&[Value]>,
+        new_row: Option<&[Value]>,
+    ) -> SqlResult<()> {
+        triggers.queue_events(
+            self.executor.environment,
+            old_row,
+            new_row,
+            &mut self.state.events.triggers,
+        )
     }
 
     /// Writes or defers `change`, and returns the row to the client. Returns the row's new rowid
@@ -329,6 +413,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         }
         if self.state.defers_writes {
             self.state.budget.charge(row)?;
+            self.state.unwritten_ids.insert(self.table.id);
             self.state.deferred_changes.push((self.table.id, writer, change));
         }
         self.changed_count += 1;

@@ -1,5 +1,6 @@
 //! The update of one row, for `UPDATE` and for `ON CONFLICT DO UPDATE`.
 
+use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlResult, Value};
 
 use super::WriteRun;
@@ -10,6 +11,7 @@ use crate::execute::evaluate::{Inputs, RowExpr};
 use crate::execute::foreign_key::KeyWatcher;
 use crate::execute::search::{ColumnSet, find_target_columns};
 use crate::execute::table_writer::{Change, TableWriter};
+use crate::execute::trigger::TriggerSet;
 use crate::lower::Lowering;
 use crate::routine::{compare, is_distinct};
 use crate::tree::{Assignment, ColumnRef, Comparison, Expr, ExprKind, Field, SourceId, TableRules};
@@ -21,6 +23,7 @@ pub(super) struct RowUpdate {
     assignments: Vec<(usize, RowExpr)>,
     writer: TableWriter,
     keys: KeyWatcher,
+    pub triggers: TriggerSet,
     /// The written columns that a foreign key could refer to.
     key_columns: Vec<usize>,
     /// Present if the update is blind provided that these columns do not decrease.
@@ -38,14 +41,18 @@ impl RowUpdate {
         joined_columns: &[ColumnRef],
         lowering: Lowering,
     ) -> SqlResult<Self> {
-        let assigned_columns =
+        let mut assigned_columns =
             assignments.iter().map(|assignment| assignment.column_index).collect();
+        let triggers =
+            TriggerSet::new(lowering.catalog, table, TriggerOperation::Update, &assigned_columns);
+        assigned_columns.extend(triggers.find_assigned_columns(lowering.catalog, table)?);
         let writer = TableWriter::new(table, rules, assigned_columns, &ColumnSet::new(), lowering)?;
         let keys = KeyWatcher::for_update(table, &writer.written_columns, lowering.catalog)?;
         let mut required_columns =
             find_target_columns(assignments.iter().map(|assignment| &assignment.value));
         required_columns
             .extend(writer.get_required_columns(table).into_iter().chain(keys.get_columns()));
+        required_columns.extend((0..table.columns.len()).filter(|_| !triggers.is_empty()));
         let full_keys = writer
             .unique_indexes
             .iter()
@@ -58,6 +65,7 @@ impl RowUpdate {
             observed_columns.is_some_and(|columns| columns.is_disjoint(&writer.written_columns));
         let is_unconstrained = writer.unique_indexes.is_empty()
             && writer.generated_columns.is_empty()
+            && triggers.is_empty()
             && keys.get_columns().next().is_none();
         let may_be_blind =
             is_unobserved && is_unconstrained && assignments.iter().all(is_commutative);
@@ -74,6 +82,7 @@ impl RowUpdate {
                 .collect::<SqlResult<_>>()?,
             writer,
             keys,
+            triggers,
         })
     }
 
@@ -95,7 +104,12 @@ impl RowUpdate {
                 return Ok(LockMode::Delete);
             }
         }
-        let Some(bounded_columns) = &self.bounded_columns else { return Ok(LockMode::NoKeyUpdate) };
+        // What a function does next may depend on the new value.
+        let is_in_function = executor.connection.procedural.is_running();
+        let Some(bounded_columns) = self.bounded_columns.as_ref().filter(|_| !is_in_function)
+        else {
+            return Ok(LockMode::NoKeyUpdate);
+        };
         for &index in bounded_columns {
             if compare(
                 Comparison::GreaterOrEqual,
@@ -169,6 +183,12 @@ impl<'p> WriteRun<'_, 'p, '_> {
         for (index, value) in &update.assignments {
             row[*index] = executor.compute(value, inputs)?;
         }
+        if !update.triggers.is_empty() {
+            self.lock_row(rowid, LockMode::NoKeyUpdate)?;
+            if !self.fire_before_triggers(&update.triggers, Some(old_row), Some(&mut row))? {
+                return Ok(None);
+            }
+        }
         writer.compute_generated_columns(executor, &mut row)?;
         if executor.environment.host.needs_locks() {
             self.lock_row(rowid, update.select_lock_mode(executor, self.table, old_row, &row)?)?;
@@ -176,6 +196,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         writer.check_row(executor, self.table, &row)?;
         writer.lock_new_keys(executor, &row, Some(old_row))?;
         update.keys.record(executor, Some(old_row), Some(&row), self.state.events)?;
+        self.queue_after_triggers(&update.triggers, Some(old_row), Some(&row))?;
         self.finish_row(writer, Change::Update { rowid, row }, inputs)
     }
 }

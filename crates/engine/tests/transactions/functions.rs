@@ -1,0 +1,105 @@
+//! Functions and triggers whose transactions are rebased.
+
+use crate::harness::{BEGIN_READ_COMMITTED, Fixture, run_test};
+
+const ISOLATION_LEVELS: [&str; 2] = ["BEGIN", BEGIN_READ_COMMITTED];
+
+fn create_function(fixture: &Fixture, signature: &str, body: &str) {
+    let sql = format!("CREATE FUNCTION {signature} LANGUAGE plpgsql AS $$ BEGIN {body} END $$");
+    assert_eq!(fixture.run(&sql), "CREATE FUNCTION");
+}
+
+#[test]
+fn rebases_rows_that_one_call_writes_repeatedly() {
+    for begin in ISOLATION_LEVELS {
+        run_test(move |fixture| {
+            fixture.connect().run_all("CREATE TABLE seats (name text UNIQUE, number int UNIQUE); INSERT INTO seats VALUES ('a', 1), ('b', 2), ('c', 3)");
+            create_function(
+                &fixture,
+                "swap() RETURNS void",
+                "UPDATE seats SET number = 0 WHERE name = 'a';
+                 UPDATE seats SET number = 1 WHERE name = 'b';
+                 UPDATE seats SET number = 2 WHERE name = 'a';
+                 INSERT INTO seats VALUES ('d', 4);
+                 DELETE FROM seats WHERE name = 'd';
+                 INSERT INTO seats VALUES ('e', 5);
+                 BEGIN
+                     DELETE FROM seats WHERE name = 'c';
+                     DELETE FROM accounts WHERE id = 1;
+                     UPDATE accounts SET id = 7 WHERE id = 2;
+                     INSERT INTO seats VALUES ('f', 6), ('g', 1);
+                 EXCEPTION WHEN unique_violation THEN NULL;
+                 END;",
+            );
+            let [client] = fixture.begin(begin);
+            client.run_all("SELECT swap()");
+            assert_eq!(fixture.run("INSERT INTO seats VALUES ('x', 9)"), "INSERT 0 1");
+            client.run_all("UPDATE seats SET number = 8 WHERE name = 'e'");
+            assert_eq!(fixture.run("INSERT INTO seats VALUES ('y', 10)"), "INSERT 0 1");
+            client.run_all("COMMIT");
+            assert_eq!(
+                fixture.run("SELECT * FROM seats ORDER BY name"),
+                "a|2, b|1, c|3, e|8, x|9, y|10"
+            );
+            assert_eq!(fixture.run("SELECT id FROM accounts ORDER BY id"), "1, 2, 3");
+        });
+    }
+}
+
+#[test]
+fn queues_calls_on_a_row_and_decides_on_its_newest_value() {
+    for begin in ISOLATION_LEVELS {
+        run_test(move |fixture| {
+            create_function(
+                &fixture,
+                "debit(amount int) RETURNS boolean",
+                "UPDATE accounts SET balance = balance - amount WHERE id = 1;
+                 RETURN true;
+                 EXCEPTION WHEN check_violation THEN RETURN false;",
+            );
+            let [first, second] = fixture.begin(begin);
+            assert_eq!(first.run("SELECT debit(60)"), "t");
+            let second_debit = second.start_blocked("SELECT debit(60)");
+            first.run_all("COMMIT");
+            assert_eq!(second_debit.finish(), "f");
+            second.run_all("COMMIT");
+            assert_eq!(fixture.get_balances(), "40, 100, 100");
+        });
+    }
+}
+
+#[test]
+fn fires_deferred_trigger_only_for_rows_of_the_final_run() {
+    for begin in ISOLATION_LEVELS {
+        run_test(move |fixture| {
+            create_function(
+                &fixture,
+                "check_even() RETURNS trigger",
+                "ASSERT NEW.balance % 2 = 0 OR NEW.balance > 100; RETURN NULL;",
+            );
+            fixture.connect().run_all("CREATE CONSTRAINT TRIGGER even AFTER UPDATE ON accounts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION check_even()");
+            let [first, second] = fixture.begin(begin);
+            first.run_all("UPDATE accounts SET balance = 101 WHERE id = 1");
+            // The first run computes 99 from the old snapshot.
+            let update =
+                second.start_blocked("UPDATE accounts SET balance = balance - 1 WHERE id = 1");
+            first.run_all("COMMIT");
+            assert_eq!(update.finish(), "UPDATE 1");
+            second.run_all("SAVEPOINT; UPDATE accounts SET balance = 1 WHERE id = 2");
+            assert_eq!(fixture.run("UPDATE accounts SET balance = 2 WHERE id = 3"), "UPDATE 1");
+            second.run_all("ROLLBACK TO; COMMIT");
+            assert_eq!(fixture.run("UPDATE accounts SET balance = 3 WHERE id = 3"), "P0004");
+            assert_eq!(fixture.get_balances(), "100, 100, 2");
+        });
+    }
+}
+
+#[test]
+fn never_repeats_a_transaction_id_after_takeover() {
+    run_test(|fixture| {
+        assert_eq!(fixture.run("SELECT txid_current(), txid_current()"), "3|3");
+        fixture.connect().run_all("CREATE TABLE other (id int)");
+        assert_eq!(fixture.run("SELECT txid_current()"), "4");
+        assert_eq!(fixture.take_over().run("SELECT txid_current() > 4"), "t");
+    });
+}

@@ -1,0 +1,198 @@
+//! The body of a function or of `DO`. A body in the language `sql` uses the same tree as PL/pgSQL.
+
+use celldb_sql_types::{SqlError, SqlResult, SqlState};
+
+use super::{Definition, QualifiedName, Statement, TypeName};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Body {
+    pub block: Block,
+    pub name_priority: NamePriority,
+    /// The only fields in which the row that a trigger returns can differ from `NEW` or `OLD`, or
+    /// `None` if any can.
+    pub assigned_fields: Option<Vec<String>>,
+}
+
+/// What a name means if both a column and a variable have it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum NamePriority {
+    #[default]
+    Ambiguous,
+    Column,
+    Variable,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Block {
+    pub label: Option<String>,
+    pub declarations: Vec<Declaration>,
+    pub instructions: Vec<Instruction>,
+    pub handlers: Vec<Handler>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Declaration {
+    pub name: String,
+    pub declared_type: DeclaredType,
+    pub is_constant: bool,
+    pub is_not_null: bool,
+    pub default: Option<Embedded>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum DeclaredType {
+    Named(TypeName),
+    /// `table%ROWTYPE`.
+    Row(QualifiedName),
+    /// `table.column%TYPE`, or `variable%TYPE` if there is no table.
+    Copied {
+        table: Option<QualifiedName>,
+        name: String,
+    },
+    /// The type of the default.
+    Inferred,
+}
+
+/// `WHEN conditions THEN instructions`, after `EXCEPTION`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Handler {
+    /// Codes of errors or of their classes. Empty for `OTHERS`.
+    pub states: Vec<SqlState>,
+    pub instructions: Vec<Instruction>,
+}
+
+/// A SQL statement inside a body. An expression is the query `SELECT expression`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Embedded {
+    /// Unique within the body.
+    pub id: usize,
+    pub statement: Statement,
+}
+
+impl Statement {
+    /// Refuses the statements that only a session can run.
+    pub fn check_embeddable(&self) -> SqlResult<()> {
+        let feature = match self {
+            Self::Copy(_) => "COPY",
+            Self::Transaction(_) => "transaction control",
+            Self::Session(_) => "a command on settings, cursors or prepared statements",
+            Self::Definition(definition) if matches!(**definition, Definition::Do(_)) => "DO",
+            _ => return Ok(()),
+        };
+        Err(SqlError::unsupported(format_args!("{feature} in a function or in DO")))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    Static(Embedded),
+    /// `EXECUTE text USING arguments`.
+    Dynamic {
+        text: Embedded,
+        arguments: Vec<Embedded>,
+    },
+}
+
+/// A variable, or a field of one.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Target {
+    pub variable: String,
+    pub field: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Instruction {
+    Block(Block),
+    Assign {
+        target: Target,
+        value: Embedded,
+    },
+    /// `IF` or `CASE`. Without `otherwise`, a branch must match.
+    Branch {
+        branches: Vec<(Embedded, Vec<Instruction>)>,
+        otherwise: Option<Vec<Instruction>>,
+    },
+    Loop {
+        label: Option<String>,
+        kind: Box<LoopKind>,
+        instructions: Vec<Instruction>,
+    },
+    /// `EXIT` or `CONTINUE`.
+    Exit {
+        is_continue: bool,
+        label: Option<String>,
+        condition: Option<Embedded>,
+    },
+    Return(Option<Embedded>),
+    ReturnNext(Option<Embedded>),
+    /// Also the last statement of a body in the language `sql`.
+    ReturnQuery(Command),
+    Raise(Raise),
+    Assert {
+        condition: Embedded,
+        message: Option<Embedded>,
+    },
+    /// `targets` is empty without `INTO`.
+    Run {
+        command: Command,
+        targets: Vec<Target>,
+        is_strict: bool,
+    },
+    /// Runs a statement and discards its rows.
+    Perform(Embedded),
+    GetDiagnostics(Vec<(Target, Diagnostic)>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum LoopKind {
+    Endless,
+    While(Embedded),
+    Integers {
+        variable: String,
+        is_reverse: bool,
+        first: Embedded,
+        last: Embedded,
+        step: Option<Embedded>,
+    },
+    Rows {
+        targets: Vec<Target>,
+        command: Command,
+    },
+    Elements {
+        target: Target,
+        array: Embedded,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Raise {
+    pub level: RaiseLevel,
+    /// A format with one `%` for each argument.
+    pub format: Option<String>,
+    pub arguments: Vec<Embedded>,
+    /// The name or the code of the error.
+    pub condition: Option<String>,
+    pub options: Vec<(Diagnostic, Embedded)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RaiseLevel {
+    /// `DEBUG` and `LOG`, which clients do not receive.
+    Log,
+    Notice,
+    Warning,
+    Exception,
+}
+
+/// An item of `GET DIAGNOSTICS`, or an option of `RAISE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Diagnostic {
+    RowCount,
+    State,
+    Message,
+    Detail,
+    Hint,
+    Constraint,
+    Table,
+    Column,
+}

@@ -1,0 +1,112 @@
+//! The definitions of functions, triggers and extensions.
+
+use celldb_sql_types::Volatility;
+use serde::{Deserialize, Serialize};
+
+use super::{Deferral, Expr, QualifiedName, TypeName};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateFunction {
+    pub name: QualifiedName,
+    pub is_replacing: bool,
+    /// The columns of `RETURNS TABLE` come last.
+    pub parameters: Vec<ParameterDefinition>,
+    /// `None` if the output parameters are the result.
+    pub result: Option<TypeName>,
+    pub returns_set: bool,
+    pub volatility: Volatility,
+    pub is_strict: bool,
+    pub language: Language,
+    pub body: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ParameterDefinition {
+    /// Empty if the parameter has no name.
+    pub name: String,
+    pub mode: ParameterMode,
+    pub type_name: TypeName,
+    pub default: Option<Expr>,
+}
+
+/// Stored in the catalog, so the order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ParameterMode {
+    In,
+    Out,
+    InOut,
+    /// A column of `RETURNS TABLE`.
+    Table,
+}
+
+impl ParameterMode {
+    pub fn is_input(self) -> bool {
+        matches!(self, Self::In | Self::InOut)
+    }
+
+    pub fn is_output(self) -> bool {
+        self != Self::In
+    }
+}
+
+/// Stored in the catalog, so the order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    Sql,
+    PlPgSql,
+}
+
+impl Language {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Sql => "sql",
+            Self::PlPgSql => "plpgsql",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTrigger {
+    pub name: String,
+    pub table: QualifiedName,
+    pub is_replacing: bool,
+    pub is_before: bool,
+    pub is_per_row: bool,
+    pub operations: Vec<TriggerOperation>,
+    /// `UPDATE OF`.
+    pub columns: Vec<String>,
+    /// The source of the `WHEN` condition.
+    pub condition: Option<String>,
+    /// Present for a constraint trigger.
+    pub deferral: Option<Deferral>,
+    pub function: QualifiedName,
+    pub arguments: Vec<String>,
+}
+
+/// Stored in the catalog, so the order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TriggerOperation {
+    Insert,
+    Delete,
+    Update,
+    Truncate,
+}
+
+impl TriggerOperation {
+    pub fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Insert => "INSERT",
+            Self::Delete => "DELETE",
+            Self::Update => "UPDATE",
+            Self::Truncate => "TRUNCATE",
+        }
+    }
+}
+
+/// Identifies an existing function, trigger or extension.
+#[derive(Clone, Debug, PartialEq)]
+pub enum CodeObject {
+    Function { name: QualifiedName, input_types: Option<Vec<TypeName>> },
+    Trigger { name: String, table: QualifiedName },
+    Extension(String),
+}

@@ -1,0 +1,186 @@
+//! The bodies of functions. This file has PL/pgSQL's blocks and declarations.
+
+mod control;
+mod diagnostics;
+mod embedded;
+
+use celldb_sql_types::{SqlResult, SqlState, sql_error};
+
+use super::Parser;
+use crate::ast::procedural::{
+    Block, Body, Command, Declaration, DeclaredType, Embedded, Handler, Instruction, NamePriority,
+    Target,
+};
+
+/// Bounds the names that each embedded statement can see.
+const MAX_DECLARATION_COUNT: usize = 1000;
+
+struct BodyParser<'p, 'a> {
+    sql: &'p mut Parser<'a>,
+    embedded_count: usize,
+    declaration_count: usize,
+    /// See [`Body::assigned_fields`].
+    assigned_fields: Option<Vec<String>>,
+}
+
+impl Parser<'_> {
+    pub(crate) fn parse_sql_body(&mut self) -> SqlResult<Body> {
+        let statements = self.parse_statements()?.into_iter().enumerate();
+        let mut statements: Vec<_> =
+            statements.map(|(id, parsed)| Embedded { id, statement: parsed.statement }).collect();
+        statements.iter().try_for_each(|embedded| embedded.statement.check_embeddable())?;
+        let result = statements.pop().map(|last| Instruction::ReturnQuery(Command::Static(last)));
+        let instructions = statements.into_iter().map(Instruction::Perform).chain(result).collect();
+        Ok(Body {
+            block: Block { instructions, ..Block::default() },
+            name_priority: NamePriority::Column,
+            assigned_fields: None,
+        })
+    }
+
+    pub(crate) fn parse_procedural_body(&mut self) -> SqlResult<Body> {
+        let name_priority = self.parse_clause(&["#", "variable_conflict"], |parser| {
+            parser.expect_choice(&[
+                (&["error"], NamePriority::Ambiguous),
+                (&["use_column"], NamePriority::Column),
+                (&["use_variable"], NamePriority::Variable),
+            ])
+        })?;
+        let mut parser = BodyParser {
+            sql: self,
+            embedded_count: 0,
+            declaration_count: 0,
+            assigned_fields: Some(Vec::new()),
+        };
+        let label = parser.parse_label()?;
+        let block = parser.parse_block(label)?;
+        parser.sql.accept(";");
+        Ok(Body {
+            block,
+            name_priority: name_priority.unwrap_or_default(),
+            assigned_fields: parser.assigned_fields,
+        })
+    }
+}
+
+impl BodyParser<'_, '_> {
+    fn parse_label(&mut self) -> SqlResult<Option<String>> {
+        self.sql.parse_clause(&["<<"], |sql| {
+            let label = sql.parse_identifier()?;
+            sql.expect(">>").map(|()| label)
+        })
+    }
+
+    fn parse_block(&mut self, label: Option<String>) -> SqlResult<Block> {
+        let mut declarations = Vec::new();
+        if self.sql.accept("declare") {
+            while !self.sql.is_at("begin") {
+                if !self.sql.accept("declare") {
+                    declarations.push(self.parse_declaration()?);
+                }
+            }
+        }
+        self.sql.expect("begin")?;
+        let instructions = self.parse_instructions()?;
+        let mut handlers = Vec::new();
+        if self.sql.accept("exception") {
+            while handlers.is_empty() || self.sql.is_at("when") {
+                handlers.push(self.parse_handler()?);
+            }
+        }
+        self.sql.expect("end")?;
+        self.sql.parse_optional_identifier()?;
+        Ok(Block { label, declarations, instructions, handlers })
+    }
+
+    fn parse_declaration(&mut self) -> SqlResult<Declaration> {
+        self.declaration_count += 1;
+        if self.declaration_count > MAX_DECLARATION_COUNT {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a function can declare at most {MAX_DECLARATION_COUNT} variables"
+            ));
+        }
+        let name = self.sql.parse_label()?;
+        self.record_assignment(&Target { variable: name.clone(), field: None });
+        self.sql.refuse_keywords("a variable declared as", &["alias", "cursor", "no", "scroll"])?;
+        let is_constant = self.sql.accept("constant");
+        let declared_type = self.parse_declared_type()?;
+        let is_not_null = self.sql.accept_sequence(&["not", "null"]);
+        let default = self
+            .sql
+            .accept_any(&[":=", "=", "default"])
+            .then(|| self.parse_expression(&[";"]))
+            .transpose()?;
+        self.sql.expect(";")?;
+        Ok(Declaration { name, declared_type, is_constant, is_not_null, default })
+    }
+
+    fn parse_declared_type(&mut self) -> SqlResult<DeclaredType> {
+        let distance =
+            (1..).step_by(2).find(|&distance| self.sql.peek_symbol(distance) != ".").unwrap_or(1);
+        if self.sql.peek_symbol(distance) != "%" {
+            return self.sql.parse_type_name().map(DeclaredType::Named);
+        }
+        let position = self.sql.get_position();
+        let mut parts = self.sql.parse_name_parts(Parser::parse_label)?;
+        if self.sql.accept_sequence(&["%", "rowtype"]) {
+            return self.sql.create_name(parts, position).map(DeclaredType::Row);
+        }
+        self.sql.expect_sequence(&["%", "type"])?;
+        let name = parts.pop().unwrap_or_default();
+        let table =
+            (!parts.is_empty()).then(|| self.sql.create_name(parts, position)).transpose()?;
+        Ok(DeclaredType::Copied { table, name })
+    }
+
+    fn parse_handler(&mut self) -> SqlResult<Handler> {
+        self.sql.expect("when")?;
+        let mut conditions = Vec::new();
+        while conditions.is_empty() || self.sql.accept("or") {
+            conditions.push(self.parse_condition_name()?);
+        }
+        self.sql.expect("then")?;
+        if conditions.iter().any(|condition| condition == "others") {
+            conditions.clear();
+        }
+        let states = conditions
+            .iter()
+            .map(|condition| SqlState::from_condition(condition))
+            .collect::<SqlResult<_>>()?;
+        Ok(Handler { states, instructions: self.parse_instructions()? })
+    }
+
+    fn parse_condition_name(&mut self) -> SqlResult<String> {
+        if self.sql.accept("sqlstate") {
+            self.sql.parse_string()
+        } else {
+            self.sql.parse_identifier()
+        }
+    }
+
+    fn parse_target(&mut self) -> SqlResult<Target> {
+        let variable = self.sql.parse_label()?;
+        let target =
+            Target { variable, field: self.sql.parse_clause(&["."], Parser::parse_label)? };
+        self.sql.refuse(&["["], "assignment to an element of a variable")?;
+        self.record_assignment(&target);
+        Ok(target)
+    }
+
+    fn parse_targets(&mut self) -> SqlResult<Vec<Target>> {
+        let mut targets = vec![self.parse_target()?];
+        while self.sql.accept(",") {
+            targets.push(self.parse_target()?);
+        }
+        Ok(targets)
+    }
+
+    fn record_assignment(&mut self, target: &Target) {
+        match (target.variable.as_str(), &target.field, &mut self.assigned_fields) {
+            ("new" | "old", Some(field), Some(fields)) => fields.push(field.clone()),
+            ("new" | "old", None, fields) => *fields = None,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! `CREATE FUNCTION`, `DO` and `CREATE EXTENSION`, and the statements that name such objects.
+
+use celldb_sql_types::{KeywordCategory, SqlResult, Volatility, sql_error};
+
+use super::Parser;
+use crate::ast::{
+    CodeObject, CreateFunction, Definition, Language, ParameterDefinition, ParameterMode,
+};
+use crate::parse_body;
+
+const PARAMETER_MODES: &[(&[&str], ParameterMode)] = &[
+    (&["in", "out"], ParameterMode::InOut),
+    (&["inout"], ParameterMode::InOut),
+    (&["in"], ParameterMode::In),
+    (&["out"], ParameterMode::Out),
+];
+
+const VOLATILITIES: &[(&[&str], Volatility)] = &[
+    (&["immutable"], Volatility::Immutable),
+    (&["stable"], Volatility::Stable),
+    (&["volatile"], Volatility::Volatile),
+];
+
+const STRICTNESSES: &[(&[&str], bool)] = &[
+    (&["strict"], true),
+    (&["returns", "null", "on", "null", "input"], true),
+    (&["called", "on", "null", "input"], false),
+];
+
+impl Parser<'_> {
+    pub(super) fn parse_create_function(
+        &mut self,
+        is_replacing: bool,
+    ) -> SqlResult<CreateFunction> {
+        self.expect("function")?;
+        let name = self.parse_name_from(Self::parse_function_name)?;
+        self.expect("(")?;
+        let mut function = CreateFunction {
+            name,
+            is_replacing,
+            parameters: self.parse_list_until(")", Self::parse_parameter)?,
+            result: None,
+            returns_set: false,
+            volatility: Volatility::Volatile,
+            is_strict: false,
+            language: Language::Sql,
+            body: String::new(),
+        };
+        if self.accept_sequence(&["returns", "table"]) {
+            let columns = self.parse_parenthesized_list(Self::parse_parameter)?.into_iter();
+            function.parameters.extend(
+                columns.map(|column| ParameterDefinition { mode: ParameterMode::Table, ..column }),
+            );
+            function.returns_set = true;
+        } else if self.peek_symbol(1) != "null" && self.accept("returns") {
+            function.returns_set = self.accept("setof");
+            function.result = Some(self.parse_type_name()?);
+        }
+        self.parse_function_options(&mut function).map(|()| function)
+    }
+
+    fn parse_parameter(&mut self) -> SqlResult<ParameterDefinition> {
+        self.refuse(&["variadic"], "VARIADIC")?;
+        let mode = self.accept_choice(PARAMETER_MODES);
+        let has_name = self.is_at_function_name()
+            && !self.is_at_sequence(&["double", "precision"])
+            && self.peek_category(1).is_some_and(|category| {
+                category != KeywordCategory::Reserved || self.peek_symbol(1) == "in"
+            });
+        let name = if has_name { self.parse_label()? } else { String::new() };
+        let mode =
+            mode.or_else(|| self.accept_choice(PARAMETER_MODES)).unwrap_or(ParameterMode::In);
+        let type_name = self.parse_type_name()?;
+        self.refuse(&["%"], "%TYPE in the parameters of a function")?;
+        let default =
+            self.accept_any(&["default", "="]).then(|| self.parse_expression()).transpose()?;
+        Ok(ParameterDefinition { name, mode, type_name, default })
+    }
+
+    fn parse_function_options(&mut self, function: &mut CreateFunction) -> SqlResult<()> {
+        let (mut language, mut body) = (None, None);
+        while !self.is_at_statement_end() {
+            if self.accept("language") {
+                language = Some(self.parse_language()?);
+            } else if self.accept("as") {
+                body = Some(self.parse_string()?);
+            } else if self.accept("return") {
+                body = Some(format!("SELECT {}", self.parse_with_text(Self::parse_expression)?.1));
+                language = language.or(Some(Language::Sql));
+            } else if let Some(volatility) = self.accept_choice(VOLATILITIES) {
+                function.volatility = volatility;
+            } else if let Some(is_strict) = self.accept_choice(STRICTNESSES) {
+                function.is_strict = is_strict;
+            } else {
+                self.parse_ineffective_option()?;
+            }
+        }
+        (function.language, function.body) = language.zip(body).ok_or_else(|| {
+            self.locate_error(sql_error!(
+                INVALID_FUNCTION_DEFINITION,
+                "a function needs a language and a body"
+            ))
+        })?;
+        Ok(())
+    }
+
+    /// Parses an option that changes nothing in a database with one role and one schema.
+    fn parse_ineffective_option(&mut self) -> SqlResult<()> {
+        if self.accept_any(&["security", "parallel", "cost", "rows", "not"]) {
+            return self.parse_option_value().map(drop);
+        }
+        if self.accept_sequence(&["set", "search_path"]) {
+            self.expect_choice(&[(&["="], ()), (&["to"], ()), (&["from"], ())])?;
+            return self.parse_list(Self::parse_option_value).map(drop);
+        }
+        self.refuse_keywords(
+            "a function with",
+            &["begin", "set", "support", "transform", "window"],
+        )?;
+        self.expect("leakproof")
+    }
+
+    fn parse_language(&mut self) -> SqlResult<Language> {
+        let name = self.parse_option_value()?;
+        let language = [Language::Sql, Language::PlPgSql]
+            .into_iter()
+            .find(|language| language.get_name() == name);
+        language.ok_or_else(|| self.create_unsupported_error(format!("the language \"{name}\"")))
+    }
+
+    pub(super) fn parse_do(&mut self) -> SqlResult<Definition> {
+        let language = self.parse_clause(&["language"], Self::parse_language)?;
+        let (position, text) = (self.get_position(), self.parse_string()?);
+        if language.or(self.parse_clause(&["language"], Self::parse_language)?)
+            == Some(Language::Sql)
+        {
+            return Err(self.create_unsupported_error("DO in the language sql"));
+        }
+        parse_body(&text, Language::PlPgSql)
+            .map(Definition::Do)
+            .map_err(|error| error.with_position(position.0))
+    }
+
+    pub(super) fn parse_create_extension(&mut self) -> SqlResult<Definition> {
+        self.expect("extension")?;
+        let (if_not_exists, name) = (self.parse_if_not_exists(), self.parse_identifier()?);
+        self.accept("with");
+        if self.accept("schema") && !matches!(&*self.parse_identifier()?, "public" | "pg_catalog") {
+            return Err(self.create_unsupported_error("a schema other than public"));
+        }
+        self.refuse(&["version"], "CREATE EXTENSION with VERSION")?;
+        self.accept("cascade");
+        Ok(Definition::CreateExtension { name, if_not_exists })
+    }
+
+    pub(super) fn is_at_code_object(&self) -> bool {
+        self.is_at_any(&["function", "trigger", "extension"])
+    }
+
+    /// Parses the name that follows the keyword `kind`.
+    pub(super) fn parse_code_object(&mut self, kind: &str) -> SqlResult<CodeObject> {
+        if kind == "extension" {
+            return self.parse_identifier().map(CodeObject::Extension);
+        }
+        if kind == "trigger" {
+            let name = self.parse_identifier()?;
+            self.expect("on")?;
+            return Ok(CodeObject::Trigger { name, table: self.parse_name()? });
+        }
+        let name = self.parse_name_from(Self::parse_function_name)?;
+        let input_types = self.parse_clause(&["("], |parser| {
+            let parameters = parser.parse_list_until(")", Self::parse_parameter)?.into_iter();
+            Ok(parameters
+                .filter(|parameter| parameter.mode.is_input())
+                .map(|parameter| parameter.type_name)
+                .collect())
+        })?;
+        Ok(CodeObject::Function { name, input_types })
+    }
+
+    pub(super) fn parse_drop_code(&mut self) -> SqlResult<Definition> {
+        let (kind, if_exists) = (self.parse_label()?, self.parse_if_exists());
+        let objects = self.parse_list(|parser| parser.parse_code_object(&kind))?;
+        Ok(Definition::DropCode { objects, if_exists, is_cascade: self.parse_cascade() })
+    }
+
+    pub(super) fn parse_alter_function(&mut self) -> SqlResult<Definition> {
+        self.expect("function")?;
+        let function = self.parse_code_object("function")?;
+        if !self.accept_sequence(&["owner", "to"]) {
+            return Err(self.create_unsupported_error("ALTER FUNCTION other than OWNER TO"));
+        }
+        self.parse_label().map(|_| Definition::SetFunctionOwner(function))
+    }
+}

@@ -1,0 +1,195 @@
+//! Resolution of calls of the user's functions and of those of extensions.
+
+use celldb_sql_parser::ast;
+use celldb_sql_types::{SqlError, SqlResult, Type, resolve_function, select_overload, sql_error};
+
+use super::call::{check_plain_call, create_undefined_error, get_types};
+use super::expression::get_declared_columns;
+use super::{Binder, Clause};
+use crate::catalog::{Function, FunctionResult, Object, is_in_user_schema};
+use crate::routine::{Callee, extension, internal};
+use crate::tree::Expr;
+
+/// A function that accepts the arguments of a call.
+struct Candidate<'a> {
+    function: &'a Function,
+    /// For each argument, the index of its parameter among the inputs, and the type of that.
+    input_indexes: Vec<usize>,
+    types: Vec<Type>,
+}
+
+impl<'a> Candidate<'a> {
+    fn new(function: &'a Function, call: &ast::FunctionCall) -> Option<Self> {
+        let inputs: Vec<_> = function.get_inputs().collect();
+        let find_input =
+            |(name, _): &(String, _)| inputs.iter().position(|input| input.name == *name);
+        let indexes =
+            (0..call.arguments.len()).map(Some).chain(call.named_arguments.iter().map(find_input));
+        let input_indexes: Vec<_> = indexes.collect::<Option<_>>()?;
+        let types = input_indexes
+            .iter()
+            .map(|&index| Some(inputs.get(index)?.value_type.get_type()))
+            .collect::<Option<_>>()?;
+        let is_complete = inputs.iter().enumerate().all(|(index, input)| {
+            let argument_count = input_indexes.iter().filter(|&&other| other == index).count();
+            argument_count == 1 || (argument_count == 0 && input.default.is_some())
+        });
+        is_complete.then_some(Self { function, input_indexes, types })
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// Returns `None` if neither the user nor an extension has a function with the name of `call`.
+    pub(super) fn bind_user_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
+        let name = &call.name.name;
+        if !is_in_user_schema(&call.name) {
+            return Ok(None);
+        }
+        let functions: Vec<_> =
+            self.catalog.get_functions().filter(|function| function.name == *name).collect();
+        if functions.is_empty() {
+            return self.bind_extension_call(call);
+        }
+        let mut arguments = self.bind_exprs(&call.arguments)?;
+        for (_, argument) in &call.named_arguments {
+            arguments.push(self.bind_expr(argument)?);
+        }
+        let types = get_types(&arguments);
+        let mut candidates: Vec<_> =
+            functions.into_iter().filter_map(|function| Candidate::new(function, call)).collect();
+        let signatures: Vec<_> = candidates.iter().map(|candidate| &candidate.types[..]).collect();
+        let index = select_overload(&signatures, &types);
+        let may_be_built_in = call.name.schema.is_none() && call.named_arguments.is_empty();
+        let built_in = resolve_function(name, &types).ok().filter(|_| may_be_built_in);
+        // A built-in function comes first in the search path, so only a closer match beats it.
+        let is_closer = |index: &usize| {
+            built_in.as_ref().is_none_or(|built_in| {
+                select_overload(&[&built_in.argument_types, signatures[*index]], &types) == Some(1)
+                    && built_in.argument_types != signatures[*index]
+            })
+        };
+        match index.filter(is_closer) {
+            Some(index)
+                if signatures.iter().filter(|types| **types == signatures[index]).count() == 1 =>
+            {
+                check_plain_call(call)?;
+                self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
+            }
+            None if built_in.is_some() => self.bind_built_in_call(call, arguments).map(Some),
+            _ if signatures
+                .iter()
+                .any(|signature| select_overload(&[signature], &types).is_some()) =>
+            {
+                Err(sql_error!(AMBIGUOUS_FUNCTION, "function {name} is not unique"))
+            }
+            _ => Err(create_undefined_error(name, &types)),
+        }
+    }
+
+    fn create_user_call(
+        &mut self,
+        candidate: Candidate<'a>,
+        arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        let Candidate { function, input_indexes, types } = candidate;
+        if function.result == FunctionResult::Trigger {
+            return Err(SqlError::unsupported(
+                "calling a trigger function other than as a trigger",
+            ));
+        }
+        let mut values = vec![None; function.get_inputs().count()];
+        for (index, argument) in input_indexes.into_iter().zip(self.coerce_all(arguments, &types)?)
+        {
+            values[index] = Some(argument);
+        }
+        let mut arguments = Vec::new();
+        for (value, input) in values.into_iter().zip(function.get_inputs()) {
+            let bind_default = |binder: &mut Self, default| {
+                binder.descend(|binder| binder.bind_stored(default, None, Clause::Definition))
+            };
+            let value = match value {
+                Some(value) => Some(value),
+                None => {
+                    input.default.as_ref().map(|default| bind_default(self, default)).transpose()?
+                }
+            };
+            arguments.extend(
+                value.map(|value| self.coerce(value, input.value_type.get_type())).transpose()?,
+            );
+        }
+        self.findings.usage.object_ids.insert(function.id);
+        self.findings.calls_writing_function |= self.catalog.may_write_rows(function);
+        let callee = self.create_user_callee(function, get_types(&arguments), function.returns_set);
+        self.check_set_call_position(&callee)?;
+        Ok(Expr::from_call(callee, arguments))
+    }
+
+    /// Returns a callee that gives one value, or rows if `is_table` is set.
+    pub(super) fn create_user_callee(
+        &self,
+        function: &Function,
+        argument_types: Vec<Type>,
+        is_table: bool,
+    ) -> Callee {
+        let column_types =
+            function.get_columns(self.catalog).into_iter().map(|column| column.data_type).collect();
+        let (builtin, result_types) = match is_table {
+            true => (&internal::USER_ROWS, column_types),
+            false if function.returns_row() => (&internal::USER_VALUE, vec![Type::Record]),
+            false => (&internal::USER_VALUE, column_types),
+        };
+        Callee {
+            volatility: function.volatility,
+            options: vec![function.id.into()],
+            ..Callee::from_builtin(builtin, argument_types, result_types)
+        }
+    }
+
+    pub(super) fn find_user_function(&self, callee: &Callee) -> Option<&'a Function> {
+        self.catalog.get_object(callee.get_user_function_id()?).and_then(Object::as_function)
+    }
+
+    /// Returns the names and types of the fields of the rows of `callee`, if it declares any.
+    pub(super) fn get_result_fields(&self, callee: &Callee) -> Vec<(String, Type)> {
+        let Some(function) = self.find_user_function(callee) else {
+            return get_declared_columns(callee)
+                .iter()
+                .map(|&(name, data_type)| (name.to_owned(), data_type))
+                .collect();
+        };
+        let columns =
+            function.get_columns(self.catalog).into_iter().filter(|column| !column.name.is_empty());
+        columns.map(|column| (column.name, column.data_type)).collect()
+    }
+
+    fn bind_extension_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
+        let name = &call.name.name;
+        let mut extensions = self.catalog.get_extensions().filter_map(|installed| {
+            Some((installed.id, extension::find_extension(&installed.name)?))
+        });
+        let Some((id, extension)) = extensions.find(|(_, extension)| extension.has_function(name))
+        else {
+            return Ok(None);
+        };
+        if call.name.schema.is_none() && resolve_function(name, &[]).is_ok() {
+            return Ok(None);
+        }
+        check_plain_call(call)?;
+        let arguments = self.bind_arguments(call)?;
+        let function = extension.functions.iter().find(|function| function.builtin.name == name);
+        let function = function.ok_or_else(|| {
+            SqlError::unsupported(format!("the function {name} of {}", extension.name))
+        })?;
+        let types = get_types(&arguments);
+        let index = select_overload(function.signatures, &types)
+            .ok_or_else(|| create_undefined_error(name, &types))?;
+        self.findings.usage.object_ids.insert(id);
+        let arguments = self.coerce_all(arguments, function.signatures[index])?;
+        let callee = Callee::from_builtin(
+            &function.builtin,
+            get_types(&arguments),
+            vec![function.result_type],
+        );
+        Ok(Some(Expr::from_call(callee, arguments)))
+    }
+}

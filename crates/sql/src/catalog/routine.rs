@@ -1,0 +1,271 @@
+//! Functions, triggers and extensions.
+
+use std::collections::BTreeSet;
+
+use celldb_sql_parser::ast::procedural::Body;
+use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation};
+use celldb_sql_parser::lexer::{Lexer, TokenKind};
+use celldb_sql_parser::parse_body;
+use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, ColumnId, Object, Oid, StoredExpr};
+use crate::ResultColumn;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Function {
+    pub id: Oid,
+    pub name: String,
+    pub parameters: Vec<Parameter>,
+    pub result: FunctionResult,
+    pub returns_set: bool,
+    pub volatility: Volatility,
+    pub is_strict: bool,
+    pub body: StoredBody,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// Empty if the parameter has no name.
+    pub name: String,
+    pub mode: ParameterMode,
+    pub value_type: ValueType,
+    pub default: Option<StoredExpr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ValueType {
+    Scalar(#[serde(with = "super::storage::type_as_oid")] Type),
+    /// The row type of a table or a view.
+    Row(Oid),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FunctionResult {
+    Value(ValueType),
+    /// The values of the output parameters.
+    Outputs,
+    Trigger,
+}
+
+impl ValueType {
+    pub fn get_type(self) -> Type {
+        if let Self::Scalar(data_type) = self { data_type } else { Type::Record }
+    }
+
+    /// Returns the enum or the relation that defines the type.
+    pub(crate) fn get_object_id(self) -> Option<Oid> {
+        match self {
+            Self::Row(id) => Some(id),
+            Self::Scalar(data_type) => match data_type.get_element_type().unwrap_or(data_type) {
+                Type::Enum(id) => Some(id),
+                _ => None,
+            },
+        }
+    }
+}
+
+impl Function {
+    pub fn get_inputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_input())
+    }
+
+    pub fn get_outputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_output())
+    }
+
+    pub fn get_input_types(&self) -> Vec<ValueType> {
+        self.get_inputs().map(|parameter| parameter.value_type).collect()
+    }
+
+    /// Returns the type of the result, or `None` if that is a row of several output parameters.
+    pub fn get_result_type(&self) -> Option<ValueType> {
+        match (self.result, &self.get_outputs().collect::<Vec<_>>()[..]) {
+            (FunctionResult::Value(value_type), _) => Some(value_type),
+            (FunctionResult::Outputs, [only]) => Some(only.value_type),
+            _ => None,
+        }
+    }
+
+    pub fn returns_row(&self) -> bool {
+        !matches!(self.get_result_type(), Some(ValueType::Scalar(_)))
+    }
+
+    /// Returns the columns of the result. That of a plain value has no name.
+    pub(crate) fn get_columns(&self, catalog: &Catalog) -> Vec<ResultColumn> {
+        let describe = |(number, output): (usize, &Parameter)| {
+            let name = if output.name.is_empty() {
+                format!("column{number}")
+            } else {
+                output.name.clone()
+            };
+            ResultColumn::from_type(&name, output.value_type.get_type())
+        };
+        match self.result {
+            FunctionResult::Value(ValueType::Scalar(data_type)) => {
+                vec![ResultColumn::from_type("", data_type)]
+            }
+            FunctionResult::Value(ValueType::Row(id)) => catalog.get_row_columns(id),
+            FunctionResult::Outputs | FunctionResult::Trigger => {
+                (1..).zip(self.get_outputs()).map(describe).collect()
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trigger {
+    pub id: Oid,
+    pub name: String,
+    pub table_id: Oid,
+    pub is_before: bool,
+    pub is_per_row: bool,
+    /// In ascending order.
+    pub operations: Vec<TriggerOperation>,
+    /// `UPDATE OF`. Empty for all columns.
+    pub column_ids: Vec<ColumnId>,
+    /// `WHEN`, after [`Trigger::CONDITION_PREFIX`].
+    pub condition: Option<StoredBody>,
+    pub condition_column_ids: Vec<ColumnId>,
+    /// The functions and enums that `condition` uses.
+    pub condition_object_ids: Vec<Oid>,
+    /// Present for a constraint trigger.
+    pub deferral: Option<Deferral>,
+    pub function_id: Oid,
+    pub arguments: Vec<String>,
+    pub is_enabled: bool,
+    pub comment: Option<String>,
+}
+
+impl Trigger {
+    pub const CONDITION_PREFIX: &str = "SELECT ";
+
+    pub fn get_condition_text(&self) -> Option<&str> {
+        self.condition.as_ref()?.text.strip_prefix(Self::CONDITION_PREFIX)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extension {
+    pub id: Oid,
+    pub name: String,
+    pub comment: Option<String>,
+}
+
+/// The body of a function, as the user wrote it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "(Language, String)", into = "(Language, String)")]
+pub struct StoredBody {
+    pub language: Language,
+    pub text: String,
+    pub tree: Body,
+    /// The keywords and identifiers in `text`.
+    words: BTreeSet<String>,
+}
+
+impl StoredBody {
+    pub fn has_word(&self, word: &str) -> bool {
+        self.words.contains(word)
+    }
+}
+
+impl TryFrom<(Language, String)> for StoredBody {
+    type Error = SqlError;
+
+    fn try_from((language, text): (Language, String)) -> SqlResult<Self> {
+        let tree = parse_body(&text, language)?;
+        let words = Lexer::new(&text).filter_map(|token| match token.map(|token| token.kind) {
+            Ok(TokenKind::Word(word) | TokenKind::QuotedIdentifier(word)) => {
+                Some(Ok(word.into_owned()))
+            }
+            other => other.err().map(Err),
+        });
+        Ok(Self { language, tree, words: words.collect::<SqlResult<_>>()?, text })
+    }
+}
+
+impl From<StoredBody> for (Language, String) {
+    fn from(stored: StoredBody) -> Self {
+        (stored.language, stored.text)
+    }
+}
+
+impl Catalog {
+    pub fn get_functions(&self) -> impl Iterator<Item = &Function> {
+        self.get_objects().filter_map(Object::as_function)
+    }
+
+    pub fn get_triggers(&self) -> impl Iterator<Item = &Trigger> {
+        self.get_objects().filter_map(Object::as_trigger)
+    }
+
+    pub fn get_extensions(&self) -> impl Iterator<Item = &Extension> {
+        self.get_objects().filter_map(|object| {
+            if let Object::Extension(extension) = object { Some(extension) } else { None }
+        })
+    }
+
+    /// Returns the function that a trigger or a plan refers to by `id`.
+    pub fn get_function(&self, id: Oid) -> SqlResult<&Function> {
+        let function = self.get_object(id).and_then(Object::as_function);
+        function
+            .ok_or_else(|| SqlError::internal(format!("the catalog has no function with id {id}")))
+    }
+
+    pub fn find_trigger(&self, table_id: Oid, name: &str) -> Option<&Trigger> {
+        self.get_triggers().find(|trigger| trigger.table_id == table_id && trigger.name == name)
+    }
+
+    /// Returns the fields of the row type of the table or view `id`.
+    pub(crate) fn get_row_columns(&self, id: Oid) -> Vec<ResultColumn> {
+        let describe = |name, data_type, type_modifier| ResultColumn {
+            type_modifier,
+            ..ResultColumn::from_type(name, data_type)
+        };
+        match self.get_object(id) {
+            Some(Object::Table(table)) => table
+                .columns
+                .iter()
+                .map(|column| describe(&column.name, column.data_type, column.type_modifier))
+                .collect(),
+            Some(Object::View(view)) => view
+                .columns
+                .iter()
+                .map(|column| describe(&column.name, column.data_type, column.type_modifier))
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns false only if `function` neither writes nor locks rows, judging by its words and
+    /// by those of the functions and views that it names.
+    pub(crate) fn may_write_rows(&self, function: &Function) -> bool {
+        const KEYWORDS: [&str; 5] = ["insert", "update", "delete", "share", "execute"];
+        let (mut visited_ids, mut pending_ids) = (BTreeSet::new(), vec![function.id]);
+        while let Some(id) = pending_ids.pop() {
+            match self.get_object(id).filter(|_| visited_ids.insert(id)) {
+                Some(Object::Function(Function { body, volatility, .. })) => {
+                    if *volatility == Volatility::Volatile
+                        && KEYWORDS.iter().any(|word| body.has_word(word))
+                    {
+                        return true;
+                    }
+                    pending_ids.extend(
+                        self.get_functions()
+                            .filter(|other| body.has_word(&other.name))
+                            .map(|other| other.id),
+                    );
+                    pending_ids.extend(
+                        self.get_views()
+                            .filter(|view| body.has_word(&view.name))
+                            .map(|view| view.id),
+                    );
+                }
+                Some(Object::View(view)) => pending_ids.extend(&view.object_ids),
+                _ => {}
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,147 @@
+//! Prints functions and triggers as `pg_get_functiondef` and `pg_get_triggerdef` do.
+
+use celldb_sql_parser::ast::{Deferral, ParameterMode, TriggerOperation};
+use celldb_sql_parser::{quote_identifier, quote_literal};
+use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Volatility};
+
+use super::Style;
+use super::definition::format_columns;
+use crate::catalog::{
+    Catalog, Function, FunctionResult, Parameter, Trigger, USER_SCHEMA, ValueType,
+};
+
+fn format_value_type(value_type: ValueType, catalog: &Catalog) -> String {
+    match value_type {
+        ValueType::Scalar(Type::Bpchar) => Type::Bpchar.to_string(),
+        ValueType::Scalar(data_type) => catalog.format_type(data_type, NO_TYPMOD),
+        ValueType::Row(id) => catalog
+            .find_relation_by_id(id)
+            .map(|relation| quote_identifier(relation.get_name()).into_owned())
+            .unwrap_or_default(),
+    }
+}
+
+fn format_parameter(parameter: &Parameter, catalog: &Catalog, has_default: bool) -> String {
+    let mode = match parameter.mode {
+        ParameterMode::In | ParameterMode::Table => "",
+        ParameterMode::Out => "OUT ",
+        ParameterMode::InOut => "INOUT ",
+    };
+    let name = if parameter.name.is_empty() {
+        String::new()
+    } else {
+        format!("{} ", quote_identifier(&parameter.name))
+    };
+    let default = parameter
+        .default
+        .as_ref()
+        .filter(|_| has_default)
+        .map(|default| format!(" DEFAULT {}", default.text));
+    format!(
+        "{mode}{name}{}{}",
+        format_value_type(parameter.value_type, catalog),
+        default.unwrap_or_default()
+    )
+}
+
+fn format_parameter_list(
+    function: &Function,
+    catalog: &Catalog,
+    is_table: bool,
+    has_defaults: bool,
+) -> String {
+    let parameters = function
+        .parameters
+        .iter()
+        .filter(|parameter| (parameter.mode == ParameterMode::Table) == is_table);
+    parameters
+        .map(|parameter| format_parameter(parameter, catalog, has_defaults))
+        .collect::<Vec<_>>()
+        .join(", ")
+}
+
+pub(crate) fn format_function_arguments(
+    function: &Function,
+    catalog: &Catalog,
+    has_defaults: bool,
+) -> String {
+    format_parameter_list(function, catalog, false, has_defaults)
+}
+
+pub(crate) fn format_function_result(function: &Function, catalog: &Catalog) -> String {
+    let (prefix, columns) = (
+        if function.returns_set { "SETOF " } else { "" },
+        format_parameter_list(function, catalog, true, false),
+    );
+    match function.get_result_type() {
+        _ if !columns.is_empty() => format!("TABLE({columns})"),
+        _ if function.result == FunctionResult::Trigger => "trigger".to_owned(),
+        Some(value_type) => format!("{prefix}{}", format_value_type(value_type, catalog)),
+        None => format!("{prefix}record"),
+    }
+}
+
+pub(crate) fn format_function(function: &Function, catalog: &Catalog) -> String {
+    let volatility = match function.volatility {
+        Volatility::Immutable => " IMMUTABLE",
+        Volatility::Stable => " STABLE",
+        Volatility::Volatile => "",
+    };
+    let mut options = format!("{volatility}{}", if function.is_strict { " STRICT" } else { "" });
+    options += if options.is_empty() { "" } else { "\n" };
+    let (body, mut tag) = (&function.body.text, "$function".to_owned());
+    while body.contains(&tag) {
+        tag.push('x');
+    }
+    format!(
+        "CREATE OR REPLACE FUNCTION {USER_SCHEMA}.{}({})\n RETURNS {}\n LANGUAGE {}\n{options}AS {tag}${body}{tag}$\n",
+        quote_identifier(&function.name),
+        format_function_arguments(function, catalog, true),
+        format_function_result(function, catalog),
+        function.body.language.get_name()
+    )
+}
+
+/// Returns `EXECUTE FUNCTION name(arguments)`.
+pub(crate) fn format_trigger_action(trigger: &Trigger, catalog: &Catalog) -> SqlResult<String> {
+    let arguments: Vec<_> =
+        trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
+    Ok(format!(
+        "EXECUTE FUNCTION {}({})",
+        quote_identifier(&catalog.get_function(trigger.function_id)?.name),
+        arguments.join(", ")
+    ))
+}
+
+pub(crate) fn format_trigger(
+    trigger: &Trigger,
+    catalog: &Catalog,
+    style: Style,
+) -> SqlResult<String> {
+    let table = catalog.get_table(trigger.table_id)?;
+    let columns = format_columns(table, &trigger.column_ids)?;
+    let format_operation = |operation: &TriggerOperation| match operation {
+        TriggerOperation::Update if !columns.is_empty() => format!("UPDATE OF {columns}"),
+        _ => operation.get_keyword().to_owned(),
+    };
+    let (kind, deferral) = match trigger.deferral {
+        None => ("", ""),
+        Some(Deferral::NotDeferrable) => ("CONSTRAINT ", " NOT DEFERRABLE INITIALLY IMMEDIATE"),
+        Some(Deferral::InitiallyImmediate) => ("CONSTRAINT ", " DEFERRABLE INITIALLY IMMEDIATE"),
+        Some(Deferral::InitiallyDeferred) => ("CONSTRAINT ", " DEFERRABLE INITIALLY DEFERRED"),
+    };
+    Ok(format!(
+        "CREATE {kind}TRIGGER {} {} {} ON {}{}{deferral} FOR EACH {} {}{}",
+        quote_identifier(&trigger.name),
+        if trigger.is_before { "BEFORE" } else { "AFTER" },
+        trigger.operations.iter().map(format_operation).collect::<Vec<_>>().join(" OR "),
+        if style == Style::Full { format!("{USER_SCHEMA}.") } else { String::new() },
+        quote_identifier(&table.name),
+        if trigger.is_per_row { "ROW" } else { "STATEMENT" },
+        trigger
+            .get_condition_text()
+            .map(|condition| format!("WHEN {condition} "))
+            .unwrap_or_default(),
+        format_trigger_action(trigger, catalog)?
+    ))
+}

@@ -1,0 +1,71 @@
+//! Refuses the calls whose result would depend on the lack of a snapshot per statement.
+//!
+//! In PostgreSQL a statement never sees what the functions that it calls write. Here both use the
+//! same B-trees, so a call fails with 0A000 if the calling statement could notice.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use celldb_sql_types::{SqlError, SqlResult};
+
+use crate::bind::TableUse;
+use crate::catalog::{Catalog, Oid};
+use crate::environment::Environment;
+
+/// The tables that a call has read and written, those of nested calls included.
+#[derive(Default)]
+pub(in crate::execute) struct Access {
+    pub read: BTreeSet<Oid>,
+    pub written: BTreeSet<Oid>,
+}
+
+impl Access {
+    pub(super) fn extend(&mut self, other: &Self) {
+        self.read.extend(&other.read);
+        self.written.extend(&other.written);
+    }
+
+    pub(super) fn add_reads(&mut self, tables: &TableUse) {
+        self.read.extend(tables.scanned.iter().chain(&tables.scanned_by_arguments));
+    }
+}
+
+/// What the earlier calls of one statement have done.
+#[derive(Default)]
+pub(crate) struct CallHistory {
+    has_call: Cell<bool>,
+    /// A table that one of them has written, and that the arguments of a later one may scan.
+    changed_argument_table: Cell<Option<Oid>>,
+}
+
+impl Environment<'_> {
+    /// Checks a call of the function `name` that has just returned.
+    pub(super) fn check_call(&self, name: &str, access: &Access) -> SqlResult<()> {
+        let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
+        let is_later_call = history.has_call.replace(true);
+        let argument_table =
+            access.written.intersection(&tables.scanned_by_arguments).next().copied();
+        let table_id = (history.changed_argument_table.replace(argument_table))
+            .or(access.written.intersection(&tables.scanned).next().copied())
+            // The statement may or may not have written its earlier rows yet.
+            .or(access
+                .read
+                .intersection(&tables.written)
+                .next()
+                .copied()
+                .filter(|_| is_later_call));
+        table_id.map_or(Ok(()), |table_id| {
+            Err(create_conflict_error(&format!("function {name}"), table_id, self.catalog))
+        })
+    }
+}
+
+pub(in crate::execute) fn create_conflict_error(
+    callee: &str,
+    table_id: Oid,
+    catalog: &Catalog,
+) -> SqlError {
+    let table = catalog.get_table(table_id).map_or("", |table| &table.name);
+    SqlError::unsupported(format!("using table \"{table}\" both in this statement and in {callee}, where one of them changes it,"))
+.with_hint("Find the rows first, and then use one statement for each.")
+}

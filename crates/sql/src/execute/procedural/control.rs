@@ -1,0 +1,383 @@
+//! Runs blocks and instructions.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
+use celldb_sql_types::{SqlResult, Type, Value, count_steps, sql_error};
+
+use super::statement::Outcome;
+use super::{Interpreter, ResultKind};
+use crate::routine::internal::into_field_values;
+
+/// An instruction costs about as much as this many of the steps that `count_steps` counts.
+const STEPS_PER_INSTRUCTION: usize = 16;
+
+/// Where execution goes after an instruction.
+#[derive(Clone, Copy)]
+pub(super) enum Flow<'b> {
+    Next,
+    Exit { label: Option<&'b str>, is_continue: bool },
+    Return,
+}
+
+impl Interpreter<'_> {
+    pub(super) fn run_block<'b>(&mut self, block: &'b Block) -> SqlResult<Flow<'b>> {
+        let flow = self.run_in_scope(|interpreter| {
+            interpreter.frame.qualifier = block.label.as_deref().map(Rc::from);
+            block
+                .declarations
+                .iter()
+                .try_for_each(|declaration| interpreter.declare_variable(declaration))?;
+            match block.handlers.is_empty() {
+                true => interpreter.run_instructions(&block.instructions),
+                false => interpreter.run_with_handlers(block),
+            }
+        })?;
+        Ok(match flow {
+            Flow::Exit { label: label @ Some(_), is_continue: false }
+                if label == block.label.as_deref() =>
+            {
+                Flow::Next
+            }
+            flow => flow,
+        })
+    }
+
+    /// Runs `run`, and then removes the variables that it has declared.
+    pub(super) fn run_in_scope<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
+        let variable_count = self.frame.variables.len();
+        self.frame.qualifier = None;
+        let result = run(self);
+        self.frame.truncate(variable_count);
+        result
+    }
+
+    pub(super) fn run_instructions<'b>(
+        &mut self,
+        instructions: &'b [Instruction],
+    ) -> SqlResult<Flow<'b>> {
+        count_steps(STEPS_PER_INSTRUCTION * (1 + instructions.len()))?;
+        for instruction in instructions {
+            match self.run_instruction(instruction)? {
+                Flow::Next => {}
+                flow => return Ok(flow),
+            }
+        }
+        Ok(Flow::Next)
+    }
+
+    fn run_instruction<'b>(&mut self, instruction: &'b Instruction) -> SqlResult<Flow<'b>> {
+        let result = match instruction {
+            Instruction::Block(block) => return self.run_block(block),
+            Instruction::Branch { branches, otherwise } => {
+                return self.run_branch(branches, otherwise.as_deref());
+            }
+            Instruction::Loop { label, kind, instructions } => {
+                return self.run_in_scope(|interpreter| {
+                    interpreter.run_loop(label.as_deref(), kind, instructions)
+                });
+            }
+            Instruction::Exit { is_continue, label, condition } => {
+                let should_exit =
+                    condition.as_ref().map_or(Ok(true), |condition| self.test(condition))?;
+                return Ok(if should_exit {
+                    Flow::Exit { label: label.as_deref(), is_continue: *is_continue }
+                } else {
+                    Flow::Next
+                });
+            }
+            Instruction::Return(value) => {
+                return self.run_return(value.as_ref()).map(|()| Flow::Return);
+            }
+            Instruction::Assign { target, value } => self.run_assignment(target, value),
+            Instruction::ReturnNext(value) => {
+                self.check_returns_set().and_then(|()| self.add_result(value.as_ref()))
+            }
+            Instruction::ReturnQuery(command) => self.run_return_query(command),
+            Instruction::Raise(raise) => self.run_raise(raise),
+            Instruction::Assert { condition, message } => {
+                self.run_assert(condition, message.as_ref())
+            }
+            Instruction::Run { command, targets, is_strict } => {
+                self.run_statement(command, targets, *is_strict)
+            }
+            Instruction::Perform(query) => {
+                self.run_embedded(query, 0).map(|outcome| self.record_row_count(outcome.row_count))
+            }
+            Instruction::GetDiagnostics(items) => self.run_get_diagnostics(items),
+        };
+        result.map(|()| Flow::Next)
+    }
+
+    fn record_row_count(&mut self, row_count: u64) {
+        self.row_count = row_count;
+        self.frame.set_found(row_count > 0);
+    }
+
+    fn run_assignment(&mut self, target: &Target, value: &Embedded) -> SqlResult<()> {
+        if let Some((columns, Some(fields))) =
+            self.find_row_variable(value).and_then(|index| self.frame.get_row(index))
+            && target.field.is_none()
+            && self
+                .frame
+                .find_variable(&target.variable)
+                .is_some_and(|index| self.frame.get_row(index).is_some())
+        {
+            return self.assign_row(
+                std::slice::from_ref(target),
+                &Rc::clone(columns),
+                fields.to_vec(),
+            );
+        }
+        let (value, source) = self.evaluate(value)?;
+        self.assign_target(target, value, source)
+    }
+
+    fn run_branch<'b>(
+        &mut self,
+        branches: &'b [(Embedded, Vec<Instruction>)],
+        otherwise: Option<&'b [Instruction]>,
+    ) -> SqlResult<Flow<'b>> {
+        for (condition, instructions) in branches {
+            if self.test(condition)? {
+                return self.run_instructions(instructions);
+            }
+        }
+        self.run_instructions(
+            otherwise.ok_or_else(|| sql_error!(CASE_NOT_FOUND, "case not found"))?,
+        )
+    }
+
+    fn run_statement(
+        &mut self,
+        command: &Command,
+        targets: &[Target],
+        is_strict: bool,
+    ) -> SqlResult<()> {
+        let Outcome { columns, mut rows, mut row_count, is_query } =
+            self.run_command(command, 1)?;
+        let is_static = matches!(command, Command::Static(_));
+        match (targets.is_empty(), columns.is_empty()) {
+            (true, false) if is_static => {
+                return Err(sql_error!(SYNTAX_ERROR, "query has no destination for result data")
+                    .with_hint(
+                        "If you want to discard the results of a SELECT, use PERFORM instead.",
+                    ));
+            }
+            (true, _) => {}
+            (false, true) => {
+                return Err(sql_error!(
+                    SYNTAX_ERROR,
+                    "INTO used with a command that cannot return data"
+                ));
+            }
+            (false, false) if row_count == 0 && is_strict => {
+                return Err(sql_error!(NO_DATA_FOUND, "query returned no rows"));
+            }
+            (false, false) if row_count > 1 && (is_strict || (is_static && !is_query)) => {
+                return Err(sql_error!(TOO_MANY_ROWS, "query returned more than one row"));
+            }
+            (false, false) => {
+                self.assign_row(targets, &columns, rows.pop().unwrap_or_default())?;
+                row_count = if is_static { row_count.min(1) } else { row_count };
+            }
+        }
+        self.row_count = row_count;
+        if is_static {
+            self.frame.set_found(row_count > 0);
+        }
+        Ok(())
+    }
+
+    fn run_loop<'b>(
+        &mut self,
+        label: Option<&str>,
+        kind: &LoopKind,
+        instructions: &'b [Instruction],
+    ) -> SqlResult<Flow<'b>> {
+        let mut iteration_count = 0u64;
+        let mut iterate =
+            |interpreter: &mut Self, advance: &mut dyn FnMut(&mut Self) -> SqlResult<bool>| {
+                while advance(interpreter)? {
+                    iteration_count += 1;
+                    match interpreter.run_instructions(instructions)? {
+                        Flow::Next => {}
+                        Flow::Exit { label: target, is_continue }
+                            if target.is_none() || target == label =>
+                        {
+                            if !is_continue {
+                                break;
+                            }
+                        }
+                        flow => return Ok(flow),
+                    }
+                }
+                Ok(Flow::Next)
+            };
+        let flow = match kind {
+            LoopKind::Endless => return iterate(self, &mut |_| Ok(true)),
+            LoopKind::While(condition) => {
+                return iterate(self, &mut |interpreter| interpreter.test(condition));
+            }
+            LoopKind::Integers { variable, is_reverse, first, last, step } => {
+                let mut integers = self.evaluate_range(first, last, step.as_ref(), *is_reverse)?;
+                let index = self.frame.declare_value(variable, Type::Int4, Value::Null);
+                iterate(self, &mut |interpreter| {
+                    Ok(integers
+                        .next()
+                        .map(|integer| interpreter.frame.set_value(index, Value::Int(integer)))
+                        .is_some())
+                })?
+            }
+            LoopKind::Rows { targets, command } => {
+                let Outcome { columns, rows, .. } = self.run_command(command, usize::MAX)?;
+                if rows.is_empty() {
+                    self.assign_row(targets, &columns, Vec::new())?;
+                }
+                let mut rows = rows.into_iter();
+                iterate(self, &mut |interpreter| {
+                    Ok(rows
+                        .next()
+                        .map(|row| interpreter.assign_row(targets, &columns, row))
+                        .transpose()?
+                        .is_some())
+                })?
+            }
+            LoopKind::Elements { target, array } => {
+                let (elements, element_type) = self.evaluate_array(array)?;
+                let mut elements = elements.into_iter();
+                iterate(self, &mut |interpreter| {
+                    Ok(elements
+                        .next()
+                        .map(|element| interpreter.assign_target(target, element, element_type))
+                        .transpose()?
+                        .is_some())
+                })?
+            }
+        };
+        self.frame.set_found(iteration_count > 0);
+        Ok(flow)
+    }
+
+    fn evaluate_range(
+        &mut self,
+        first: &Embedded,
+        last: &Embedded,
+        step: Option<&Embedded>,
+        is_reverse: bool,
+    ) -> SqlResult<impl Iterator<Item = i64> + use<>> {
+        let mut evaluate = |bound| {
+            self.evaluate_as(bound, Type::Int4)?.as_int().ok_or_else(|| {
+                sql_error!(NULL_VALUE_NOT_ALLOWED, "a bound of a FOR loop cannot be null")
+            })
+        };
+        let (first, last, step) =
+            (evaluate(first)?, evaluate(last)?, step.map_or(Ok(1), evaluate)?);
+        if step <= 0 {
+            return Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "BY value of FOR loop must be greater than zero"
+            ));
+        }
+        let sign = if is_reverse { -1 } else { 1 };
+        Ok((0..=(last - first) * sign)
+            .step_by(step as usize)
+            .map(move |distance| first + sign * distance))
+    }
+
+    fn evaluate_array(&mut self, array: &Embedded) -> SqlResult<(Vec<Value>, Type)> {
+        match self.evaluate(array)? {
+            (Value::Array(elements), Type::Array(element)) => Ok((elements, element.get_type())),
+            (Value::Null, _) => {
+                Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))
+            }
+            (_, data_type) => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "FOREACH expression must yield an array, not type {data_type}"
+            )),
+        }
+    }
+
+    fn check_returns_set(&self) -> SqlResult<()> {
+        if self.returns_set || self.is_sql {
+            return Ok(());
+        }
+        Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function"
+        ))
+    }
+
+    fn run_return(&mut self, value: Option<&Embedded>) -> SqlResult<()> {
+        let takes_value =
+            !self.returns_set && matches!(self.result_kind, ResultKind::Value | ResultKind::Row);
+        match value {
+            _ if takes_value => self.add_result(value),
+            Some(_) => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "RETURN cannot have a parameter in this function"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn add_result(&mut self, value: Option<&Embedded>) -> SqlResult<()> {
+        let row = match (self.result_kind, value) {
+            (ResultKind::Outputs, None) => self
+                .output_indexes
+                .iter()
+                .map(|&index| self.frame.get_value(index).clone())
+                .collect(),
+            (ResultKind::Value, Some(value)) => {
+                vec![self.evaluate_as(value, self.result_columns[0].data_type)?]
+            }
+            (ResultKind::Row, Some(value)) => match self.evaluate_row(value)? {
+                Some(row) => row,
+                None if self.returns_set => vec![Value::Null; self.result_columns.len()],
+                None => return Ok(()),
+            },
+            _ => {
+                return Err(sql_error!(
+                    SYNTAX_ERROR,
+                    "RETURN does not match the result of the function"
+                ));
+            }
+        };
+        self.result_rows.push(row)
+    }
+
+    /// Returns the fields of a row of the result's type, unless it is null.
+    fn evaluate_row(&mut self, value: &Embedded) -> SqlResult<Option<Vec<Value>>> {
+        if let Some((columns, fields)) =
+            self.find_row_variable(value).and_then(|index| self.frame.get_row(index))
+        {
+            return fields
+                .map(|fields| self.check_result_columns(columns).map(|()| fields.to_vec()))
+                .transpose();
+        }
+        match self.evaluate(value)?.0 {
+            Value::Null => Ok(None),
+            Value::Record(fields) if fields.len() == self.result_columns.len() => self
+                .convert_row(into_field_values(Value::Record(fields)), &[], &self.result_columns)
+                .map(Some),
+            _ => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "the returned value does not match the function's row type"
+            )),
+        }
+    }
+
+    fn run_return_query(&mut self, command: &Command) -> SqlResult<()> {
+        self.check_returns_set()?;
+        let Outcome { columns, rows, row_count, .. } =
+            self.run_command(command, if self.returns_set { usize::MAX } else { 1 })?;
+        if self.result_kind != ResultKind::Nothing {
+            self.check_result_columns(&columns)?;
+            for row in rows {
+                self.result_rows.push(self.convert_row(row, &columns, &self.result_columns)?)?;
+            }
+        }
+        self.record_row_count(row_count);
+        Ok(())
+    }
+}

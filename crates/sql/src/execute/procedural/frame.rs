@@ -1,0 +1,307 @@
+//! The variables of a call, and assignments to them.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::QualifiedName;
+use celldb_sql_parser::ast::procedural::{Declaration, DeclaredType, Target};
+use celldb_sql_types::{
+    CastContext, SqlError, SqlResult, Type, Value, apply_typmod, find_cast, format_text, sql_error,
+};
+
+use super::Interpreter;
+use crate::ResultColumn;
+use crate::bind::{Shape, Variable};
+use crate::catalog::ValueType;
+use crate::routine::internal::{convert_value, into_field_values};
+
+type Columns = Rc<[ResultColumn]>;
+
+#[derive(Default)]
+pub(super) struct Frame {
+    /// Innermost last.
+    pub variables: Vec<Variable>,
+    /// The parameters of every statement.
+    pub values: Vec<Value>,
+    /// The number of variables that `$n` can refer to.
+    pub input_count: usize,
+    /// Qualifies the variables that are declared next.
+    pub qualifier: Option<Rc<str>>,
+    /// The index in `variables` of `FOUND`.
+    found_index: Option<usize>,
+}
+
+impl Frame {
+    /// Adds a variable that is null, and returns its index.
+    pub fn declare(&mut self, name: &str, shape: Shape) -> usize {
+        let first_index = self.values.len();
+        self.values.resize(first_index + shape.get_parameter_count(), Value::Null);
+        if let Shape::Row { .. } = shape {
+            self.values[first_index] = Value::Bool(true);
+        }
+        self.variables.push(Variable {
+            name: name.to_owned(),
+            qualifier: self.qualifier.clone(),
+            shape,
+            first_index,
+            is_constant: false,
+            is_not_null: false,
+        });
+        self.variables.len() - 1
+    }
+
+    pub fn declare_value(&mut self, name: &str, data_type: Type, value: Value) -> usize {
+        let index = self.declare(name, Shape::from_type(data_type));
+        self.set_value(index, value);
+        index
+    }
+
+    pub fn declare_found(&mut self) {
+        self.found_index = Some(self.declare_value("found", Type::Bool, Value::Bool(false)));
+    }
+
+    pub fn set_found(&mut self, is_found: bool) {
+        if let Some(index) = self.found_index {
+            self.set_value(index, Value::Bool(is_found));
+        }
+    }
+
+    /// Removes the variables from the index `variable_count` on.
+    pub fn truncate(&mut self, variable_count: usize) {
+        if let Some(first) = self.variables.get(variable_count) {
+            self.values.truncate(first.first_index);
+        }
+        self.variables.truncate(variable_count);
+    }
+
+    pub fn find_variable(&self, name: &str) -> Option<usize> {
+        self.variables.iter().rposition(|variable| variable.name == name)
+    }
+
+    pub fn get_value(&self, index: usize) -> &Value {
+        &self.values[self.variables[index].first_index]
+    }
+
+    pub fn set_value(&mut self, index: usize, value: Value) {
+        self.values[self.variables[index].first_index] = value;
+    }
+
+    /// Returns the columns of a row variable, and its fields unless it is null.
+    pub fn get_row(&self, index: usize) -> Option<(&Columns, Option<&[Value]>)> {
+        let Variable { shape: Shape::Row { columns, .. }, first_index, .. } =
+            &self.variables[index]
+        else {
+            return None;
+        };
+        let fields = &self.values[first_index + 1..][..columns.len()];
+        Some((columns, (self.values[*first_index] == Value::Bool(false)).then_some(fields)))
+    }
+
+    /// Gives a row variable `new_columns`, and a value for each unless it becomes null.
+    pub fn set_row(&mut self, index: usize, new_columns: &Columns, fields: Option<Vec<Value>>) {
+        let Variable { shape: Shape::Row { columns, .. }, first_index, .. } =
+            &mut self.variables[index]
+        else {
+            return;
+        };
+        let old_count = std::mem::replace(columns, Rc::clone(new_columns)).len();
+        self.values[*first_index] = Value::Bool(fields.is_none());
+        let fields = fields.unwrap_or_else(|| vec![Value::Null; new_columns.len()]);
+        self.values.splice(*first_index + 1..*first_index + 1 + old_count, fields);
+        for later in &mut self.variables[index + 1..] {
+            later.first_index = later.first_index + new_columns.len() - old_count;
+        }
+    }
+
+    /// Returns the index of the variable that `target` changes, and the name of the field.
+    fn resolve_target<'t>(&self, target: &'t Target) -> SqlResult<(usize, Option<&'t str>)> {
+        let Target { variable: name, field } = target;
+        let is_qualified = |variable: &Variable| {
+            variable.qualifier.as_deref() == Some(name) && Some(&variable.name) == field.as_ref()
+        };
+        let found = self.find_variable(name).map(|index| (index, field.as_deref()));
+        match found.or_else(|| Some((self.variables.iter().rposition(is_qualified)?, None))) {
+            Some((index, _)) if self.variables[index].is_constant => {
+                Err(sql_error!(ERROR_IN_ASSIGNMENT, "variable \"{name}\" is declared CONSTANT"))
+            }
+            found => {
+                found.ok_or_else(|| sql_error!(SYNTAX_ERROR, "\"{name}\" is not a known variable"))
+            }
+        }
+    }
+}
+
+impl Interpreter<'_> {
+    pub(super) fn declare_variable(&mut self, declaration: &Declaration) -> SqlResult<()> {
+        let Declaration { name, declared_type, is_constant, is_not_null, default } = declaration;
+        // The default cannot see its own variable.
+        let value = default.as_ref().map(|default| self.evaluate(default)).transpose()?;
+        let (value, value_type) = value.unwrap_or((Value::Null, Type::Unknown));
+        let index = self.frame.declare(name, self.resolve_shape(declared_type, value_type)?);
+        self.frame.variables[index].is_not_null = *is_not_null;
+        self.assign_variable(index, value, value_type)?;
+        self.frame.variables[index].is_constant = *is_constant;
+        Ok(())
+    }
+
+    fn resolve_shape(&self, declared_type: &DeclaredType, default_type: Type) -> SqlResult<Shape> {
+        let catalog = self.get_catalog();
+        let get_columns = |name: &QualifiedName| {
+            Ok::<_, SqlError>(catalog.get_row_columns(catalog.resolve_relation(name)?.get_id()))
+        };
+        Ok(match declared_type {
+            DeclaredType::Inferred => Shape::from_type(default_type),
+            DeclaredType::Named(type_name) => match catalog.resolve_value_type(type_name)? {
+                (ValueType::Scalar(Type::Record), _) => {
+                    Shape::Row { columns: Rc::default(), is_record: true }
+                }
+                (ValueType::Scalar(data_type), type_modifier) => {
+                    Shape::Scalar { data_type, type_modifier }
+                }
+                (ValueType::Row(id), _) => {
+                    Shape::Row { columns: catalog.get_row_columns(id).into(), is_record: false }
+                }
+            },
+            DeclaredType::Row(table) => {
+                Shape::Row { columns: get_columns(table)?.into(), is_record: false }
+            }
+            DeclaredType::Copied { table: Some(table), name } => {
+                let column = get_columns(table)?.into_iter().find(|column| column.name == *name);
+                let ResultColumn { data_type, type_modifier, .. } = column.ok_or_else(|| {
+                    sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
+                })?;
+                Shape::Scalar { data_type, type_modifier }
+            }
+            DeclaredType::Copied { table: None, name } => {
+                let (index, _) =
+                    self.frame.resolve_target(&Target { variable: name.clone(), field: None })?;
+                self.frame.variables[index].shape.clone()
+            }
+        })
+    }
+
+    /// Applies the assignment cast from `source`, or else converts `value` through its text.
+    pub(super) fn convert(
+        &self,
+        value: Value,
+        source: Type,
+        target: Type,
+        type_modifier: i32,
+    ) -> SqlResult<Value> {
+        let environment = &self.create_environment();
+        let has_cast = source != Type::Unknown
+            && find_cast(source, target)
+                .is_some_and(|cast| cast.context <= CastContext::Assignment);
+        let value = match value {
+            Value::Null => return Ok(Value::Null),
+            value if has_cast => convert_value(value, source, target, environment)?,
+            value => convert_value(
+                Value::Text(self.format_value(&value)),
+                Type::Text,
+                target,
+                environment,
+            )?,
+        };
+        apply_typmod(value, target, type_modifier, false)
+    }
+
+    pub(super) fn format_value(&self, value: &Value) -> String {
+        format_text(value, &self.caller.host.get_time_zone())
+    }
+
+    /// Converts `row` by position. `sources` may be empty if the types of its values are unknown.
+    pub(super) fn convert_row(
+        &self,
+        row: Vec<Value>,
+        sources: &[ResultColumn],
+        targets: &[ResultColumn],
+    ) -> SqlResult<Vec<Value>> {
+        let values = row.into_iter().chain(std::iter::repeat(Value::Null));
+        let convert = |(index, (value, target)): (usize, (Value, &ResultColumn))| {
+            let source = sources.get(index).map_or(Type::Unknown, |source| source.data_type);
+            self.convert(value, source, target.data_type, target.type_modifier)
+        };
+        values.zip(targets).enumerate().map(convert).collect()
+    }
+
+    pub(super) fn assign_variable(
+        &mut self,
+        index: usize,
+        value: Value,
+        source: Type,
+    ) -> SqlResult<()> {
+        let Variable { name, shape, is_not_null, .. } = &self.frame.variables[index];
+        match (shape.clone(), value) {
+            (_, Value::Null) if *is_not_null => {
+                return Err(sql_error!(
+                    NULL_VALUE_NOT_ALLOWED,
+                    "variable \"{name}\" declared NOT NULL cannot be null"
+                ));
+            }
+            (Shape::Scalar { data_type, type_modifier }, value) => {
+                let value = self.convert(value, source, data_type, type_modifier)?;
+                self.frame.set_value(index, value);
+            }
+            (Shape::Row { columns, .. }, Value::Null) => self.frame.set_row(index, &columns, None),
+            (Shape::Row { columns, is_record: false }, record @ Value::Record(_)) => {
+                let fields = self.convert_row(into_field_values(record), &[], &columns)?;
+                self.frame.set_row(index, &columns, Some(fields));
+            }
+            (Shape::Row { .. }, _) => {
+                return Err(SqlError::unsupported(format!(
+                    "assigning this expression to the row \"{name}\""
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn assign_target(
+        &mut self,
+        target: &Target,
+        value: Value,
+        source: Type,
+    ) -> SqlResult<()> {
+        let (index, Some(field)) = self.frame.resolve_target(target)? else {
+            return self.assign_variable(self.frame.resolve_target(target)?.0, value, source);
+        };
+        let columns = self.frame.get_row(index).map_or(&[][..], |(columns, _)| columns);
+        let (field_index, column) =
+            columns.iter().enumerate().find(|(_, column)| column.name == field).ok_or_else(
+                || {
+                    sql_error!(
+                        UNDEFINED_COLUMN,
+                        "record \"{}\" has no field \"{field}\"",
+                        target.variable
+                    )
+                },
+            )?;
+        let value = self.convert(value, source, column.data_type, column.type_modifier)?;
+        self.frame.set_value(index, Value::Bool(false));
+        self.frame.values[self.frame.variables[index].first_index + 1 + field_index] = value;
+        Ok(())
+    }
+
+    /// Assigns a row to one row variable, or its values to a list of targets.
+    pub(super) fn assign_row(
+        &mut self,
+        targets: &[Target],
+        columns: &Columns,
+        row: Vec<Value>,
+    ) -> SqlResult<()> {
+        if let [target] = targets
+            && let (index, None) = self.frame.resolve_target(target)?
+            && let Shape::Row { columns: declared_columns, is_record } =
+                self.frame.variables[index].shape.clone()
+        {
+            let new_columns = if is_record { columns } else { &declared_columns };
+            let fields = self.convert_row(row, columns, new_columns)?;
+            self.frame.set_row(index, new_columns, Some(fields));
+            return Ok(());
+        }
+        let mut values = row.into_iter().zip(columns.iter().map(|column| column.data_type));
+        targets.iter().try_for_each(|target| {
+            let (value, source) = values.next().unwrap_or((Value::Null, Type::Unknown));
+            self.assign_target(target, value, source)
+        })
+    }
+}

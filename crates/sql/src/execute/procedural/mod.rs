@@ -1,0 +1,289 @@
+//! The interpreter for functions, triggers and `DO`.
+//!
+//! A call runs inside the statement that makes it, on the same connection. Each embedded statement
+//! is compiled when it is first reached, with the variables as its parameters. To the engine the
+//! whole call is part of one statement, so it is locked, rebased and replayed like any other.
+
+mod conflict;
+mod control;
+mod diagnostics;
+mod frame;
+mod statement;
+mod trigger_call;
+mod undo;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::Language;
+use celldb_sql_parser::ast::procedural::{Body, NamePriority};
+use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
+
+pub(crate) use self::conflict::CallHistory;
+pub(super) use self::conflict::{Access, create_conflict_error};
+use self::control::Flow;
+use self::frame::Frame;
+use self::statement::StatementCache;
+pub(super) use self::trigger_call::{TriggerEvent, fire_trigger, test_trigger_condition};
+
+pub(super) use self::undo::RowOperation;
+use self::undo::UndoLog;
+use crate::ResultColumn;
+use crate::bind::Shape;
+use crate::catalog::{Catalog, Function, FunctionResult, Oid, ValueType};
+use crate::environment::Environment;
+use crate::routine::{Callee, has_null};
+use crate::row_buffer::RowBuffer;
+
+/// The stack that nested calls may use. The rest of a coroutine's 8 MiB is left for compiling and
+/// running the innermost statement.
+const MAX_STACK_BYTES: usize = 1536 << 10;
+
+/// The state of the interpreter on one connection.
+#[derive(Default)]
+pub(crate) struct ProceduralState {
+    statements: RefCell<StatementCache>,
+    /// An address in the stack frame of the outermost running call.
+    stack_base: Cell<Option<usize>>,
+    /// What the innermost running call has read and written so far.
+    access: RefCell<Access>,
+    undo_log: UndoLog,
+    /// Deferred triggers are running for a commit, which has already fixed its writes.
+    pub(super) is_committing: Cell<bool>,
+}
+
+impl ProceduralState {
+    pub(super) fn is_running(&self) -> bool {
+        self.stack_base.get().is_some()
+    }
+
+    /// Runs `call`, and also returns what it has read and written.
+    fn enter_call<T>(&self, call: impl FnOnce() -> SqlResult<T>) -> SqlResult<(T, Access)> {
+        let outer_base = self.stack_base.get();
+        let address = std::ptr::from_ref(&outer_base).addr();
+        if address.abs_diff(outer_base.unwrap_or(address)) > MAX_STACK_BYTES {
+            return Err(sql_error!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded"));
+        }
+        self.stack_base.set(outer_base.or(Some(address)));
+        let mut outer_access = self.access.take();
+        let result = call();
+        let access = self.access.take();
+        if outer_base.is_some() {
+            outer_access.extend(&access);
+            self.access.replace(outer_access);
+        }
+        self.stack_base.set(outer_base);
+        result.map(|value| (value, access))
+    }
+}
+
+/// A function or a trigger, and the table for which it runs, or 0.
+type BodyKey = (Oid, Oid);
+
+/// What `RETURN` accepts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ResultKind {
+    Nothing,
+    Value,
+    Row,
+    /// No expression: the result is the values of the output parameters.
+    Outputs,
+}
+
+/// One running call.
+struct Interpreter<'a> {
+    caller: &'a Environment<'a>,
+    /// Replaces the caller's catalog once `DO` has changed the schema.
+    new_catalog: Option<Rc<Catalog>>,
+    /// Identifies the body in the connection's statement cache. `DO` has a cache of its own.
+    cache_key: Option<BodyKey>,
+    own_statements: RefCell<StatementCache>,
+    name_priority: NamePriority,
+    is_volatile: bool,
+    frame: Frame,
+    result_kind: ResultKind,
+    result_columns: Rc<[ResultColumn]>,
+    /// The indexes in `frame` of the output parameters.
+    output_indexes: Vec<usize>,
+    returns_set: bool,
+    is_sql: bool,
+    result_rows: RowBuffer,
+    row_count: u64,
+    /// The error that the innermost running handler has caught.
+    caught_error: Option<SqlError>,
+}
+
+impl<'a> Interpreter<'a> {
+    fn new(caller: &'a Environment<'a>, body: &Body, cache_key: Option<BodyKey>) -> Self {
+        Self {
+            caller,
+            new_catalog: None,
+            cache_key,
+            own_statements: RefCell::default(),
+            name_priority: body.name_priority,
+            is_volatile: true,
+            frame: Frame::default(),
+            result_kind: ResultKind::Nothing,
+            result_columns: Rc::default(),
+            output_indexes: Vec::new(),
+            returns_set: false,
+            is_sql: false,
+            result_rows: RowBuffer::default(),
+            row_count: 0,
+            caught_error: None,
+        }
+    }
+
+    fn for_function(
+        caller: &'a Environment<'a>,
+        function: &Function,
+        arguments: &[Value],
+    ) -> SqlResult<Self> {
+        let mut interpreter = Self {
+            is_volatile: function.volatility == Volatility::Volatile,
+            result_kind: match function.result {
+                FunctionResult::Value(ValueType::Scalar(Type::Void)) => ResultKind::Nothing,
+                FunctionResult::Value(ValueType::Scalar(_)) => ResultKind::Value,
+                FunctionResult::Value(ValueType::Row(_)) | FunctionResult::Trigger => {
+                    ResultKind::Row
+                }
+                FunctionResult::Outputs => ResultKind::Outputs,
+            },
+            result_columns: function.get_columns(caller.catalog).into(),
+            returns_set: function.returns_set,
+            is_sql: function.body.language == Language::Sql,
+            ..Self::new(caller, &function.body.tree, Some((function.id, 0)))
+        };
+        interpreter.declare_parameters(function, arguments)?;
+        Ok(interpreter)
+    }
+
+    /// The inputs come first, so that `$1` is the first parameter of every statement.
+    fn declare_parameters(&mut self, function: &Function, arguments: &[Value]) -> SqlResult<()> {
+        self.frame.qualifier = Some(function.name.as_str().into());
+        for (input, argument) in function.get_inputs().zip(arguments) {
+            let name = if matches!(input.value_type, ValueType::Row(_)) { "" } else { &input.name };
+            self.frame.declare_value(name, input.value_type.get_type(), argument.clone());
+        }
+        self.frame.input_count = arguments.len();
+        let mut inputs = arguments.iter().enumerate();
+        for parameter in &function.parameters {
+            let input = if parameter.mode.is_input() { inputs.next() } else { None };
+            let index = match (parameter.value_type, input) {
+                (ValueType::Scalar(_), Some((index, _))) => index,
+                (ValueType::Scalar(_), None) if self.is_sql => continue,
+                (ValueType::Scalar(data_type), None) => {
+                    self.frame.declare_value(&parameter.name, data_type, Value::Null)
+                }
+                (ValueType::Row(id), input) => {
+                    let columns = self.caller.catalog.get_row_columns(id).into();
+                    let index = self
+                        .frame
+                        .declare(&parameter.name, Shape::Row { columns, is_record: false });
+                    self.assign_variable(
+                        index,
+                        input.map_or(Value::Null, |(_, value)| value.clone()),
+                        Type::Record,
+                    )?;
+                    index
+                }
+            };
+            self.output_indexes.extend(parameter.mode.is_output().then_some(index));
+        }
+        Ok(())
+    }
+
+    fn get_catalog(&self) -> &Catalog {
+        self.new_catalog.as_deref().unwrap_or(self.caller.catalog)
+    }
+
+    fn get_state(&self) -> &'a ProceduralState {
+        &self.caller.connection.procedural
+    }
+
+    /// Returns the rows of the result. A null row is no row.
+    fn run_body(mut self, body: &Body) -> SqlResult<Vec<Vec<Value>>> {
+        if !self.is_sql {
+            self.frame.declare_found();
+        }
+        let flow = self.run_block(&body.block)?;
+        if !self.is_sql && !self.returns_set {
+            match (self.result_kind, flow) {
+                (ResultKind::Outputs, _) => self.add_result(None)?,
+                (ResultKind::Nothing, _) => {
+                    self.result_rows.push(vec![Value::Text(String::new())])?
+                }
+                (_, Flow::Return) => {}
+                _ => {
+                    return Err(sql_error!(
+                        FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                        "control reached end of function without RETURN"
+                    ));
+                }
+            }
+        }
+        Ok(self.result_rows.into_rows())
+    }
+}
+
+/// Returns the function that `callee` calls, and its rows.
+fn call_function<'a>(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment<'a>,
+) -> SqlResult<(&'a Function, Vec<Vec<Value>>)> {
+    let function =
+        environment.catalog.get_function(callee.get_user_function_id().unwrap_or_default())?;
+    if function.is_strict && has_null(arguments) {
+        return Ok((function, Vec::new()));
+    }
+    let (rows, access) = environment.connection.procedural.enter_call(|| {
+        Interpreter::for_function(environment, function, arguments)?.run_body(&function.body.tree)
+    })?;
+    environment.check_call(&function.name, &access)?;
+    Ok((function, rows))
+}
+
+pub(crate) fn call_for_value(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let (function, mut rows) = call_function(callee, arguments, environment)?;
+    Ok(match rows.pop() {
+        Some(row) if function.returns_row() => {
+            let names =
+                function.get_columns(environment.catalog).into_iter().map(|column| column.name);
+            Value::Record(names.zip(row).collect())
+        }
+        row => row.and_then(|mut row| row.pop()).unwrap_or(Value::Null),
+    })
+}
+
+pub(crate) fn call_for_rows(
+    callee: &Callee,
+    arguments: Vec<Value>,
+    environment: &Environment,
+) -> SqlResult<RowIterator> {
+    let (function, mut rows) = call_function(callee, &arguments, environment)?;
+    if rows.is_empty() && !function.returns_set {
+        rows.push(vec![Value::Null; callee.result_types.len()]);
+    }
+    Ok(Box::new(rows.into_iter().map(Ok)))
+}
+
+/// Runs `DO`.
+pub(super) fn run_anonymous_block(body: &Body, environment: &Environment) -> SqlResult<()> {
+    environment
+        .connection
+        .procedural
+        .enter_call(|| Interpreter::new(environment, body, None).run_body(body))
+        .map(drop)
+}
+
+/// Compiles the statements of a function in the language `sql`, to report their errors.
+pub(crate) fn check_sql_function(function: &Function, environment: &Environment) -> SqlResult<()> {
+    let arguments = vec![Value::Null; function.get_inputs().count()];
+    Interpreter::for_function(environment, function, &arguments)?
+        .check_sql_body(&function.body.tree)
+}

@@ -1,0 +1,340 @@
+//! Compiles and runs the SQL statements of a body.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
+use celldb_sql_parser::ast::{self, Statement};
+use celldb_sql_parser::parse_statements;
+use celldb_sql_types::{
+    CastContext, NO_TYPMOD, SqlError, SqlResult, Type, Value, find_cast, sql_error,
+};
+use rustc_hash::FxHashMap;
+
+use super::{BodyKey, Interpreter, ResultKind};
+use crate::bind::{Binder, Parameters, Shape, TableUse, Variable};
+use crate::catalog::CatalogCache;
+use crate::environment::Environment;
+use crate::execute::evaluate::Inputs;
+use crate::execute::{Executor, Program};
+use crate::row_buffer::RowBuffer;
+use crate::tree::{self, Expr, QueryBody, Select, Step};
+use crate::{ResultColumn, RowSink};
+
+const MAX_CACHED_STATEMENTS: usize = 256;
+
+/// The statements compiled for one catalog, by their body and their id within it.
+#[derive(Default)]
+pub(super) struct StatementCache {
+    catalog_hash: u128,
+    entries: FxHashMap<(Option<BodyKey>, usize), Rc<Compiled>>,
+}
+
+struct Compiled {
+    /// The statement is valid while the frame has these.
+    variables: Vec<Variable>,
+    program: Program,
+    /// The only output of a query that needs no SQLite.
+    expression: Option<Expr>,
+    columns: Rc<[ResultColumn]>,
+    tables: TableUse,
+}
+
+/// The result of a statement.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub columns: Rc<[ResultColumn]>,
+    pub rows: Vec<Vec<Value>>,
+    pub row_count: u64,
+    pub is_query: bool,
+}
+
+/// Keeps the first rows of a statement.
+struct LimitedSink {
+    rows: RowBuffer,
+    limit: usize,
+}
+
+impl RowSink for LimitedSink {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        if self.rows.get_rows().len() < self.limit { self.rows.write_row(row) } else { Ok(()) }
+    }
+}
+
+fn is_data_statement(statement: &Statement) -> bool {
+    matches!(
+        statement,
+        Statement::Query(_) | Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_)
+    )
+}
+
+fn find_expression(statement: &tree::Statement) -> Option<Expr> {
+    let Step::Query(tree::Query { body: QueryBody::Select(select), .. }) = &statement.main else {
+        return None;
+    };
+    let [output] = &select.outputs[..] else { return None };
+    let is_bare = **select == Select { outputs: select.outputs.clone(), ..Select::default() };
+    let needs_sqlite = output.has_subquery()
+        || output.contains(&Expr::is_window_call)
+        || !statement.stored_tables.is_empty();
+    (is_bare && !needs_sqlite).then(|| output.clone())
+}
+
+fn create_utility_error() -> SqlError {
+    SqlError::unsupported("a statement other than SELECT, INSERT, UPDATE or DELETE in a function")
+}
+
+/// Errors in a body have no position in the client's statement.
+fn remove_position(mut error: SqlError) -> SqlError {
+    error.position = None;
+    error
+}
+
+impl Interpreter<'_> {
+    pub(super) fn create_environment(&self) -> Environment<'_> {
+        Environment::new(self.get_catalog(), self.caller.host, self.caller.connection)
+    }
+
+    fn compile(
+        &self,
+        statement: &Statement,
+        parameter_types: &[Type],
+        variables: &[Variable],
+    ) -> SqlResult<Compiled> {
+        let catalog = self.get_catalog();
+        let mut binder = Binder::new(catalog, Parameters::new(parameter_types));
+        let bound = binder
+            .bind_with_variables(statement, variables, self.name_priority)
+            .map_err(remove_position)?;
+        binder.parameters.check_declared(parameter_types.len())?;
+        if !self.is_volatile
+            && (binder.findings.locks_rows || !binder.findings.tables.written.is_empty())
+        {
+            return Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "writing or locking rows is not allowed in a non-volatile function"
+            ));
+        }
+        Ok(Compiled {
+            variables: variables.to_vec(),
+            expression: find_expression(&bound),
+            columns: bound.main.get_columns().into(),
+            program: Program::new(bound, Vec::new(), catalog)?,
+            tables: binder.findings.tables,
+        })
+    }
+
+    fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Rc<Compiled>> {
+        let (catalog, variables) = (self.get_catalog(), &self.frame.variables);
+        let is_shared = self.cache_key.is_some() && !catalog.is_edited();
+        let cache: &RefCell<_> =
+            if is_shared { &self.get_state().statements } else { &self.own_statements };
+        let key = (self.cache_key, embedded.id);
+        let cached = Some(cache.borrow())
+            .filter(|cache| cache.catalog_hash == catalog.get_hash())
+            .and_then(|cache| cache.entries.get(&key).cloned());
+        if let Some(compiled) = cached.filter(|compiled| compiled.variables == *variables) {
+            return Ok(compiled);
+        }
+        let get_type = |input: &Variable| {
+            if let Shape::Scalar { data_type, .. } = input.shape { data_type } else { Type::Record }
+        };
+        let input_types: Vec<_> =
+            variables[..self.frame.input_count].iter().map(get_type).collect();
+        let compiled = Rc::new(self.compile(&embedded.statement, &input_types, variables)?);
+        let cache = &mut *cache.borrow_mut();
+        if cache.catalog_hash != catalog.get_hash() || cache.entries.len() >= MAX_CACHED_STATEMENTS
+        {
+            *cache =
+                StatementCache { catalog_hash: catalog.get_hash(), ..StatementCache::default() };
+        }
+        cache.entries.insert(key, Rc::clone(&compiled));
+        Ok(compiled)
+    }
+
+    /// Runs `compiled` to its end, and keeps up to `row_limit` of its rows.
+    fn run_compiled(
+        &self,
+        compiled: &Compiled,
+        parameters: &[Value],
+        row_limit: usize,
+    ) -> SqlResult<Outcome> {
+        let Compiled { program, expression, columns, tables, .. } = compiled;
+        let state = self.get_state();
+        if program.writes_rows() && state.is_committing.get() {
+            return Err(SqlError::unsupported("writing rows in a deferred trigger"));
+        }
+        state.access.borrow_mut().add_reads(tables);
+        let environment = &self.create_environment().with_tables(tables);
+        let executor = Executor { connection: environment.connection, environment };
+        let mut sink = LimitedSink { rows: RowBuffer::default(), limit: row_limit };
+        let row_count = match expression {
+            Some(expression) => {
+                let value =
+                    executor.evaluate(expression, &Inputs { parameters, ..Inputs::default() })?;
+                sink.write_row(std::slice::from_ref(&value)).map(|()| 1)?
+            }
+            None => program.run(executor, parameters, &mut sink)?,
+        };
+        Ok(Outcome {
+            columns: Rc::clone(columns),
+            rows: sink.rows.into_rows(),
+            row_count,
+            is_query: !program.writes_rows(),
+        })
+    }
+
+    pub(super) fn run_embedded(
+        &mut self,
+        embedded: &Embedded,
+        row_limit: usize,
+    ) -> SqlResult<Outcome> {
+        if !is_data_statement(&embedded.statement) {
+            return self.run_utility(&embedded.statement);
+        }
+        self.run_compiled(&*self.find_or_compile(embedded)?, &self.frame.values, row_limit)
+    }
+
+    pub(super) fn run_command(
+        &mut self,
+        command: &Command,
+        row_limit: usize,
+    ) -> SqlResult<Outcome> {
+        let (text, arguments) = match command {
+            Command::Static(embedded) => return self.run_embedded(embedded, row_limit),
+            Command::Dynamic { text, arguments } => (text, arguments),
+        };
+        let Value::Text(text) = self.evaluate_as(text, Type::Text)? else {
+            return Err(sql_error!(
+                NULL_VALUE_NOT_ALLOWED,
+                "query string argument of EXECUTE is null"
+            ));
+        };
+        let (values, types): (Vec<_>, Vec<_>) =
+            arguments.iter().map(|argument| self.evaluate(argument)).collect::<SqlResult<_>>()?;
+        let mut outcome = Outcome::default();
+        for parsed in parse_statements(&text).map_err(remove_position)? {
+            outcome = match &parsed.statement {
+                statement if is_data_statement(statement) => {
+                    self.run_compiled(&self.compile(statement, &types, &[])?, &values, row_limit)?
+                }
+                statement => self.run_utility(statement)?,
+            };
+        }
+        Ok(outcome)
+    }
+
+    /// Runs a statement of `DO` that may change the schema.
+    fn run_utility(&mut self, statement: &Statement) -> SqlResult<Outcome> {
+        if self.cache_key.is_some() {
+            return Err(create_utility_error());
+        }
+        statement.check_embeddable()?;
+        if let Statement::Definition(definition) = statement
+            && let Some(command) = definition.get_non_transactional_command()
+        {
+            return Err(sql_error!(
+                ACTIVE_SQL_TRANSACTION,
+                "{command} cannot be executed from a function"
+            ));
+        }
+        let Environment { connection, host, .. } = *self.caller;
+        let catalog =
+            self.new_catalog.clone().unwrap_or_else(|| Rc::new(self.caller.catalog.clone()));
+        let plan = crate::compile(statement, &[], &catalog).map_err(remove_position)?;
+        let tag = self
+            .get_state()
+            .undo_log
+            .watch_schema(connection, || {
+                crate::execute(&plan, connection, &[], host, &mut Vec::new())
+            })
+            .map_err(remove_position)?;
+        let catalog = CatalogCache::default().load(connection.get_sqlite())?;
+        let new_labels = &connection.transaction_state.borrow().new_enum_labels;
+        self.new_catalog = Some(if new_labels.is_empty() {
+            catalog
+        } else {
+            Rc::new(catalog.restrict_enum_labels(new_labels))
+        });
+        self.own_statements.take();
+        Ok(Outcome { row_count: tag.row_count.unwrap_or_default(), ..Outcome::default() })
+    }
+
+    /// Returns the value and the type of an expression.
+    pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, Type)> {
+        let Outcome { columns, mut rows, row_count, .. } = self.run_embedded(expression, 1)?;
+        let [column] = &*columns else {
+            return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", columns.len()));
+        };
+        if row_count > 1 {
+            return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
+        }
+        Ok((rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null), column.data_type))
+    }
+
+    pub(super) fn evaluate_as(&mut self, expression: &Embedded, target: Type) -> SqlResult<Value> {
+        let (value, source) = self.evaluate(expression)?;
+        self.convert(value, source, target, NO_TYPMOD)
+    }
+
+    pub(super) fn test(&mut self, condition: &Embedded) -> SqlResult<bool> {
+        Ok(self.evaluate_as(condition, Type::Bool)? == Value::Bool(true))
+    }
+
+    /// Returns the index of the row variable that is all of `expression`.
+    pub(super) fn find_row_variable(&self, expression: &Embedded) -> Option<usize> {
+        let Statement::Query(query) = &expression.statement else { return None };
+        let ast::QueryBody::Select(select) = &query.body else { return None };
+        let [ast::SelectItem::Expr { expr, .. }] = &select.items[..] else { return None };
+        let ast::ExprKind::Column { table: None, name } = &expr.kind else { return None };
+        self.frame
+            .find_variable(name)
+            .filter(|&index| select.from.is_empty() && self.frame.get_row(index).is_some())
+    }
+
+    /// Checks that rows with `columns` can be the result. PL/pgSQL converts none of their values.
+    pub(super) fn check_result_columns(&self, columns: &[ResultColumn]) -> SqlResult<()> {
+        let is_accepted = |(actual, expected): (&ResultColumn, &ResultColumn)| match self.is_sql {
+            true => find_cast(actual.data_type, expected.data_type)
+                .is_some_and(|cast| cast.context <= CastContext::Assignment),
+            false => actual.data_type == expected.data_type,
+        };
+        match (columns, self.is_sql) {
+            _ if columns.len() == self.result_columns.len()
+                && columns.iter().zip(&*self.result_columns).all(is_accepted) =>
+            {
+                Ok(())
+            }
+            ([ResultColumn { data_type: Type::Record, .. }], true) => {
+                Err(SqlError::unsupported("a row as the only output of a function's last query"))
+            }
+            (_, true) => Err(sql_error!(
+                INVALID_FUNCTION_DEFINITION,
+                "the function's last statement does not match its return type"
+            )),
+            (_, false) => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "structure of query does not match function result type"
+            )),
+        }
+    }
+
+    pub(super) fn check_sql_body(&self, body: &Body) -> SqlResult<()> {
+        let mut columns = Rc::default();
+        for instruction in &body.block.instructions {
+            if let Instruction::Perform(embedded)
+            | Instruction::ReturnQuery(Command::Static(embedded)) = instruction
+            {
+                if !is_data_statement(&embedded.statement) {
+                    return Err(create_utility_error());
+                }
+                columns = Rc::clone(&self.find_or_compile(embedded)?.columns);
+            }
+        }
+        if self.result_kind == ResultKind::Nothing {
+            Ok(())
+        } else {
+            self.check_result_columns(&columns)
+        }
+    }
+}

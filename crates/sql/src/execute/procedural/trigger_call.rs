@@ -1,0 +1,93 @@
+//! Calls of trigger functions.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::TriggerOperation;
+use celldb_sql_parser::ast::procedural::{Command, Instruction};
+use celldb_sql_types::{SqlResult, Type, Value, Volatility};
+
+use super::{Access, Interpreter, ResultKind};
+use crate::ResultColumn;
+use crate::bind::Shape;
+use crate::catalog::{Oid, Trigger, USER_SCHEMA};
+use crate::environment::Environment;
+
+/// One reason to fire a trigger. The rows are absent for a statement.
+#[derive(Clone)]
+pub(crate) struct TriggerEvent {
+    pub trigger_id: Oid,
+    pub operation: TriggerOperation,
+    pub old_row: Option<Vec<Value>>,
+    pub new_row: Option<Vec<Value>>,
+}
+
+impl Interpreter<'_> {
+    fn declare_rows(&mut self, columns: &Rc<[ResultColumn]>, event: &TriggerEvent) {
+        for (name, row) in [("old", &event.old_row), ("new", &event.new_row)] {
+            let index = self
+                .frame
+                .declare(name, Shape::Row { columns: Rc::clone(columns), is_record: false });
+            self.frame.set_row(index, columns, row.clone());
+        }
+    }
+}
+
+/// Returns whether the trigger has no `WHEN` condition, or one that is true.
+pub(in crate::execute) fn test_trigger_condition(
+    trigger: &Trigger,
+    event: &TriggerEvent,
+    environment: &Environment,
+) -> SqlResult<bool> {
+    let Some(condition) = &trigger.condition else { return Ok(true) };
+    let [Instruction::ReturnQuery(Command::Static(query))] = &condition.tree.block.instructions[..]
+    else {
+        return Ok(true);
+    };
+    let mut interpreter =
+        Interpreter::new(environment, &condition.tree, Some((trigger.id, trigger.table_id)));
+    interpreter.declare_rows(&environment.catalog.get_row_columns(trigger.table_id).into(), event);
+    Ok(environment.connection.procedural.enter_call(|| interpreter.test(query))?.0)
+}
+
+/// Calls the trigger's function. Returns the row that it returns, and what it has read and written.
+pub(in crate::execute) fn fire_trigger(
+    trigger: &Trigger,
+    event: &TriggerEvent,
+    environment: &Environment,
+) -> SqlResult<(Option<Vec<Value>>, Access)> {
+    let catalog = environment.catalog;
+    let (function, table) =
+        (catalog.get_function(trigger.function_id)?, catalog.get_table(trigger.table_id)?);
+    let columns: Rc<[_]> = catalog.get_row_columns(table.id).into();
+    let mut interpreter = Interpreter {
+        is_volatile: function.volatility == Volatility::Volatile,
+        result_kind: ResultKind::Row,
+        result_columns: Rc::clone(&columns),
+        ..Interpreter::new(environment, &function.body.tree, Some((function.id, table.id)))
+    };
+    interpreter.declare_rows(&columns, event);
+    let arguments = || trigger.arguments.iter().map(|argument| argument.as_str().into()).collect();
+    let variables: [(_, _, &dyn Fn() -> Value); _] = [
+        ("tg_name", Type::Name, &|| trigger.name.as_str().into()),
+        ("tg_when", Type::Text, &|| if trigger.is_before { "BEFORE" } else { "AFTER" }.into()),
+        ("tg_level", Type::Text, &|| if trigger.is_per_row { "ROW" } else { "STATEMENT" }.into()),
+        ("tg_op", Type::Text, &|| event.operation.get_keyword().into()),
+        ("tg_relid", Type::Oid, &|| Value::Int(table.id.into())),
+        ("tg_relname", Type::Name, &|| table.name.as_str().into()),
+        ("tg_table_name", Type::Name, &|| table.name.as_str().into()),
+        ("tg_table_schema", Type::Name, &|| USER_SCHEMA.into()),
+        ("tg_nargs", Type::Int4, &|| Value::Int(trigger.arguments.len() as i64)),
+        ("tg_argv", Type::TEXT_ARRAY, &|| {
+            if trigger.arguments.is_empty() { Value::Null } else { Value::Array(arguments()) }
+        }),
+    ];
+    for (name, data_type, get_value) in
+        variables.into_iter().filter(|(name, ..)| function.body.has_word(name))
+    {
+        interpreter.frame.declare_value(name, data_type, get_value());
+    }
+    environment
+        .connection
+        .procedural
+        .enter_call(|| Ok(interpreter.run_body(&function.body.tree)?.pop()))
+}

@@ -1,0 +1,306 @@
+//! Decides when triggers fire.
+//!
+//! As in PostgreSQL, `BEFORE` triggers fire as each row is computed, `AFTER` triggers at the end of
+//! the statement, and deferred ones at commit. Triggers of one kind fire in the order of their names.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{Deferral, TriggerOperation};
+use celldb_sql_types::{SqlError, SqlResult, Value};
+
+use super::Executor;
+use super::procedural::{
+    Access, TriggerEvent, create_conflict_error, fire_trigger, test_trigger_condition,
+};
+use super::search::ColumnSet;
+use super::write::check_interrupt;
+use crate::SqlConnection;
+use crate::catalog::{Catalog, Object, Oid, Table, Trigger};
+use crate::environment::Environment;
+use crate::row_buffer::MemoryBudget;
+
+/// The enabled triggers of one kind of write to one table.
+#[derive(Debug)]
+pub(super) struct TriggerSet {
+    operation: TriggerOperation,
+    trigger_ids: Vec<Oid>,
+}
+
+/// Events in the order in which their triggers will fire.
+#[derive(Clone, Default)]
+pub(crate) struct TriggerQueue {
+    events: Vec<Rc<TriggerEvent>>,
+    budget: MemoryBudget,
+}
+
+fn find_trigger(catalog: &Catalog, id: Oid) -> Option<&Trigger> {
+    catalog.get_object(id).and_then(Object::as_trigger)
+}
+
+/// Fails if `trigger` has used a table in `used_ids` that is also in `protected_ids`.
+fn check_disjoint(
+    trigger: &Trigger,
+    used_ids: &BTreeSet<Oid>,
+    protected_ids: &BTreeSet<Oid>,
+    catalog: &Catalog,
+) -> SqlResult<()> {
+    let table_id = used_ids.intersection(protected_ids).next();
+    table_id.map_or(Ok(()), |&id| {
+        Err(create_conflict_error(&format!("trigger {}", trigger.name), id, catalog))
+    })
+}
+
+impl TriggerSet {
+    /// `assigned_columns` are those that an update lists.
+    pub fn new(
+        catalog: &Catalog,
+        table: &Table,
+        operation: TriggerOperation,
+        assigned_columns: &ColumnSet,
+    ) -> Self {
+        let is_affected = |trigger: &Trigger| {
+            let is_listed = |&index: &usize| trigger.column_ids.contains(&table.columns[index].id);
+            operation != TriggerOperation::Update
+                || trigger.column_ids.is_empty()
+                || assigned_columns.iter().any(is_listed)
+        };
+        let mut triggers: Vec<_> = catalog
+            .get_triggers()
+            .filter(|trigger| {
+                trigger.table_id == table.id
+                    && trigger.is_enabled
+                    && trigger.operations.contains(&operation)
+                    && is_affected(trigger)
+            })
+            .collect();
+        triggers.sort_by_key(|trigger| &trigger.name);
+        Self { operation, trigger_ids: triggers.iter().map(|trigger| trigger.id).collect() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.trigger_ids.is_empty()
+    }
+
+    fn get_triggers<'a>(
+        &self,
+        catalog: &'a Catalog,
+        is_before: bool,
+        is_per_row: bool,
+    ) -> impl Iterator<Item = &'a Trigger> {
+        let triggers = self.trigger_ids.iter().filter_map(|&id| find_trigger(catalog, id));
+        triggers.filter(move |trigger| {
+            (trigger.is_before, trigger.is_per_row) == (is_before, is_per_row)
+        })
+    }
+
+    pub fn has_statement_triggers(&self, catalog: &Catalog) -> bool {
+        [true, false]
+            .into_iter()
+            .any(|is_before| self.get_triggers(catalog, is_before, false).next().is_some())
+    }
+
+    /// Returns the columns of `table` that the `BEFORE` triggers may change.
+    pub fn find_assigned_columns(&self, catalog: &Catalog, table: &Table) -> SqlResult<ColumnSet> {
+        let mut columns = ColumnSet::new();
+        for trigger in self.get_triggers(catalog, true, true) {
+            let fields = &catalog.get_function(trigger.function_id)?.body.tree.assigned_fields;
+            columns.extend((0..table.columns.len()).filter(|&index| {
+                fields.as_ref().is_none_or(|fields| fields.contains(&table.columns[index].name))
+            }));
+        }
+        Ok(columns)
+    }
+
+    fn create_event(
+        &self,
+        trigger: &Trigger,
+        old_row: Option<&[Value]>,
+        new_row: Option<&[Value]>,
+    ) -> TriggerEvent {
+        TriggerEvent {
+            trigger_id: trigger.id,
+            operation: self.operation,
+            old_row: old_row.map(<[_]>::to_vec),
+            new_row: new_row.map(<[_]>::to_vec),
+        }
+    }
+
+    pub fn fire_before_statement(&self, environment: &Environment) -> SqlResult<()> {
+        for trigger in self.get_triggers(environment.catalog, true, false) {
+            let event = self.create_event(trigger, None, None);
+            if test_trigger_condition(trigger, &event, environment)?
+                && let (_, access) = fire_trigger(trigger, &event, environment)?
+                && let Some(tables) = environment.tables
+            {
+                check_disjoint(trigger, &access.written, &tables.scanned, environment.catalog)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the triggers change `new_row`. Returns false if one of them skips the row.
+    /// `unwritten_ids` is present if the statement defers its writes, and has the tables of those.
+    pub fn fire_before_row(
+        &self,
+        environment: &Environment,
+        old_row: Option<&[Value]>,
+        mut new_row: Option<&mut Vec<Value>>,
+        unwritten_ids: Option<&BTreeSet<Oid>>,
+    ) -> SqlResult<bool> {
+        for trigger in self.get_triggers(environment.catalog, true, true) {
+            let event = self.create_event(trigger, old_row, new_row.as_deref().map(Vec::as_slice));
+            if !test_trigger_condition(trigger, &event, environment)? {
+                continue;
+            }
+            let (returned_row, access) = fire_trigger(trigger, &event, environment)?;
+            self.check_access(trigger, &access, environment, unwritten_ids)?;
+            let Some(returned_row) = returned_row else { return Ok(false) };
+            if let Some(row) = &mut new_row {
+                **row = returned_row;
+            }
+        }
+        Ok(true)
+    }
+
+    fn check_access(
+        &self,
+        trigger: &Trigger,
+        access: &Access,
+        environment: &Environment,
+        unwritten_ids: Option<&BTreeSet<Oid>>,
+    ) -> SqlResult<()> {
+        let check = |used_ids, protected_ids| {
+            check_disjoint(trigger, used_ids, protected_ids, environment.catalog)
+        };
+        let own_ids = BTreeSet::from_iter(
+            (self.operation != TriggerOperation::Insert).then_some(trigger.table_id),
+        );
+        // The statement has read its rows already, and would overwrite the trigger's changes.
+        check(&access.written, &own_ids)?;
+        if let (Some(unwritten_ids), Some(tables)) = (unwritten_ids, environment.tables) {
+            check(&access.read, unwritten_ids)?;
+            check(&access.written, &tables.written)?;
+            check(&access.written, &tables.scanned)?;
+        }
+        Ok(())
+    }
+
+    /// Queues the `AFTER` triggers of a row, or those of the statement if both rows are `None`.
+    pub fn queue_events(
+        &self,
+        environment: &Environment,
+        old_row: Option<&[Value]>,
+        new_row: Option<&[Value]>,
+        queue: &mut TriggerQueue,
+    ) -> SqlResult<()> {
+        for trigger in self.get_triggers(environment.catalog, false, old_row.or(new_row).is_some())
+        {
+            let event = self.create_event(trigger, old_row, new_row);
+            if test_trigger_condition(trigger, &event, environment)? {
+                queue.push(Rc::new(event))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl TriggerQueue {
+    fn push(&mut self, event: Rc<TriggerEvent>) -> SqlResult<()> {
+        event.old_row.iter().chain(&event.new_row).try_for_each(|row| self.budget.charge(row))?;
+        self.events.push(event);
+        Ok(())
+    }
+
+    /// Fires the triggers of a statement, and keeps the deferred ones for the commit.
+    pub(super) fn fire_or_defer(mut self, executor: Executor, is_copy: bool) -> SqlResult<()> {
+        let Executor { connection, environment } = executor;
+        self.events.sort_by_key(|event| event.old_row.is_none() && event.new_row.is_none());
+        for (count, event) in (1..).zip(self.events) {
+            check_interrupt(executor, count)?;
+            let Some(trigger) = find_trigger(environment.catalog, event.trigger_id) else {
+                continue;
+            };
+            if connection.is_trigger_deferred(trigger) {
+                connection.transaction_state.borrow_mut().deferred_triggers.push(event)?;
+                continue;
+            }
+            let (_, access) = fire_trigger(trigger, &event, environment)?;
+            // `COPY` runs one statement for each row, so the table still lacks the later rows.
+            if is_copy && access.read.contains(&trigger.table_id) {
+                return Err(SqlError::unsupported(format!(
+                    "COPY with the AFTER trigger {}, which reads its own table,",
+                    trigger.name
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SqlConnection {
+    fn is_trigger_deferred(&self, trigger: &Trigger) -> bool {
+        self.is_deferred(trigger.id, trigger.deferral.unwrap_or(Deferral::NotDeferrable))
+    }
+
+    pub fn get_deferred_trigger_count(&self) -> usize {
+        self.transaction_state.borrow().deferred_triggers.events.len()
+    }
+
+    /// Forgets the events after the first `count`, which a statement that runs again has queued.
+    pub fn discard_deferred_triggers(&self, count: usize) {
+        self.transaction_state.borrow_mut().deferred_triggers.events.truncate(count);
+    }
+
+    pub(crate) fn has_deferred_triggers(&self, table_id: Oid, catalog: &Catalog) -> bool {
+        let events = &self.transaction_state.borrow().deferred_triggers.events;
+        events
+            .iter()
+            .filter_map(|event| find_trigger(catalog, event.trigger_id))
+            .any(|trigger| trigger.table_id == table_id)
+    }
+}
+
+/// Fires the deferred triggers that are no longer deferred, or all of them for a commit. A commit
+/// may be attempted several times, so it keeps its events. These triggers cannot write rows.
+pub(super) fn fire_deferred_triggers(executor: Executor, is_commit: bool) -> SqlResult<()> {
+    let Executor { connection, environment } = executor;
+    let events = connection.transaction_state.borrow().deferred_triggers.events.clone();
+    let is_due = |event: &TriggerEvent| {
+        find_trigger(environment.catalog, event.trigger_id)
+            .filter(|trigger| is_commit || !connection.is_trigger_deferred(trigger))
+    };
+    let (due_events, later_events): (Vec<_>, Vec<_>) =
+        events.into_iter().partition(|event| is_due(event).is_some());
+    let was_committing = connection.procedural.is_committing.replace(true);
+    let result = due_events.iter().try_for_each(|event| {
+        is_due(event).map_or(Ok(()), |trigger| fire_trigger(trigger, event, environment).map(drop))
+    });
+    connection.procedural.is_committing.set(was_committing);
+    if !is_commit {
+        connection.transaction_state.borrow_mut().deferred_triggers.events = later_events;
+    }
+    result
+}
+
+/// Runs `truncate`, which empties the tables `table_ids`, between their triggers.
+pub(crate) fn run_with_truncate_triggers(
+    environment: &Environment,
+    table_ids: &[Oid],
+    truncate: impl FnOnce() -> SqlResult<()>,
+) -> SqlResult<()> {
+    let mut queue = TriggerQueue::default();
+    for &table_id in table_ids {
+        let table = environment.catalog.get_table(table_id)?;
+        let triggers = TriggerSet::new(
+            environment.catalog,
+            table,
+            TriggerOperation::Truncate,
+            &ColumnSet::new(),
+        );
+        triggers.fire_before_statement(environment)?;
+        triggers.queue_events(environment, None, None, &mut queue)?;
+    }
+    truncate()?;
+    queue.fire_or_defer(Executor { connection: environment.connection, environment }, false)
+}

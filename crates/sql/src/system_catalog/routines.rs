@@ -1,0 +1,205 @@
+//! `pg_proc`, which lists only the user's functions, and the relations of triggers and extensions.
+
+use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation};
+use celldb_sql_types::{Type, Value, Volatility};
+
+use super::definition::{define_relation, format_vector};
+use super::{OWNER_OID, Schema, SystemRelation};
+use crate::catalog::{
+    Catalog, Function, FunctionResult, Oid, Parameter, Trigger, USER_SCHEMA, ValueType,
+};
+use crate::deparse::format_trigger_action;
+use crate::routine::extension::find_extension;
+
+pub(super) const PG_PROC_OID: Oid = 1255;
+pub(super) const PG_TRIGGER_OID: Oid = 2620;
+pub(super) const PG_EXTENSION_OID: Oid = 3079;
+const PLPGSQL_EXTENSION_OID: Oid = 13559;
+
+fn get_language_oid(language: Language) -> Oid {
+    match language {
+        Language::Sql => 14,
+        Language::PlPgSql => 13563,
+    }
+}
+
+fn get_type_oid(value_type: ValueType) -> Oid {
+    match value_type {
+        ValueType::Scalar(data_type) => data_type.get_oid(),
+        ValueType::Row(id) => id + 1,
+    }
+}
+
+fn get_result_oid(function: &Function) -> Oid {
+    let other_type =
+        if function.result == FunctionResult::Trigger { Type::Trigger } else { Type::Record };
+    function.get_result_type().map_or(other_type.get_oid(), get_type_oid)
+}
+
+/// Returns an array with `get_value` of each parameter, or null unless one of them `is_notable`.
+fn list_parameters<'a, T>(
+    function: &'a Function,
+    is_notable: fn(&Parameter) -> bool,
+    get_value: fn(&'a Parameter) -> T,
+) -> Option<Vec<T>> {
+    function
+        .parameters
+        .iter()
+        .any(is_notable)
+        .then(|| function.parameters.iter().map(get_value).collect())
+}
+
+fn get_mode_code(parameter: &Parameter) -> &'static str {
+    match parameter.mode {
+        ParameterMode::In => "i",
+        ParameterMode::Out => "o",
+        ParameterMode::InOut => "b",
+        ParameterMode::Table => "t",
+    }
+}
+
+/// Returns `tgtype`.
+fn get_trigger_flags(trigger: &Trigger) -> i16 {
+    let operation_flags = trigger.operations.iter().map(|&operation| 4 << operation as i16);
+    i16::from(trigger.is_per_row) | i16::from(trigger.is_before) << 1 | operation_flags.sum::<i16>()
+}
+
+fn get_trigger_operations(catalog: &Catalog) -> impl Iterator<Item = (&Trigger, TriggerOperation)> {
+    let operations = catalog
+        .get_triggers()
+        .flat_map(|trigger| trigger.operations.iter().map(move |&operation| (trigger, operation)));
+    operations.filter(|(_, operation)| *operation != TriggerOperation::Truncate)
+}
+
+/// Returns the position of `trigger` among those that fire together with it.
+fn get_firing_order(trigger: &Trigger, operation: TriggerOperation, catalog: &Catalog) -> usize {
+    let get_kind = |trigger: &Trigger| (trigger.table_id, trigger.is_before, trigger.is_per_row);
+    get_trigger_operations(catalog)
+        .filter(|&(other, other_operation)| {
+            other_operation == operation
+                && get_kind(other) == get_kind(trigger)
+                && other.name <= trigger.name
+        })
+        .count()
+}
+
+/// Returns the OID, the name, the schema and the version of each extension.
+fn get_extensions(catalog: &Catalog) -> impl Iterator<Item = (Oid, &str, Schema, &str)> {
+    let installed = catalog.get_extensions().filter_map(|extension| {
+        Some((
+            extension.id,
+            &*extension.name,
+            Schema::User,
+            find_extension(&extension.name)?.version,
+        ))
+    });
+    [(PLPGSQL_EXTENSION_OID, Language::PlPgSql.get_name(), Schema::System, "1.0")]
+        .into_iter()
+        .chain(installed)
+}
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_proc" 1255 |catalog, _| for function in catalog.get_functions() => {
+        oid: Oid = function.id,
+        proname: Name = &function.name,
+        pronamespace: Oid = Schema::User,
+        proowner: Oid = OWNER_OID,
+        prolang: Oid = get_language_oid(function.body.language),
+        procost: Float4 = 100.0,
+        prorows: Float4 = if function.returns_set { 1000.0 } else { 0.0 },
+        provariadic: Oid = 0,
+        prosupport: Regproc = 0,
+        prokind: Char = "f",
+        prosecdef: Bool = false,
+        proleakproof: Bool = false,
+        proisstrict: Bool = function.is_strict,
+        proretset: Bool = function.returns_set,
+        provolatile: Char = match function.volatility {
+            Volatility::Immutable => "i",
+            Volatility::Stable => "s",
+            Volatility::Volatile => "v",
+        },
+        proparallel: Char = "u",
+        pronargs: Int2 = function.get_inputs().count(),
+        pronargdefaults: Int2 = function.get_inputs().flat_map(|input| &input.default).count(),
+        prorettype: Oid = get_result_oid(function),
+        proargtypes: OidVector =
+            format_vector(function.get_input_types().into_iter().map(get_type_oid)),
+        proallargtypes: [Oid] =
+            list_parameters(function, |p| p.mode.is_output(), |p| get_type_oid(p.value_type)),
+        proargmodes: [Char] = list_parameters(function, |p| p.mode.is_output(), get_mode_code),
+        proargnames: [Text] = list_parameters(function, |p| !p.name.is_empty(), |p| &p.name),
+        proargdefaults: Text,
+        protrftypes: [Oid],
+        prosrc: Text = &function.body.text,
+        probin: Text,
+        prosqlbody: Text,
+        proconfig: [Text],
+        proacl: [Text],
+    }),
+    define_relation!(System "pg_language" 2612
+        |_, _| for language in [Language::Sql, Language::PlPgSql] => {
+        oid: Oid = get_language_oid(language),
+        lanname: Name = language.get_name(),
+        lanowner: Oid = OWNER_OID,
+        lanispl: Bool = language == Language::PlPgSql,
+        lanpltrusted: Bool = true,
+        lanplcallfoid: Oid = 0,
+        laninline: Oid = 0,
+        lanvalidator: Oid = 0,
+        lanacl: [Text],
+    }),
+    define_relation!(System "pg_trigger" 2620 |catalog, _| for trigger in catalog.get_triggers() => {
+        oid: Oid = trigger.id,
+        tgrelid: Oid = trigger.table_id,
+        tgparentid: Oid = 0,
+        tgname: Name = &trigger.name,
+        tgfoid: Oid = trigger.function_id,
+        tgtype: Int2 = get_trigger_flags(trigger),
+        tgenabled: Char = if trigger.is_enabled { "O" } else { "D" },
+        tgisinternal: Bool = false,
+        tgconstrrelid: Oid = 0,
+        tgconstrindid: Oid = 0,
+        tgconstraint: Oid = 0,
+        tgdeferrable: Bool = trigger.deferral.is_some_and(|kind| kind != Deferral::NotDeferrable),
+        tginitdeferred: Bool = trigger.deferral == Some(Deferral::InitiallyDeferred),
+        tgnargs: Int2 = trigger.arguments.len(),
+        tgattr: Int2Vector = format_vector(&trigger.column_ids),
+        tgargs: Bytea =
+            Value::Bytea(trigger.arguments.iter().flat_map(|text| text.bytes().chain([0])).collect()),
+        tgqual: Text = trigger.get_condition_text(),
+        tgoldtable: Name,
+        tgnewtable: Name,
+    }),
+    define_relation!(System "pg_extension" 3079
+        |catalog, _| for (oid, name, schema, version) in get_extensions(catalog) => {
+        oid: Oid = oid,
+        extname: Name = name,
+        extowner: Oid = OWNER_OID,
+        extnamespace: Oid = schema,
+        extrelocatable: Bool = schema == Schema::User,
+        extversion: Text = version,
+        extconfig: [Oid],
+        extcondition: [Text],
+    }),
+    define_relation!(Information "triggers" 13448
+        |catalog, host| for (trigger, operation) in get_trigger_operations(catalog) => {
+        trigger_catalog: Name = host.get_database_name(),
+        trigger_schema: Name = USER_SCHEMA,
+        trigger_name: Name = &trigger.name,
+        event_manipulation: Varchar = operation.get_keyword(),
+        event_object_catalog: Name = host.get_database_name(),
+        event_object_schema: Name = USER_SCHEMA,
+        event_object_table: Name = &catalog.get_table(trigger.table_id)?.name,
+        action_order: Int4 = get_firing_order(trigger, operation, catalog),
+        action_condition: Varchar = trigger.get_condition_text(),
+        action_statement: Varchar = format_trigger_action(trigger, catalog)?,
+        action_orientation: Varchar = if trigger.is_per_row { "ROW" } else { "STATEMENT" },
+        action_timing: Varchar = if trigger.is_before { "BEFORE" } else { "AFTER" },
+        action_reference_old_table: Name,
+        action_reference_new_table: Name,
+        action_reference_old_row: Name,
+        action_reference_new_row: Name,
+        created: Timestamptz,
+    }),
+];
