@@ -20,6 +20,8 @@ impl Writer<'_> {
         match &condition.kind {
             ExprKind::And(operands) => self.write_connective(" AND ", operands),
             ExprKind::Or(operands) => self.write_disjunction(operands),
+            ExprKind::InQuery { operands, query } => self.write_membership_test(operands, query),
+            ExprKind::Compare { .. } => self.write_comparison_test(condition),
             ExprKind::Column(_) => self.write_wrapped("(", condition, " = 1)"),
             ExprKind::Not(operand) if operand.as_column().is_some() => {
                 self.write_wrapped("(", operand, " = 0)")

@@ -76,10 +76,7 @@ impl Writer<'_> {
                 self.write_list("", list, Self::write_expr)?;
                 self.push("))")
             }
-            ExprKind::InQuery { operands, query } => {
-                self.write_list("((", operands, Self::write_key)?;
-                self.write_between(") IN (", |writer| writer.write_query(query), "))")
-            }
+            ExprKind::InQuery { operands, query } => self.write_in_query(operands, query),
             ExprKind::Case { operand, branches, otherwise } => {
                 self.write_case(operand.as_deref(), branches, otherwise)
             }

@@ -23,7 +23,7 @@ impl Writer<'_> {
             // In SQLite a comma binds as tightly as a join, which matters only to these kinds.
             self.write_from_item(item, index > 0 && has_right_join(item), select)?;
         }
-        self.write_list(" WHERE ", &select.filter, Self::write_condition)?;
+        self.write_filter(select)?;
         correlation.map_or(Ok(()), |correlation| self.write_rowid_test(" AND ", &correlation))
     }
 
@@ -35,14 +35,24 @@ impl Writer<'_> {
     ) -> SqlResult<()> {
         match item {
             FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
+            FromItem::CommonTable { id, common_table_id }
+                if self.needs_temporary_index(select, *id, *common_table_id) =>
+            {
+                self.write_materialized(*id, |writer| {
+                    write!(writer, "SELECT * FROM w{}", common_table_id.0)
+                })
+            }
             FromItem::CommonTable { id, common_table_id } => {
                 write!(self, "w{} AS s{}", common_table_id.0, id.0)
             }
             FromItem::Subquery { id, query } => {
                 let is_barrier =
                     matches!(&query.body, QueryBody::Select(select) if select.is_barrier);
+                self.record_unindexed_outputs(*id, query);
                 // Flattening would evaluate a volatile output once for each reference to it.
-                if !is_barrier && query.is_volatile() {
+                if !is_barrier && query.is_volatile()
+                    || self.needs_temporary_index(select, *id, *id)
+                {
                     return self.write_materialized(*id, |writer| {
                         writer.write_query_as(query, Role::Joined)
                     });

@@ -17,8 +17,9 @@ use celldb_sql_types::{Collation, SqlResult};
 
 use super::Writer;
 use super::from::{get_keyword, has_right_join};
-use crate::catalog::{Index, IndexKey, Table};
-use crate::tree::{ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, Join, Select, SourceId};
+use super::index_use::{get_equal_operands, is_column, list_sources, may_fail};
+use crate::catalog::Table;
+use crate::tree::{ColumnRef, Expr, ExprKind, FromItem, Join, Select, SourceId};
 
 /// Further keys would hardly narrow a search, and SQLite limits the depth of expressions.
 const MAX_KEY_COUNT: usize = 8;
@@ -122,53 +123,6 @@ impl<'a: 'q, 'q> Writer<'a> {
         Some(HashJoin { source, table: self.tables.get(&source)?, keys, probes, filter })
     }
 
-    /// Returns whether `expr` reads a column that satisfies `predicate` and is not a parameter.
-    fn uses_source(&self, expr: &Expr, predicate: &dyn Fn(ColumnRef) -> bool) -> bool {
-        expr.references(|column| predicate(column) && !(self.is_input)(column))
-    }
-
-    /// Returns whether an index may narrow the search by `exprs`. A single inequality would leave
-    /// half of the table for each outer row, so a range needs two.
-    fn has_selective_index(
-        &self,
-        exprs: impl Iterator<Item = &'q Expr>,
-        conditions: &[&Expr],
-        is_searched: &dyn Fn(SourceId) -> bool,
-    ) -> bool {
-        let mut usable = exprs.filter(|expr| self.may_use_index(expr, conditions, is_searched));
-        let is_inequality = |expr: &Expr| matches!(expr.kind, ExprKind::Compare { operator, .. } if operator != Comparison::Equal);
-        usable.next().is_some_and(|first| !is_inequality(first) || usable.next().is_some())
-    }
-
-    /// Returns whether a table that `is_searched` may have an index for a column in `expr`. The
-    /// keys before that column must appear in `conditions`.
-    fn may_use_index(
-        &self,
-        expr: &Expr,
-        conditions: &[&Expr],
-        is_searched: &dyn Fn(SourceId) -> bool,
-    ) -> bool {
-        expr.references(|ColumnRef { source, field, .. }| {
-            let reads_key = |expr: &Expr, key: &IndexKey| match key.get_column_id() {
-                Some(key_id) => {
-                    expr.references(|column| {
-                        column.source == source
-                            && matches!(column.field, Field::Table { id, .. } if id == key_id)
-                    }) && !compares_expression(expr, source)
-                }
-                None => compares_expression(expr, source),
-            };
-            let serves_expr = |index: &Index| {
-                let is_bound = |key: &&IndexKey| conditions.iter().any(|it| reads_key(it, key));
-                let bound_count = index.keys.iter().take_while(is_bound).count();
-                index.keys.iter().take(bound_count + 1).any(|key| reads_key(expr, key))
-            };
-            let table = self.tables.get(&source).filter(|_| is_searched(source));
-            table
-                .is_some_and(|table| field == Field::Rowid || table.indexes.iter().any(serves_expr))
-        })
-    }
-
     /// Writes the join keyword, the right table and the condition of `join`.
     pub(super) fn write_hash_join(&mut self, join: &Join, hash_join: &HashJoin) -> SqlResult<()> {
         let table = format!("t{} AS s{}", hash_join.table.id, hash_join.source.0);
@@ -222,10 +176,6 @@ fn is_order_irrelevant(hash_join: &HashJoin, select: &Select) -> bool {
         || !hash_join.keys.iter().chain(&hash_join.probes).any(|key| is_column(key))
 }
 
-fn list_sources(items: &[FromItem]) -> Vec<SourceId> {
-    items.iter().flat_map(FromItem::get_leaves).filter_map(FromItem::get_id).collect()
-}
-
 /// Returns the tables of `select` whose rows no outer join replaces with nulls.
 fn list_inner_tables(select: &Select) -> Vec<SourceId> {
     fn list_tables(item: &FromItem) -> Vec<SourceId> {
@@ -244,25 +194,8 @@ fn list_inner_tables(select: &Select) -> Vec<SourceId> {
 
 /// Only SQLite's collation knows the types of the fields of a record.
 fn get_hashable_operands(condition: &Expr) -> Option<(&Expr, &Expr)> {
-    let ExprKind::Compare { operator: Comparison::Equal, left, right } = &condition.kind else {
-        return None;
-    };
+    let (left, right) = get_equal_operands(condition)?;
     let collation = left.data_type.get_collation();
     (collation == right.data_type.get_collation() && collation != Collation::Composite)
         .then_some((left, right))
-}
-
-fn is_column(expr: &Expr) -> bool {
-    expr.skip_relabeling().as_column().is_some()
-}
-
-/// Returns whether `expr` has a call on the values of a row.
-fn may_fail(expr: &Expr) -> bool {
-    expr.contains(&|node| node.get_callee().is_some() && node.is_row_dependent())
-}
-
-/// Returns whether the comparison `expr` has an expression over `source`, instead of a column.
-fn compares_expression(expr: &Expr, source: SourceId) -> bool {
-    let ExprKind::Compare { left, right, .. } = &expr.kind else { return false };
-    [left, right].iter().any(|it| !is_column(it) && it.references(|column| column.source == source))
 }

@@ -11,9 +11,11 @@ mod expression;
 mod extremes;
 mod from;
 mod hash_join;
+mod index_use;
 mod optional_filter;
 mod query;
 mod selectivity;
+mod subquery;
 mod window;
 
 use std::fmt::{self, Write};
@@ -96,6 +98,8 @@ struct Writer<'a> {
     /// The table of each source that has been in scope most recently.
     tables: FxHashMap<SourceId, &'a Table>,
 
+    /// For subqueries and common tables over one table. See [`subquery`].
+    unindexed_outputs: FxHashMap<SourceId, Vec<bool>>,
     text: String,
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
@@ -117,6 +121,7 @@ impl<'a> Writer<'a> {
             bindings,
             parameter_bindings,
             optional_filters: Vec::new(),
+            unindexed_outputs: FxHashMap::default(),
         }
     }
 

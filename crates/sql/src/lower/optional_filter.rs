@@ -5,6 +5,7 @@
 
 use celldb_sql_types::{SqlResult, Type};
 
+use super::index_use::is_column;
 use super::{SqliteQuery, Writer};
 use crate::sqlite::StatementText;
 use crate::tree::{Expr, ExprKind};
@@ -35,6 +36,27 @@ impl SqliteQuery {
 }
 
 impl Writer<'_> {
+    /// Adds `$1 IS NULL OR id = $1`, which is implied, to a filter written as `id = coalesce($1, id)`.
+    pub(super) fn write_comparison_test(&mut self, comparison: &Expr) -> SqlResult<()> {
+        if let ExprKind::Compare { operator, left, right } = &comparison.kind
+            && let ExprKind::Coalesce(operands) = &right.kind
+            && let [parameter, default] = &operands[..]
+            && default == &**left
+            && is_column(left)
+            && get_parameter_index(parameter).is_some()
+        {
+            let is_absent = Expr::from_condition(ExprKind::IsNull(Box::new(parameter.clone())));
+            let filter = Expr::from_comparison(*operator, default.clone(), parameter.clone());
+            self.write_between(
+                "(",
+                |writer| writer.write_disjunction(&[is_absent, filter]),
+                " AND ",
+            )?;
+            return self.write_wrapped("", comparison, ")");
+        }
+        self.write_expr(comparison)
+    }
+
     pub(super) fn write_disjunction(&mut self, operands: &[Expr]) -> SqlResult<()> {
         let find_test = |(index, operand)| Some((index, get_tested_parameter(operand)?));
         let Some((test_index, (parameter, parameter_index))) =
@@ -56,16 +78,17 @@ impl Writer<'_> {
 /// Returns the operand of `condition` and the index of its parameter, if `condition` is true exactly
 /// when that parameter is null.
 fn get_tested_parameter(condition: &Expr) -> Option<(&Expr, usize)> {
-    fn get_parameter_index(expr: &Expr) -> Option<usize> {
-        match &expr.kind {
-            ExprKind::Parameter(index) => Some(*index),
-            // A cast can turn JSON's null into SQL's.
-            ExprKind::Cast { operand, .. } if operand.data_type != Type::Jsonb => {
-                get_parameter_index(operand)
-            }
-            _ => None,
-        }
-    }
     let ExprKind::IsNull(operand) = &condition.kind else { return None };
     Some((operand, get_parameter_index(operand)?))
+}
+
+fn get_parameter_index(expr: &Expr) -> Option<usize> {
+    match &expr.kind {
+        ExprKind::Parameter(index) => Some(*index),
+        // A cast can turn JSON's null into SQL's.
+        ExprKind::Cast { operand, .. } if operand.data_type != Type::Jsonb => {
+            get_parameter_index(operand)
+        }
+        _ => None,
+    }
 }

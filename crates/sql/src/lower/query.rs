@@ -39,6 +39,7 @@ impl Writer<'_> {
                 Some(false) => "NOT MATERIALIZED ",
                 None => "",
             };
+            writer.record_unindexed_outputs(*id, query);
             write!(writer, "w{} AS {hint}", id.0)?;
             writer.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ") ")
         })

@@ -28,17 +28,19 @@ fn explain(database: &Database, sql: &str) -> String {
     let plan = database.compile(sql).unwrap();
     let mut steps = Vec::new();
     for text in plan.get_sqlite_queries() {
-        let mut statement = database
-            .connection
-            .get_sqlite()
-            .prepare(&format!("EXPLAIN QUERY PLAN {text}"))
-            .unwrap();
-        let mut rows = statement.raw_query();
-        while let Some(row) = rows.next().unwrap() {
-            steps.extend(summarize_step(database, text, &row.get::<_, String>(3).unwrap()));
-        }
+        steps.extend(
+            list_steps(database, text)
+                .iter()
+                .filter_map(|step| summarize_step(database, text, step)),
+        );
     }
     steps.join(", ")
+}
+
+fn list_steps(database: &Database, sqlite_text: &str) -> Vec<String> {
+    let sqlite = database.connection.get_sqlite();
+    let mut statement = sqlite.prepare(&format!("EXPLAIN QUERY PLAN {sqlite_text}")).unwrap();
+    statement.raw_query().mapped(|row| row.get(3)).map(Result::unwrap).collect()
 }
 
 fn summarize_step(database: &Database, sqlite_text: &str, step: &str) -> Option<String> {
@@ -318,5 +320,51 @@ fn searches_by_an_optional_filter_that_has_a_value() {
     let plan =
         database.compile("DELETE FROM t WHERE 30 / k > 0 AND ($1::integer IS NULL OR id = $1)");
     database.execute(&plan.unwrap(), &[Value::Int(3)]).unwrap();
+    let plan = database.compile("SELECT id FROM t WHERE 30 / k > 0 AND id = coalesce($1, id)");
+    assert_eq!(database.execute(&plan.unwrap(), &[Value::Int(1)]).unwrap(), ["1"]);
     assert_eq!(database.run("SELECT id FROM t").unwrap(), ["1", "2"]);
+}
+
+#[test]
+fn avoids_a_scan_for_each_row_around_a_subquery() {
+    let exists = "EXISTS (SELECT FROM accounts WHERE id = account_id AND token = $1)";
+    let (by_token, by_key) = (
+        format!("SELECT * FROM payments WHERE {exists}"),
+        format!("SELECT * FROM payments WHERE key = $2 AND {exists}"),
+    );
+    assert_plans(&[
+        (&by_token, "search by_account, search by_token, search by_token"),
+        (&by_key, "search payments_pkey, search by_token"),
+        (
+            "SELECT (SELECT count(*) FROM large_payments WHERE key = note) FROM refunds",
+            "scan refunds, search payments_pkey",
+        ),
+    ]);
+    let database = Database::new(SCHEMA);
+    for source in ["notes", "(SELECT note FROM refunds WHERE id > 0) s"] {
+        let query = format!(
+            "WITH notes AS (SELECT note FROM refunds) SELECT FROM payments WHERE NOT EXISTS (SELECT FROM {source} WHERE note = key)"
+        );
+        let steps =
+            list_steps(&database, database.compile(&query).unwrap().get_sqlite_queries()[0]);
+        assert!(steps.iter().any(|step| step.contains("AUTOMATIC")), "{steps:#?}");
+    }
+}
+
+#[test]
+fn rewritten_subqueries_keep_their_results() {
+    let mut database = Database::new(
+        "CREATE TABLE a (id integer PRIMARY KEY, k integer NOT NULL, n integer); CREATE INDEX ON a (k);
+         INSERT INTO a VALUES (1, 2, NULL), (2, 2, 5), (3, 1, 5), (4, 9, 6)",
+    );
+    for (condition, expected_ids) in [
+        ("EXISTS (SELECT FROM a b WHERE b.id = a.k AND b.k = 2)", &["1", "2", "3"][..]),
+        ("EXISTS (SELECT FROM a b WHERE b.id = a.k AND b.k = 2 AND b.n = a.n)", &["2"]),
+        ("EXISTS (SELECT FROM (SELECT n AS m FROM a) b WHERE m = a.n)", &["2", "3", "4"]),
+        ("(id, k) NOT IN (SELECT k, id FROM a)", &["1", "3", "4"]),
+        ("(k, n) NOT IN (SELECT k, 5 FROM a WHERE id = 2)", &["3", "4"]),
+    ] {
+        let query = format!("SELECT id FROM a WHERE {condition} ORDER BY id");
+        assert_eq!(database.run(&query).unwrap(), expected_ids, "{query}");
+    }
 }

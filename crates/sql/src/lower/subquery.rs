@@ -1,0 +1,146 @@
+//! Subqueries in conditions, where SQLite's own plan would repeat a scan or miss an index.
+
+use celldb_sql_types::SqlResult;
+
+use super::Writer;
+use super::index_use::{get_equal_operands, is_column, list_sources, may_fail};
+use crate::tree::{ColumnRef, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId};
+
+impl Writer<'_> {
+    /// Writes the `WHERE` clause of `select`.
+    pub(super) fn write_filter(&mut self, select: &Select) -> SqlResult<()> {
+        self.write_list(" WHERE ", &select.filter, Self::write_condition)?;
+        let Some(search) = self.find_semi_join_search(select) else { return Ok(()) };
+        self.write_wrapped(" AND ", &search, "")
+    }
+
+    /// SQLite tests `EXISTS` for each outer row. If it would scan the outer table, and an index finds
+    /// the rows of the subquery, returns an implied `IN` through which it can start from those.
+    fn find_semi_join_search(&mut self, select: &Select) -> Option<Expr> {
+        let conditions = select.filter.as_ref()?.get_conjuncts();
+        let search = conditions.iter().find_map(|condition| {
+            let ExprKind::Exists(query) = &condition.kind else { return None };
+            self.convert_exists(query, select)
+        })?;
+        let others =
+            conditions.iter().copied().filter(|it| !matches!(it.kind, ExprKind::Exists(_)));
+        let selective = others.filter(|it| !self.selects_common_value(it));
+        (!self.has_selective_index(selective, &conditions, &|_| true)).then_some(search)
+    }
+
+    fn convert_exists(&mut self, query: &Query, outer: &Select) -> Option<Expr> {
+        let (inner, source) = self.open_table_scan(query)?;
+        let conditions = inner.filter.as_ref()?.get_conjuncts();
+        let is_local = |expr: &Expr| !self.uses_source(expr, &|column| column.source != source);
+        let searches: Vec<_> = (conditions.iter().copied())
+            .filter(|it| is_local(it) && !it.is_volatile() && !self.selects_common_value(it))
+            .filter(|it| {
+                get_equal_operands(it).is_some_and(|(left, right)| {
+                    !left.is_row_dependent() || !right.is_row_dependent()
+                })
+            })
+            .collect();
+        let outer_sources = list_sources(&outer.from);
+        let is_outer_key = |key: &Expr| {
+            is_column(key) && self.may_use_index(key, &[], &|it| outer_sources.contains(&it))
+        };
+        let (outer_key, inner_key) = conditions.iter().find_map(|condition| {
+            let (left, right) = get_equal_operands(condition)?;
+            [(left, right), (right, left)]
+                .into_iter()
+                .find(|(outer, inner)| is_outer_key(outer) && is_column(inner) && is_local(inner))
+        })?;
+        let search =
+            searches.iter().find(|it| self.may_use_index(it, &searches, &|it| it == source))?;
+        let filters = searches
+            .iter()
+            .filter(|it| *it == search || it.get_operands().into_iter().any(is_column));
+        let keys = Select {
+            outputs: vec![inner_key.clone()],
+            from: inner.from.clone(),
+            filter: Expr::from_conjuncts(filters.map(|&it| it.clone()).collect()),
+            ..Select::default()
+        };
+        let (operands, query) = (vec![outer_key.clone()], Box::new(Query::from_select(keys)));
+        Some(Expr::from_condition(ExprKind::InQuery { operands, query }))
+    }
+
+    /// Returns the `SELECT` and its source if `query` only filters the rows of one table.
+    fn open_table_scan<'q>(&mut self, query: &'q Query) -> Option<(&'q Select, SourceId)> {
+        let QueryBody::Select(select) = &query.body else { return None };
+        let ([FromItem::Table { id, table_id }], None, []) =
+            (&select.from[..], &select.grouping, &query.common_tables[..])
+        else {
+            return None;
+        };
+        self.tables.insert(*id, self.catalog.get_table(*table_id).ok()?);
+        Some((select, *id))
+    }
+
+    /// Takes note of the outputs of `query`, the source `id`, by which no index finds its rows.
+    pub(super) fn record_unindexed_outputs(&mut self, id: SourceId, query: &Query) {
+        let Some((select, source)) = self.open_table_scan(query) else { return };
+        // Materializing would also compute the outputs that nothing reads.
+        if select.outputs.iter().any(may_fail) {
+            return;
+        }
+        let conditions: Vec<_> = select.filter.iter().flat_map(Expr::get_conjuncts).collect();
+        let is_unindexed = |output| !self.may_use_index(output, &conditions, &|it| it == source);
+        let flags = select.outputs.iter().map(is_unindexed).collect();
+        self.unindexed_outputs.insert(id, flags);
+    }
+
+    /// Returns whether the correlated `select` searches the source `id` only by unindexed outputs of
+    /// `definition_id`. SQLite builds a temporary index on that source if it is materialized, and
+    /// would otherwise scan its table for each outer row.
+    pub(super) fn needs_temporary_index(
+        &self,
+        select: &Select,
+        id: SourceId,
+        definition_id: SourceId,
+    ) -> bool {
+        let (Some(flags), Some(filter), [_]) = (
+            self.unindexed_outputs.get(&definition_id),
+            &select.filter,
+            &list_sources(&select.from)[..],
+        ) else {
+            return false;
+        };
+        let is_indexed = |column: ColumnRef| {
+            column.source == id
+                && !matches!(column.field, Field::Output(index) if flags.get(index) == Some(&true))
+        };
+        let is_outer = |expr: &Expr| self.uses_source(expr, &|column| column.source != id);
+        let is_correlation = |condition: &Expr| {
+            get_equal_operands(condition).is_some_and(|(left, right)| {
+                is_outer(left) != is_outer(right)
+                    && is_column(if is_outer(left) { right } else { left })
+            })
+        };
+        !filter.references(is_indexed) && filter.get_conjuncts().into_iter().any(is_correlation)
+    }
+
+    /// After a miss, SQLite scans all rows of a subquery with several columns for nulls, unless it is
+    /// in a condition, where null counts as false.
+    pub(super) fn write_in_query(&mut self, operands: &[Expr], query: &Query) -> SqlResult<()> {
+        let is_never_null = operands.len() > 1
+            && matches!(&query.body, QueryBody::Select(select) if !operands.iter().chain(&select.outputs).any(Expr::is_nullable));
+        if !is_never_null {
+            return self.write_membership_test(operands, query);
+        }
+        self.write_between(
+            "(CASE WHEN ",
+            |writer| writer.write_membership_test(operands, query),
+            " THEN 1 ELSE 0 END)",
+        )
+    }
+
+    pub(super) fn write_membership_test(
+        &mut self,
+        operands: &[Expr],
+        query: &Query,
+    ) -> SqlResult<()> {
+        self.write_list("((", operands, Self::write_key)?;
+        self.write_between(") IN (", |writer| writer.write_query(query), "))")
+    }
+}
