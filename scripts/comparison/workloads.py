@@ -59,6 +59,23 @@ RECONCILIATION = """
 SELECT count(*), count(l.reference), sum(p.amount - l.amount)
 FROM payments p FULL JOIN statement_lines l ON l.reference = p.reference"""
 
+UNMATCHED_PAYMENTS = """
+SELECT count(*) FROM payments p WHERE NOT EXISTS (
+    SELECT FROM statement_lines l WHERE l.reference = p.reference AND l.amount >= p.amount)"""
+
+MERCHANT_RANKING = """
+WITH totals AS (SELECT merchant_id, currency, sum(amount) AS total FROM payments GROUP BY 1, 2)
+SELECT m.name, currency, total, rank() OVER (PARTITION BY currency ORDER BY total DESC)
+FROM totals JOIN merchants m ON m.id = merchant_id ORDER BY 1, 2"""
+
+LATEST_PAYMENTS = """
+SELECT count(*), sum(amount) FROM (
+    SELECT DISTINCT ON (customer_id) amount FROM payments ORDER BY customer_id, created_at DESC) s"""
+
+NEWEST_HALF = """
+SELECT sum(amount) FROM (
+    SELECT amount FROM payments ORDER BY id DESC LIMIT (SELECT max(id) / 2 FROM payments)) s"""
+
 LARGEST_PAYMENTS = "SELECT id, amount FROM payments ORDER BY amount DESC, id LIMIT 100"
 
 TAKE_JOBS = """
@@ -174,6 +191,16 @@ def scan_ranges(client: Client) -> object:
     return [client.fetch_rows(query, start, start + timedelta(days=1)) for start in starts]
 
 
+def search_payments(client: Client) -> object:
+    query = """SELECT id, amount FROM payments
+               WHERE (%(customer)s::bigint IS NULL OR customer_id = %(customer)s)
+                 AND (%(status)s::text IS NULL OR status = %(status)s) ORDER BY id LIMIT 20"""
+    customer_count = client.payment_count // PAYMENTS_PER_CUSTOMER
+    customers = random.Random(7).choices(range(customer_count), k=1000)
+    searches = ({"customer": customer, "status": None} for customer in customers)
+    return [client.connection.execute(query, search).fetchall() for search in searches]
+
+
 def look_up_payments(client: Client) -> object:
     ids = random.Random(4).choices(range(client.payment_count), k=3000)
     return [client.fetch_rows("SELECT * FROM payments WHERE id = %s", id_) for id_ in ids]
@@ -248,6 +275,10 @@ CACHED_SUITE: dict[str, Workload] = {
     "GROUP BY": repeat_query(DAILY_TOTALS),
     "join": repeat_query(COUNTRY_TOTALS),
     "join, no index": repeat_query(RECONCILIATION),
+    "anti-join": repeat_query(UNMATCHED_PAYMENTS),
+    "ranking": repeat_query(MERCHANT_RANKING),
+    "DISTINCT ON": repeat_query(LATEST_PAYMENTS),
+    "optional filters": search_payments,
     "top 100": repeat_query(LARGEST_PAYMENTS),
     "min and max": repeat_query("SELECT min(created_at), max(created_at) FROM payments", 1000),
     "bulk UPDATE": update_in_bulk,
@@ -263,4 +294,5 @@ CACHED_SUITE: dict[str, Workload] = {
 UNCACHED_SUITE: dict[str, Workload] = {
     "uncached reads": look_up_payments,
     "uncached scan": repeat_query(TOTALS),
+    "uncached reverse scan": repeat_query(NEWEST_HALF),
 }
