@@ -54,8 +54,8 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     #[cfg(debug_assertions)]
     celldb_session::fault_injection::load_fault(&node.data_dir);
     let boot = BootId(rand::random());
-    let memory_limit_bytes = settings.get_compute_memory_limit_bytes();
-    watchdog::start_watchdog(network.clone(), boot, engine.clone(), memory_limit_bytes)?;
+
+    watchdog::start_watchdog(network.clone(), boot, engine.clone(), settings)?;
     let heartbeats = HeartbeatThread::start(&network, node.id, settings.get_failure_timeout())?;
     let mut maps = MapSubscription::start(&network)?;
     let map = maps.wait_for_new_map().await;

@@ -136,6 +136,10 @@ impl CellSettings {
         self.compute_memory_limit_mib.map_or(u64::MAX, |limit| limit * MIB)
     }
 
+    pub fn get_session_memory_bytes(&self) -> u64 {
+        self.session_memory_mib * MIB
+    }
+
     pub fn build_capacity_plan(&self) -> CapacityPlan {
         let get_total = |average: f64| (average * CapacityPlan::DATABASE_COUNT).round() as u64;
         CapacityPlan {

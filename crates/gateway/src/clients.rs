@@ -45,8 +45,9 @@ impl ClientTable {
         }
     }
 
-    pub fn get_client_count(&self) -> usize {
-        self.clients.len()
+    pub fn publish_usage(&self) {
+        metrics::gauge!("celldb_gateway_connections").set(self.clients.len() as f64);
+        celldb_transport::record_usage(self.clients.len() as u64, self.max_count.into());
     }
 
     /// Fails with 53300 unless `database` may have another connection.

@@ -100,8 +100,7 @@ impl Gateway {
         set_coalescing(self.active_sessions.take_count() >= MIN_CONCURRENT_SESSION_COUNT);
         let held_count = self.update_multiplexer(Multiplexer::handle_tick);
         metrics::gauge!("celldb_gateway_held_requests").set(held_count as f64);
-        metrics::gauge!("celldb_gateway_connections")
-            .set(self.clients.borrow().get_client_count() as f64);
+        self.clients.borrow().publish_usage();
     }
 
     /// Adopts `map`. The sessions of databases that are no longer in it follow them, or end.

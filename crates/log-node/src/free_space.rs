@@ -26,6 +26,10 @@ impl FreeSpaceMonitor {
         let usage = rustix::fs::fstatvfs(&self.directory)?;
         let reserve_bytes = RESERVE_BYTES.min(usage.f_blocks * usage.f_frsize / 8);
         let free_bytes = usage.f_bavail * usage.f_frsize;
+        celldb_transport::record_usage(
+            usage.f_blocks.saturating_sub(usage.f_bavail),
+            usage.f_blocks,
+        );
         server.set_space_low(free_bytes < reserve_bytes);
         server.set_space_scarce(free_bytes < SCARCE_RESERVE_COUNT * reserve_bytes);
         Ok(())

@@ -29,6 +29,9 @@ pub struct ProcessStatus {
     /// CPU time of all threads during the last second, in percent of one core.
     pub cpu_percent: u32,
     pub resident_bytes: u64,
+    /// Use of the resource besides CPU that limits the role: a gateway's client connections, a compute
+    /// node's memory outside its page cache, or a log node's file system.
+    pub usage_percent: u32,
     /// Only compute nodes have one.
     pub activity: Option<Activity>,
 }

@@ -53,7 +53,7 @@ pub use map_subscription::MapSubscription;
 pub use monitoring::start_monitoring;
 pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
-pub use process::read_resident_bytes;
+pub use process::{read_resident_bytes, record_usage};
 pub use request::RequestError;
 pub use schedule::Schedule;
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};

@@ -1,6 +1,7 @@
 //! Measures the CPU and memory use of this process.
 
 use std::fs;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use celldb_protocol::admin::ProcessStatus;
@@ -9,6 +10,13 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::activity::get_activity;
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+static USAGE_PERCENT: AtomicU32 = AtomicU32::new(0);
+
+/// Publishes [`ProcessStatus::usage_percent`].
+pub fn record_usage(used: u64, limit: u64) {
+    USAGE_PERCENT.store((100.0 * used as f64 / limit as f64).ceil() as u32, Ordering::Relaxed);
+}
 
 pub(crate) struct ProcessMonitor {
     start_time: Instant,
@@ -40,6 +48,7 @@ impl ProcessMonitor {
             uptime: self.start_time.elapsed(),
             cpu_percent: self.cpu_percent,
             resident_bytes: read_resident_bytes(),
+            usage_percent: USAGE_PERCENT.load(Ordering::Relaxed),
             activity: get_activity(),
         }
     }

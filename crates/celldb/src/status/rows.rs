@@ -10,8 +10,15 @@ const DOWN: &str = "DOWN";
 pub const ALARM_TEXTS: [&str; 2] = [NO, DOWN];
 
 pub const NODE_HEADER: [&str; 7] = ["NODE", "ROLE", "ZONE", "STATE", "CPU", "MEMORY", "DETAILS"];
-pub const ZONE_HEADER: [&str; 4] =
-    ["ZONE", "NODES UP", "SURVIVES ITS LOSS", "CPU HEADROOM WITHOUT IT"];
+pub const ZONE_HEADER: [&str; 7] = [
+    "ZONE",
+    "NODES UP",
+    "SURVIVES ITS LOSS",
+    "HEADROOM WITHOUT IT: CPU",
+    "CONNECTIONS",
+    "MEMORY",
+    "DISK",
+];
 pub const ACTIVITY_HEADER: [&str; 5] = ["COMPUTE NODE", "REQUESTS/S", "MEDIAN", "P99", "TAKEOVERS"];
 pub const DATABASE_HEADER: [&str; 2] = ["BUSIEST DATABASES", "REQUESTS/S"];
 
@@ -56,12 +63,17 @@ pub fn format_busiest_databases(cell: &CellStatus) -> impl Iterator<Item = [Stri
         .map(|database| [database.name.clone(), format!("{:.1}", database.requests_per_second)])
 }
 
-pub fn format_zone(zone: &ZoneStatus) -> [String; 4] {
+pub fn format_zone(zone: &ZoneStatus) -> [String; 7] {
+    let format_percent =
+        |value: Option<i64>| value.map(|percent| format!("{percent}%")).unwrap_or_default();
     [
         zone.name.clone(),
         format!("{}/{}", zone.up_node_count, zone.node_count),
         if zone.is_loss_survivable { "yes" } else { NO }.to_owned(),
-        zone.cpu_headroom_percent.map(|percent| format!("{percent}%")).unwrap_or_default(),
+        format_percent(zone.cpu_headroom_percent),
+        format_percent(zone.connection_headroom_percent),
+        format_percent(zone.memory_headroom_percent),
+        format_percent(zone.disk_headroom_percent),
     ]
 }
 

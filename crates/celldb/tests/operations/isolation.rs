@@ -8,10 +8,12 @@ use celldb_control::get_status;
 use celldb_protocol::map::{Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, NewDatabase};
 use celldb_transport::{MapClient, Network, run_on_event_loop};
+use futures_util::future::try_join_all;
 use tokio_postgres::Client;
 
 use crate::harness::{
-    TestRegion, connect, get_sqlstate, read_value, run_with_config, wait_until, write_value,
+    TestRegion, connect, get_sqlstate, read_value, replace_hosts, run_with_config, wait_until,
+    write_value,
 };
 
 /// Inserts `mib` MiB of text that differs from row to row.
@@ -149,4 +151,23 @@ async fn configuration_that_names_nodes_of_another_cell_changes_nothing_there() 
 
     restart_nodes(config);
     wait_until("the cell serves again", async || read_value(&own_url).await == Ok(1)).await;
+}
+
+#[tokio::test]
+async fn status_shows_measured_headroom_for_the_loss_of_each_zone() {
+    let (test, [url, _]) = start_tenants(|settings| settings.max_client_connections = 10).await;
+    let gateway = test.get_config().cells[0].list_nodes(Role::Gateway).next().unwrap();
+    let url = replace_hosts(&url, gateway.client_address.as_ref().unwrap());
+    let _clients = try_join_all((0..4).map(|_| connect(&url))).await.unwrap();
+    let read_zones = async || get_status(test.get_config()).await.unwrap().cells.remove(0).zones;
+    wait_until("the connections count", async || {
+        let headrooms = read_zones().await.into_iter().map(|zone| zone.connection_headroom_percent);
+        headrooms.eq([Some(80), Some(60), Some(60)])
+    })
+    .await;
+    for zone in read_zones().await {
+        for headroom in [zone.memory_headroom_percent, zone.disk_headroom_percent] {
+            assert!(headroom.is_some_and(|percent| (0..100).contains(&percent)), "{zone:?}");
+        }
+    }
 }

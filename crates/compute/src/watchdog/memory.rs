@@ -6,8 +6,9 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use celldb_config::CellSettings;
 use celldb_protocol::DatabaseId;
-use celldb_transport::read_resident_bytes;
+use celldb_transport::{read_resident_bytes, record_usage};
 use rustc_hash::FxHashMap;
 
 /// A database that has added less is innocent, however little memory is left.
@@ -16,20 +17,27 @@ const EXHAUSTION_PERCENT: u64 = 90;
 
 pub(super) struct MemoryMonitor {
     limit_bytes: u64,
+    session_memory_bytes: u64,
     /// The size of the page cache, which has its own bound and counts for nobody.
     cache_bytes: Arc<AtomicU64>,
     ledger: GrowthLedger,
 }
 
 impl MemoryMonitor {
-    pub fn new(limit_bytes: u64, cache_bytes: Arc<AtomicU64>) -> Self {
-        Self { limit_bytes, cache_bytes, ledger: GrowthLedger::default() }
+    pub fn new(settings: &CellSettings, cache_bytes: Arc<AtomicU64>) -> Self {
+        Self {
+            limit_bytes: settings.get_compute_memory_limit_bytes(),
+            session_memory_bytes: settings.get_session_memory_bytes(),
+            cache_bytes,
+            ledger: GrowthLedger::default(),
+        }
     }
 
     /// Returns the database that has caused most of the memory use, if little memory is left.
     pub fn take_sample(&mut self, running_database: Option<DatabaseId>) -> Option<DatabaseId> {
         let resident_bytes = read_resident_bytes();
         let working_bytes = resident_bytes.saturating_sub(self.cache_bytes.load(Ordering::Relaxed));
+        record_usage(working_bytes, self.session_memory_bytes);
         self.ledger.record_sample(working_bytes, running_database);
         let database = self.ledger.find_main_cause()?;
         let reachable_bytes = read_available_bytes().map_or(u64::MAX, |free| resident_bytes + free);

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
+use celldb_config::CellSettings;
 use celldb_engine::Engine;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::quarantine::{Crash, CrashCause};
@@ -34,10 +35,10 @@ pub(crate) fn start_watchdog(
     network: Network,
     boot: BootId,
     engine: Engine,
-    memory_limit_bytes: u64,
+    settings: &CellSettings,
 ) -> io::Result<()> {
     let cache_bytes = Arc::new(AtomicU64::new(0));
-    let mut memory = MemoryMonitor::new(memory_limit_bytes, cache_bytes.clone());
+    let mut memory = MemoryMonitor::new(settings, cache_bytes.clone());
     let mut stalls = StallMonitor::watch_current_thread()?;
     spawn_event_loop("watchdog", async move || {
         let mut ticker = tokio::time::interval(SAMPLE_INTERVAL);

@@ -86,6 +86,12 @@ pub struct ZoneStatus {
     /// The share of one core per surviving node that would stay idle at the current load if this
     /// zone were lost, for the busiest role. It is negative if the load would not fit.
     pub cpu_headroom_percent: Option<i64>,
+    /// Likewise for `max_client_connections` of the gateways.
+    pub connection_headroom_percent: Option<i64>,
+    /// Likewise for `session_memory_mib` of the compute nodes.
+    pub memory_headroom_percent: Option<i64>,
+    /// The free part of the fullest file system of a surviving log node.
+    pub disk_headroom_percent: Option<i64>,
 }
 
 #[derive(Debug, Serialize)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_placement::capacity::find_database_limit;
-use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT};
+use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
@@ -166,7 +166,9 @@ impl Summarizer<'_> {
     fn summarize_zone(&self, zone: ZoneId, name: &str) -> ZoneStatus {
         let nodes = || self.cell.nodes.iter().filter(|node| node.zone == name);
         let headrooms = [Role::Gateway, Role::Compute, Role::Log]
-            .map(|role| self.estimate_headroom(role, name));
+            .map(|role| self.estimate_headroom(role, name, |process| process.cpu_percent));
+        let estimate_usage_headroom =
+            |role| self.estimate_headroom(role, name, |process| process.usage_percent);
         // `None` is the minimum, and stands for a role without survivors.
         let cpu_headroom_percent = headrooms.into_iter().min().flatten();
         let survives = |(group, placement): (GroupId, &GroupPlacement)| {
@@ -184,14 +186,22 @@ impl Summarizer<'_> {
                 && self.report.map.is_some()
                 && self.list_placements().all(survives),
             cpu_headroom_percent,
+            connection_headroom_percent: estimate_usage_headroom(Role::Gateway),
+            memory_headroom_percent: estimate_usage_headroom(Role::Compute),
+            disk_headroom_percent: estimate_usage_headroom(Role::Log),
         }
     }
 
     /// The load of gateways and compute nodes moves to the survivors. The load of a log node stays
     /// the same, because each replica receives every record anyway.
-    fn estimate_headroom(&self, role: Role, lost_zone: &str) -> Option<i64> {
+    fn estimate_headroom(
+        &self,
+        role: Role,
+        lost_zone: &str,
+        get_percent: fn(&ProcessStatus) -> u32,
+    ) -> Option<i64> {
         let get_load = |node: &NodeConfig| {
-            Some(i64::from(self.report.processes[&node.id].as_ref().ok()?.cpu_percent))
+            Some(i64::from(get_percent(self.report.processes[&node.id].as_ref().ok()?)))
         };
         let survivors = self.cell.list_nodes(role).filter(|node| node.zone != lost_zone);
         let survivor_loads: Vec<_> = survivors.filter_map(get_load).collect();
