@@ -102,9 +102,12 @@ def measure_overload(experiment: Experiment, urls: list[str], compute_nodes: lis
     observer_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
     with experiment.start_observer(observer_urls, rate=experiment.rate) as observer:
         normal_p99_ms = get_p99_ms(observer.wait_for_report())
+    initial_count = count_takeovers(compute_nodes)
     peak = measure_peak(experiment, abuser_urls)
-    # On the way to the peak, a node that is busy before the others sheds groups.
-    time.sleep(GROUP_RETURN_SECONDS)
+    # On the way to the peak, a node that is busy before the others may shed groups.
+    if handoff_count := count_takeovers(compute_nodes) - initial_count:
+        print(f"  {handoff_count} groups moved on the way to the peak", file=sys.stderr)
+        time.sleep(GROUP_RETURN_SECONDS)
     takeover_count = count_takeovers(compute_nodes)
     with experiment.start_abuser(abuser_urls, rate=3 * peak, duration=OVERLOAD_SECONDS) as abuser:
         goodput = abuser.wait_for_report()["achieved_rate"]
