@@ -58,6 +58,9 @@ pub struct DemoArgs {
     /// The zone that fails
     #[arg(long, default_value = "a", value_parser = ["a", "b", "c"])]
     zone: String,
+    /// Freeze the zone's log nodes from the start, so that no log is truncated before the fault
+    #[arg(long)]
+    long_log: bool,
     /// Print the result and the timeline as JSON
     #[arg(long)]
     json: bool,
@@ -177,6 +180,11 @@ impl Demo<'_> {
         let mut sale =
             Sale::prepare(self.args.options.clone(), self.cell.urls.clone(), dark_gateways).await?;
         let status_before = self.cell.wait_until_healthy().await?;
+        if self.args.long_log {
+            let is_selected =
+                |node: &LocalNode| node.role == Role::Log && node.zone == self.args.zone;
+            self.cell.freeze_nodes(&self.cell.find_nodes(is_selected))?;
+        }
         let (start, mut observer) = (Instant::now(), self);
         let (load, events) = tokio::try_join!(
             sale.run_load(start, &mut observer),
