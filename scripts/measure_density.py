@@ -21,7 +21,7 @@ FULL_REPLICA_COUNT = 3
 # Two checkpoint intervals, after which pages are in their files and the log is truncated.
 SETTLING_SECONDS = 45
 SINGLE_CREATION_COUNT = 400
-CONCURRENT_COMMAND_COUNT = 16
+CONCURRENT_COMMAND_COUNT = 64
 
 
 def count_stored_bytes(directory: Path, part: str) -> int:
