@@ -11,6 +11,8 @@ use celldb_transport::{Channel, Event, Network, Sender, spawn_event_loop};
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
+use crate::watchdog::is_reporting_crash;
+
 /// An event loop that makes no progress for this long is wedged, and its node falls silent.
 pub(crate) const WEDGE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_QUEUED_HEARTBEAT_COUNT: usize = 1024;
@@ -103,7 +105,7 @@ impl Exchange {
                     continue;
                 }
             }
-            if wedged_duration < WEDGE_TIMEOUT {
+            if wedged_duration < WEDGE_TIMEOUT || is_reporting_crash() {
                 let heartbeat = Heartbeat::Owner(self.own_heartbeat.borrow_and_update().clone());
                 recipients.iter().for_each(|recipient| sender.send(*recipient, &heartbeat));
             }

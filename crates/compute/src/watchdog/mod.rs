@@ -9,7 +9,7 @@ mod stall;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use celldb_config::CellSettings;
@@ -19,16 +19,21 @@ use celldb_protocol::quarantine::{Crash, CrashCause};
 use celldb_protocol::{BootId, DatabaseId};
 use celldb_session::find_running_request;
 use celldb_transport::{MapClient, Network, spawn_event_loop};
-use tokio::time::{MissedTickBehavior, sleep, timeout};
+use tokio::time::{MissedTickBehavior, sleep};
 
 use self::memory::MemoryMonitor;
 use self::stall::StallMonitor;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const CACHE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A crashed process waits for the other nodes to get the map, but not for those in a dark zone.
-const MAP_DELIVERY_TIMEOUT: Duration = Duration::from_millis(300);
+const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+static IS_REPORTING: AtomicBool = AtomicBool::new(false);
+
+/// While this holds, the node must keep its groups, or their next owner may not know of a quarantine.
+pub(crate) fn is_reporting_crash() -> bool {
+    IS_REPORTING.load(Ordering::Relaxed)
+}
 
 /// Watches the calling thread, which must run the event loop.
 pub(crate) fn start_watchdog(
@@ -69,14 +74,16 @@ pub(crate) fn start_watchdog(
 
 /// Commits the crash, and delivers the map so that the next owner knows of a quarantine in time.
 async fn report_crash(network: &Network, boot: BootId, database: DatabaseId, cause: CrashCause) {
+    IS_REPORTING.store(true, Ordering::Relaxed);
     tracing::error!(%database, "a request has caused {cause}");
     let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let change = MapChange::RecordCrash { database, crash: Crash { boot, cause, unix_seconds } };
     match MapClient::new(network).change_map(change, MAP_CHANGE_TIMEOUT).await {
         Ok(version) => {
-            drop(timeout(MAP_DELIVERY_TIMEOUT, network.deliver_map(version)).await);
+            network.deliver_map(version).await;
             tracing::info!(%database, "recorded the crash in the cell map");
         }
         Err(error) => tracing::warn!(%database, %error, "cannot record the crash in the cell map"),
     }
+    IS_REPORTING.store(false, Ordering::Relaxed);
 }

@@ -14,7 +14,7 @@ use celldb_session::find_running_request;
 const SIGNALS: [c_int; 5] =
     [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
 /// The watchdog may need a lock that the crashed thread holds, so the wait for it is bounded.
-const MAX_WAIT_COUNT: u32 = 300;
+const MAX_WAIT_COUNT: u32 = 1000;
 const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 
 static PREVIOUS_ACTIONS: [OnceLock<libc::sigaction>; SIGNALS.len()] =

@@ -10,7 +10,7 @@ use super::SAMPLE_INTERVAL;
 use crate::heartbeat::WEDGE_TIMEOUT;
 
 /// A thread that is stopped, or waits for a disk or a core, has used less. Its request is innocent.
-const MIN_CPU_TIME: Duration = Duration::from_millis(500);
+const MIN_CPU_TIME: Duration = Duration::from_millis(250);
 
 pub(super) struct StallMonitor {
     cpu_clock: libc::clockid_t,
