@@ -28,6 +28,7 @@ Request counts would take an endless scan for an idle group. The scheduler alrea
 ## Not moving
 
 - A first rule called the cell overloaded when its *mean* load was above the threshold. With a low threshold one saturated node then hides two idle ones. It now counts busy nodes.
+- The first threshold was 80% of a core for 0.5 s. A healthy full cell at peak then made 1 to 7 handoffs per run. Batches grow with load, so the cost of a request falls from 130 to 68 µs as a node gets busier, and 80% is far from saturation. The default is now 95% for 1 s without a break.
 - After an overload the hot group's backlog lasts longest, which looks like a hot spot. Hence 10 s without shedding. A failover has the same shape but needs the shedding, so the loss of a node suspends that rule.
 - A group used to go to any healthy node that precedes its owner. That would undo the choice of successors right after a failover, so it now returns only to the first.
 - A group that came back within 60 s counted as a failed handoff and doubled a pause that also delays drains. It no longer does if a healthy node handed it back.

@@ -68,7 +68,7 @@ impl Default for CellSettings {
             failure_timeout_ms: 600,
             read_leases: false,
             replace_delay_ms: 600_000,
-            busy_cpu_percent: 80,
+            busy_cpu_percent: 95,
             compute_cache_mib: 1024,
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,

@@ -13,9 +13,9 @@ use self::successors::plan_successors;
 
 /// The weight of the latest tick in a group's load.
 const SMOOTHING_FACTOR: f32 = 0.25;
-/// A node sheds groups once it has been busy for this long.
-const MIN_BUSY_TICKS: u64 = 5;
-/// A cell is overloaded while most of its nodes are busy. Their backlogs end at different times, so
+/// A node sheds groups once it has been busy for this long without a break.
+const MIN_BUSY_TICKS: u64 = 10;
+/// A cell is overloaded while most of its nodes are nearly busy. Their backlogs end at different times, so
 /// loads mean little for this long afterwards.
 const OVERLOAD_COOLDOWN_TICKS: u64 = 100;
 /// For this long after the loss of a node, a backlog on all survivors is not taken for overload.
@@ -61,7 +61,7 @@ pub struct Balancer {
     groups: BTreeMap<GroupId, GroupState>,
     /// The other compute nodes that may receive groups.
     peers: Vec<NodeId>,
-    busy_since: Option<u64>,
+    busy_tick_count: u64,
     cooldown_until: u64,
     failover_until: u64,
     now: u64,
@@ -74,7 +74,7 @@ impl Balancer {
             busy_load,
             groups: BTreeMap::new(),
             peers: Vec::new(),
-            busy_since: None,
+            busy_tick_count: 0,
             cooldown_until: 0,
             failover_until: 0,
             now: 0,
@@ -128,8 +128,7 @@ impl Balancer {
     /// Returns the handoffs that would relieve this node, best first. Its heaviest group stays,
     /// because that would only make another node busy, with a cold cache.
     pub fn plan_shedding(&self) -> Vec<(GroupId, NodeId)> {
-        let is_due = self.busy_since.is_some_and(|since| self.now - since >= MIN_BUSY_TICKS)
-            && self.now >= self.cooldown_until;
+        let is_due = self.busy_tick_count >= MIN_BUSY_TICKS && self.now >= self.cooldown_until;
         let peer_loads = self.peers.iter().map(|peer| (*peer, self.get_load(*peer)));
         let target = peer_loads.min_by(|left, right| left.1.total_cmp(&right.1));
         let Some((target, target_load)) = target.filter(|_| is_due) else { return Vec::new() };
@@ -174,13 +173,12 @@ impl Balancer {
 
     fn update_busy_state(&mut self) {
         let load = self.get_load(self.node);
-        if load >= self.busy_load {
-            self.busy_since.get_or_insert(self.now);
-        } else if load < RELIEVED_FRACTION * self.busy_load {
-            self.busy_since = None;
-        }
+        let relieved_load = RELIEVED_FRACTION * self.busy_load;
+        let is_shedding = self.busy_tick_count >= MIN_BUSY_TICKS;
+        let is_busy = load >= if is_shedding { relieved_load } else { self.busy_load };
+        self.busy_tick_count = if is_busy { self.busy_tick_count + 1 } else { 0 };
         let nodes = self.peers.iter().chain([&self.node]);
-        let busy_count = nodes.filter(|node| self.get_load(**node) >= self.busy_load).count();
+        let busy_count = nodes.filter(|node| self.get_load(**node) >= relieved_load).count();
         let is_overloaded = 2 * busy_count > self.peers.len() + 1;
         if is_overloaded && !self.peers.is_empty() && self.now >= self.failover_until {
             self.cooldown_until = self.now + OVERLOAD_COOLDOWN_TICKS;
