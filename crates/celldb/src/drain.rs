@@ -20,7 +20,7 @@ pub struct DrainArgs {
     #[arg(long)]
     zone: Option<String>,
     /// Limit --zone to this cell
-    #[arg(long, conflicts_with = "names")]
+    #[arg(long, requires = "zone", conflicts_with = "names")]
     cell: Option<String>,
 }
 

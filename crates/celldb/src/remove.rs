@@ -2,7 +2,7 @@
 
 use std::io::{Write, stdout};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use celldb_control::Membership;
 
 use crate::config_option::ConfigOption;
@@ -18,8 +18,12 @@ pub struct RemoveArgs {
 
 pub async fn run(arguments: RemoveArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
-    let nodes = arguments.names.iter().map(|name| config.get_node(name));
-    for (cell, node) in nodes.collect::<Result<Vec<_>, _>>()? {
+    let find_node = |name: &String| {
+        let is_in_cell = config.get_process(name)?.cell.is_some();
+        ensure!(is_in_cell, "{name} belongs to no cell, and can be stopped at any time");
+        Ok(config.get_node(name)?)
+    };
+    for (cell, node) in arguments.names.iter().map(find_node).collect::<anyhow::Result<Vec<_>>>()? {
         let name = &node.name;
         let report = |count| eprintln!("{name}: {count} groups to move");
         let result = Membership::connect(&config, cell)?.remove_node(node, report).await;

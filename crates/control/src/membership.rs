@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cell::MAP_TIMEOUT;
 use crate::drain::POLL_INTERVAL;
-use crate::status::{GroupStatus, Health, get_cell_status};
+use crate::status::{CellStatus, GroupStatus, Health, get_cell_status};
 use crate::{compute_database_limit, set_drained, wait_for_handoff};
 
 /// An administrator's connection to the map of one cell.
@@ -46,9 +46,14 @@ impl<'a> Membership<'a> {
     /// Adds the configured nodes to the map of a healthy cell, and then spreads its replicas evenly.
     /// Before each move, it passes the number of groups that are left to `report_progress`.
     pub async fn apply_config(&mut self, report_progress: impl FnMut(usize)) -> anyhow::Result<()> {
-        let health = get_cell_status(self.config, self.cell).await?.health;
+        let CellStatus { health, outdated_node_count, .. } =
+            get_cell_status(self.config, self.cell).await?;
         ensure!(health == Health::Healthy, "the cell is {health}; see `celldb status`");
         self.validate_config().await?;
+        ensure!(
+            outdated_node_count == 0,
+            "{outdated_node_count} nodes have old addresses; restart them with this configuration first"
+        );
         self.change_map(MapChange::AddNodes(self.config.build_node_entries(self.cell))).await?;
         self.change_map(MapChange::SetCapacityPlan(self.cell.settings.build_capacity_plan()))
             .await?;

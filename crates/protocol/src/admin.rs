@@ -1,10 +1,11 @@
 //! Requests that every node answers about its own process (the `Admin` channel).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::DatabaseId;
+use crate::{DatabaseId, NodeId};
 
 pub const MAX_BUSIEST_DATABASE_COUNT: usize = 10;
 
@@ -34,6 +35,8 @@ pub struct ProcessStatus {
     pub usage_percent: u32,
     /// Only compute nodes have one.
     pub activity: Option<Activity>,
+    /// The `host:port` at which the process dials each node, from the file that it started with.
+    pub peer_addresses: BTreeMap<NodeId, String>,
 }
 
 /// The requests that a compute node has finished in the last few seconds.

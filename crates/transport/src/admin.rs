@@ -6,6 +6,7 @@ use celldb_protocol::admin::AdminMessage;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::endpoint::Realm;
 use crate::process::{ProcessMonitor, SAMPLE_INTERVAL};
 use crate::{Event, Receiver, Sender};
 
@@ -27,6 +28,7 @@ impl MapVersions {
 pub(crate) async fn serve(
     (sender, mut receiver): (Sender<AdminMessage>, Receiver<AdminMessage>),
     map_versions: &MapVersions,
+    realm: &Realm,
 ) {
     let mut monitor = ProcessMonitor::new();
     let mut sample_timer = interval(SAMPLE_INTERVAL);
@@ -37,7 +39,7 @@ pub(crate) async fn serve(
         tokio::select! {
             event = receiver.recv() => match event {
                 Event::Message(peer, AdminMessage::GetStatus) => {
-                    sender.send(peer, &AdminMessage::Status(monitor.get_status()));
+                    sender.send(peer, &AdminMessage::Status(monitor.get_status(realm)));
                 }
                 Event::Message(peer, AdminMessage::SyncMap { version }) => {
                     map_versions.announce(version);

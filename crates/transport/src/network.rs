@@ -161,8 +161,8 @@ impl Network {
             let listener = admin_sockets.map(|sockets| (local_id, sockets));
             let admin_channel = open_channel(&endpoint, Channel::Admin, listener);
             tokio::select! {
-                () = accept_all(port, endpoint, senders) => {}
-                () = admin::serve(admin_channel, &map_versions) => {}
+                () = accept_all(port, Arc::clone(&endpoint), senders) => {}
+                () = admin::serve(admin_channel, &map_versions, &endpoint.realm) => {}
                 _ = stopped => {}
             }
         })?;

@@ -8,6 +8,7 @@ use celldb_protocol::admin::ProcessStatus;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::activity::get_activity;
+use crate::endpoint::Realm;
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -42,7 +43,7 @@ impl ProcessMonitor {
         metrics::gauge!("celldb_process_resident_bytes").set(read_resident_bytes() as f64);
     }
 
-    pub fn get_status(&self) -> ProcessStatus {
+    pub fn get_status(&self, realm: &Realm) -> ProcessStatus {
         ProcessStatus {
             release: env!("CARGO_PKG_VERSION").to_owned(),
             uptime: self.start_time.elapsed(),
@@ -50,6 +51,11 @@ impl ProcessMonitor {
             resident_bytes: read_resident_bytes(),
             usage_percent: USAGE_PERCENT.load(Ordering::Relaxed),
             activity: get_activity(),
+            peer_addresses: realm
+                .peers
+                .iter()
+                .map(|(&id, peer)| (id, peer.address.to_string()))
+                .collect(),
         }
     }
 }

@@ -25,17 +25,21 @@ pub const DATABASE_HEADER: [&str; 2] = ["BUSIEST DATABASES", "REQUESTS/S"];
 pub fn format_summary(cell: &CellStatus) -> String {
     let owned_count = cell.groups.iter().filter(|group| group.owner.is_some()).count();
     let repairing_count = cell.groups.iter().filter(|group| group.is_repairing).count();
-    let verification = match cell.verifying_node_count {
-        0 => String::new(),
-        count => format!(", log nodes verifying pages: {count}"),
-    };
+    let notes: String = [
+        ("log nodes verifying pages", cell.verifying_node_count),
+        ("nodes with old addresses", cell.outdated_node_count),
+    ]
+    .iter()
+    .filter(|(_, count)| *count > 0)
+    .map(|(label, count)| format!(", {label}: {count}"))
+    .collect();
     let describe =
         |QuarantinedDatabase { name, cause }: &_| format!("; QUARANTINED after {cause}: {name}");
     let quarantines: String = cell.quarantined_databases.iter().map(describe).collect();
     match cell.map_version {
         Some(_) => format!(
             "databases: {}/{}, groups with an owner: {owned_count}/{}, \
-             in repair: {repairing_count}{verification}{quarantines}",
+             in repair: {repairing_count}{notes}{quarantines}",
             cell.database_count,
             cell.database_limit,
             cell.groups.len()
@@ -90,7 +94,11 @@ pub fn format_node(node: &NodeStatus) -> [String; 7] {
 }
 
 fn list_details(node: &NodeStatus) -> Vec<String> {
-    let mut details = vec![node.error.clone(), node.is_drained.then(|| "drained".to_owned())];
+    let mut details = vec![
+        node.error.clone(),
+        node.is_drained.then(|| "drained".to_owned()),
+        node.has_old_addresses.then(|| "has old addresses".to_owned()),
+    ];
     match &node.log {
         Some(log) => details.extend([
             Some(format!(

@@ -158,7 +158,7 @@ async fn rolls_out_cell_by_cell_and_stops_at_first_unhealthy_cell() {
         let data_dir = node.data_dir.with_file_name(&name);
         cell.nodes.push(NodeConfig { id: NodeId(100), name, address, data_dir, ..node });
     }
-    let path = region.directory.path().join("new.toml");
+    let path = region.directory.path().join("launch.toml");
     fs::write(&path, new_config.to_toml().unwrap()).unwrap();
     let start_node = |name| {
         let mut command = build_command(["node", "--name", name, "--config"]);
@@ -167,11 +167,21 @@ async fn rolls_out_cell_by_cell_and_stops_at_first_unhealthy_cell() {
 
     // The new node of cell2 is missing, so only cell1 may change.
     let _children = ["cell1-compute-a2", "cell3-compute-a2"].map(start_node);
-    wait_until("only cell2 is not healthy", async || {
-        let cells = get_status(&new_config).await.unwrap().cells;
-        cells.iter().map(|cell| cell.health).eq([Healthy, Degraded, Healthy])
-    })
-    .await;
+    let wait_for_cells = || {
+        wait_until("only cell2 is not healthy", async || {
+            let cells = get_status(&new_config).await.unwrap().cells;
+            cells.iter().map(|cell| cell.health).eq([Healthy, Degraded, Healthy])
+        })
+    };
+    wait_for_cells().await;
+    assert_eq!(
+        run_with_config(&path, "config apply").await,
+        build_failure(
+            "stopped at cell1: 15 nodes have old addresses; restart them with this configuration first"
+        )
+    );
+    config.list_nodes().for_each(|(_, node)| region.restart_node(&node.name));
+    wait_for_cells().await;
     let old_versions = list_map_versions().await;
     let output = run_with_config(&path, "config apply").await.unwrap_err();
     assert_eq!(
@@ -181,4 +191,37 @@ async fn rolls_out_cell_by_cell_and_stops_at_first_unhealthy_cell() {
     let new_versions = list_map_versions().await;
     assert!(new_versions[0] > old_versions[0]);
     assert_eq!(new_versions[1..], old_versions[1..]);
+}
+
+#[tokio::test]
+async fn replaces_log_node_at_new_address() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    write_value(&url, 1).await;
+    let (mut config, port) = (region.get_config().clone(), PortReservation::reserve(1).unwrap());
+    let node = config.cells[0].nodes.iter_mut().find(|node| node.name == "cell1-log-b1").unwrap();
+    node.address.port = port.get_base_port();
+    node.data_dir.set_file_name("replacement");
+    fs::write(region.directory.path().join("launch.toml"), config.to_toml().unwrap()).unwrap();
+    let wait_for_cell = async |outdated_node_count, is_loss_survivable| {
+        let condition = async || {
+            let cell = get_status(&config).await.unwrap().cells.remove(0);
+            (cell.health, cell.outdated_node_count) == (Healthy, outdated_node_count)
+                && cell.zones.iter().all(|zone| zone.is_loss_survivable == is_loss_survivable)
+        };
+        wait_until(&format!("{outdated_node_count} nodes are outdated"), condition).await;
+    };
+    region.restart_node("cell1-log-b1");
+    wait_for_cell(14, false).await;
+    for (zone, outdated_node_count) in [("b", 10), ("a", 5), ("c", 0)] {
+        let nodes = config.cells[0].nodes.iter().filter(|node| node.zone == zone);
+        nodes.for_each(|node| region.restart_node(&node.name));
+        wait_for_cell(outdated_node_count, outdated_node_count == 0).await;
+    }
+
+    // Without zone a, the new node is in every quorum of its groups.
+    for node in config.cells[0].nodes.iter().filter(|node| node.zone == "a") {
+        region.region.kill_node(&node.name).unwrap();
+    }
+    assert_eq!(read_value(&url).await, Ok(1));
 }

@@ -30,6 +30,8 @@ pub struct CellStatus {
     pub database_limit: usize,
     /// The log nodes with [`LogStatus::has_unverified_pages`].
     pub verifying_node_count: usize,
+    /// The nodes with [`NodeStatus::has_old_addresses`].
+    pub outdated_node_count: usize,
     pub zones: Vec<ZoneStatus>,
     /// Includes group 0, which holds the cell map.
     pub groups: Vec<GroupStatus>,
@@ -117,6 +119,8 @@ pub struct NodeStatus {
     /// Why the node did not answer.
     pub error: Option<String>,
     pub is_drained: bool,
+    /// Whether the node cannot dial some configured node until it restarts with the current file.
+    pub has_old_addresses: bool,
     pub release: Option<String>,
     pub uptime_seconds: Option<u64>,
     pub cpu_percent: Option<u32>,

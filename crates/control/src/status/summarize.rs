@@ -57,6 +57,11 @@ pub(super) fn add_cell(
             .values()
             .filter(|log| has_unverified_pages(log))
             .count(),
+        outdated_node_count: cell
+            .nodes
+            .iter()
+            .filter(|node| summarizer.list_unknown_peers(node).next().is_some())
+            .count(),
         zones: zones.map(|(zone, name)| summarizer.summarize_zone(zone, name)).collect(),
         groups,
         activities: summarizer.list_activities().map(summarize_activity).collect(),
@@ -85,6 +90,7 @@ pub(super) fn summarize_process(
         is_up: report.is_ok(),
         error: report.clone().err(),
         is_drained: false,
+        has_old_addresses: false,
         release: process.map(|process| process.release.clone()),
         uptime_seconds: process.map(|process| process.uptime.as_secs()),
         cpu_percent: process.map(|process| process.cpu_percent),
@@ -150,6 +156,7 @@ impl Summarizer<'_> {
         NodeStatus {
             cell: Some(self.cell.name.clone()),
             is_drained: entry.is_some_and(|entry| entry.is_drained),
+            has_old_addresses: self.list_unknown_peers(node).next().is_some(),
             owned_group_count: groups
                 .iter()
                 .filter(|group| group.owner.as_ref() == Some(&node.name))
@@ -183,7 +190,7 @@ impl Summarizer<'_> {
             node_count: nodes().count(),
             up_node_count: nodes().filter(|node| self.is_up(node)).count(),
             is_loss_survivable: cpu_headroom_percent.is_some()
-                && self.report.map.is_some()
+                && self.can_dial_all_members()
                 && self.list_placements().all(survives),
             cpu_headroom_percent,
             connection_headroom_percent: estimate_usage_headroom(Role::Gateway),
@@ -209,6 +216,24 @@ impl Summarizer<'_> {
         let moved_load: i64 =
             if role == Role::Log { 0 } else { lost_nodes.filter_map(get_load).sum() };
         Some(100 - survivor_loads.iter().max()? - moved_load / survivor_loads.len() as i64)
+    }
+
+    /// Iterates over the configured nodes whose address `node` lacks, if `node` is up.
+    fn list_unknown_peers(&self, node: &NodeConfig) -> impl Iterator<Item = NodeId> {
+        let process = self.report.processes[&node.id].as_ref().ok();
+        let is_unknown = move |peer: &&NodeConfig| {
+            process.is_some_and(|process| {
+                process.peer_addresses.get(&peer.id) != Some(&peer.address.to_string())
+            })
+        };
+        self.cell.nodes.iter().filter(is_unknown).map(|peer| peer.id)
+    }
+
+    /// A replica at a new address catches up by dialing its peers, but takes part in no commit of
+    /// an owner that has the old address.
+    fn can_dial_all_members(&self) -> bool {
+        let mut peers = self.cell.nodes.iter().flat_map(|node| self.list_unknown_peers(node));
+        self.report.map.as_ref().is_some_and(|map| peers.all(|peer| !map.nodes.contains_key(&peer)))
     }
 
     fn list_activities(&self) -> impl Iterator<Item = (&NodeConfig, &Activity)> {
