@@ -11,6 +11,8 @@ use crate::PreciseTimer;
 
 /// The interval of rounds and of group commits, while a node batches them.
 const BATCH_PERIOD: Duration = Duration::from_millis(2);
+/// The usual bound on the time between a reading of the wall clock and one of [`Instant`].
+const MAX_CLOCK_JITTER: Duration = Duration::from_micros(100);
 /// A tick that is later than this is logged.
 const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
 
@@ -56,7 +58,10 @@ impl Schedule {
             tracing::warn!(?delay, "the event loop was blocked");
         }
         self.next_batch_at = self.next_batch_at.min(Instant::now());
-        self.next_tick_at = self.get_next_time(self.tick_interval, BATCH_PERIOD / 2);
+        // A step of the wall clock may lengthen an interval but not shorten one, since leases count ticks.
+        let earliest_time = self.next_tick_at + self.tick_interval - MAX_CLOCK_JITTER;
+        let min_delay = earliest_time.saturating_duration_since(Instant::now());
+        self.next_tick_at = self.get_next_time(self.tick_interval, min_delay.max(BATCH_PERIOD / 2));
         Ok(true)
     }
 
