@@ -9,11 +9,12 @@ use celldb_control::get_status;
 use celldb_protocol::CellMap;
 use celldb_protocol::map::Role;
 use celldb_transport::{MapSubscription, Network};
+use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 
 use crate::harness::{
-    TestRegion, build_failure, connect, get_sqlstate, read_value, replace_hosts, run_with_config,
-    wait_until, write_value,
+    CommandResult, TestRegion, build_failure, connect, get_sqlstate, read_value, replace_hosts,
+    run_with_config, wait_until, write_value,
 };
 use crate::move_workload::{Workload, create_tables};
 use crate::security::{build_connector, enable_tls};
@@ -42,6 +43,19 @@ impl TestRegion {
 
     fn list_cell_nodes(&self, cell: &str, role: Role) -> impl Iterator<Item = &NodeConfig> {
         self.get_config().get_cell(cell).unwrap().list_nodes(role)
+    }
+
+    /// Returns when the source's owner has logged `step`: that node's name, and the running command.
+    fn move_until_step(
+        &self,
+        [source, destination]: [&'static str; 2],
+        step: &'static str,
+    ) -> (String, JoinHandle<CommandResult>) {
+        let (wait_for_step, path) = (self.watch_logs(source, step), self.region.get_config_path());
+        let command = tokio::spawn(async move {
+            run_with_config(&path, &format!("db move --cell {destination} shop")).await
+        });
+        (wait_for_step(), command)
     }
 
     async fn read_map(&self, cell: &str) -> CellMap {
@@ -121,12 +135,8 @@ async fn kill_after_each_step(target: KillTarget) {
     let workload = Workload::start(&[&url, &url, &router_url, &router_url], 4).await;
     let mut cells = ["cell1", "cell2"];
     for step in STEPS {
-        let ([source, destination], path) = (cells, region.region.get_config_path());
-        let wait_for_step = region.watch_logs(source, step);
-        let command = tokio::spawn(async move {
-            run_with_config(&path, &format!("db move --cell {destination} shop")).await
-        });
-        let source_owner = wait_for_step();
+        let [source, destination] = cells;
+        let (source_owner, command) = region.move_until_step(cells, step);
         let node_names = match target {
             KillTarget::Control => vec!["control"],
             KillTarget::SourceOwner => vec![source_owner.as_str()],
@@ -189,17 +199,40 @@ async fn ignores_source_owner_that_resumes_after_another_has_moved_the_database(
     let workload = Workload::start(&[url.as_str(); 4], 4).await;
     let mut cells = ["cell1", "cell2"];
     for step in &STEPS[..4] {
-        let ([source, destination], path) = (cells, region.region.get_config_path());
-        let wait_for_step = region.watch_logs(source, step);
-        let command = tokio::spawn(async move {
-            run_with_config(&path, &format!("db move --cell {destination} shop")).await
-        });
-        let owner = wait_for_step();
+        let (owner, command) = region.move_until_step(cells, step);
         region.region.freeze_node(&owner).unwrap();
         command.await.unwrap().unwrap();
         workload.wait_for_commits().await;
         region.region.resume_node(&owner).unwrap();
         region.wait_until_healthy().await;
+        cells.reverse();
+    }
+    workload.verify(&url).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finishes_move_after_both_cells_restart_from_their_disks() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    create_tables(&url, 4).await;
+    let workload = Workload::start(&[url.as_str(); 4], 4).await;
+    let mut cells = ["cell1", "cell2"];
+    for step in &STEPS[2..4] {
+        let nodes = region.get_config().list_nodes().map(|(_, node)| node);
+        let mut nodes: Vec<_> = nodes.filter(|node| node.role != Role::Gateway).collect();
+        let (owner, command) = region.move_until_step(cells, step);
+        nodes.sort_by_key(|node| node.name != owner);
+        nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+        command.abort();
+        nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
+        let has_left = async || region.read_map(cells[0]).await.databases.is_empty();
+        wait_until("the database has left", has_left).await;
+        workload.wait_for_commits().await;
+        region.wait_until_healthy().await;
+        let is_listed = async || {
+            region.run(&format!("db list --cell {}", cells[1])).await == Ok("shop\n".into())
+        };
+        wait_until("control lists the new cell", is_listed).await;
         cells.reverse();
     }
     workload.verify(&url).await;
@@ -213,11 +246,7 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
     let workload = Workload::start(&[url.as_str(); 2], 4).await;
     let compute_nodes = || region.list_cell_nodes("cell2", Role::Compute);
     compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
-    let (wait_for_step, path) =
-        (region.watch_logs("cell1", STEPS[0]), region.region.get_config_path());
-    let command =
-        tokio::spawn(async move { run_with_config(&path, "db move --cell cell2 shop").await });
-    wait_for_step();
+    let (_, command) = region.move_until_step(["cell1", "cell2"], STEPS[0]);
     workload.wait_for_commits().await;
     let expected = build_failure(r#"database "shop" is being moved to cell2"#);
     assert_eq!(region.run("db delete shop").await, expected);
