@@ -12,9 +12,9 @@ def save_timeline(results: Results, path: Path) -> None:
     figure = Figure(figsize=(10, 7), layout="constrained")
     rate_axes = figure.add_subplot(3, 1, 1, ylabel="completed per second")
     p99_axes = figure.add_subplot(3, 1, 2, sharex=rate_axes, yscale="log")
-    stall_axes = figure.add_subplot(3, 1, 3, sharex=rate_axes, yscale="log", xlabel="seconds")
-    p99_axes.set_ylabel("p99 of each cell, ms")
-    stall_axes.set_ylabel("longest payment of each cell, s")
+    stall_axes = figure.add_subplot(3, 1, 3, sharex=rate_axes, xlabel="seconds")
+    p99_axes.set_ylabel("p99 by cell, ms")
+    stall_axes.set_ylabel("longest payment by cell, s")
     timelines = [timeline[: run.end_offset] for timeline in results.timelines.values()]
     for label, kinds in [("look-ups", ["lookup"]), ("payments", PAYMENT_KINDS)]:
         seconds = zip(*timelines, strict=True)
@@ -25,8 +25,10 @@ def save_timeline(results: Results, path: Path) -> None:
         stall_axes.stairs([second.get_stall_seconds() for second in timeline], baseline=None)
     p99_axes.axhline(LATENCY_OBJECTIVE_MS, color="gray", linestyle=":", label="objective")
     rate_axes.set_ylim(bottom=0)
+    stall_axes.set_ylim(bottom=0)
+    p99_axes.set_ylim(bottom=1)
     for axes in [rate_axes, p99_axes]:
-        axes.legend(loc="upper left", fontsize="small")
+        axes.legend(loc="lower right", fontsize="small")
     for phase, offsets in run.list_phases():
         rate_axes.annotate(phase.name, (offsets.start, 1.02), xycoords=("data", "axes fraction"))
         for axes in [rate_axes, p99_axes, stall_axes]:
