@@ -197,12 +197,12 @@ fn replaced_owner_gets_no_new_lease() -> TestResult {
     let mut cell = start_cell_with_lease()?;
     isolate_owner(&mut cell)?;
     read_after_successor_write(&mut cell)?;
-    cell.hold_messages(|envelope| {
-        envelope.recipient == OWNER
-            && !matches!(get_body(envelope), Some(LogBody::LeaseGrant { .. }))
-    });
+    cell.hold_messages(|envelope| envelope.recipient == OWNER);
     cell.end_fault(&Fault::Isolate { nodes: vec![OWNER] });
     cell.run_for(2 * SHORT_TIME)?;
-    let read = cell.submit_request(OWNER, DATABASE, Access::Read(0));
-    assert_no_answer(&mut cell, read)
+    let messages = cell.take_held_messages();
+    let mut replies = messages.iter().filter_map(get_body).peekable();
+    assert!(replies.peek().is_some());
+    assert!(replies.all(|reply| matches!(reply, LogBody::Refusal { .. })));
+    Ok(())
 }
