@@ -30,7 +30,7 @@ Option 2 was built. A cell with as many groups as databases approximates option 
 | 64 | 0.65, 0.58, 0.61 | 492, 510, 602 |
 | 1,024 | 0.62, 0.64, 0.65 | 586, 572, 708 |
 
-The expected gain in the stall did not appear. At this size 340 takeovers share their packets and `fdatasync` calls as well as 21 do, and the failure timeout is nearly all of the stall. What groups save is 12-19% of CPU in normal operation, and the state in the table above. More than 1,024 groups were not measured.
+The expected gain in the stall did not appear. At this size 340 takeovers share their packets and `fdatasync` calls as well as 21 do, and the failure timeout is nearly all of the stall. What groups save is 12-19% of CPU in normal operation, and the state in the table above. More than 1,024 groups were not measured. [Without shared `fdatasync` calls](takeover.md#each-mechanism), the number of groups does matter.
 
 ## What it costs
 

@@ -55,7 +55,7 @@ The rule for restarts is the only cost when the setting is off. At first it also
 
 `simulate 3000000 10000 --read-leases` passes on `0a87844`, with 702,150 requests under a lease and 47,924 takeovers. `celldb verify --read-leases --seed 41 --fault-duration 1.5 --compute-nodes 1 --gateways 1` found no anomaly in 24,973 commits under all 19 kinds of fault.
 
-The 100 fixed seeds notice none of the six lease rules when it is removed: a stale read needs an owner that is cut off and replaced within 320 ms. Each rule therefore has a scenario in `leases.rs`. One more scenario makes the replicas' clocks jump, and asserts that the stale read does happen.
+The 100 fixed seeds notice none of the six lease rules when it is removed: a stale read needs an owner that is cut off and replaced within 320 ms. Each rule therefore has a scenario in `leases.rs`. The first one for the rule that a fenced epoch gets no grant passed without the rule, so it now asserts the replies themselves. One more scenario makes the replicas' clocks jump, and asserts that the stale read does happen.
 
 ## Choice
 
