@@ -8,9 +8,11 @@ use std::time::Duration;
 use celldb_archive::Timestamp;
 use celldb_config::{ArchiveLocation, RegionConfig};
 use celldb_control::get_status;
-use celldb_protocol::GroupId;
+use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapMessage;
+use celldb_protocol::transfer::TransferMessage;
+use celldb_protocol::{GroupId, Lsn};
 use celldb_transport::{Channel, Network};
 use futures_util::future::join_all;
 use tokio::task::LocalSet;
@@ -18,6 +20,7 @@ use tokio_postgres::Client;
 
 use crate::harness::{TestRegion, build_failure, connect, get_sqlstate, list_files, wait_until};
 
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const SCHEMA: &str = "
     CREATE TABLE entries (id serial PRIMARY KEY, amount numeric(12, 2), note text);
     CREATE INDEX ON entries (amount);
@@ -87,8 +90,8 @@ async fn wait_until_archived(region: &TestRegion, count: i32) {
 async fn wait_until_truncated(region: &TestRegion) {
     let network = Network::connect(region.get_config(), "cell1").unwrap();
     let is_truncated = async |node| {
-        let timeout = Duration::from_secs(5);
-        let reply = network.send_request(node, Channel::Map, &MapMessage::GetStatus, timeout).await;
+        let reply =
+            network.send_request(node, Channel::Map, &MapMessage::GetStatus, REPLY_TIMEOUT).await;
         let Ok(MapMessage::Status(status)) = reply else { return false };
         let mut replicas = status.replicas.iter().filter(|replica| replica.group == GroupId(1));
         replicas.all(|replica| replica.truncate_lsn >= replica.commit_lsn)
@@ -259,6 +262,37 @@ async fn restores_time_inside_outage_after_log_was_truncated() {
     let files = list_files(&region.directory.path().join("archive"));
     assert!(files.iter().all(|path| path.extension().is_none_or(|extension| extension != "gap")));
     assert_eq!(restore(&region, &time_option).await, Ok(2));
+
+    // The archiver's confirmation releases the records long before `archive_retention_ms`.
+    let network = Network::connect(region.get_config(), "cell1").unwrap();
+    let (group, history) = (GroupId(1), EpochHistory::default());
+    let request =
+        TransferMessage::ReadRecords { group, first_lsn: Lsn(1), last_lsn: Lsn(1), history };
+    for node in network.list_peers(Role::Log) {
+        let condition = async || {
+            let reply = network.send_request(node, Channel::Pages, &request, REPLY_TIMEOUT).await;
+            matches!(reply, Ok(TransferMessage::Records { records, .. }) if records.is_empty())
+        };
+        LocalSet::new().run_until(wait_until("the first record is removed", condition)).await;
+    }
+}
+
+#[tokio::test]
+async fn commits_more_than_log_limit_during_archive_outage() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[0].settings.log_disk_limit_mib = 32;
+    })
+    .await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    region.region.kill_node("control").unwrap();
+    // Each transaction writes about 400 KB.
+    for _ in 0..100 {
+        add_entries(&client, 400).await;
+    }
+    region.region.start_node("control").unwrap();
+    wait_until_archived(&region, 40_000).await;
 }
 
 #[tokio::test]
