@@ -52,6 +52,7 @@ pub(crate) async fn run_handoffs(
             || (is_drained && attempt_count >= FORCED_ATTEMPT_COUNT);
         if is_due && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox()) {
             balancer.borrow_mut().record_handoff(group, target);
+            celldb_transport::record_handoff();
             client.wake_driver();
         } else {
             sessions.release_requests(scope);

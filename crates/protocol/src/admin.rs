@@ -50,4 +50,6 @@ pub struct Activity {
     pub busiest_databases: Vec<(DatabaseId, f64)>,
     /// The groups that the process has acquired since it started, by takeover or by handoff.
     pub takeover_count: u64,
+    /// The groups that the process has handed to other nodes since it started.
+    pub handoff_count: u64,
 }

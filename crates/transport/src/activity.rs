@@ -55,8 +55,8 @@ impl ActivityMeter {
             metrics::gauge!("celldb_compute_latency_seconds", "quantile" => quantile).set(latency);
         }
         let mut published = lock_published();
-        let takeover_count = published.as_ref().map_or(0, |previous| previous.takeover_count);
-        *published = Some(Activity { takeover_count, ..activity });
+        let Activity { takeover_count, handoff_count, .. } = published.take().unwrap_or_default();
+        *published = Some(Activity { takeover_count, handoff_count, ..activity });
     }
 
     fn finish_window(&mut self, elapsed: Duration) -> Activity {
@@ -74,7 +74,7 @@ impl ActivityMeter {
                 .into_iter()
                 .map(|(id, count)| (id, get_rate(count)))
                 .collect(),
-            takeover_count: 0,
+            ..Activity::default()
         };
         self.latencies.reset();
         self.start_time = Instant::now();
@@ -86,6 +86,12 @@ impl ActivityMeter {
 pub fn record_takeover() {
     metrics::counter!("celldb_takeovers_total").increment(1);
     lock_published().get_or_insert_default().takeover_count += 1;
+}
+
+/// Counts a group that this process has handed to another node.
+pub fn record_handoff() {
+    metrics::counter!("celldb_handoffs_total").increment(1);
+    lock_published().get_or_insert_default().handoff_count += 1;
 }
 
 pub(crate) fn get_activity() -> Option<Activity> {
@@ -114,7 +120,7 @@ mod tests {
                 .rev()
                 .map(|id| (DatabaseId(id), id as f64 / 2.0))
                 .collect(),
-            takeover_count: 0,
+            ..Activity::default()
         };
         assert_eq!(meter.finish_window(Duration::from_secs(2)), expected);
         assert_eq!(meter.finish_window(Duration::from_secs(2)), Activity::default());

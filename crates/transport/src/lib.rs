@@ -38,7 +38,7 @@ mod stream;
 mod timer;
 mod tls;
 
-pub use activity::{ActivityMeter, record_takeover};
+pub use activity::{ActivityMeter, record_handoff, record_takeover};
 pub use channel::{Message, Receiver, Sender};
 pub use coalescing::{ConcurrencyMeter, set_coalescing};
 pub use connection::MAX_MESSAGE_BYTES;

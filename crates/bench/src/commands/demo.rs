@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use celldb_control::status::RegionStatus;
+use celldb_control::status::{ActivityStatus, RegionStatus};
 use celldb_launcher::LocalNode;
 use celldb_protocol::map::Role;
 use serde::Serialize;
@@ -96,14 +96,17 @@ struct DemoReport {
     fault: DemoFault,
     events: Vec<Event>,
     failover: Option<Failover>,
-    /// Groups that got a new epoch during the run. Without a fault, these are spurious takeovers.
-    takeover_count: usize,
+    /// New epochs other than by handoff. Without a fault, these are spurious takeovers.
+    takeover_count: u64,
+    /// Groups that their owners gave away, because of load or to a node that returned.
+    handoff_count: u64,
 }
 
 impl fmt::Display for DemoReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.sale)?;
         write_field(formatter, "groups taken over", self.takeover_count)?;
+        write_field(formatter, "groups handed off", self.handoff_count)?;
         let Some(failover) = &self.failover else { return Ok(()) };
         let Failover { stall_seconds, dark_gateway_stall_seconds, writable_count, .. } = failover;
         writeln!(formatter)?;
@@ -200,9 +203,18 @@ impl Demo<'_> {
             stall_seconds <= PROMISED_RECOVERY_TIME.as_secs_f64()
                 && failover.writable_count == sale.load.database_count
         });
-        let takeover_count =
-            count_new_epochs(&status_before, &status_after).filter(|count| *count > 0).count();
-        Ok(DemoReport { sale, fault: self.args.fault, events, failover, takeover_count })
+        let handoff_count = count_handoffs(&status_before, &status_after);
+        let takeover_count = count_new_epochs(&status_before, &status_after)
+            .sum::<u64>()
+            .saturating_sub(handoff_count);
+        Ok(DemoReport {
+            sale,
+            fault: self.args.fault,
+            events,
+            failover,
+            takeover_count,
+            handoff_count,
+        })
     }
 
     fn list_victims(&self) -> Vec<LocalNode> {
@@ -258,6 +270,14 @@ impl Demo<'_> {
         }
         Ok(events)
     }
+}
+
+fn count_handoffs(before: &RegionStatus, after: &RegionStatus) -> u64 {
+    let count_new_handoffs = |activity: &ActivityStatus| {
+        let previous = before.cells[0].activities.iter().find(|it| it.node == activity.node);
+        activity.handoff_count.saturating_sub(previous.map_or(0, |it| it.handoff_count))
+    };
+    after.cells[0].activities.iter().map(count_new_handoffs).sum()
 }
 
 fn measure_failover(

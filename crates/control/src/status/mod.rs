@@ -58,6 +58,8 @@ pub struct ActivityStatus {
     pub p99_latency_ms: f64,
     /// The groups that the node has acquired since it started.
     pub takeover_count: u64,
+    /// The groups that the node has handed to others since it started.
+    pub handoff_count: u64,
 }
 
 #[derive(Debug, Serialize)]

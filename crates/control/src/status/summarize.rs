@@ -309,6 +309,7 @@ fn summarize_activity((node, activity): (&NodeConfig, &Activity)) -> ActivitySta
         median_latency_ms: activity.median_latency.as_secs_f64() * 1000.0,
         p99_latency_ms: activity.p99_latency.as_secs_f64() * 1000.0,
         takeover_count: activity.takeover_count,
+        handoff_count: activity.handoff_count,
     }
 }
 
