@@ -110,8 +110,10 @@ impl Database {
         sequence: u64,
         sent_after: Lsn,
     ) -> SqlResult<ReceiptStatus> {
-        let connection =
-            self.0.acquire_connection(Rc::new(Interrupt::new(self.0.tenant.clone())))?;
+        // A refusal would turn a known outcome into an unknown one, so no connection limit applies.
+        let interrupt = Rc::new(Interrupt::new(self.0.tenant.clone()));
+        self.0.wait_for_connection(&interrupt)?;
+        let connection = self.0.take_connection(interrupt)?;
         let status = match connection.schema == Some(SchemaFingerprint::default()) {
             true => Ok(ReceiptStatus::NotCommitted),
             false => connection
@@ -141,6 +143,23 @@ impl DatabaseState {
 
     /// Returns a connection that shows the newest version.
     pub fn acquire_connection(&self, interrupt: Rc<Interrupt>) -> SqlResult<Box<Connection>> {
+        self.wait_for_connection(&interrupt)?;
+        let node_limit = self.engine.options.max_active_connections;
+        for (subject, count, limit) in [
+            ("node", self.engine.pool.get_active_count(), node_limit),
+            ("database", self.connection_count.get(), node_limit.div_ceil(2)),
+        ] {
+            if count >= limit {
+                return Err(sql_error!(
+                    TOO_MANY_CONNECTIONS,
+                    "the {subject} has reached its limit of {limit} open transactions"
+                ));
+            }
+        }
+        self.take_connection(interrupt)
+    }
+
+    fn wait_for_connection(&self, interrupt: &Interrupt) -> SqlResult<()> {
         if !self.loaded.initialized() {
             interrupt.wait(self.load())??;
         }
@@ -150,15 +169,15 @@ impl DatabaseState {
             let _waiter_token = self.tenant.register_waiter();
             interrupt.wait(pool.wait_for_connection(get_schema()))?;
         }
-        let limit = self.engine.options.max_active_connections.div_ceil(2);
-        if self.connection_count.get() >= limit {
-            return Err(sql_error!(
-                TOO_MANY_CONNECTIONS,
-                "the database has reached its limit of {limit} open transactions"
-            ));
-        }
+        Ok(())
+    }
+
+    fn take_connection(&self, interrupt: Rc<Interrupt>) -> SqlResult<Box<Connection>> {
+        let schema = self.header.borrow().schema;
         self.connection_count.update(|count| count + 1);
-        pool.acquire_connection(self.store.open_snapshot(), get_schema(), interrupt)
+        self.engine
+            .pool
+            .acquire_connection(self.store.open_snapshot(), schema, interrupt)
             .inspect(|connection| connection.get_view().charge_pages_to(&self.memory))
             .inspect_err(|_| self.connection_count.update(|count| count - 1))
     }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 
 use celldb_sql::catalog::CatalogCache;
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
@@ -80,13 +80,6 @@ impl ConnectionPool {
         schema: SchemaFingerprint,
         interrupt: Rc<Interrupt>,
     ) -> SqlResult<Box<Connection>> {
-        let limit = self.options.max_active_connections;
-        if self.active_count.get() >= limit {
-            return Err(sql_error!(
-                TOO_MANY_CONNECTIONS,
-                "the node has reached its limit of {limit} open transactions"
-            ));
-        }
         self.active_count.update(|count| count + 1);
         if let Some(connection) =
             self.find_idle_connection(schema).and_then(|index| self.idle.borrow_mut().remove(index))

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use celldb_engine::{EngineOptions, run_coroutine};
+use celldb_engine::{EngineOptions, ReceiptStatus, run_coroutine};
+use celldb_protocol::Lsn;
 use celldb_sql_types::sql_error;
 use tokio::task::spawn_local;
 
@@ -123,13 +124,17 @@ fn keeps_a_snapshot_that_opens_while_a_large_commit_is_encoded() {
 }
 
 #[test]
-fn leaves_half_of_the_open_transactions_to_other_databases() {
+fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
     let options = EngineOptions { max_active_connections: 4, ..EngineOptions::default() };
     run_test_with_options(options, |fixture| {
         let query = "SELECT count(*) FROM accounts";
         let clients = fixture.begin::<3>("BEGIN");
         assert_eq!(clients.each_ref().map(|client| client.run(query)), ["3", "3", "53300"]);
         assert_eq!(Fixture::create(&fixture.engine).run(query), "3");
+        let other_clients = Fixture::create(&fixture.engine).begin::<2>("BEGIN");
+        other_clients.iter().for_each(|client| client.run_all(query));
+        assert_eq!(Fixture::open(&fixture.engine, fixture.log.clone()).run(query), "53300");
+        assert_eq!(fixture.database.find_receipt(7, 1, Lsn::ZERO), Ok(ReceiptStatus::NotCommitted));
         clients[0].run_all("COMMIT");
         assert_eq!(fixture.run(query), "3");
     });
