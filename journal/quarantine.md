@@ -12,9 +12,9 @@ Only the last was built; the others were rejected by reasoning.
 
 | Evidence | Why not |
 |---|---|
-| Gateways count the owner failures that each database had a request in | Two zone losses or two plain kills convict every busy database of a group. |
+| Gateways count the owner failures that each database had a request in | Two zone losses or two plain kills would quarantine every busy database of a group. |
 | After a failure, reopen the group's databases one at a time | It lengthens every failover, including the zone loss that matters most. |
-| The node writes the running database to its disk, and reports after its restart | Nothing may restart it, and a kill finds some innocent database running. |
+| The node writes the running database to its disk, and reports after its restart | Nothing may restart it, and a kill finds some unrelated database running. |
 | **The failing process reports the running database to the cell map** | |
 
 The event loop stores the running database and a counter in two atomics at each poll of a request. A watchdog thread reads them every 50 ms.
@@ -25,7 +25,8 @@ The event loop stores the running database and a counter in two atomics at each 
 - That wait was first limited to 2 s for the commit and 0.3 s for the delivery, to keep the neighbours' pause short while a zone is dark. At a load average of 130 the test then lost its third node once, most likely to one of those limits. They are now 5 s and 2 s, and the node keeps sending heartbeats while it reports, so that a stall starts no takeover first either.
 - One report is not enough, because any bug strikes while some database runs. Three are too many, because the smallest cell has three compute nodes.
 - A stall must have used CPU. A thread that is stopped, swapped out or waiting for a disk is also inside some request.
-- The kernel's out-of-memory kill looks like any other kill, so the report comes before it. Growth of the resident size counts for the database that runs at the sample, without the page cache. Scaling all counts down in proportion when memory shrinks would make each count converge on the database's share of the CPU, and so convict the busiest tenant; a decrease therefore counts in full for everybody.
+- The kernel's out-of-memory kill looks like any other kill, so the report comes before it. Growth of the resident size counts for the database that runs at the sample, without the page cache. Scaling all counts down in proportion when memory shrinks would make each count converge on the database's share of the CPU, and so point at the busiest tenant; a decrease therefore counts in full for everybody.
+- The first version reported at 90% of the memory and did nothing else. A large but legal load on a host that something else had filled could then be quarantined without any node failing. The node now cancels the database's statements first, and reports only growth that continues.
 - Counting in the allocator would be exact for allocations, but a page is often freed while another database runs, and every allocation would pay.
 - A quarantined database stays open on its owner, which only refuses new sessions. Closing it would need a fetch floor for a reopening in the same epoch.
 

@@ -11,9 +11,9 @@ use celldb_replication::{HEARTBEAT_TICKS, Message, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
 use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Schedule, Sender};
 
+use crate::clocks::read_lease_clock;
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
-use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 
 pub(crate) struct Driver {

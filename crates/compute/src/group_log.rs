@@ -11,7 +11,7 @@ use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, PageNumber, Round};
 use celldb_replication::{Capacity, TICK_INTERVAL, Writer};
 use tokio::sync::oneshot;
 
-use crate::lease_clock::read_lease_clock;
+use crate::clocks::read_lease_clock;
 use crate::log_client::LogClient;
 use crate::log_quota::LogQuota;
 use crate::moves::ChangeTracker;
@@ -172,7 +172,7 @@ impl DatabaseLogHandle {
         trackers
             .iter()
             .find(|(database, _)| *database == self.database)
-            .map(|(_, it)| Rc::clone(it))
+            .map(|(_, tracker)| Rc::clone(tracker))
     }
 }
 
@@ -200,10 +200,10 @@ impl DatabaseLog for DatabaseLogHandle {
 
     async fn wait_for_capacity(&self) -> Result<(), LogError> {
         if let Some(quota) = &self.quota {
-            quota.wait_for_credit().await;
+            quota.wait_for_tokens().await;
         }
         if let Some(tracker) = self.find_tracker() {
-            Box::pin(tracker.wait_for_credit()).await;
+            Box::pin(tracker.wait_for_tokens()).await;
         }
         if self.is_loading.get() {
             self.wait_for_replica_pages().await?;

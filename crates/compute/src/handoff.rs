@@ -48,7 +48,7 @@ pub(crate) async fn run_handoffs(
         let scope = HoldScope::Group(group);
         sessions.hold_requests(scope);
         let is_due = is_slow
-            || (wait_until_idle(&sessions, scope).await && !sessions.has_immovable_session(group))
+            || (wait_until_idle(&sessions, scope).await && !sessions.has_session_state(group))
             || (is_drained && attempt_count >= FORCED_ATTEMPT_COUNT);
         if is_due && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox()) {
             balancer.borrow_mut().record_handoff(group, target);
@@ -61,18 +61,18 @@ pub(crate) async fn run_handoffs(
     }
 }
 
-/// A node that `must_vacate` gives every group away. Any other sheds groups while it is busy, and
+/// A node that `must_release_groups` gives every group away. Any other sheds groups while it is busy, and
 /// returns a group only to the first node of its succession order, once that has room.
 fn list_handoffs(
     balancer: &Balancer,
     client: &LogClient,
-    must_vacate: bool,
+    must_release_groups: bool,
 ) -> Vec<(GroupId, NodeId)> {
     let owner = client.borrow_owner();
     let map = owner.get_map();
     let due_handoffs =
         owner.list_due_handoffs().filter_map(|group| Some((group, owner.find_successor(group)?)));
-    if must_vacate {
+    if must_release_groups {
         return due_handoffs.collect();
     }
     let returns = due_handoffs.filter(|(group, target)| {

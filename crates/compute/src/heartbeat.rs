@@ -13,8 +13,8 @@ use tokio::time::MissedTickBehavior;
 
 use crate::watchdog::is_reporting_crash;
 
-/// An event loop that makes no progress for this long is wedged, and its node falls silent.
-pub(crate) const WEDGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// An event loop that makes no progress for this long is stalled, and its node falls silent.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_QUEUED_HEARTBEAT_COUNT: usize = 1024;
 
 #[derive(Default)]
@@ -88,12 +88,12 @@ impl Exchange {
         let mut ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
         // Both are counted in intervals, so that time spent paused does not count.
-        let (mut wedged_duration, mut gateway_silence) = (Duration::ZERO, self.gateway_timeout);
+        let (mut stall_duration, mut gateway_silence) = (Duration::ZERO, self.gateway_timeout);
         loop {
             tokio::select! {
                 _ = ticker.tick() => {
                     let has_progressed = self.flags.has_progressed.swap(false, Ordering::Relaxed);
-                    wedged_duration = if has_progressed { Duration::ZERO } else { wedged_duration + HEARTBEAT_INTERVAL };
+                    stall_duration = if has_progressed { Duration::ZERO } else { stall_duration + HEARTBEAT_INTERVAL };
                     gateway_silence += HEARTBEAT_INTERVAL;
                     self.flags.is_reachable.store(gateway_silence <= self.gateway_timeout, Ordering::Relaxed);
                 }
@@ -105,7 +105,7 @@ impl Exchange {
                     continue;
                 }
             }
-            if wedged_duration < WEDGE_TIMEOUT || is_reporting_crash() {
+            if stall_duration < STALL_TIMEOUT || is_reporting_crash() {
                 let heartbeat = Heartbeat::Owner(self.own_heartbeat.borrow_and_update().clone());
                 recipients.iter().for_each(|recipient| sender.send(*recipient, &heartbeat));
             }

@@ -3,6 +3,7 @@
 //! The node keeps nothing on disk but temporary files (I8). This crate connects the replication
 //! state machines to sockets and timers, and presents each served group to the engine as a log.
 
+mod clocks;
 mod deletion;
 mod directory;
 mod driver;
@@ -10,7 +11,6 @@ mod group_log;
 mod handoff;
 mod heartbeat;
 mod import;
-mod lease_clock;
 mod load;
 mod log_client;
 mod log_quota;
@@ -31,6 +31,7 @@ use celldb_replication::{Owner, count_ticks};
 use celldb_session::SessionServer;
 use celldb_transport::{MapSubscription, Network};
 
+use crate::clocks::ThreadClock;
 use crate::directory::Directory;
 use crate::driver::Driver;
 use crate::heartbeat::HeartbeatThread;
@@ -55,7 +56,6 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     celldb_session::fault_injection::load_fault(&node.data_dir);
     let boot = BootId(rand::random());
 
-    watchdog::start_watchdog(network.clone(), boot, engine.clone(), settings)?;
     let heartbeats = HeartbeatThread::start(&network, node.id, settings.get_failure_timeout())?;
     let mut maps = MapSubscription::start(&network)?;
     let map = maps.wait_for_new_map().await;
@@ -64,8 +64,10 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let owner = Owner::new(node.id, boot, count_ticks(settings.get_failure_timeout()), map);
     let client = Rc::new(LogClient::new(owner, settings.read_leases));
     let max_log_rate = settings.get_max_database_log_bytes_per_second();
-    let directory = Rc::new(Directory::new(engine, client.clone(), max_log_rate));
+    let directory = Rc::new(Directory::new(engine.clone(), client.clone(), max_log_rate));
     let sessions = SessionServer::new(directory.clone(), settings);
+    let clock = ThreadClock::open_for_current_thread()?;
+    watchdog::start_watchdog(network.clone(), boot, clock, engine, sessions.clone(), settings)?;
     let driver = Driver::new(
         &network,
         client.clone(),
@@ -79,6 +81,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     tokio::task::spawn_local(load::exchange_loads(
         node.id,
         network.clone(),
+        clock,
         balancer.clone(),
         client.clone(),
         directory.clone(),

@@ -10,15 +10,17 @@ use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::load::LoadReport;
 use celldb_protocol::map::Role;
 use celldb_transport::{Channel, Event, Network};
-use rustix::time::{ClockId, clock_gettime};
+
 use tokio::time::MissedTickBehavior;
 
+use crate::clocks::ThreadClock;
 use crate::directory::Directory;
 use crate::log_client::LogClient;
 
 pub(crate) async fn exchange_loads(
     node: NodeId,
     network: Network,
+    clock: ThreadClock,
     balancer: Rc<RefCell<Balancer>>,
     client: Rc<LogClient>,
     directory: Rc<Directory>,
@@ -26,7 +28,7 @@ pub(crate) async fn exchange_loads(
     let (sender, mut receiver) = network.open_channel::<LoadReport>(Channel::Load);
     let mut recipients = network.list_peers(Role::Compute);
     recipients.retain(|recipient| *recipient != node);
-    let mut meter = ThreadMeter::start();
+    let mut meter = ThreadMeter::start(clock);
     let mut ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -37,8 +39,8 @@ pub(crate) async fn exchange_loads(
                 balancer.handle_report(report);
             }
         }
-        let usages = apportion_load(meter.take_load(), &directory);
-        let report = balancer.handle_tick(&usages, owner.list_fit_peers(), owner.get_map());
+        let usages = apportion_load(meter.take_load().unwrap_or(0.0), &directory);
+        let report = balancer.handle_tick(&usages, owner.list_eligible_peers(), owner.get_map());
         owner.set_preferred_owners(balancer.list_preferred_owners().collect());
         recipients.iter().for_each(|recipient| sender.send(*recipient, &report));
     }
@@ -58,22 +60,23 @@ fn apportion_load(load: f32, directory: &Directory) -> Vec<GroupUsage> {
     running_times.into_iter().map(describe).collect()
 }
 
-/// Measures the CPU time of the calling thread.
 struct ThreadMeter {
+    clock: ThreadClock,
     start_time: Instant,
-    start_cpu_time: Duration,
+    start_cpu_time: Option<Duration>,
 }
 
 impl ThreadMeter {
-    fn start() -> Self {
-        let cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
-        Self { start_time: Instant::now(), start_cpu_time: cpu_time }
+    fn start(clock: ThreadClock) -> Self {
+        Self { clock, start_time: Instant::now(), start_cpu_time: clock.read_time() }
     }
 
     /// Returns the part of a core that the thread has used since the last call.
-    fn take_load(&mut self) -> f32 {
-        let previous = std::mem::replace(self, Self::start());
+    fn take_load(&mut self) -> Option<f32> {
+        let previous = std::mem::replace(self, Self::start(self.clock));
         let elapsed = (self.start_time - previous.start_time).max(HEARTBEAT_INTERVAL / 2);
-        self.start_cpu_time.saturating_sub(previous.start_cpu_time).div_duration_f32(elapsed)
+        Some(
+            self.start_cpu_time?.saturating_sub(previous.start_cpu_time?).div_duration_f32(elapsed),
+        )
     }
 }

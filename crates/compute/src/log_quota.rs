@@ -10,13 +10,13 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 /// Bytes are charged in units of at least this size, so that few commits read the clock.
 const MIN_CHARGE_BYTES: usize = 256 << 10;
 
-/// A token bucket that may go into debt: a commit is never split, but later ones wait for it.
+/// A token bucket whose balance may be negative: a commit is never split, but later ones wait for it.
 pub(crate) struct LogQuota {
     bytes_per_second: u64,
     uncharged_bytes: Cell<usize>,
     /// When the charged bytes would all have been written at exactly the limit.
-    paid_at: Cell<Instant>,
-    is_in_debt: Cell<bool>,
+    refilled_at: Cell<Instant>,
+    is_exhausted: Cell<bool>,
 }
 
 impl LogQuota {
@@ -24,8 +24,8 @@ impl LogQuota {
         Self {
             bytes_per_second,
             uncharged_bytes: Cell::new(0),
-            paid_at: Cell::new(Instant::now()),
-            is_in_debt: Cell::new(false),
+            refilled_at: Cell::new(Instant::now()),
+            is_exhausted: Cell::new(false),
         }
     }
 
@@ -33,17 +33,18 @@ impl LogQuota {
         self.uncharged_bytes.update(|bytes| bytes + byte_count);
         if self.uncharged_bytes.get() >= MIN_CHARGE_BYTES {
             let seconds = self.uncharged_bytes.take() as f64 / self.bytes_per_second as f64;
-            self.paid_at.update(|time| time.max(Instant::now()) + Duration::from_secs_f64(seconds));
-            self.is_in_debt.set(true);
+            self.refilled_at
+                .update(|time| time.max(Instant::now()) + Duration::from_secs_f64(seconds));
+            self.is_exhausted.set(true);
         }
     }
 
-    pub async fn wait_for_credit(&self) {
-        while self.is_in_debt.get() {
+    pub async fn wait_for_tokens(&self) {
+        while self.is_exhausted.get() {
             let now = Instant::now();
-            let delay = self.paid_at.get().saturating_duration_since(now + BURST_DURATION);
+            let delay = self.refilled_at.get().saturating_duration_since(now + BURST_DURATION);
             match delay.is_zero() {
-                true => self.is_in_debt.set(false),
+                true => self.is_exhausted.set(false),
                 false => sleep_until(now + delay).await,
             }
         }
@@ -59,7 +60,7 @@ mod tests {
         let (quota, start_time) = (LogQuota::new(1 << 20), Instant::now());
         let mut commit_seconds = Vec::new();
         for mib in [1, 3, 1, 1] {
-            quota.wait_for_credit().await;
+            quota.wait_for_tokens().await;
             commit_seconds.push(start_time.elapsed().as_secs());
             quota.record_append(mib << 20);
         }

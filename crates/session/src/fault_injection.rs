@@ -10,9 +10,10 @@ use std::time::Duration;
 use celldb_protocol::DatabaseId;
 
 const FILE_NAME: &str = "injected-fault";
-const LEAK_BLOCK_BYTES: usize = 8 << 20;
-const LEAK_BLOCK_COUNT: usize = 48;
-const LEAK_INTERVAL: Duration = Duration::from_millis(5);
+const INITIAL_LEAK_BYTES: usize = 256 << 20;
+const LEAK_BLOCK_BYTES: usize = 2 << 20;
+const LEAK_BLOCK_COUNT: usize = 256;
+const LEAK_INTERVAL: Duration = Duration::from_millis(10);
 
 static FAULT: OnceLock<(DatabaseId, String)> = OnceLock::new();
 
@@ -35,6 +36,7 @@ pub(crate) fn inject_fault(database: DatabaseId) {
         "overflow-stack" => overflow_stack(),
         // The test kills the process afterwards, as the kernel would.
         "leak" => {
+            black_box(vec![1u8; INITIAL_LEAK_BYTES].leak());
             for _ in 0..LEAK_BLOCK_COUNT {
                 black_box(vec![1u8; LEAK_BLOCK_BYTES].leak());
                 std::thread::sleep(LEAK_INTERVAL);

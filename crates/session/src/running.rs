@@ -26,7 +26,10 @@ pub fn find_running_request() -> Option<RunningRequest> {
 }
 
 /// Marks `database` as running during each poll of `request`.
-pub(crate) async fn run_as<T>(database: DatabaseId, request: impl Future<Output = T>) -> T {
+pub(crate) async fn run_attributed_request<T>(
+    database: DatabaseId,
+    request: impl Future<Output = T>,
+) -> T {
     /// Clears the mark even if the request unwinds.
     struct Mark;
     impl Drop for Mark {

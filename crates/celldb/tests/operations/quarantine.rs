@@ -8,7 +8,9 @@ use celldb_launcher::LocalNode;
 use celldb_protocol::map::Role;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{TestRegion, build_failure, connect, read_value, wait_until, write_value};
+use crate::harness::{
+    TestRegion, build_failure, connect, get_sqlstate, read_value, wait_until, write_value,
+};
 
 const FAULTY_DATABASE_ID: u64 = 1;
 const FAULT_FILE_NAME: &str = "injected-fault";
@@ -106,7 +108,7 @@ async fn quarantines_database_that_exhausts_memory() {
 }
 
 #[tokio::test]
-async fn never_blames_running_database_for_signals_from_outside() {
+async fn records_no_crash_for_signals_from_other_processes() {
     let test = TestRegion::start(1).await;
     let url = test.create_database("scanner").await;
     write_value(&url, 1).await;
@@ -129,8 +131,9 @@ async fn never_blames_running_database_for_signals_from_outside() {
                 owner.is_some()
             })
             .await;
-            let node =
-                list_compute_nodes(&test).into_iter().find(|it| owner.as_ref() == Some(&it.name));
+            let node = list_compute_nodes(&test)
+                .into_iter()
+                .find(|node| owner.as_ref() == Some(&node.name));
             let node = node.unwrap();
             kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), signal).unwrap();
             wait_until("another node owns the database", async || {
@@ -147,4 +150,20 @@ async fn never_blames_running_database_for_signals_from_outside() {
     }
     assert!(list_reporting_nodes(&test).is_empty());
     assert_eq!(read_value(&url).await, Ok(1));
+}
+
+#[tokio::test]
+async fn cancels_statement_that_would_exhaust_memory_without_recording_a_crash() {
+    let test = TestRegion::start_with(1, |config, _| {
+        config.cells[0].settings.compute_memory_limit_mib = Some(600);
+    })
+    .await;
+    let url = test.create_database("loader").await;
+    write_value(&url, 1).await;
+    let load = "CREATE TABLE blob (data text);
+        INSERT INTO blob SELECT repeat(md5(id::text), 32) FROM generate_series(1, 10000000) AS id";
+    let error = connect(&url).await.unwrap().batch_execute(load).await.unwrap_err();
+    assert_eq!(error.as_db_error().unwrap().message(), "the compute node is nearly out of memory");
+    assert_eq!(get_sqlstate(error), "53200");
+    assert!(list_reporting_nodes(&test).is_empty());
 }

@@ -31,7 +31,7 @@ impl ChangeTracker {
         self.add_credit(-((pages.len() - previous_count) as isize));
     }
 
-    pub async fn wait_for_credit(&self) {
+    pub async fn wait_for_tokens(&self) {
         let wait = async {
             while self.credit.get().is_some_and(|credit| credit < 0) {
                 self.credit_added.notified().await;

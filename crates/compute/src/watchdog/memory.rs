@@ -11,16 +11,27 @@ use celldb_protocol::DatabaseId;
 use celldb_transport::{read_resident_bytes, record_usage};
 use rustc_hash::FxHashMap;
 
-/// A database that has added less is innocent, however little memory is left.
+/// A shortage is not attributed to a database that has added less.
 const MIN_GROWTH_BYTES: u64 = 128 << 20;
-const EXHAUSTION_PERCENT: u64 = 90;
+/// From this part of the memory limit on, the statements of the main cause are cancelled.
+const CANCELLATION_PERCENT: u64 = 90;
+/// From this part on it is a crash, if cancellation has not stopped the growth.
+const EXHAUSTION_PERCENT: u64 = 97;
+/// A statement may add this much before a cancellation reaches it.
+const MAX_GROWTH_AFTER_CANCELLATION_BYTES: u64 = 32 << 20;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum MemoryAction {
+    CancelStatements(DatabaseId),
+    ReportCrash(DatabaseId),
+}
 
 pub(super) struct MemoryMonitor {
     limit_bytes: u64,
     session_memory_bytes: u64,
-    /// The size of the page cache, which has its own bound and counts for nobody.
+    /// The size of the page cache, which has its own bound and counts for no database.
     cache_bytes: Arc<AtomicU64>,
-    ledger: GrowthLedger,
+    tracker: GrowthTracker,
 }
 
 impl MemoryMonitor {
@@ -29,36 +40,59 @@ impl MemoryMonitor {
             limit_bytes: settings.get_compute_memory_limit_bytes(),
             session_memory_bytes: settings.get_session_memory_bytes(),
             cache_bytes,
-            ledger: GrowthLedger::default(),
+            tracker: GrowthTracker::default(),
         }
     }
 
-    /// Returns the database that has caused most of the memory use, if little memory is left.
-    pub fn take_sample(&mut self, running_database: Option<DatabaseId>) -> Option<DatabaseId> {
+    pub fn take_sample(&mut self, running_database: Option<DatabaseId>) -> Option<MemoryAction> {
         let resident_bytes = read_resident_bytes();
         let working_bytes = resident_bytes.saturating_sub(self.cache_bytes.load(Ordering::Relaxed));
         record_usage(working_bytes, self.session_memory_bytes);
-        self.ledger.record_sample(working_bytes, running_database);
-        let database = self.ledger.find_main_cause()?;
-        let reachable_bytes = read_available_bytes().map_or(u64::MAX, |free| resident_bytes + free);
-        if resident_bytes < self.limit_bytes.min(reachable_bytes) / 100 * EXHAUSTION_PERCENT {
-            return None;
-        }
-        self.ledger.growths.remove(&database);
-        Some(database)
+        self.tracker.handle_sample(working_bytes, running_database, || {
+            let max_bytes = read_available_bytes().map_or(u64::MAX, |free| resident_bytes + free);
+            100 * resident_bytes / self.limit_bytes.min(max_bytes).max(1)
+        })
     }
 }
 
 #[derive(Default)]
-struct GrowthLedger {
+struct GrowthTracker {
     working_bytes: u64,
     /// At most one entry per database that has run on this node.
     growths: FxHashMap<DatabaseId, u64>,
+    /// The database that was cancelled in the current shortage, and its growth at the first time.
+    cancellation: Option<(DatabaseId, u64)>,
 }
 
-impl GrowthLedger {
+impl GrowthTracker {
+    /// `get_used_percent` returns the resident size as a part of the memory limit.
+    fn handle_sample(
+        &mut self,
+        working_bytes: u64,
+        running_database: Option<DatabaseId>,
+        get_used_percent: impl FnOnce() -> u64,
+    ) -> Option<MemoryAction> {
+        let has_grown = working_bytes > self.working_bytes;
+        self.attribute_change(working_bytes, running_database);
+        let previous_cancellation = self.cancellation.take();
+        let (database, growth) = self.find_main_cause()?;
+        let used_percent = Some(get_used_percent()).filter(|used| *used >= CANCELLATION_PERCENT)?;
+        self.cancellation = previous_cancellation.filter(|(cancelled, _)| *cancelled == database);
+        if !has_grown || running_database != Some(database) {
+            return None;
+        }
+        let (_, cancelled_growth) = *self.cancellation.get_or_insert((database, growth));
+        if used_percent < EXHAUSTION_PERCENT
+            || growth <= cancelled_growth + MAX_GROWTH_AFTER_CANCELLATION_BYTES
+        {
+            return Some(MemoryAction::CancelStatements(database));
+        }
+        self.growths.remove(&database);
+        Some(MemoryAction::ReportCrash(database))
+    }
+
     /// A decrease counts in full for every database, so that noise accumulates for none.
-    fn record_sample(&mut self, working_bytes: u64, running_database: Option<DatabaseId>) {
+    fn attribute_change(&mut self, working_bytes: u64, running_database: Option<DatabaseId>) {
         let previous_bytes = std::mem::replace(&mut self.working_bytes, working_bytes);
         if working_bytes < previous_bytes {
             self.growths.retain(|_, growth| {
@@ -70,9 +104,10 @@ impl GrowthLedger {
         }
     }
 
-    fn find_main_cause(&self) -> Option<DatabaseId> {
+    fn find_main_cause(&self) -> Option<(DatabaseId, u64)> {
         let min_bytes = MIN_GROWTH_BYTES.max(self.working_bytes / 2);
-        self.growths.iter().find(|(_, growth)| **growth > min_bytes).map(|(database, _)| *database)
+        let mut growths = self.growths.iter().map(|(database, growth)| (*database, *growth));
+        growths.find(|(_, growth)| *growth > min_bytes)
     }
 }
 
@@ -86,20 +121,37 @@ fn read_available_bytes() -> Option<u64> {
 mod tests {
     use super::*;
 
+    const CANCEL: Option<MemoryAction> = Some(MemoryAction::CancelStatements(DatabaseId(1)));
+    const REPORT: Option<MemoryAction> = Some(MemoryAction::ReportCrash(DatabaseId(1)));
+
+    /// Returns a function of the size in MiB and the running database, for a limit of 1,000 MiB.
+    fn create_sampler() -> impl FnMut(u64, Option<u64>) -> Option<MemoryAction> {
+        let mut tracker = GrowthTracker::default();
+        move |mib, database| tracker.handle_sample(mib << 20, database.map(DatabaseId), || mib / 10)
+    }
+
     #[test]
-    fn names_only_a_database_that_has_added_most_of_the_memory() {
-        let mut ledger = GrowthLedger::default();
-        let mut record = |mib: u64, database: Option<u64>| {
-            ledger.record_sample(mib << 20, database.map(DatabaseId));
-            ledger.find_main_cause()
-        };
-        assert_eq!(record(500, None), None);
+    fn attributes_no_shortage_to_a_database_that_has_added_little() {
+        let mut sample = create_sampler();
+        assert_eq!(sample(600, None), None);
         for _ in 0..100 {
-            assert_eq!((record(600, Some(1)), record(500, None)), (None, None));
+            assert_eq!((sample(1000, Some(1)), sample(600, None)), (None, None));
         }
-        assert_eq!(record(900, Some(2)), None);
-        assert_eq!(record(1100, Some(2)), Some(DatabaseId(2)));
-        assert_eq!(record(500, Some(1)), None);
+    }
+
+    #[test]
+    fn reports_a_crash_only_if_growth_continues_after_a_cancellation() {
+        let mut sample = create_sampler();
+        assert_eq!(sample(800, Some(1)), None);
+        for _ in 0..3 {
+            assert_eq!(sample(990, Some(1)), CANCEL);
+            assert_eq!(sample(990, Some(1)), None);
+            assert_eq!(sample(100, None), None);
+        }
+        assert_eq!(sample(900, Some(1)), CANCEL);
+        assert_eq!(sample(960, Some(1)), CANCEL);
+        assert_eq!(sample(970, Some(1)), REPORT);
+        assert_eq!(sample(980, Some(1)), None);
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod signals;
 mod stall;
 
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -17,12 +18,14 @@ use celldb_engine::Engine;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::quarantine::{Crash, CrashCause};
 use celldb_protocol::{BootId, DatabaseId};
-use celldb_session::find_running_request;
+use celldb_session::{SessionServer, find_running_request};
 use celldb_transport::{MapClient, Network, spawn_event_loop};
+use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, sleep};
 
-use self::memory::MemoryMonitor;
+use self::memory::{MemoryAction, MemoryMonitor};
 use self::stall::StallMonitor;
+use crate::clocks::ThreadClock;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const CACHE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -39,12 +42,15 @@ pub(crate) fn is_reporting_crash() -> bool {
 pub(crate) fn start_watchdog(
     network: Network,
     boot: BootId,
+    clock: ThreadClock,
     engine: Engine,
+    sessions: Rc<SessionServer>,
     settings: &CellSettings,
 ) -> io::Result<()> {
     let cache_bytes = Arc::new(AtomicU64::new(0));
     let mut memory = MemoryMonitor::new(settings, cache_bytes.clone());
-    let mut stalls = StallMonitor::watch_current_thread()?;
+    let mut stalls = StallMonitor::new(clock);
+    let (cancellations, cancelled_databases) = mpsc::channel(1);
     spawn_event_loop("watchdog", async move || {
         let mut ticker = tokio::time::interval(SAMPLE_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -58,18 +64,35 @@ pub(crate) fn start_watchdog(
             if let Some(database) = stalls.take_sample(request) {
                 report_crash(&network, boot, database, CrashCause::Stall).await;
             }
-            if let Some(database) = memory.take_sample(request.map(|request| request.database)) {
-                report_crash(&network, boot, database, CrashCause::MemoryExhaustion).await;
+            match memory.take_sample(request.map(|request| request.database)) {
+                // If the queue is full, the next sample with growth repeats the cancellation.
+                Some(MemoryAction::CancelStatements(database)) => {
+                    _ = cancellations.try_send(database)
+                }
+                Some(MemoryAction::ReportCrash(database)) => {
+                    report_crash(&network, boot, database, CrashCause::MemoryExhaustion).await;
+                }
+                None => {}
             }
         }
     })?;
-    tokio::task::spawn_local(async move {
-        loop {
-            cache_bytes.store(engine.get_statistics().page_cache_bytes as u64, Ordering::Relaxed);
-            sleep(CACHE_SAMPLE_INTERVAL).await;
-        }
-    });
+    tokio::task::spawn_local(cancel_statements(cancelled_databases, sessions));
+    tokio::task::spawn_local(publish_cache_size(engine, cache_bytes));
     signals::install_handlers()
+}
+
+async fn cancel_statements(mut databases: mpsc::Receiver<DatabaseId>, sessions: Rc<SessionServer>) {
+    while let Some(database) = databases.recv().await {
+        tracing::warn!(%database, "cancelling statements because the node is nearly out of memory");
+        sessions.cancel_for_memory_shortage(database);
+    }
+}
+
+async fn publish_cache_size(engine: Engine, cache_bytes: Arc<AtomicU64>) {
+    loop {
+        cache_bytes.store(engine.get_statistics().page_cache_bytes as u64, Ordering::Relaxed);
+        sleep(CACHE_SAMPLE_INTERVAL).await;
+    }
 }
 
 /// Commits the crash, and delivers the map so that the next owner knows of a quarantine in time.

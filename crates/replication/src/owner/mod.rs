@@ -20,7 +20,7 @@ use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, 
 
 use self::fetcher::Fetcher;
 pub(crate) use self::health::HealthView;
-use self::succession::{Succession, is_fit};
+use self::succession::{Succession, is_eligible};
 use crate::time::{RETRY_TICKS, Tick};
 use crate::{Message, Outbox, Writer};
 
@@ -222,7 +222,7 @@ impl Owner {
     /// if the group is not being served or `successor` is no longer healthy.
     pub fn hand_off_to(&mut self, group: GroupId, successor: NodeId, outbox: &mut Outbox) -> bool {
         let epoch = self.get_writer(group).map(|writer| writer.get_epoch());
-        let Some(epoch) = epoch.filter(|_| is_fit(successor, &self.health, self.now)) else {
+        let Some(epoch) = epoch.filter(|_| is_eligible(successor, &self.health, self.now)) else {
             return false;
         };
         tracing::info!(%group, %successor, "handing off");
@@ -239,11 +239,11 @@ impl Owner {
     }
 
     /// Returns the other compute nodes that are not drained and have been healthy for some time.
-    pub fn list_fit_peers(&self) -> Vec<NodeId> {
+    pub fn list_eligible_peers(&self) -> Vec<NodeId> {
         let peers = self.map.list_nodes(Role::Compute).filter(|node| *node != self.node);
         peers
             .filter(|node| {
-                !self.map.nodes[node].is_drained && is_fit(*node, &self.health, self.now)
+                !self.map.nodes[node].is_drained && is_eligible(*node, &self.health, self.now)
             })
             .collect()
     }
@@ -257,7 +257,7 @@ impl Owner {
         &self.health
     }
 
-    /// Returns the first fit node that precedes this one in the succession order of `group`.
+    /// Returns the first eligible node that precedes this one in the succession order of `group`.
     pub fn find_successor(&self, group: GroupId) -> Option<NodeId> {
         self.succession.find_successor(
             self.map.groups.get(&group)?,

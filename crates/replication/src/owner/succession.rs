@@ -27,7 +27,7 @@ const MAX_HYSTERESIS_TICKS: Tick = 600 * TICKS_PER_SECOND;
 const HANDOFF_PROBATION_TICKS: Tick = 60 * TICKS_PER_SECOND;
 
 /// Returns whether `node` has been healthy for long enough to receive groups by handoff.
-pub(super) fn is_fit(node: NodeId, health: &HealthView, now: Tick) -> bool {
+pub(super) fn is_eligible(node: NodeId, health: &HealthView, now: Tick) -> bool {
     health.get_healthy_since(node).is_some_and(|since| now - since >= MIN_HYSTERESIS_TICKS)
 }
 
@@ -99,7 +99,7 @@ impl Succession {
         now: Tick,
     ) -> Option<NodeId> {
         self.list_predecessors(&placement.succession, map, health)
-            .find(|candidate| self.is_handoff_allowed(now) && is_fit(*candidate, health, now))
+            .find(|candidate| self.is_handoff_allowed(now) && is_eligible(*candidate, health, now))
     }
 
     pub fn is_handoff_allowed(&self, now: Tick) -> bool {
@@ -161,11 +161,11 @@ impl Succession {
         };
         // This runs for every group on every tick, so it stops as soon as no quorum is left.
         let spare_count = placement.members.len() - get_write_quorum(placement.members.len());
-        let mut objectors = placement
+        let mut non_vacancy_reports = placement
             .members
             .iter()
             .filter(|member| !health.get_report(member.node, group).is_some_and(is_vacancy));
-        objectors.nth(spare_count).is_none()
+        non_vacancy_reports.nth(spare_count).is_none()
             && placement.target.is_none()
             && health
                 .list_reports(group, placement)

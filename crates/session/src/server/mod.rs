@@ -29,7 +29,7 @@ use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::link::{Link, LinkTable, MessageSender};
 use crate::receipt::ReceiptKey;
-use crate::running::run_as;
+use crate::running::run_attributed_request;
 use crate::session::{Job, Restoration, Session, SharedState};
 
 /// The databases that a compute node serves.
@@ -177,13 +177,24 @@ impl SessionServer {
             .count()
     }
 
+    /// Fails the running statements of `database` with 53200.
+    pub fn cancel_for_memory_shortage(&self, database: DatabaseId) {
+        let error = sql_error!(OUT_OF_MEMORY, "the compute node is nearly out of memory")
+            .with_detail("The statements of this database have allocated most of it.");
+        for Slot { attachment, .. } in self.active_slots.borrow().values().map(Rc::as_ref) {
+            if attachment.database.get_id() == database && attachment.is_running() {
+                attachment.cancel_statement(error.clone());
+            }
+        }
+    }
+
     /// Returns whether an idle session of `group` has advisory locks or a cursor `WITH HOLD`.
-    pub fn has_immovable_session(&self, group: GroupId) -> bool {
+    pub fn has_session_state(&self, group: GroupId) -> bool {
         self.slots.borrow().values().filter(|slot| slot.attachment.group == group).any(|slot| {
             let session = slot.session.take();
-            let is_immovable = session.as_deref().is_some_and(Session::is_immovable);
+            let has_session_state = session.as_deref().is_some_and(Session::has_session_state);
             slot.session.set(session);
-            is_immovable
+            has_session_state
         })
     }
 
@@ -346,7 +357,9 @@ impl SessionServer {
             if let Some(predecessor) = predecessor {
                 predecessor.wait_until_idle().await;
             }
-            let session = run_as(slot.attachment.database.get_id(), session.run_job(job)).await;
+            let session =
+                run_attributed_request(slot.attachment.database.get_id(), session.run_job(job))
+                    .await;
             std::mem::forget(guard);
             server.finish_job(&slot, session);
         });

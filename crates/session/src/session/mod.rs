@@ -124,7 +124,7 @@ impl Session {
     }
 
     /// Returns whether the session has state outside transactions that no other owner can restore.
-    pub fn is_immovable(&self) -> bool {
+    pub fn has_session_state(&self) -> bool {
         self.has_session_locks || self.portals.has_held_cursor()
     }
 
