@@ -43,7 +43,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
 async fn handle_request(databases: &Databases, request: Request) -> anyhow::Result<Reply> {
     databases.wait_for_startup().await;
     let (operation, names) = match request {
-        Request::List => return Ok(Reply::Listing(databases.list())),
+        Request::List => return Ok(Reply::Listing(databases.list_databases())),
         Request::BeginMove { name, cell } => {
             let result = databases.begin_move(&name, &cell).await;
             info!(name, cell, is_success = result.is_ok(), "handled a request to move a database");
@@ -59,8 +59,8 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         "a request may have at most {MAX_NAMES_PER_REQUEST} names"
     );
     let urls = match &operation {
-        Operation::Create { cell } => databases.create(cell.as_deref(), &names).await,
-        Operation::Delete => databases.delete(&names).await.map(|()| Vec::new()),
+        Operation::Create { cell } => databases.create_databases(cell.as_deref(), &names).await,
+        Operation::Delete => databases.delete_databases(&names).await.map(|()| Vec::new()),
         Operation::CancelMove => databases.cancel_moves(&names).await.map(|()| Vec::new()),
         Operation::GetUrl => databases.get_urls(&names).await,
         Operation::RotatePassword => databases.rotate_passwords(&names).await,

@@ -120,7 +120,8 @@ impl Cell {
     /// Removes the nodes of `zone`, after checking that the survivors agree on each successor.
     fn remove_zone(&mut self, zone: ZoneId) {
         self.balancers.retain(|node, _| self.map.nodes[node].zone != zone);
-        let views = self.balancers.values().map(|it| it.list_preferred_owners().collect());
+        let views =
+            self.balancers.values().map(|balancer| balancer.list_preferred_owners().collect());
         let views: Vec<Vec<_>> = views.collect();
         assert!(views.iter().all(|view| *view == views[0]));
         for &(group, [owner, successor]) in &views[0] {
@@ -185,7 +186,8 @@ fn spreads_lost_zone_evenly_wherever_the_hot_group_is() {
         cell.remove_zone(zone);
         worst_planned_load = cell.get_max_demand().max(worst_planned_load);
         for (group, placement) in cell.map.groups.clone().range(GroupId(1)..) {
-            let survivor = placement.succession.iter().find(|it| cell.balancers.contains_key(it));
+            let survivor =
+                placement.succession.iter().find(|node| cell.balancers.contains_key(node));
             cell.set_owner(*group, *survivor.unwrap());
         }
         worst_static_load = cell.get_max_demand().max(worst_static_load);

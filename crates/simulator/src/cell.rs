@@ -312,7 +312,7 @@ impl Node {
                 let result = process.run_step(&mut self.inbox, tick_count, is_stalled, environment);
                 environment.send_messages(id, &mut process.output.messages)?;
                 if let Some(map) =
-                    process.server.get_map().filter(|it| it.version != process.map_version)
+                    process.server.get_map().filter(|map| map.version != process.map_version)
                 {
                     environment.checker.observe_map(map)?;
                     process.map_version = map.version;

@@ -100,7 +100,7 @@ impl Checker {
             Message::Transfer(TransferMessage::Records { group, records, .. }) => {
                 let log = self.logs.entry(*group).or_default();
                 if let Some(record) =
-                    records.iter().find(|it| !log.commit_record(it.lsn, it.checksum))
+                    records.iter().find(|record| !log.commit_record(record.lsn, record.checksum))
                 {
                     return Err(Violation::WrongRecord {
                         node: sender,

@@ -77,7 +77,7 @@ impl ComputeProcess {
     }
 
     pub fn is_page_cached(&self, database: DatabaseId, page_number: PageNumber) -> bool {
-        self.databases.get(&database).is_some_and(|it| it.cached_pages.contains(&page_number))
+        self.databases.get(&database).is_some_and(|state| state.cached_pages.contains(&page_number))
     }
 
     /// Accepts new requests before it reads old replies, as a node that was paused may.
@@ -173,7 +173,9 @@ impl ComputeProcess {
     fn close_databases(&mut self, group: GroupId, environment: &mut Environment) {
         for (_, database) in self.databases.extract_if(.., |id, _| get_group(*id) == group) {
             let requests = database.requests.into_iter().map(|(request, _)| request);
-            for request in requests.chain(database.responses.into_iter().map(|it| it.request)) {
+            for request in
+                requests.chain(database.responses.into_iter().map(|response| response.request))
+            {
                 environment.checker.outcomes[request.ticket.0] = Some(Outcome::Fenced);
             }
         }
@@ -217,7 +219,8 @@ impl ComputeProcess {
             }
             let group = get_group(database);
             let writer = self.owner.get_writer(group).expect("an open database has a writer");
-            let is_confirmed = |it: &mut Response| writer.has_confirmed(it.lsn, it.round);
+            let is_confirmed =
+                |response: &mut Response| writer.has_confirmed(response.lsn, response.round);
             for Response { request, state, .. } in
                 open_database.responses.extract_if(.., is_confirmed)
             {
@@ -257,7 +260,8 @@ impl OpenDatabase {
         };
         let missing_pages: Vec<_> = page_numbers.iter().copied().filter(is_missing).collect();
         let Some(mut state) = self.state.filter(|_| missing_pages.is_empty()) else {
-            let min_lsn = missing_pages.iter().map(|it| self.get_page_lsn(history, *it)).max();
+            let min_lsn =
+                missing_pages.iter().map(|number| self.get_page_lsn(history, *number)).max();
             let id = owner.fetch_pages(
                 group,
                 database,

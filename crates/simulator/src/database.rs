@@ -75,7 +75,7 @@ impl DatabaseHistory {
     /// Returns the state whose page 0 is `first_page`.
     pub fn find_state(&self, first_page: Option<&Bytes>) -> Option<StateId> {
         let state = first_page
-            .map_or(Some(0), |page| page.first_chunk().map(|it| u64::from_le_bytes(*it)))?;
+            .map_or(Some(0), |page| page.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)))?;
         (self.states.get(state as usize)?.pages.first() == first_page).then_some(state as usize)
     }
 
@@ -91,7 +91,7 @@ impl DatabaseHistory {
         let state = self.states.len();
         let mut pages = self.states[parent].pages.clone();
         let page_count =
-            page_numbers.iter().fold(pages.len() as u32, |count, it| count.max(it + 1));
+            page_numbers.iter().fold(pages.len() as u32, |count, number| count.max(number + 1));
         pages.resize(page_count as usize, Bytes::new());
         let mut encoder = CommitEncoder::new(self.database, page_count);
         if is_large {

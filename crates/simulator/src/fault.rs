@@ -84,7 +84,7 @@ impl Cell {
         let random = &mut self.environment.random;
         match *fault {
             Fault::Stop { ref nodes, crash } => {
-                nodes.iter().for_each(|it| self.stop_node(*it, crash))
+                nodes.iter().for_each(|node| self.stop_node(*node, crash))
             }
             Fault::JumpClock { node, tick_count } => {
                 self.nodes[node.0 as usize].extra_tick_count = tick_count;

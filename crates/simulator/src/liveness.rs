@@ -74,10 +74,13 @@ impl Cell {
     pub fn verify_map(&mut self) -> Result<(), Violation> {
         self.submit_map_change(MapChange::ReadVersion);
         self.wait_until("the map has every acknowledged change", |cell| {
-            let has_database = |name| cell.get_map().databases.values().any(|it| it.name == name);
+            let has_database =
+                |name| cell.get_map().databases.values().any(|entry| entry.name == name);
             cell.map_client.is_idle()
                 && cell.map_client.applied_changes.iter().all(|change| match change {
-                    MapChange::CreateDatabases(new) => new.iter().all(|it| has_database(&*it.name)),
+                    MapChange::CreateDatabases(new) => {
+                        new.iter().all(|database| has_database(&*database.name))
+                    }
                     _ => true,
                 })
         })
@@ -90,10 +93,12 @@ impl Cell {
         };
         self.wait_until("the restarted log nodes vote", |cell| {
             let mut log_nodes =
-                cell.get_map().list_nodes(Role::Log).filter(|it| nodes.contains(it));
+                cell.get_map().list_nodes(Role::Log).filter(|node| nodes.contains(node));
             log_nodes.all(|node| {
                 let status = cell.get_status(node);
-                status.is_some_and(|it| it.map_version > 0 && it.replicas.iter().all(is_recovered))
+                status.is_some_and(|status| {
+                    status.map_version > 0 && status.replicas.iter().all(is_recovered)
+                })
             })
         })
     }
@@ -113,9 +118,9 @@ impl Cell {
                 &format!("all replicas of database {database} have its pages"),
                 |cell| {
                     let members = cell.get_placement(get_group(database)).members.clone();
-                    members
-                        .iter()
-                        .all(|it| !it.is_full || cell.has_visible_pages(it.node, database))
+                    members.iter().all(|member| {
+                        !member.is_full || cell.has_visible_pages(member.node, database)
+                    })
                 },
             )?;
         }
@@ -155,7 +160,7 @@ impl Cell {
             }
         }
         for (node, status) in
-            self.list_nodes().into_iter().filter_map(|it| Some((it, self.get_status(it)?)))
+            self.list_nodes().into_iter().filter_map(|node| Some((node, self.get_status(node)?)))
         {
             tracing::info!(%node, status.map_version, status.log_bytes, status.is_disk_full);
         }

@@ -61,7 +61,7 @@ impl FaultBudget {
     pub fn choose(cell: &Cell, random: &mut SmallRng) -> FaultBudget {
         let zone_nodes = cell.list_zone(ZoneId(random.random_range(0..3)));
         let other_nodes =
-            cell.get_map().list_nodes(Role::Log).filter(|it| !zone_nodes.contains(it));
+            cell.get_map().list_nodes(Role::Log).filter(|node| !zone_nodes.contains(node));
         let extra_node = other_nodes.choose(random).expect("two zones remain");
         FaultBudget { zone_nodes, extra_node }
     }
@@ -99,7 +99,7 @@ impl FaultSchedule {
         FaultSchedule {
             kinds,
             lossy_nodes: log_nodes
-                .filter(|it| is_lossy && budget.list_nodes().contains(it))
+                .filter(|node| is_lossy && budget.list_nodes().contains(node))
                 .collect(),
             fault_probability: random.random_range(2.0..12.0) / SECOND as f64,
             request_probability: random.random_range(10.0..80.0) / SECOND as f64,
@@ -318,7 +318,7 @@ impl FaultSchedule {
         let mut target = Vec::new();
         for zone in (0..3).map(ZoneId) {
             let nodes: Vec<_> =
-                map.list_nodes(Role::Log).filter(|it| map.nodes[it].zone == zone).collect();
+                map.list_nodes(Role::Log).filter(|node| map.nodes[node].zone == zone).collect();
             let chosen_nodes = nodes.choose_multiple(&mut self.random, 2).zip([true, false]);
             target.extend(chosen_nodes.map(|(&node, is_full)| Member { node, zone, is_full }));
         }

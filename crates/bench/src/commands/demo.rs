@@ -274,8 +274,9 @@ impl Demo<'_> {
 
 fn count_handoffs(before: &RegionStatus, after: &RegionStatus) -> u64 {
     let count_new_handoffs = |activity: &ActivityStatus| {
-        let previous = before.cells[0].activities.iter().find(|it| it.node == activity.node);
-        activity.handoff_count.saturating_sub(previous.map_or(0, |it| it.handoff_count))
+        let previous =
+            before.cells[0].activities.iter().find(|earlier| earlier.node == activity.node);
+        activity.handoff_count.saturating_sub(previous.map_or(0, |earlier| earlier.handoff_count))
     };
     after.cells[0].activities.iter().map(count_new_handoffs).sum()
 }

@@ -36,7 +36,8 @@ pub enum FaultKind {
     /// SIGSTOP to the owner of a database; its sockets stay open
     FreezeOwner,
     /// The owner's event loop stops, while its heartbeat thread continues
-    WedgeOwner,
+    #[value(alias = "wedge-owner")]
+    StalledOwner,
     /// SIGKILL to a gateway
     KillGateway,
     /// SIGKILL to every node of a zone
@@ -92,7 +93,7 @@ impl FaultKind {
     /// Checks that this machine can inject the fault.
     pub fn check_support(self) -> anyhow::Result<()> {
         match self {
-            Self::WedgeOwner | Self::StalledDisk => StoppedThread::check_support(),
+            Self::StalledOwner | Self::StalledDisk => StoppedThread::check_support(),
             _ if self.needs_packet_filter() => PacketFilter::check_support(),
             _ => Ok(()),
         }
@@ -129,7 +130,7 @@ impl Injector<'_> {
             FaultKind::FreezeOwner => {
                 return cell.freeze_nodes(owner).map(|()| self.owner.name.clone());
             }
-            FaultKind::WedgeOwner => {
+            FaultKind::StalledOwner => {
                 cell.hold_threads([StoppedThread::stop(get_pid(&self.owner)?)?]);
                 return Ok(self.owner.name.clone());
             }

@@ -74,10 +74,10 @@ fn history_is_valid_and_ownership_settles_under_packet_drops() -> TestResult {
 }
 
 #[test]
-fn history_is_valid_and_ownership_settles_with_slow_and_wedged_nodes() -> TestResult {
-    if should_skip(FaultKind::WedgeOwner) {
+fn history_is_valid_and_ownership_settles_with_slow_and_stalled_nodes() -> TestResult {
+    if should_skip(FaultKind::StalledOwner) {
         return Ok(());
     }
-    assert_ownership_settled(&verify_faults("wedge-owner,stalled-disk,slow-zone", &[])?);
+    assert_ownership_settled(&verify_faults("stalled-owner,stalled-disk,slow-zone", &[])?);
     Ok(())
 }

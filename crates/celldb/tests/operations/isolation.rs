@@ -38,7 +38,8 @@ async fn start_tenants(edit_settings: fn(&mut CellSettings)) -> (TestRegion, [St
 
 #[tokio::test]
 async fn limits_memory_of_all_transactions_of_a_database() {
-    let (_test, [url, other_url]) = start_tenants(|it| it.max_database_memory_mib = 3).await;
+    let (_test, [url, other_url]) =
+        start_tenants(|settings| settings.max_database_memory_mib = 3).await;
     let (holder, client) = (connect(&url).await.unwrap(), connect(&url).await.unwrap());
     holder.batch_execute("BEGIN").await.unwrap();
     assert_eq!(insert_rows(&holder, 2).await, Ok(()));

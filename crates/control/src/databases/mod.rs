@@ -58,7 +58,7 @@ impl Databases {
         }
     }
 
-    pub fn list(&self) -> DatabaseListing {
+    pub fn list_databases(&self) -> DatabaseListing {
         let maps: Vec<_> = self.list_maps().collect();
         let describe = |(name, (cell_index, ..)): (&String, (usize, _, _))| DatabaseLocation {
             name: name.clone(),
@@ -69,7 +69,7 @@ impl Databases {
     }
 
     /// Creates the databases in `cell_name`, or else in the cells that have the most room.
-    pub async fn create(
+    pub async fn create_databases(
         &self,
         cell_name: Option<&str>,
         names: &[String],
@@ -89,9 +89,11 @@ impl Databases {
         self.build_urls(names)
     }
 
-    pub async fn delete(&self, names: &[String]) -> anyhow::Result<()> {
-        let ids =
-            self.locate(names)?.into_iter().map(|location| (location.cell_index, location.id));
+    pub async fn delete_databases(&self, names: &[String]) -> anyhow::Result<()> {
+        let ids = self
+            .locate_databases(names)?
+            .into_iter()
+            .map(|location| (location.cell_index, location.id));
         self.change_maps(ids, |ids| vec![MapChange::DeleteDatabases(ids)]).await?;
         self.clean_up_moves().await;
         Ok(())
@@ -99,13 +101,14 @@ impl Databases {
 
     pub async fn rotate_passwords(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
         let verifiers = self.generate_verifiers(names.len()).await?;
-        let changes = self.locate(names)?.into_iter().zip(verifiers).map(|(location, verifier)| {
-            let previous_salt = location.entry.verifier.salt;
-            (
-                location.cell_index,
-                MapChange::SetVerifier { database: location.id, previous_salt, verifier },
-            )
-        });
+        let changes =
+            self.locate_databases(names)?.into_iter().zip(verifiers).map(|(location, verifier)| {
+                let previous_salt = location.entry.verifier.salt;
+                (
+                    location.cell_index,
+                    MapChange::SetVerifier { database: location.id, previous_salt, verifier },
+                )
+            });
         self.change_maps(changes, identity).await?;
         self.clean_up_moves().await;
         self.build_urls(names)
@@ -113,7 +116,7 @@ impl Databases {
 
     /// Returns the URLs of existing databases, after checking that their passwords are derivable.
     pub async fn get_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
-        let locations = self.locate(names)?;
+        let locations = self.locate_databases(names)?;
         let salts = locations.iter().map(|location| location.entry.verifier.salt).collect();
         for (Location { entry, .. }, verifier) in
             locations.iter().zip(self.compute_verifiers(salts).await?)
@@ -138,7 +141,9 @@ impl Databases {
         let pending_names = self.pending_names.borrow();
         // The map of a moved database's new cell may be too old to have it.
         let forwards = maps.0.values().flat_map(|map| map.moves.forwards.values());
-        let moved = forwards.filter(|it| maps.resolve_forward(it).is_some()).map(|it| &it.entry);
+        let moved = forwards
+            .filter(|forward| maps.resolve_forward(forward).is_some())
+            .map(|forward| &forward.entry);
         let entries = maps.0.values().flat_map(|map| map.databases.values()).chain(moved);
         let existing = entries.map(|entry| &entry.name);
         let mut used_names: BTreeSet<_> = existing.collect();
@@ -241,10 +246,10 @@ impl Databases {
         let build = |Location { cell_index, id, entry }| {
             build_url(&self.config, &self.cells[cell_index].config, id, &entry)
         };
-        Ok(self.locate(names)?.into_iter().map(build).collect())
+        Ok(self.locate_databases(names)?.into_iter().map(build).collect())
     }
 
-    fn locate(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
+    fn locate_databases(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
         let maps: Vec<_> = self.list_maps().collect();
         let index = index_databases(&maps);
         let locate = |name: &String| match (index.get(name), self.list_unreachable_cells().first())

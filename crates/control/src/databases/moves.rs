@@ -29,7 +29,8 @@ impl Databases {
             !self.list_unreachable_cells().iter().any(|cell| cell == destination),
             "{destination} has not answered since control started"
         );
-        let Location { cell_index, id: database, .. } = self.locate(&[name.to_owned()])?.remove(0);
+        let Location { cell_index, id: database, .. } =
+            self.locate_databases(&[name.to_owned()])?.remove(0);
         let cell = &self.cells[cell_index];
         let get_map = || cell.get_map().context("cannot read the cell map");
         if cell.config.name != destination {
@@ -43,7 +44,7 @@ impl Databases {
     }
 
     pub async fn cancel_moves(&self, names: &[String]) -> anyhow::Result<()> {
-        let changes = self.locate(names)?.into_iter().map(|location| {
+        let changes = self.locate_databases(names)?.into_iter().map(|location| {
             (location.cell_index, MapChange::Move(MoveChange::Cancel { database: location.id }))
         });
         self.change_maps(changes, identity).await

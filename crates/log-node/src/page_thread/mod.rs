@@ -91,7 +91,10 @@ impl Runner {
                 commands.into_iter().for_each(|command| queue.push(command));
             }
             let new_commands = self.command_batches.try_iter().flatten();
-            self.checkpoint_results.try_iter().chain(new_commands).for_each(|it| queue.push(it));
+            self.checkpoint_results
+                .try_iter()
+                .chain(new_commands)
+                .for_each(|command| queue.push(command));
             let Some(command) = queue.pop() else { continue };
             tick_count += usize::from(matches!(command, PageCommand::Tick));
             self.service.handle(command, &mut events)?;

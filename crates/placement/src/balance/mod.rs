@@ -27,7 +27,7 @@ const PLAN_INTERVAL_TICKS: u64 = 10;
 
 // The following are fractions of the load at which a node is busy.
 /// A busy node sheds groups until its load is below this.
-const RELIEVED_FRACTION: f32 = 0.875;
+const LOW_WATERMARK_FRACTION: f32 = 0.875;
 /// A group returns to its first node if that stays below this.
 const RETURN_FRACTION: f32 = 0.75;
 /// A shed group's new owner must stay less loaded than the old one by this much.
@@ -125,7 +125,7 @@ impl Balancer {
             .map(|(group, state)| (*group, [state.owner, state.successor.unwrap_or(state.owner)]))
     }
 
-    /// Returns the handoffs that would relieve this node, best first. Its heaviest group stays,
+    /// Returns the handoffs that would lower the load of this node, best first. Its heaviest group stays,
     /// because that would only make another node busy, with a cold cache.
     pub fn plan_shedding(&self) -> Vec<(GroupId, NodeId)> {
         let is_due = self.busy_tick_count >= MIN_BUSY_TICKS && self.now >= self.cooldown_until;
@@ -173,12 +173,12 @@ impl Balancer {
 
     fn update_busy_state(&mut self) {
         let load = self.get_load(self.node);
-        let relieved_load = RELIEVED_FRACTION * self.busy_load;
+        let low_watermark = LOW_WATERMARK_FRACTION * self.busy_load;
         let is_shedding = self.busy_tick_count >= MIN_BUSY_TICKS;
-        let is_busy = load >= if is_shedding { relieved_load } else { self.busy_load };
+        let is_busy = load >= if is_shedding { low_watermark } else { self.busy_load };
         self.busy_tick_count = if is_busy { self.busy_tick_count + 1 } else { 0 };
         let nodes = self.peers.iter().chain([&self.node]);
-        let busy_count = nodes.filter(|node| self.get_load(**node) >= relieved_load).count();
+        let busy_count = nodes.filter(|node| self.get_load(**node) >= low_watermark).count();
         let is_overloaded = 2 * busy_count > self.peers.len() + 1;
         if is_overloaded && !self.peers.is_empty() && self.now >= self.failover_until {
             self.cooldown_until = self.now + OVERLOAD_COOLDOWN_TICKS;

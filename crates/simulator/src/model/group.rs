@@ -145,10 +145,9 @@ impl Group {
     pub fn can_finish_repair(&self) -> bool {
         let generation = self.placement.generation;
         self.placement.target.is_some()
-            && self
-                .writers
-                .iter()
-                .any(|it| it.get_epoch().generation == generation && it.has_copied_log())
+            && self.writers.iter().any(|writer| {
+                writer.get_epoch().generation == generation && writer.has_copied_log()
+            })
     }
 
     pub fn finish_repair(&mut self) {
@@ -160,7 +159,8 @@ impl Group {
     }
 
     pub fn learn_placement(&mut self, node: u32) {
-        let outbox = self.nodes[node as usize].update(|it| it.update_placement(&self.placement));
+        let outbox =
+            self.nodes[node as usize].update(|state| state.update_placement(&self.placement));
         self.send_packets(NodeId(node), outbox);
     }
 
@@ -170,7 +170,7 @@ impl Group {
             DiskContent::Empty => MemoryLog::default(),
             DiskContent::RolledBack => self.initial_logs[node as usize].clone(),
         };
-        let outbox = self.nodes[node as usize].update(|it| it.restart(log, &self.placement));
+        let outbox = self.nodes[node as usize].update(|state| state.restart(log, &self.placement));
         self.send_packets(NodeId(node), outbox);
     }
 
@@ -189,8 +189,9 @@ impl Group {
     pub fn deliver_packet(&mut self, packet: &Packet, is_reply_delayed: bool) {
         let Packet { sender, recipient, body } = packet.clone();
         if let Some(writer) = recipient.0.checked_sub(FIRST_WRITER_NODE) {
-            return self
-                .drive_writer(writer as usize, |it, outbox| it.handle_reply(sender, body, outbox));
+            return self.drive_writer(writer as usize, |state, outbox| {
+                state.handle_reply(sender, body, outbox)
+            });
         }
         let node = &mut self.nodes[recipient.0 as usize];
         let mut outbox = node.update(|node| {
@@ -218,8 +219,9 @@ impl Group {
 
     /// Returns the packets that `sender` has sent to `recipients`, in that order and then by round.
     pub fn list_packets(&self, sender: NodeId, recipients: &[u32]) -> Vec<Shared<Packet>> {
-        let find_index =
-            |packet: &Packet| recipients.iter().position(|it| *it == packet.recipient.0);
+        let find_index = |packet: &Packet| {
+            recipients.iter().position(|recipient| *recipient == packet.recipient.0)
+        };
         let is_selected =
             |packet: &&Shared<Packet>| packet.sender == sender && find_index(packet).is_some();
         let mut packets: Vec<_> = self.packets.iter().filter(is_selected).cloned().collect();

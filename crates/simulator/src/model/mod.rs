@@ -73,7 +73,7 @@ impl GroupModel {
         let checker = builder.spawn_bfs().join();
         if let Some(path) = checker.discovery(SAFETY) {
             let violation = path.last_state().group.violation.clone();
-            let actions = path.into_actions().into_iter().map(|it| self.format_action(&it));
+            let actions = path.into_actions().into_iter().map(|action| self.format_action(&action));
             return Err(format!("{violation:?} after\n{}", Vec::from_iter(actions).join("\n")));
         }
         let mut names = self.properties().into_iter().map(|property| property.name);
@@ -98,7 +98,7 @@ impl GroupModel {
             actions.push(Action::BeginRepair);
         }
         actions.extend(group.can_finish_repair().then_some(Action::FinishRepair));
-        for writer in (0..group.writers.len()).filter(|it| group.writers[*it].is_serving()) {
+        for writer in (0..group.writers.len()).filter(|index| group.writers[*index].is_serving()) {
             actions.extend((remaining.writes > 0).then_some(Action::Write { writer }));
             let can_read = remaining.reads > 0 && group.is_superseded(writer);
             actions.extend(can_read.then_some(Action::Read { writer }));
@@ -156,7 +156,7 @@ impl Model for GroupModel {
         }
         let replies = state.group.packets.iter().filter(|packet| packet.recipient.0 >= node_count);
         actions.extend(
-            replies.map(|it| Action::Deliver { packet: it.clone(), is_reply_delayed: false }),
+            replies.map(|reply| Action::Deliver { packet: reply.clone(), is_reply_delayed: false }),
         );
     }
 

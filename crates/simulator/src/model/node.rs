@@ -61,7 +61,8 @@ impl Node {
     /// Starts a new process on `log`. It reads `placement` by quorum.
     pub fn restart(&mut self, log: MemoryLog, placement: &GroupPlacement) -> Outbox {
         self.boot.0 += 1;
-        let tail = log.records.range(log.commit_lsn.next()..).map(|(_, it)| it.clone()).collect();
+        let tail =
+            log.records.range(log.commit_lsn.next()..).map(|(_, record)| record.clone()).collect();
         self.replica =
             Replica::open(self.id, self.boot, GROUP, log.metadata.clone(), log.commit_lsn, tail);
         self.log = log;

@@ -49,14 +49,14 @@ fn commit_is_invisible_until_it_is_durable() -> TestResult {
     let mut cell = start_cell()?;
     let stalls =
         [0, 3, 6].map(|node| start_fault(&mut cell, Fault::StallDisk { node: NodeId(node) }));
-    let tickets =
-        [Access::Write(0), Access::Read(0)].map(|it| cell.submit_request(OWNER, DATABASE, it));
+    let tickets = [Access::Write(0), Access::Read(0)]
+        .map(|access| cell.submit_request(OWNER, DATABASE, access));
     cell.run_for(SECOND)?;
     assert_eq!(tickets.map(|ticket| cell.get_outcome(ticket)), [None; 2]);
     stalls.iter().for_each(|stall| cell.end_fault(stall));
     cell.run_for(SECOND / 4)?;
     assert_eq!(
-        tickets.map(|it| cell.get_outcome(it)),
+        tickets.map(|ticket| cell.get_outcome(ticket)),
         [Some(Outcome::Completed { write_count: 2 }); 2]
     );
     Ok(())

@@ -109,7 +109,7 @@ fn promise_waits_for_earlier_append_and_includes_it() -> TestResult {
     let mut cell = start_cell()?;
     let stalls =
         MEMBERS.map(|node| start_fault(&mut cell, Fault::StallDisk { node: NodeId(node) }));
-    let is_promise = |it: &_| matches!(get_body(it), Some(LogBody::Promise { .. }));
+    let is_promise = |envelope: &_| matches!(get_body(envelope), Some(LogBody::Promise { .. }));
     cell.hold_messages(is_promise);
     let ticket = cell.submit_request(OWNER, DATABASE, Access::LargeWrite(1));
     cell.run_for(SECOND / 20)?;
@@ -124,8 +124,7 @@ fn promise_waits_for_earlier_append_and_includes_it() -> TestResult {
     stalls.iter().for_each(|stall| cell.end_fault(stall));
     cell.run_for(SECOND / 20)?;
     let promises = cell.take_held_messages();
-    let has_commit =
-        |it| matches!(get_body(it), Some(LogBody::Promise { log, .. }) if log.tail.len() == 2);
+    let has_commit = |envelope| matches!(get_body(envelope), Some(LogBody::Promise { log, .. }) if log.tail.len() == 2);
     assert!(promises.len() >= 6 && promises.iter().all(has_commit));
     Ok(())
 }
@@ -224,8 +223,9 @@ fn repair_uses_each_set_own_quorum() {
 fn log_is_not_truncated_while_new_full_replica_lacks_pages() -> TestResult {
     let mut cell = start_cell()?;
     cell.run_for(SECOND)?;
-    cell.hold_messages(|it| {
-        it.recipient == NodeId(8) && matches!(it.message, celldb_replication::Message::Transfer(_))
+    cell.hold_messages(|envelope| {
+        envelope.recipient == NodeId(8)
+            && matches!(envelope.message, celldb_replication::Message::Transfer(_))
     });
     change_members(&mut cell, [0, 1, 3, 4, 8, 7])?;
     let truncate_lsn = get_truncate_lsn(&cell, 0);

@@ -75,7 +75,9 @@ fn long_zone_outage_keeps_logs_bounded_and_zone_returns_without_second_outage() 
     for _ in 0..100 {
         cell.execute_request(DATABASE, Access::LargeWrite(1))?;
         cell.run_for(SECOND / 4)?;
-        assert!(cell.get_status(NodeId(4)).is_some_and(|it| it.log_bytes < log_limit_bytes));
+        assert!(
+            cell.get_status(NodeId(4)).is_some_and(|status| status.log_bytes < log_limit_bytes)
+        );
     }
     cell.end_fault(&stop);
     for _ in 0..200 {
@@ -85,7 +87,7 @@ fn long_zone_outage_keeps_logs_bounded_and_zone_returns_without_second_outage() 
         cell.run_for(SECOND / 20)?;
     }
     assert_eq!(cell.list_owners(GROUP), [OWNER]);
-    assert_eq!(cell.get_placement(GROUP).members.iter().filter(|it| it.is_full).count(), 3);
+    assert_eq!(cell.get_placement(GROUP).members.iter().filter(|member| member.is_full).count(), 3);
     cell.verify_replicas()
 }
 

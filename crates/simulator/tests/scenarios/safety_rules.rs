@@ -121,8 +121,9 @@ fn replica_that_lost_its_disk_refuses_closed_generation() {
 #[test]
 fn restarted_node_does_not_vote_by_map_that_was_not_read_by_quorum() -> TestResult {
     let mut cell = start_cell()?;
-    let is_quorum_read =
-        |it: &Envelope| matches!(it.message, Message::Map(MapMessage::ChangeReply { .. }));
+    let is_quorum_read = |envelope: &Envelope| {
+        matches!(envelope.message, Message::Map(MapMessage::ChangeReply { .. }))
+    };
     cell.hold_messages(is_quorum_read);
     cell.restart_nodes(&[NodeId(4)], Crash::PowerLoss);
     cell.run_for(2 * SECOND)?;
@@ -254,7 +255,7 @@ fn replica_does_not_supply_divergent_tail() -> TestResult {
     cell.end_fault(&cut);
     cell.run_for(2 * SECOND)?;
     assert_eq!(
-        cell.get_replica_status(NodeId(3), GROUP).map(|it| it.missing_record_count),
+        cell.get_replica_status(NodeId(3), GROUP).map(|status| status.missing_record_count),
         Some(0)
     );
     Ok(())
@@ -264,8 +265,8 @@ fn replica_does_not_supply_divergent_tail() -> TestResult {
 fn new_map_owner_publishes_change_that_its_predecessor_committed() -> TestResult {
     let mut cell = start_cell()?;
     let map_owner = cell.get_epoch(GroupId::MAP).node;
-    cell.hold_messages(move |it| {
-        it.recipient == map_owner && matches!(it.message, Message::Log(_))
+    cell.hold_messages(move |envelope| {
+        envelope.recipient == map_owner && matches!(envelope.message, Message::Log(_))
     });
     let mut target = cell.get_placement(GROUP).members.clone();
     target[5] = Member { node: NodeId(8), ..target[5] };
@@ -275,7 +276,9 @@ fn new_map_owner_publishes_change_that_its_predecessor_committed() -> TestResult
     stop_nodes(&mut cell, &[map_owner.0], Crash::PowerLoss);
     cell.take_held_messages();
     // A repeated request would publish the map too.
-    cell.hold_messages(|it| matches!(it.message, Message::Map(MapMessage::Change { .. })));
+    cell.hold_messages(|envelope| {
+        matches!(envelope.message, Message::Map(MapMessage::Change { .. }))
+    });
     cell.wait_until("the repair has finished", |cell| cell.get_placement(GROUP).generation == 2)
 }
 
@@ -291,7 +294,9 @@ fn replica_refuses_fetch_of_fenced_epoch() -> TestResult {
         let message = Message::Transfer(TransferMessage::Fetch(fetch));
         cell.deliver_messages([Envelope { sender: OWNER, recipient: NodeId(0), message }]);
     };
-    cell.hold_messages(|it| it.recipient == OWNER && matches!(it.message, Message::Transfer(_)));
+    cell.hold_messages(|envelope| {
+        envelope.recipient == OWNER && matches!(envelope.message, Message::Transfer(_))
+    });
     // The first fetch waits through the takeover, and the second arrives after it.
     send_fetch(&mut cell, 1, commit_lsn.next());
     cell.start_fault(&Fault::ForceTakeover { node: SUCCESSOR, group: GROUP });
@@ -299,8 +304,11 @@ fn replica_refuses_fetch_of_fenced_epoch() -> TestResult {
     send_fetch(&mut cell, 2, commit_lsn);
     cell.run_for(SECOND / 2)?;
     let replies = cell.take_held_messages();
-    let is_refusal = |it: &Envelope| {
-        matches!(it.message, Message::Transfer(TransferMessage::FetchReply { pages: None, .. }))
+    let is_refusal = |envelope: &Envelope| {
+        matches!(
+            envelope.message,
+            Message::Transfer(TransferMessage::FetchReply { pages: None, .. })
+        )
     };
     assert!(replies.len() == 2 && replies.iter().all(is_refusal));
     Ok(())
@@ -310,8 +318,8 @@ fn replica_refuses_fetch_of_fenced_epoch() -> TestResult {
 fn owner_discards_damaged_page_and_page_of_later_owner() -> TestResult {
     for is_damaged in [true, false] {
         let mut cell = start_cell()?;
-        let is_reply = |it: &Envelope| {
-            matches!(it.message, Message::Transfer(TransferMessage::FetchReply { .. }))
+        let is_reply = |envelope: &Envelope| {
+            matches!(envelope.message, Message::Transfer(TransferMessage::FetchReply { .. }))
         };
         cell.hold_messages(is_reply);
         cell.submit_request(OWNER, DATABASE, Access::Scan);
@@ -347,8 +355,10 @@ fn barrier_of_replaced_owner_is_not_confirmed() {
 #[test]
 fn former_member_keeps_its_pages_current() -> TestResult {
     let mut cell = start_cell()?;
-    cell.hold_messages(|it| {
-        it.recipient.0 >= 6 && it.recipient < OWNER && matches!(it.message, Message::Transfer(_))
+    cell.hold_messages(|envelope| {
+        envelope.recipient.0 >= 6
+            && envelope.recipient < OWNER
+            && matches!(envelope.message, Message::Transfer(_))
     });
     let cut = cut_links(&mut cell, &[OWNER.0], &[6]);
     write_page(&mut cell)?;
@@ -361,8 +371,8 @@ fn former_member_keeps_its_pages_current() -> TestResult {
     assert_eq!(get_status(&cell).missing_record_count, 1);
     // The new member still gets no pages, so the former one must keep its own.
     cell.take_held_messages();
-    cell.hold_messages(|it| {
-        it.recipient == NodeId(8) && matches!(it.message, Message::Transfer(_))
+    cell.hold_messages(|envelope| {
+        envelope.recipient == NodeId(8) && matches!(envelope.message, Message::Transfer(_))
     });
     write_page(&mut cell)?;
     cell.run_for(SECOND / 2)?;

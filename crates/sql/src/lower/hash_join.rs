@@ -79,7 +79,8 @@ impl<'a: 'q, 'q> Writer<'a> {
         let is_outer = |column: ColumnRef| !sources.contains(&column.source);
         let mut tables = list_inner_tables(select).into_iter();
         let hash_join = tables.find_map(|id| self.find_keys(id, &conditions, &is_outer))?;
-        let correlations = conditions.iter().copied().filter(|it| self.uses_source(it, &is_outer));
+        let correlations =
+            conditions.iter().copied().filter(|condition| self.uses_source(condition, &is_outer));
         let limited_order = select.limit.as_ref().and(select.order_by.first()).map(|key| &key.expr);
         let is_searched = |source| sources.contains(&source);
         let has_index =
@@ -101,8 +102,10 @@ impl<'a: 'q, 'q> Writer<'a> {
         let is_probe = |expr: &Expr| {
             self.uses_source(expr, is_outer) && !self.uses_source(expr, &|column| !is_outer(column))
         };
-        let conditions =
-            conditions.iter().copied().filter(|it| !it.has_subquery() && !it.is_volatile());
+        let conditions = conditions
+            .iter()
+            .copied()
+            .filter(|condition| !condition.has_subquery() && !condition.is_volatile());
         let find_pair = |condition: &'q Expr| {
             let (left, right) = get_hashable_operands(condition)?;
             [(left, right), (right, left)]
@@ -118,7 +121,8 @@ impl<'a: 'q, 'q> Writer<'a> {
             return None;
         }
         let needs_guards = keys.iter().any(|key| may_fail(key));
-        let filters = conditions.filter(|it| is_local(it) && (needs_guards || !may_fail(it)));
+        let filters = conditions
+            .filter(|condition| is_local(condition) && (needs_guards || !may_fail(condition)));
         let filter = Expr::from_conjuncts(filters.cloned().collect());
         Some(HashJoin { source, table: self.tables.get(&source)?, keys, probes, filter })
     }

@@ -42,7 +42,8 @@ impl Writer<'_> {
                 None => compares_expression(expr, source),
             };
             let serves_expr = |index: &Index| {
-                let is_bound = |key: &&IndexKey| conditions.iter().any(|it| reads_key(it, key));
+                let is_bound =
+                    |key: &&IndexKey| conditions.iter().any(|condition| reads_key(condition, key));
                 let bound_count = index.keys.iter().take_while(is_bound).count();
                 index.keys.iter().take(bound_count + 1).any(|key| reads_key(expr, key))
             };
@@ -60,7 +61,9 @@ pub(super) fn is_column(expr: &Expr) -> bool {
 /// Returns whether the comparison `expr` has an expression over `source`, instead of a column.
 fn compares_expression(expr: &Expr, source: SourceId) -> bool {
     let ExprKind::Compare { left, right, .. } = &expr.kind else { return false };
-    [left, right].iter().any(|it| !is_column(it) && it.references(|column| column.source == source))
+    [left, right]
+        .iter()
+        .any(|operand| !is_column(operand) && operand.references(|column| column.source == source))
 }
 
 pub(super) fn list_sources(items: &[FromItem]) -> Vec<SourceId> {

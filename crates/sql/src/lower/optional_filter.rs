@@ -23,8 +23,11 @@ pub(crate) struct OptionalFilter {
 impl SqliteQuery {
     /// Returns the text for parameters of which some satisfy `has_value`, if it is not `self.text`.
     pub fn specialize_text(&self, has_value: impl Fn(usize) -> bool) -> Option<StatementText> {
-        let mut filters =
-            self.optional_filters.iter().filter(|it| has_value(it.parameter_index)).peekable();
+        let mut filters = self
+            .optional_filters
+            .iter()
+            .filter(|filter| has_value(filter.parameter_index))
+            .peekable();
         filters.peek()?;
         let (general_text, mut text, mut copied_length) = (self.text.as_str(), String::new(), 0);
         for filter in filters {

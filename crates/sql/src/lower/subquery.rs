@@ -22,9 +22,11 @@ impl Writer<'_> {
             let ExprKind::Exists(query) = &condition.kind else { return None };
             self.convert_exists(query, select)
         })?;
-        let others =
-            conditions.iter().copied().filter(|it| !matches!(it.kind, ExprKind::Exists(_)));
-        let selective = others.filter(|it| !self.selects_common_value(it));
+        let others = conditions
+            .iter()
+            .copied()
+            .filter(|condition| !matches!(condition.kind, ExprKind::Exists(_)));
+        let selective = others.filter(|condition| !self.selects_common_value(condition));
         (!self.has_selective_index(selective, &conditions, &|_| true)).then_some(search)
     }
 
@@ -33,16 +35,20 @@ impl Writer<'_> {
         let conditions = inner.filter.as_ref()?.get_conjuncts();
         let is_local = |expr: &Expr| !self.uses_source(expr, &|column| column.source != source);
         let searches: Vec<_> = (conditions.iter().copied())
-            .filter(|it| is_local(it) && !it.is_volatile() && !self.selects_common_value(it))
-            .filter(|it| {
-                get_equal_operands(it).is_some_and(|(left, right)| {
+            .filter(|condition| {
+                is_local(condition)
+                    && !condition.is_volatile()
+                    && !self.selects_common_value(condition)
+            })
+            .filter(|condition| {
+                get_equal_operands(condition).is_some_and(|(left, right)| {
                     !left.is_row_dependent() || !right.is_row_dependent()
                 })
             })
             .collect();
         let outer_sources = list_sources(&outer.from);
         let is_outer_key = |key: &Expr| {
-            is_column(key) && self.may_use_index(key, &[], &|it| outer_sources.contains(&it))
+            is_column(key) && self.may_use_index(key, &[], &|other| outer_sources.contains(&other))
         };
         let (outer_key, inner_key) = conditions.iter().find_map(|condition| {
             let (left, right) = get_equal_operands(condition)?;
@@ -50,15 +56,16 @@ impl Writer<'_> {
                 .into_iter()
                 .find(|(outer, inner)| is_outer_key(outer) && is_column(inner) && is_local(inner))
         })?;
-        let search =
-            searches.iter().find(|it| self.may_use_index(it, &searches, &|it| it == source))?;
-        let filters = searches
+        let search = searches
             .iter()
-            .filter(|it| *it == search || it.get_operands().into_iter().any(is_column));
+            .find(|condition| self.may_use_index(condition, &searches, &|other| other == source))?;
+        let filters = searches.iter().filter(|condition| {
+            *condition == search || condition.get_operands().into_iter().any(is_column)
+        });
         let keys = Select {
             outputs: vec![inner_key.clone()],
             from: inner.from.clone(),
-            filter: Expr::from_conjuncts(filters.map(|&it| it.clone()).collect()),
+            filter: Expr::from_conjuncts(filters.map(|&filter| filter.clone()).collect()),
             ..Select::default()
         };
         let (operands, query) = (vec![outer_key.clone()], Box::new(Query::from_select(keys)));
@@ -85,7 +92,8 @@ impl Writer<'_> {
             return;
         }
         let conditions: Vec<_> = select.filter.iter().flat_map(Expr::get_conjuncts).collect();
-        let is_unindexed = |output| !self.may_use_index(output, &conditions, &|it| it == source);
+        let is_unindexed =
+            |output| !self.may_use_index(output, &conditions, &|other| other == source);
         let flags = select.outputs.iter().map(is_unindexed).collect();
         self.unindexed_outputs.insert(id, flags);
     }

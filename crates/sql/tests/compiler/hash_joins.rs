@@ -48,7 +48,9 @@ fn count_hash_joins(database: &Database, query: &str) -> usize {
 #[test]
 fn returns_the_rows_of_nested_loops() {
     let mut database = Database::new(TABLES);
-    for (template, condition) in QUERIES.iter().flat_map(|query| CONDITIONS.map(|it| (query, it))) {
+    for (template, condition) in
+        QUERIES.iter().flat_map(|query| CONDITIONS.map(|condition| (query, condition)))
+    {
         let [hashed, nested] = [condition.to_owned(), format!("({condition}) IS TRUE")]
             .map(|condition| format!("{} ORDER BY 1, 2", template.replace('?', &condition)));
         assert!(count_hash_joins(&database, &hashed) > 0, "{hashed}");

@@ -258,7 +258,9 @@ impl LogStore {
         let Some(log) = self.index.groups.get(&group) else { return };
         records.retain(|record| is_copy && log.revisions.get(record.lsn) == Some(revision));
         let damaged_ranges: Vec<_> = (damaged_chunks.iter())
-            .flat_map(|(range, location)| log.chunks.iter(*range).filter(|it| it.1 == *location))
+            .flat_map(|(range, location)| {
+                log.chunks.iter(*range).filter(|chunk| chunk.1 == *location)
+            })
             .collect();
         for (range, _) in damaged_ranges {
             damaged.push(self.remove_damaged_records(group, range));

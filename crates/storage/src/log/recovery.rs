@@ -114,7 +114,8 @@ impl SegmentContent {
         let mut next_offset = Some(FIRST_FRAME_OFFSET);
         while let Some(offset) = next_offset {
             let frame = self.decode_frame(offset).inspect(|frame| index_chunks(frame, index));
-            next_offset = frame.map(|it| it.end_offset).or_else(|| self.find_later_frame(offset));
+            next_offset =
+                frame.map(|frame| frame.end_offset).or_else(|| self.find_later_frame(offset));
         }
     }
 

@@ -136,7 +136,8 @@ impl FrameWriter {
         let (offset, bytes) = if key >= (self.active.header.number, self.offset) {
             (self.offset, &self.open_frame[..])
         } else {
-            let count = self.recent_frames.partition_point(|it| (it.segment, it.offset) <= key);
+            let count =
+                self.recent_frames.partition_point(|frame| (frame.segment, frame.offset) <= key);
             let frame = &self.recent_frames[count.checked_sub(1)?];
             (frame.offset, &frame.bytes[..])
         };

@@ -87,7 +87,9 @@ struct Checkpoint {
 
 impl CheckpointSchedule {
     pub fn cancel_checkpoint(&mut self, group: GroupId) {
-        if let Some(checkpoint) = self.running.as_mut().filter(|it| it.group == Some(group)) {
+        if let Some(checkpoint) =
+            self.running.as_mut().filter(|running| running.group == Some(group))
+        {
             checkpoint.group = None;
             self.running.take_if(|checkpoint| checkpoint.job.is_some());
         }

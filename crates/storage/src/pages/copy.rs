@@ -138,7 +138,9 @@ impl GroupPages {
     ) -> io::Result<()> {
         let database = request.database;
         let Some(copy) = &mut self.copy else { return Ok(()) };
-        let Some(index) = copy.outstanding_requests.iter().position(|it| *it == request) else {
+        let Some(index) =
+            copy.outstanding_requests.iter().position(|outstanding| *outstanding == request)
+        else {
             return Ok(());
         };
         if pages.iter().any(|(number, page)| find_page_version(page, database, *number).is_none()) {

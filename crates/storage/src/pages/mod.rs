@@ -135,7 +135,9 @@ impl PageService {
     }
 
     fn remove_group(&mut self, group: GroupId) -> io::Result<()> {
-        for waiting in self.groups.remove(&group).into_iter().flat_map(|it| it.waiting_requests) {
+        for waiting in
+            self.groups.remove(&group).into_iter().flat_map(|state| state.waiting_requests)
+        {
             waiting.request.refuse(&mut self.context);
         }
         self.checkpoints.cancel_checkpoint(group);

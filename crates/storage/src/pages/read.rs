@@ -135,8 +135,9 @@ impl GroupPages {
         }
         let page_count = self.state.layout.get_page_count(database);
         let mut existing_pages = self.read_pages(context, database, page_numbers)?.into_iter();
-        let pages =
-            page_numbers.iter().map(|it| (*it < page_count).then(|| existing_pages.next())?);
+        let pages = page_numbers
+            .iter()
+            .map(|number| (*number < page_count).then(|| existing_pages.next())?);
         Some(FetchedPages { page_count, pages: pages.collect() })
     }
 

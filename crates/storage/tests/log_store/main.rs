@@ -131,7 +131,9 @@ fn never_returns_wrong_record_after_bit_flip() {
         damaged_count += usize::from(report.is_damaged);
         let is_reported = |group: GroupId, lsn: Lsn| {
             let mut ranges = report.damaged_records.iter();
-            ranges.any(|it| it.group == group && (it.first_lsn..=it.last_lsn).contains(&lsn))
+            ranges.any(|range| {
+                range.group == group && (range.first_lsn..=range.last_lsn).contains(&lsn)
+            })
         };
         for (group, log) in durable_states.iter_mut().flatten() {
             log.records.retain(|lsn, _| !is_reported(*group, *lsn));
