@@ -64,7 +64,11 @@ impl Archiver {
     ) -> anyhow::Result<()> {
         let (group, start_lsn) = {
             let state = self.state.borrow();
-            let group = state.databases.get(&database).context("the database is gone")?.group;
+            let group = state
+                .databases
+                .get(&database)
+                .with_context(|| format!("database {database} is not in the archive state"))?
+                .group;
             (group, state.groups[&group].last_lsn)
         };
         let replicas =

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use jiff::Timestamp;
+use metrics::gauge;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -22,29 +23,45 @@ const MAX_EXPIRY_INTERVAL: Duration = Duration::from_hours(6);
 
 impl Archiver {
     pub async fn run_expiry(&self) -> Infallible {
-        let window = self.cell.settings.get_restore_window();
+        let (cell, window) = (&self.cell.name, self.cell.settings.get_restore_window());
         loop {
-            match expire_objects(&self.archive, get_current_time() - window).await {
-                Ok(databases) => {
-                    self.state.borrow_mut().databases.retain(|id, _| !databases.contains(id));
+            let time = get_current_time();
+            let result = async {
+                let cutoff = find_cutoff(&self.archive, time, window).await?;
+                expire_objects(&self.archive, cutoff).await.map(|()| cutoff)
+            };
+            match result.await {
+                Ok(cutoff) => {
+                    self.state.borrow_mut().trim_tombstones(cutoff);
+                    gauge!("celldb_archive_expiry_time_seconds", "cell" => cell.clone())
+                        .set(time.as_second() as f64);
                 }
-                Err(error) => warn!(cell = self.cell.name, "cannot expire the archive: {error:#}"),
+                Err(error) => warn!(cell, "cannot expire the archive: {error:#}"),
             }
             sleep(MAX_EXPIRY_INTERVAL.min(window / 4)).await;
         }
     }
 }
 
-/// Keeps every time from `cutoff` on restorable. Returns the databases that were deleted before
-/// `cutoff`, of which no object is left.
-async fn expire_objects(archive: &Archive, cutoff: Timestamp) -> anyhow::Result<Vec<DatabaseId>> {
+/// Returns the start of the window. Deletion cannot be undone, so the store's clock must agree.
+async fn find_cutoff(
+    archive: &Archive,
+    now: Timestamp,
+    window: Duration,
+) -> anyhow::Result<Timestamp> {
+    let store_time = archive.read_state_time().await?;
+    Ok(store_time.map_or(Timestamp::UNIX_EPOCH, |store_time| now.min(store_time) - window))
+}
+
+/// Keeps every time from `cutoff` on restorable. A group that fails does not hold the others back.
+async fn expire_objects(archive: &Archive, cutoff: Timestamp) -> anyhow::Result<()> {
     // Restores read the stored state, which may be behind the archiver's own.
     let state = archive.read_state().await?;
-    let mut expired_databases = Vec::new();
+    let mut result = Ok(());
     for &group in state.groups.keys() {
-        expired_databases.extend(expire_group(archive, &state, group, cutoff).await?);
+        result = result.and(expire_group(archive, &state, group, cutoff).await);
     }
-    Ok(expired_databases)
+    result
 }
 
 async fn expire_group(
@@ -52,22 +69,20 @@ async fn expire_group(
     state: &ArchiveState,
     group: GroupId,
     cutoff: Timestamp,
-) -> anyhow::Result<Vec<DatabaseId>> {
+) -> anyhow::Result<()> {
     let (segments, last_lsn) = (archive.list_segments(group).await?, state.groups[&group].last_lsn);
     let cutoff_lsn = find_next_segment(&segments, last_lsn, cutoff)
         .map_or(last_lsn, |segment| segment.first_lsn.previous());
-    let (mut unneeded_lsn, mut expired_databases) = (cutoff_lsn, Vec::new());
+    let mut unneeded_lsn = cutoff_lsn;
     for (&id, database) in state.databases.iter().filter(|(_, database)| database.group == group) {
-        if database.deletion_time.is_some_and(|time| time < cutoff) {
+        if database.is_expired(cutoff) {
             archive.delete_bases(id, None).await?;
-            expired_databases.push(id);
         } else {
             unneeded_lsn = unneeded_lsn.min(expire_bases(archive, id, cutoff, cutoff_lsn).await?);
         }
     }
     let unneeded = segments.iter().filter(|segment| segment.last_lsn <= unneeded_lsn);
-    archive.delete_objects(unneeded.map(|segment| get_segment_key(group, segment))).await?;
-    Ok(expired_databases)
+    archive.delete_objects(unneeded.map(|segment| get_segment_key(group, segment))).await
 }
 
 /// Returns the LSN after which the remaining bases of `database` need the log. Without any base,
@@ -177,6 +192,28 @@ mod tests {
         let archive = build_archive(&[(Some(85), &[(20, 20)]), (None, &[(60, 60)])]).await;
         assert_eq!(expire_at(&archive, 85).await, (Some(21), vec![20]));
         assert_eq!(expire_at(&archive, 86).await, (Some(61), vec![]));
+    }
+
+    #[tokio::test]
+    async fn continues_after_group_with_unreadable_manifest() {
+        let archive = build_archive(&[(None, &[(60, 60)]), (None, &[(10, 10)])]).await;
+        let mut state = archive.read_state().await.unwrap();
+        state.groups.insert(GroupId(0), GroupState::default());
+        state.databases.get_mut(&DatabaseId(2)).unwrap().group = GroupId(0);
+        archive.write_state(&state).await.unwrap();
+        let name = archive.list_base_names(DatabaseId(2)).await.unwrap().remove(0);
+        archive.write_object(&name.get_manifest_key(), &()).await.unwrap();
+
+        let error = expire_objects(&archive, build_time(90)).await.unwrap_err();
+        assert!(error.to_string().starts_with("cannot read archive object "), "{error}");
+        assert_eq!(archive.list_segments(GROUP).await.unwrap()[0].first_lsn, Lsn(61));
+    }
+
+    #[tokio::test]
+    async fn ignores_local_clock_that_is_ahead_of_store() {
+        let (archive, window) = (build_archive(&[]).await, Duration::from_hours(24));
+        let cutoff = find_cutoff(&archive, get_current_time() + 100 * window, window).await;
+        assert!(cutoff.unwrap() <= get_current_time() - window);
     }
 
     #[tokio::test]

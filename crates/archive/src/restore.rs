@@ -190,7 +190,12 @@ impl Source {
             oldest_base = Some(base);
         }
         let name = &self.database.name;
-        let base = oldest_base.with_context(|| format!("database {name:?} has no base yet"))?;
+        let base = oldest_base.with_context(|| match self.database.deletion_time {
+            Some(time) => {
+                format!("database {name:?} was deleted at {time}, and no base of it is left")
+            }
+            None => format!("database {name:?} has no base yet"),
+        })?;
         bail!(
             "the archive of database {name:?} starts at {}, LSN {}",
             base.time,

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// A round of the archiver may be this late, for example while it waits for a dark node.
 pub(crate) const MAX_ROUND_DELAY: Duration = Duration::from_secs(3);
 
+/// Bounds the size of the state, which is written in every round.
+const MAX_TOMBSTONE_COUNT: usize = 10_000;
+
 /// The archiver's progress. It is written after the objects that it covers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ArchiveState {
@@ -85,6 +88,18 @@ impl ArchiveState {
         }
     }
 
+    /// Drops the oldest databases that were deleted before `cutoff`. The others stay as tombstones,
+    /// which keep a restore from falling back to a database of that name in an earlier history.
+    pub fn trim_tombstones(&mut self, cutoff: Timestamp) {
+        let databases = self.databases.iter().filter(|(_, database)| database.is_expired(cutoff));
+        let mut tombstones: Vec<_> =
+            databases.map(|(&id, database)| (database.deletion_time, id)).collect();
+        tombstones.sort_unstable();
+        for (_, id) in tombstones.iter().rev().skip(MAX_TOMBSTONE_COUNT) {
+            self.databases.remove(id);
+        }
+    }
+
     /// Returns the live databases that have no base since the last gap, and then those whose base
     /// is older than `max_age`.
     pub fn list_due_bases(&self, now: Timestamp, max_age: Duration) -> Vec<DatabaseId> {
@@ -101,6 +116,12 @@ impl ArchiveState {
             databases.filter_map(|(&id, database)| Some((get_priority(database)?, id))).collect();
         due.sort_unstable();
         due.into_iter().map(|(_, id)| id).collect()
+    }
+}
+
+impl ArchivedDatabase {
+    pub fn is_expired(&self, cutoff: Timestamp) -> bool {
+        self.deletion_time.is_some_and(|time| time < cutoff)
     }
 }
 

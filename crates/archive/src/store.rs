@@ -104,6 +104,17 @@ impl Archive {
         }
     }
 
+    /// Returns when the state was last written, by the store's clock, or `None` for a new history.
+    pub async fn read_state_time(&self) -> anyhow::Result<Option<Timestamp>> {
+        match self.store.head(&self.get_path("state")).await {
+            Ok(object) => {
+                Ok(Some(Timestamp::from_millisecond(object.last_modified.timestamp_millis())?))
+            }
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(StoreError(error).into()),
+        }
+    }
+
     pub async fn write_state(&self, state: &ArchiveState) -> anyhow::Result<()> {
         self.write_object("state", state).await
     }

@@ -1,8 +1,9 @@
 //! Adds nodes to a running cell and removes them. It needs no control process, and must run on a
 //! `LocalSet`.
 
+use std::mem;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
@@ -15,8 +16,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::cell::MAP_TIMEOUT;
 use crate::drain::POLL_INTERVAL;
-use crate::status::{CellStatus, GroupStatus, Health, get_cell_status};
+use crate::status::{CellStatus, GroupStatus, Health, ZoneStatus, get_cell_status};
 use crate::{compute_database_limit, set_drained, wait_for_handoff};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A former member drops a replica after the group's next checkpoint, which is due every 20 s.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// An administrator's connection to the map of one cell.
 pub struct Membership<'a> {
@@ -65,7 +70,7 @@ impl<'a> Membership<'a> {
     pub async fn remove_node(
         &mut self,
         node: &NodeConfig,
-        report_progress: impl FnMut(usize),
+        mut report_progress: impl FnMut(usize),
     ) -> anyhow::Result<()> {
         let map = self.change_map(MapChange::ReadVersion).await?;
         if !map.nodes.contains_key(&node.id) {
@@ -82,8 +87,8 @@ impl<'a> Membership<'a> {
             wait_for_handoff(self.config, self.cell, &[node], report_progress).await?;
         } else if node.role == Role::Log {
             let plan = |map: &CellMap| plan_evacuation(map, node.id);
-            self.move_replicas(&remaining, plan, report_progress).await?;
-            self.wait_until_empty(node.id).await;
+            self.move_replicas(&remaining, plan, &mut report_progress).await?;
+            self.wait_until_empty(node.id, report_progress).await?;
         }
         self.change_map(MapChange::RemoveNode(node.id)).await.map(drop)
     }
@@ -125,29 +130,56 @@ impl<'a> Membership<'a> {
         loop {
             let map = self.change_map(MapChange::ReadVersion).await?;
             let status = get_cell_status(self.config, required).await?;
-            if status.zones.iter().all(|zone| zone.up_node_count == zone.node_count) {
+            let failed_zone = status.zones.iter().find(|zone| zone.up_node_count < zone.node_count);
+            if let Some(ZoneStatus { name, up_node_count, node_count, .. }) = failed_zone {
+                ensure!(
+                    last_complete_time.elapsed() < MAP_TIMEOUT,
+                    "only {up_node_count} of {node_count} nodes of zone {name} are up; see `celldb status`"
+                );
+            } else {
                 if status.map_version == Some(map.version) && status.groups.iter().all(is_settled) {
                     return Ok(map);
                 }
                 last_complete_time = Instant::now();
             }
-            if last_complete_time.elapsed() >= MAP_TIMEOUT {
-                bail!("a node is down; see `celldb status`");
-            }
+
             sleep(POLL_INTERVAL).await;
         }
     }
 
     /// A former member drops a replica once the new members protect everything that it held. A node
-    /// that does not answer has no copy to wait for.
-    async fn wait_until_empty(&self, node: NodeId) {
-        let request = MapMessage::GetStatus;
-        while let Ok(MapMessage::Status(status)) =
-            self.network.send_request(node, Channel::Map, &request, MAP_TIMEOUT).await
-            && !status.replicas.is_empty()
-        {
+    /// that has not answered for [`MAP_TIMEOUT`] is down, and has no copy to wait for.
+    async fn wait_until_empty(
+        &self,
+        node: NodeId,
+        mut report_progress: impl FnMut(usize),
+    ) -> anyhow::Result<()> {
+        let (mut reply_time, mut progress_time, mut replica_count) =
+            (Instant::now(), Instant::now(), 0);
+        while reply_time.elapsed() < MAP_TIMEOUT {
+            let reply = self.network.send_request(
+                node,
+                Channel::Map,
+                &MapMessage::GetStatus,
+                STATUS_TIMEOUT,
+            );
+            if let Ok(MapMessage::Status(status)) = reply.await {
+                if status.replicas.is_empty() {
+                    break;
+                }
+                reply_time = Instant::now();
+                if mem::replace(&mut replica_count, status.replicas.len()) != replica_count {
+                    progress_time = reply_time;
+                    report_progress(replica_count);
+                }
+                ensure!(
+                    progress_time.elapsed() < RELEASE_TIMEOUT,
+                    "it still holds {replica_count} replicas after {RELEASE_TIMEOUT:?} without progress; see `celldb status`, and run the command again"
+                );
+            }
             sleep(POLL_INTERVAL).await;
         }
+        Ok(())
     }
 }
 

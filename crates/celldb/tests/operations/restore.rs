@@ -105,6 +105,25 @@ async fn wait_until_truncated(region: &TestRegion) {
     LocalSet::new().run_until(wait_until("the log is truncated", condition)).await;
 }
 
+/// Adds one entry before an outage of control and two during it, which the log then truncates.
+/// Returns the option for a time between those two.
+async fn write_through_outage(region: &TestRegion) -> String {
+    let client = create_source(region).await;
+    add_entries(&client, 1).await;
+    wait_until_archived(region, 1).await;
+
+    region.region.kill_node("control").unwrap();
+    add_entries(&client, 1).await;
+    // Longer than the tolerance of a restore.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let time_option = format!("--time {}", Timestamp::now());
+    wait_until_truncated(region).await;
+    add_entries(&client, 1).await;
+    region.region.start_node("control").unwrap();
+    wait_until_archived(region, 3).await;
+    time_option
+}
+
 #[tokio::test]
 async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
     let region = TestRegion::start_with(1, enable_archive).await;
@@ -221,20 +240,7 @@ async fn keeps_committing_through_archive_outage_and_never_restores_into_gap() {
         config.cells[0].settings.archive_retention_ms = 0;
     })
     .await;
-    let client = create_source(&region).await;
-    add_entries(&client, 1).await;
-    wait_until_archived(&region, 1).await;
-
-    region.region.kill_node("control").unwrap();
-    add_entries(&client, 1).await;
-    // Longer than the tolerance of a restore.
-    tokio::time::sleep(Duration::from_secs(4)).await;
-    let time_option = format!("--time {}", Timestamp::now());
-    wait_until_truncated(&region).await;
-    add_entries(&client, 1).await;
-    region.region.start_node("control").unwrap();
-
-    wait_until_archived(&region, 3).await;
+    let time_option = write_through_outage(&region).await;
     let files = list_files(&region.directory.path().join("archive"));
     let is_gap = |path: &Path| path.extension().is_some_and(|extension| extension == "gap");
     assert!(files.iter().any(|path| is_gap(path) && path.parent().unwrap().ends_with("log/1")));
@@ -245,20 +251,7 @@ async fn keeps_committing_through_archive_outage_and_never_restores_into_gap() {
 #[tokio::test]
 async fn restores_time_inside_outage_after_log_was_truncated() {
     let region = TestRegion::start_with(1, enable_archive).await;
-    let client = create_source(&region).await;
-    add_entries(&client, 1).await;
-    wait_until_archived(&region, 1).await;
-
-    region.region.kill_node("control").unwrap();
-    add_entries(&client, 1).await;
-    // Longer than the tolerance of a restore.
-    tokio::time::sleep(Duration::from_secs(4)).await;
-    let time_option = format!("--time {}", Timestamp::now());
-    add_entries(&client, 1).await;
-    wait_until_truncated(&region).await;
-    region.region.start_node("control").unwrap();
-
-    wait_until_archived(&region, 3).await;
+    let time_option = write_through_outage(&region).await;
     let files = list_files(&region.directory.path().join("archive"));
     assert!(files.iter().all(|path| path.extension().is_none_or(|extension| extension != "gap")));
     assert_eq!(restore(&region, &time_option).await, Ok(2));
@@ -315,4 +308,15 @@ async fn expires_old_objects_and_keeps_newest_state() {
     assert_eq!(restore(&region, "").await, Ok(2));
     let error = restore(&region, &time_option).await.unwrap_err();
     assert!(error.starts_with(r#"error: the archive of database "shop" starts at "#), "{error}");
+
+    // Without its tombstone, the name would resolve to a database of an earlier history.
+    region.run("db delete shop").await.unwrap();
+    wait_until("the bases of the deleted database are gone", async || {
+        let files = list_files(&region.directory.path().join("archive"));
+        files.iter().all(|path| !path.parent().unwrap().ends_with("bases/1"))
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let error = restore(&region, "").await.unwrap_err();
+    assert!(error.starts_with(r#"error: database "shop" was deleted at "#), "{error}");
 }
