@@ -10,9 +10,9 @@ use crate::change::{ChangeResult, require};
 
 /// CPU time per request of the payment workload, with data in the cache. The log figure is per
 /// replica. docs/capacity.md gives the measurement.
-const GATEWAY_CPU_MICROSECONDS: f64 = 55.0;
-const COMPUTE_CPU_MICROSECONDS: f64 = 100.0;
-const LOG_CPU_MICROSECONDS: f64 = 13.0;
+const GATEWAY_CPU_MICROSECONDS: f64 = 75.0;
+const COMPUTE_CPU_MICROSECONDS: f64 = 150.0;
+const LOG_CPU_MICROSECONDS: f64 = 17.0;
 /// A node is one event loop. The rest of its core absorbs bursts and the backlog of a takeover.
 const USABLE_CPU_MICROSECONDS_PER_SECOND: f64 = 700_000.0;
 /// What a compute node keeps outside its page cache, for an idle database and for a connection.
