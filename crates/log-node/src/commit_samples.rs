@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use celldb_protocol::archive::{ArchiveMessage, CommitSample, MIN_SAMPLE_INTERVAL};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::{GroupId, Lsn, NodeId};
-use celldb_transport::{Channel, Event, Network};
+use celldb_transport::{Channel, Event, Network, compute_delay};
 use tokio::time::sleep;
 
 /// 4 MiB. With the default settings, these are the samples of about eight hours.
@@ -66,7 +66,7 @@ pub(crate) async fn serve_commit_samples(network: Network, node: NodeId, interva
 /// Samples are taken at multiples of `interval` since 1970, so that those of all nodes coincide.
 fn compute_sample_delay(interval: Duration) -> Duration {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    interval - Duration::from_nanos((unix_time.as_nanos() % interval.as_nanos()) as u64)
+    compute_delay(unix_time, interval, Duration::ZERO)
 }
 
 /// Returns `None` if the reply is late or no group has a live owner.

@@ -55,7 +55,7 @@ pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
 pub use process::{read_resident_bytes, record_usage};
 pub use request::RequestError;
-pub use schedule::Schedule;
+pub use schedule::{Schedule, compute_delay};
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
 pub use stream::{read_message, write_message};
 pub use timer::PreciseTimer;

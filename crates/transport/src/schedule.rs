@@ -82,7 +82,7 @@ impl Schedule {
 }
 
 /// Returns the time from `now` to the first multiple of `period` that is more than `min_delay` away.
-fn compute_delay(now: Duration, period: Duration, min_delay: Duration) -> Duration {
+pub fn compute_delay(now: Duration, period: Duration, min_delay: Duration) -> Duration {
     let phase = Duration::from_nanos_u128((now + min_delay).as_nanos() % period.as_nanos());
     min_delay + period - phase
 }
