@@ -41,3 +41,10 @@ Receipts hold LSNs, and the two logs' LSNs are unrelated. A receipt with a high 
 
 - The first version held the whole group while the database's transactions finished, as a handoff does. The hold now covers one database.
 - A gateway that is told "detached" stops using the group's route until the next heartbeat. For a moving database it now delays only that session, and does not charge the shared retry budget.
+- The log nodes' position that a fetch must wait for was per group, so a neighbour's page miss waited until the replicas had applied the newest imported pages. It is now per database.
+
+## Wrong guesses
+
+- The importer of restores sent a batch again only in a later epoch, so that no delayed copy could overwrite later pages. One lost reply from a healthy owner then failed the whole copy. Batches now have sequence numbers, and are sent again freely.
+- The first cutover closed the database after 100 ms whether or not a transaction was open. It now postpones itself five times first, which adds up to 5 s to a move.
+- The offer of a session contained its request, and had a timeout of 1 s, which a request of 64 MiB need not meet. The request now follows the acceptance, and is itself the second phase.

@@ -263,7 +263,9 @@ impl Replay {
                     return Ok(());
                 }
                 if commit.database == self.database {
-                    if let Some(MovedTo { target, .. }) = MovedTo::from_commit(&commit) {
+                    if let Some(MovedTo { target, .. }) =
+                        MovedTo::from_commit(&commit).transpose()?
+                    {
                         bail!(
                             "the database moved to {} at LSN {first_lsn}, and no archive of that cell has it yet; an earlier --time restores a state before the move",
                             target.cell

@@ -10,11 +10,14 @@ use celldb_protocol::moves::MoveProgress;
 #[derive(clap::Args)]
 pub struct MoveArgs {
     /// The destination cell
-    #[arg(long, visible_alias = "to", required_unless_present = "cancel")]
+    #[arg(long, visible_alias = "to", required_unless_present_any = ["cancel", "drop_forwards"])]
     cell: Option<String>,
     /// Stop the moves of these databases, unless they are already decided
     #[arg(long, conflicts_with = "cell")]
     cancel: bool,
+    /// Make the URLs from before their moves stop working
+    #[arg(long, conflicts_with_all = ["cell", "cancel"])]
+    drop_forwards: bool,
     /// Database names
     #[arg(value_name = "NAME", required = true)]
     names: Vec<String>,
@@ -22,7 +25,9 @@ pub struct MoveArgs {
 
 pub async fn run(config: &RegionConfig, arguments: MoveArgs) -> anyhow::Result<()> {
     let Some(cell) = &arguments.cell else {
-        return apply_operation(config, &Operation::CancelMove, &arguments.names).await.map(drop);
+        let operation =
+            if arguments.cancel { Operation::CancelMove } else { Operation::DropForwards };
+        return apply_operation(config, &operation, &arguments.names).await.map(drop);
     };
     for name in &arguments.names {
         let report_progress = |progress| eprintln!("{name}: {}", describe_progress(progress));

@@ -10,7 +10,8 @@ use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId};
 use celldb_session::DatabaseDirectory;
 use rustc_hash::FxHashMap;
 
-use crate::group_log::{DatabaseLogHandle, GroupLog};
+use crate::database_log::DatabaseLogHandle;
+use crate::group_log::GroupLog;
 use crate::log_client::LogClient;
 use crate::log_quota::LogQuota;
 
@@ -37,7 +38,7 @@ pub(crate) struct Suspension {
 
 impl Drop for Suspension {
     fn drop(&mut self) {
-        self.log.group_log.raise_min_fetch_lsn(self.log.get_last_lsn());
+        self.log.group_log.set_min_fetch_lsn(self.log.database, self.log.get_last_lsn());
         let mut databases = self.directory.suspended_databases.borrow_mut();
         if let Some(index) = databases.iter().position(|id| *id == self.log.database) {
             databases.swap_remove(index);
@@ -73,7 +74,12 @@ impl Directory {
         self.groups.borrow().get(&group).map(|open_group| open_group.log.clone())
     }
 
-    /// Returns whether `database` exists, is not moving away, and no request has opened it in the current epoch.
+    pub fn is_removed(&self, database: DatabaseId) -> bool {
+        self.client.get_map().is_removed(database)
+    }
+
+    /// Returns whether `database` exists, is not moving away, and no request has opened it in the
+    /// current epoch.
     pub fn is_unopened(&self, group: GroupId, database: DatabaseId) -> bool {
         let map = self.client.get_map();
         !map.is_removed(database)
@@ -102,7 +108,10 @@ impl Directory {
         let database = open_group.and_then(|open| open.databases.remove(&log.database));
         drop(groups);
         database.iter().for_each(Database::close);
-        Suspension { directory: Rc::clone(self), log: log.clone() }
+        Suspension {
+            directory: Rc::clone(self),
+            log: DatabaseLogHandle::new(log.group_log.clone(), log.database),
+        }
     }
 
     pub fn release_waiters(&self) {
@@ -151,9 +160,8 @@ impl DatabaseDirectory for Directory {
             return None;
         }
         let open = || {
-            let quota = Some(Rc::new(LogQuota::new(self.max_log_bytes_per_second)));
-            let handle =
-                DatabaseLogHandle { quota, ..DatabaseLogHandle::new(log.clone(), database) };
+            let quota = LogQuota::new(self.max_log_bytes_per_second);
+            let handle = DatabaseLogHandle::new(log.clone(), database).with_quota(quota);
             self.engine.open_database(database, Rc::new(handle))
         };
         Some(databases.entry(database).or_insert_with(open).clone())

@@ -14,9 +14,6 @@ use crate::log_client::LogClient;
 
 /// Spaces handoffs out, so that the successor warms its cache one group at a time.
 const HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
-/// The longest that new transactions are held while the open ones finish.
-const HOLD_TIMEOUT: Duration = Duration::from_millis(100);
-const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a group with a long transaction is left alone before the next attempt.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A drained node aborts open transactions at this attempt. A slow node does so at the first, since
@@ -45,17 +42,16 @@ pub(crate) async fn run_handoffs(
 
         let previous_count = failed_attempts.remove(&group).map_or(0, |(count, _)| count);
         let attempt_count = previous_count + u32::from(is_drained);
-        let scope = HoldScope::Group(group);
-        sessions.hold_requests(scope);
+        let hold = sessions.hold_requests(HoldScope::Group(group));
         let is_due = is_slow
-            || (wait_until_idle(&sessions, scope).await && !sessions.has_session_state(group))
+            || (hold.wait_until_idle().await && !sessions.has_session_state(group))
             || (is_drained && attempt_count >= FORCED_ATTEMPT_COUNT);
         if is_due && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox()) {
             balancer.borrow_mut().record_handoff(group, target);
             celldb_transport::record_handoff();
+            hold.keep_until_group_drop();
             client.wake_driver();
         } else {
-            sessions.release_requests(scope);
             failed_attempts.insert(group, (attempt_count, Instant::now()));
         }
     }
@@ -82,21 +78,12 @@ fn list_handoffs(
     let shedding = balancer.plan_shedding().into_iter().filter(|_| owner.is_handoff_allowed());
     // The next owner would have to copy a moving database from the start.
     let has_move = |group: &GroupId| {
-        let mut moves = map.moves.outgoing.iter().filter(|(_, outgoing)| outgoing.is_active());
-        moves.any(|(id, _)| map.databases.get(id).is_some_and(|entry| entry.group == *group))
+        let mut moves = map.moves.list_active_moves();
+        moves.any(|(id, _)| map.databases.get(&id).is_some_and(|entry| entry.group == *group))
     };
     returns.chain(shedding).filter(|(group, _)| !has_move(group)).collect()
 }
 
 fn is_drained(map: &CellMap, node: NodeId) -> bool {
     map.nodes.get(&node).is_some_and(|entry| entry.is_drained)
-}
-
-/// Returns whether the open transactions in `scope`, which is held, have finished in time.
-pub(crate) async fn wait_until_idle(sessions: &SessionServer, scope: HoldScope) -> bool {
-    let deadline = Instant::now() + HOLD_TIMEOUT;
-    while sessions.count_open_transactions(scope) > 0 && Instant::now() < deadline {
-        sleep(HOLD_POLL_INTERVAL).await;
-    }
-    sessions.count_open_transactions(scope) == 0
 }

@@ -1,61 +1,121 @@
 //! Commits the pages of a database that is being restored, or that arrives from another cell.
 
+use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_engine::{DatabaseLog, LogError};
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
 use celldb_protocol::page::stamp_page;
-use celldb_protocol::{Page, Round};
+use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, Page, Round};
 use celldb_transport::{Channel, Event, Network};
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
 
+use crate::database_log::DatabaseLogHandle;
 use crate::directory::Directory;
-use crate::group_log::DatabaseLogHandle;
-use crate::moves::Mover;
 
-/// Handles one request at a time, which bounds the share of the log that imports can take.
-pub(crate) async fn run_imports(network: Network, directory: Rc<Directory>, mover: Rc<Mover>) {
+/// Bounds the share of a group's log that imports take. A stalled group delays no other.
+const MAX_REQUESTS_PER_GROUP: usize = 2;
+
+/// The last request that was appended for a database.
+#[derive(Clone, Copy)]
+struct LastImport {
+    group: GroupId,
+    epoch: Epoch,
+    sequence: u64,
+    lsn: Lsn,
+}
+
+struct Importer {
+    directory: Rc<Directory>,
+    last_imports: RefCell<FxHashMap<DatabaseId, LastImport>>,
+}
+
+pub(crate) async fn run_imports(network: Network, directory: Rc<Directory>) {
     let (sender, mut receiver) = network.open_channel(Channel::Control);
+    let importer = Rc::new(Importer { directory, last_imports: RefCell::default() });
+    let mut permits = FxHashMap::<GroupId, Arc<Semaphore>>::default();
     loop {
-        match receiver.recv().await {
-            Event::Message(peer, ImportMessage::Write(request)) => {
-                let outcome = match import_pages(&directory, &request).await {
-                    Ok(outcome) => outcome,
-                    Err(LogError::Fenced) => ImportOutcome::Fenced,
-                    Err(LogError::DiskFull) => ImportOutcome::DiskFull,
-                };
-                sender.send(peer, &ImportMessage::Reply(outcome));
-            }
-            Event::Message(peer, ImportMessage::GetProgress(database)) => {
-                sender.send(peer, &ImportMessage::Progress(mover.find_progress(database)));
-            }
-            _ => {}
+        let Event::Message(peer, ImportMessage::Write(request)) = receiver.recv().await else {
+            continue;
+        };
+        let permits = permits
+            .entry(request.group)
+            .or_insert_with(|| Semaphore::new(MAX_REQUESTS_PER_GROUP).into());
+        let permit = Arc::clone(permits).try_acquire_owned();
+        let (importer, sender) = (Rc::clone(&importer), sender.clone());
+        spawn_local(async move {
+            let outcome = match &permit {
+                Ok(_) => {
+                    importer.import_pages(&request).await.unwrap_or_else(|error| match error {
+                        LogError::Fenced => ImportOutcome::Unavailable,
+                        LogError::DiskFull => ImportOutcome::DiskFull,
+                    })
+                }
+                Err(_) => ImportOutcome::Unavailable,
+            };
+            let ImportPages { epoch, sequence, .. } = request;
+            sender.send(peer, &ImportMessage::Reply { epoch, sequence, outcome });
+        });
+    }
+}
+
+impl Importer {
+    async fn import_pages(&self, request: &ImportPages) -> Result<ImportOutcome, LogError> {
+        let &ImportPages { group, epoch, database, sequence, .. } = request;
+        let group_log = self.directory.find_log(group).filter(|log| log.get_epoch() == epoch);
+        let log = DatabaseLogHandle::new(group_log.ok_or(LogError::Fenced)?, database);
+        log.group_log.wait_for_replica_pages().await?;
+        log.wait_for_capacity().await?;
+        // The engine caches what it has read of an open database, and would not see these pages.
+        if !self.directory.is_unopened(group, database) {
+            return Ok(ImportOutcome::NotNew);
+        }
+        let last_import = self.last_imports.borrow().get(&database).copied();
+        let lsn = match last_import.filter(|last| last.epoch == epoch && last.sequence >= sequence)
+        {
+            Some(last) => last.lsn,
+            None => match encode_pages(request, log.get_next_lsn()) {
+                Ok(encoder) => {
+                    let lsn = log.append(encoder.finish())?;
+                    log.group_log.set_min_fetch_lsn(database, lsn);
+                    self.record_import(request, lsn);
+                    lsn
+                }
+                Err(outcome) => return Ok(outcome),
+            },
+        };
+
+        log.wait_for_quorum(lsn, Round(0)).await?;
+        Ok(ImportOutcome::Committed)
+    }
+
+    /// Also forgets the databases for which no request can apply any more.
+    fn record_import(
+        &self,
+        &ImportPages { group, epoch, database, sequence, .. }: &ImportPages,
+        lsn: Lsn,
+    ) {
+        let mut last_imports = self.last_imports.borrow_mut();
+        if last_imports.insert(database, LastImport { group, epoch, sequence, lsn }).is_none() {
+            last_imports.retain(|database, last| {
+                self.directory.find_log(last.group).is_some_and(|log| log.get_epoch() == last.epoch)
+                    && !self.directory.is_removed(*database)
+            });
         }
     }
 }
 
-async fn import_pages(
-    directory: &Directory,
-    request: &ImportPages,
-) -> Result<ImportOutcome, LogError> {
-    let &ImportPages { group, epoch, database, page_count, ref pages } = request;
-    let Some(group_log) = directory.find_log(group).filter(|log| log.get_epoch() == epoch) else {
-        return Ok(ImportOutcome::NotOwner);
-    };
-    let log = DatabaseLogHandle::new(group_log, database);
-    log.wait_for_capacity().await?;
-    // The engine caches what it has read of an open database, and would not see these pages.
-    if !directory.is_unopened(group, database) {
-        return Ok(ImportOutcome::NotNew);
-    }
-    let (first_lsn, mut encoder) = (log.get_next_lsn(), CommitEncoder::new(database, page_count));
-    for &(page_number, ref bytes) in pages {
-        let Ok(mut page) = Page::try_from(&bytes[..]) else { return Ok(ImportOutcome::Malformed) };
-        stamp_page(&mut page, database, page_number, first_lsn);
+fn encode_pages(request: &ImportPages, lsn: Lsn) -> Result<CommitEncoder, ImportOutcome> {
+    let mut encoder = CommitEncoder::new(request.database, request.page_count);
+    for &(page_number, ref bytes) in &request.pages {
+        let mut page = Page::try_from(&bytes[..])
+            .map_err(|_| ImportOutcome::InvalidPageSize { page_number, length: bytes.len() })?;
+        stamp_page(&mut page, request.database, page_number, lsn);
         encoder.add_page(page_number, None, &page);
     }
-    let lsn = log.append(encoder.finish())?;
-    log.wait_for_quorum(lsn, Round(0)).await?;
-    log.group_log.raise_min_fetch_lsn(lsn);
-    Ok(ImportOutcome::Committed)
+    Ok(encoder)
 }

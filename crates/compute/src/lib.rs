@@ -4,6 +4,7 @@
 //! state machines to sockets and timers, and presents each served group to the engine as a log.
 
 mod clocks;
+mod database_log;
 mod deletion;
 mod directory;
 mod driver;
@@ -100,8 +101,9 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         directory.clone(),
         sessions.clone(),
     );
-    tokio::task::spawn_local(mover.clone().run());
-    tokio::task::spawn_local(import::run_imports(network.clone(), directory.clone(), mover));
+    tokio::task::spawn_local(mover.clone().serve_progress());
+    tokio::task::spawn_local(mover.run_moves());
+    tokio::task::spawn_local(import::run_imports(network.clone(), directory.clone()));
     tokio::task::spawn_local(deletion::run_deletions(network.clone(), client, directory));
     tokio::task::spawn_local(async move { sessions.run(&network).await });
     driver.run().await

@@ -40,6 +40,7 @@ pub enum Operation {
     GetUrl,
     RotatePassword,
     CancelMove,
+    DropForwards,
 }
 
 #[derive(Serialize, Deserialize)]

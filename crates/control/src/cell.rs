@@ -77,8 +77,13 @@ impl CellHandle {
         tokio::join!(self.network.deliver_map(version), update_routers).1
     }
 
+    /// Returns whether every gateway and compute node has the map with `version`.
+    pub async fn deliver_map(&self, version: u64) -> bool {
+        self.network.deliver_map(version).await
+    }
+
     async fn follow_cell(self: Rc<Self>) {
-        self.catch_up().await;
+        self.read_current_map().await;
         loop {
             self.update_routers().await;
             sleep(ROUTER_UPDATE_INTERVAL).await;
@@ -102,7 +107,8 @@ impl CellHandle {
             && version < map.version
         {
             let names = map.databases.values().map(|entry| entry.name.clone()).collect();
-            let moved_names = map.moves.forwards.values().map(|it| it.entry.name.clone()).collect();
+            let moved_names =
+                map.moves.forwards.values().map(|forward| forward.entry.name.clone()).collect();
             drop(
                 send(RouterMessage::Update {
                     cell,
@@ -119,7 +125,7 @@ impl CellHandle {
         self.commit_until_visible(MapChange::RaiseControlTerm(control_term + 1)).await;
     }
 
-    async fn catch_up(&self) {
+    async fn read_current_map(&self) {
         self.commit_until_visible(MapChange::ReadVersion).await;
         self.end_control_term(self.subscription.get_map().map_or(0, |map| map.control_term)).await;
         self.is_current.set(true);

@@ -28,7 +28,8 @@ impl RegionMaps<'_> {
             } else if map.is_removed(*database) {
                 return None;
             } else {
-                let entry = map.databases.get(database).filter(|it| it.name == forward.entry.name);
+                let entry =
+                    map.databases.get(database).filter(|entry| entry.name == forward.entry.name);
                 resolved.entry.verifier = entry.unwrap_or(&forward.entry).verifier.clone();
                 break;
             }
@@ -50,8 +51,8 @@ impl RegionMaps<'_> {
 
     /// Counts the databases that are on their way to `cell`.
     pub fn count_arrivals(&self, cell: &str) -> usize {
-        let moves = self.0.values().flat_map(|map| map.moves.outgoing.values());
-        moves.filter(|outgoing| outgoing.is_active() && outgoing.destination == cell).count()
+        let moves = self.0.values().flat_map(|map| map.moves.list_active_moves());
+        moves.filter(|(_, outgoing)| outgoing.destination == cell).count()
     }
 
     /// A move ends only by an abort or after its activation, which `Discard` then cannot undo.

@@ -5,9 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use celldb_config::RegionConfig;
 use celldb_protocol::DatabaseId;
-use celldb_protocol::import::ImportMessage;
 use celldb_protocol::map::Role;
-use celldb_protocol::moves::{DatabaseAddress, Forward, MoveProgress, MoveState};
+use celldb_protocol::moves::{DatabaseAddress, Forward, MoveMessage, MoveProgress, MoveState};
 use celldb_transport::{Channel, MapSubscription, Network};
 use futures_util::future::join_all;
 use tokio::time::timeout;
@@ -66,21 +65,23 @@ async fn wait_for_forward(
         if let Some(forward) = map.moves.forwards.get(&source.database) {
             return Ok(forward.clone());
         }
-        let outgoing = map.moves.outgoing.get(&source.database).context("it was deleted")?;
+        let outgoing = map.moves.outgoing.get(&source.database).with_context(|| {
+            format!("database {} of {} was deleted", source.database, source.cell)
+        })?;
         if let MoveState::Aborted { reason } = &outgoing.state {
-            bail!("{reason}; it stays in {}", source.cell);
+            bail!("{reason}; the database remains in {}", source.cell);
         }
     }
 }
 
 async fn find_progress(network: &Network, database: DatabaseId) -> Option<MoveProgress> {
-    let request = ImportMessage::GetProgress(database);
+    let request = MoveMessage::GetProgress(database);
     let requests = network
         .list_peers(Role::Compute)
         .into_iter()
-        .map(|node| network.send_request(node, Channel::Control, &request, PROGRESS_INTERVAL));
+        .map(|node| network.send_request(node, Channel::Move, &request, PROGRESS_INTERVAL));
     join_all(requests).await.into_iter().find_map(|reply| match reply {
-        Ok(ImportMessage::Progress(progress)) => progress,
+        Ok(MoveMessage::Progress(progress)) => progress,
         _ => None,
     })
 }

@@ -61,6 +61,7 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
     let urls = match &operation {
         Operation::Create { cell } => databases.create_databases(cell.as_deref(), &names).await,
         Operation::Delete => databases.delete_databases(&names).await.map(|()| Vec::new()),
+        Operation::DropForwards => databases.drop_forwards(&names).await.map(|()| Vec::new()),
         Operation::CancelMove => databases.cancel_moves(&names).await.map(|()| Vec::new()),
         Operation::GetUrl => databases.get_urls(&names).await,
         Operation::RotatePassword => databases.rotate_passwords(&names).await,

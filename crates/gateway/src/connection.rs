@@ -70,11 +70,18 @@ pub struct Connection<'a> {
 }
 
 impl Connection<'_> {
-    /// Continues a session that a gateway of another cell has handed over and confirmed.
-    pub async fn serve_imported_session(self, mut stream: ClientStream, is_busy: bool) {
-        self.gateway
-            .update_multiplexer(|multiplexer| multiplexer.confirm_import(self.registration.id));
-        let outcome = self.relay_requests(&mut stream, is_busy).await;
+    /// Continues a session that a gateway of another cell has handed over. `stream` starts with the
+    /// `request_length` bytes of its request in flight.
+    pub async fn serve_imported_session(self, mut stream: ClientStream, request_length: usize) {
+        while stream.get_input().len() < request_length {
+            // No error is sent, because the request may have committed in the other cell.
+            if stream.check_input_budget().is_err() || stream.read_input().await.is_err() {
+                return;
+            }
+        }
+        let (id, data) = (self.registration.id, stream.take_input(request_length));
+        self.gateway.update_multiplexer(|multiplexer| multiplexer.confirm_import(id, data));
+        let outcome = self.relay_requests(&mut stream, request_length > 0).await;
         drop(self);
         close_connection(stream, outcome).await;
     }

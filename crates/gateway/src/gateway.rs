@@ -106,11 +106,6 @@ impl Gateway {
     /// Adopts `map`. The sessions of databases that are no longer in it follow them, or end.
     pub fn handle_map(&self, map: Arc<CellMap>) {
         let sessions = self.clients.borrow().list_sessions(|id| !map.databases.contains_key(&id));
-        let moving_databases =
-            map.moves.outgoing.iter().filter(|(_, outgoing)| outgoing.is_active());
-        self.multiplexer
-            .borrow_mut()
-            .set_moving_databases(moving_databases.map(|(id, _)| *id).collect());
         self.databases.set_map(Arc::clone(&map));
         for (id, database) in sessions {
             if map.moves.forwards.contains_key(&database) {

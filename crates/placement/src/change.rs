@@ -10,7 +10,7 @@ use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 use crate::MEMBERS_PER_ZONE;
 use crate::capacity::check_capacity;
 use crate::layout::assign_successions;
-use crate::moves::{apply_move_change, remove_move_state, require_no_move};
+use crate::moves::{apply_move_change, remove_move_state, require_no_arrival, require_no_move};
 use crate::quarantine::record_crash;
 use crate::removal::remove_node;
 
@@ -27,7 +27,10 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
     let mut next = map.clone();
     match change {
         MapChange::ReadVersion => {}
-        MapChange::CreateDatabases(databases) => create_databases(&mut next, map, databases)?,
+        MapChange::CreateDatabases(databases) => {
+            require_no_arrival(map, databases)?;
+            create_databases(&mut next, map, databases)?;
+        }
         MapChange::DeleteDatabases(databases) => {
             for database in databases {
                 require_no_move(map, *database)?;
@@ -74,6 +77,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             require(*control_term == map.control_term, || {
                 format!("control term {control_term} has ended")
             })?;
+            require_no_arrival(map, databases)?;
             create_databases(&mut next, map, databases)?;
         }
         MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
@@ -108,7 +112,11 @@ pub(crate) fn create_databases(
         map.databases.values().map(|entry| (&entry.name, &entry.verifier)).collect();
     let mut counts: BTreeMap<_, _> =
         map.groups.range(GroupId(1)..).map(|(&id, _)| (id, 0)).collect();
-    map.databases.values().for_each(|entry| *counts.entry(entry.group).or_default() += 1);
+    let copies = map.moves.incoming.values().map(|incoming| &incoming.entry);
+    map.databases
+        .values()
+        .chain(copies)
+        .for_each(|entry| *counts.entry(entry.group).or_default() += 1);
     let mut groups: BinaryHeap<_> =
         counts.into_iter().map(|(id, count)| Reverse((count, id))).collect();
 

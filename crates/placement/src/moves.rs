@@ -8,6 +8,9 @@ use celldb_protocol::{CellMap, DatabaseId, Epoch};
 
 use crate::change::{ChangeResult, create_databases, reject, require};
 
+/// Bounds the size of the map. A forward lasts until it is dropped or its database is deleted.
+const MAX_FORWARD_COUNT: usize = 8192;
+
 /// `next` is a copy of `map`. Every step may arrive again after any later step.
 pub(crate) fn apply_move_change(
     next: &mut CellMap,
@@ -29,11 +32,8 @@ pub(crate) fn apply_move_change(
                 MoveState::Aborted { reason: reason.clone() };
         }
         MoveChange::Prepare(incoming) => prepare_copy(next, map, incoming)?,
-        MoveChange::Activate { database, lsn_offset } => {
-            if let Some(incoming) = next.moves.incoming.remove(database) {
-                next.databases.insert(*database, incoming.entry);
-                next.moves.lsn_offsets.insert(*database, *lsn_offset);
-            }
+        MoveChange::Activate { database, source_cell, attempt, lsn_offset } => {
+            activate_copy(next, *database, (source_cell, attempt), *lsn_offset)?;
         }
         MoveChange::Finish { database, target } => {
             if let Some(entry) = next.databases.remove(database) {
@@ -68,6 +68,13 @@ pub(crate) fn require_no_move(map: &CellMap, database: DatabaseId) -> ChangeResu
     }
 }
 
+/// An activation cannot be refused, so the name of a copy must stay unused.
+pub(crate) fn require_no_arrival(map: &CellMap, databases: &[NewDatabase]) -> ChangeResult {
+    let mut names = map.moves.incoming.values().map(|incoming| &incoming.entry.name);
+    let name = names.find(|name| databases.iter().any(|database| database.name == **name));
+    name.map_or(Ok(()), |name| Err(MapChangeError::DatabaseExists { name: name.clone() }))
+}
+
 pub(crate) fn remove_move_state(map: &mut CellMap, database: DatabaseId) {
     map.moves.outgoing.remove(&database);
     map.moves.lsn_offsets.remove(&database);
@@ -85,6 +92,12 @@ fn begin_move(map: &mut CellMap, database: DatabaseId, destination: &str) -> Cha
         return Ok(());
     }
     require_no_move(map, database)?;
+    let forward_count = map.moves.forwards.len() + map.moves.list_active_moves().count();
+    require(forward_count < MAX_FORWARD_COUNT, || {
+        format!(
+            "the cell has {MAX_FORWARD_COUNT} forwards, which is its limit; `celldb db move --drop-forwards` removes some"
+        )
+    })?;
     let attempt = MoveAttempt { database, begin_version: map.version + 1, epoch: Epoch::default() };
     let destination = destination.to_owned();
     let outgoing = OutgoingMove { destination, attempt, state: MoveState::Running };
@@ -124,6 +137,32 @@ fn prepare_copy(next: &mut CellMap, map: &CellMap, incoming: &IncomingMove) -> C
     let entry =
         created.ok_or_else(|| reject(format!("database {:?} has already arrived", entry.name)))?;
     next.moves.incoming.insert(database, IncomingMove { entry, ..incoming.clone() });
+    Ok(())
+}
+
+/// Succeeds without effect if the copy is already a database, or has been one.
+fn activate_copy(
+    map: &mut CellMap,
+    database: DatabaseId,
+    (source_cell, attempt): (&str, &MoveAttempt),
+    lsn_offset: u64,
+) -> ChangeResult {
+    let is_expected = match map.moves.incoming.get(&database) {
+        Some(copy) => copy.source_cell == source_cell && copy.attempt.is_same_move(attempt),
+        None => {
+            map.is_removed(database) || map.moves.lsn_offsets.get(&database) == Some(&lsn_offset)
+        }
+    };
+    require(is_expected, || {
+        format!(
+            "database {database} is not the copy of database {} of {source_cell}",
+            attempt.database
+        )
+    })?;
+    if let Some(copy) = map.moves.incoming.remove(&database) {
+        map.databases.insert(database, copy.entry);
+        map.moves.lsn_offsets.insert(database, lsn_offset);
+    }
     Ok(())
 }
 

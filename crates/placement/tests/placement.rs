@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_placement::{apply_change, create_map, plan_rebalance, plan_repair};
 use celldb_protocol::map::{GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
-use celldb_protocol::moves::{IncomingMove, MoveAttempt, MoveChange};
+use celldb_protocol::moves::{DatabaseAddress, Forward, IncomingMove, MoveAttempt, MoveChange};
 use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
 
 const GROUP: GroupId = GroupId(1);
@@ -294,8 +294,39 @@ fn keeps_only_copy_of_latest_attempt() {
     assert_eq!(Vec::from_iter(map.moves.incoming.keys()), [&database]);
     assert!(map.databases.is_empty() && map.is_removed(DatabaseId(1)));
 
-    assert!(try_move_step(&mut map, MoveChange::Activate { database, lsn_offset: 9 }));
+    let expected = Err(MapChangeError::DatabaseExists { name: "shop".into() });
+    assert_eq!(apply_change(&map, &build_creation(&["shop"], 2)), expected);
+
+    let activate = |id, begin_version, lsn_offset| MoveChange::Activate {
+        database: DatabaseId(id),
+        source_cell: "cell1".into(),
+        attempt: build_attempt(begin_version, 3),
+        lsn_offset,
+    };
+    assert!(!try_move_step(&mut map, activate(3, 3, 9)), "no such copy");
+    assert!(!try_move_step(&mut map, activate(2, 4, 9)), "the copy of another move");
+    assert!(try_move_step(&mut map, activate(2, 3, 9)));
+    assert!(try_move_step(&mut map, activate(2, 3, 9)), "a repetition");
+    assert!(!try_move_step(&mut map, activate(2, 3, 8)), "another database");
     assert!(try_move_step(&mut map, MoveChange::Discard { database }));
     assert!(!try_move_step(&mut map, prepare(2)));
     assert_eq!(Vec::from_iter(map.databases.keys()), [&database]);
+}
+
+#[test]
+fn spreads_copies_over_groups_and_bounds_forwards() {
+    let mut source = apply_change(&build_map(2, 1, 1), &build_creation(&["a", "b"], 1)).unwrap();
+    let mut map = build_map(2, 1, 2);
+    for (&database, entry) in &source.databases {
+        let attempt = MoveAttempt { database, ..build_attempt(3, 1) };
+        let incoming = IncomingMove { source_cell: "cell1".into(), attempt, entry: entry.clone() };
+        assert!(try_move_step(&mut map, MoveChange::Prepare(incoming)));
+    }
+    assert_eq!(Vec::from_iter(map.moves.incoming.values().map(|copy| copy.entry.group.0)), [1, 2]);
+
+    let target = DatabaseAddress { cell: "cell2".into(), database: DatabaseId(1) };
+    let forward = Forward { entry: source.databases[&DatabaseId(1)].clone(), target };
+    source.moves.forwards = (10..10 + 8191).map(|id| (DatabaseId(id), forward.clone())).collect();
+    let begin = |id| MoveChange::Begin { database: DatabaseId(id), destination: "cell2".into() };
+    assert_eq!([1, 2].map(|id| try_move_step(&mut source, begin(id))), [true, false]);
 }

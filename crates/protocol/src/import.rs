@@ -3,27 +3,24 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::moves::MoveProgress;
 use crate::{DatabaseId, Epoch, GroupId, PageNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ImportMessage {
     Write(ImportPages),
-    Reply(ImportOutcome),
-    /// Asks a node of the source cell about its copy of a database.
-    GetProgress(DatabaseId),
-    Progress(Option<MoveProgress>),
+    Reply { epoch: Epoch, sequence: u64, outcome: ImportOutcome },
 }
 
 /// Whole pages, which the owner stamps and commits as one record.
 ///
-/// It applies only in `epoch`. A sender that gets no reply sends it again only in a later epoch,
-/// so a delayed copy cannot overwrite later pages.
+/// It applies only in `epoch`, and only if no request with the same or a higher `sequence` has. It
+/// can therefore be sent again at any time, and a delayed copy cannot overwrite later pages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportPages {
     pub group: GroupId,
     pub epoch: Epoch,
     pub database: DatabaseId,
+    pub sequence: u64,
     /// The size of the database after this commit.
     pub page_count: u32,
     pub pages: Vec<(PageNumber, Bytes)>,
@@ -32,13 +29,13 @@ pub struct ImportPages {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ImportOutcome {
     Committed,
-    /// The node does not serve the group in that epoch, and has written nothing.
-    NotOwner,
-    /// The epoch ended before the outcome was known.
-    Fenced,
+    /// The node does not serve the group in that epoch, or has too many of its imports.
+    Unavailable,
     DiskFull,
-    /// A client has used the database, or it was deleted.
+    /// A client has used the database, or it is moving or was deleted.
     NotNew,
-    /// A page has the wrong size.
-    Malformed,
+    InvalidPageSize {
+        page_number: PageNumber,
+        length: usize,
+    },
 }

@@ -29,7 +29,6 @@ pub struct CellMap {
     pub version: u64,
     /// A random number that tells this cell's archive from that of an earlier cell of the same name.
     pub history_id: Option<u64>,
-    /// Format 1 lacks this field and the following ones. Their defaults are encoded as zero bytes.
     pub moves: Moves,
     /// Control raises it to fence off its changes that may still be in flight.
     pub control_term: u64,

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::{Commit, CommitEncoder};
-use crate::encoding::{decode, encode};
+use crate::encoding::{DecodeError, decode, encode};
 use crate::map::DatabaseEntry;
-use crate::page::stamp_page;
+use crate::page::{PAGE_CONTENT_SIZE, stamp_page};
 use crate::{DatabaseId, Epoch, Lsn, PAGE_SIZE};
 
 /// The first page of a database starts with a small length, and so never with these bytes.
@@ -29,7 +29,7 @@ pub struct Moves {
     pub lsn_offsets: BTreeMap<DatabaseId, u64>,
 }
 
-/// Identifies one stay of a database in one cell.
+/// Identifies one placement of a database in one cell.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DatabaseAddress {
     pub cell: String,
@@ -75,7 +75,7 @@ pub struct IncomingMove {
 pub struct Forward {
     /// Gateways authenticate the clients of old URLs with it.
     pub entry: DatabaseEntry,
-    /// A later stay of the database, so a chain of forwards has no cycle.
+    /// A later placement of the database, so a chain of forwards has no cycle.
     pub target: DatabaseAddress,
 }
 
@@ -93,7 +93,7 @@ pub enum MoveChange {
     /// chooses the group.
     Prepare(IncomingMove),
     /// In the destination, after [`MovedTo`] has committed: makes the copy a database.
-    Activate { database: DatabaseId, lsn_offset: u64 },
+    Activate { database: DatabaseId, source_cell: String, attempt: MoveAttempt, lsn_offset: u64 },
     /// In the source, after `Activate`: replaces the database by a forward.
     Finish { database: DatabaseId, target: DatabaseAddress },
     /// In the destination, by control: deletes a copy whose move has ended without it.
@@ -112,6 +112,13 @@ pub struct MovedTo {
     pub lsn_offset: u64,
 }
 
+/// The `Move` channel, on which compute nodes of a source cell report on their copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveMessage {
+    GetProgress(DatabaseId),
+    Progress(Option<MoveProgress>),
+}
+
 /// How far the current pass of a copy is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveProgress {
@@ -122,6 +129,13 @@ pub struct MoveProgress {
 }
 
 impl Moves {
+    pub fn list_active_moves(&self) -> impl Iterator<Item = (DatabaseId, &OutgoingMove)> {
+        self.outgoing
+            .iter()
+            .filter(|(_, outgoing)| outgoing.is_active())
+            .map(|(id, outgoing)| (*id, outgoing))
+    }
+
     /// Returns the move of `database`, unless it has ended.
     pub fn find_active_move(&self, database: DatabaseId) -> Option<&OutgoingMove> {
         self.outgoing.get(&database).filter(|outgoing| outgoing.is_active())
@@ -145,24 +159,24 @@ impl MoveAttempt {
 }
 
 impl MovedTo {
-    /// Returns the payload of the record, which must be appended at `lsn`.
-    pub fn encode_commit(&self, database: DatabaseId, lsn: Lsn) -> Bytes {
-        let mut page = [0; PAGE_SIZE];
-        let content = [MOVED_TO_MAGIC, &encode(self)].concat();
-        page.iter_mut().zip(content).for_each(|(byte, value)| *byte = value);
+    /// Returns the payload of the record, which must be appended at `lsn`, or `None` if the name of
+    /// the cell does not fit into a page.
+    pub fn encode_commit(&self, database: DatabaseId, lsn: Lsn) -> Option<Bytes> {
+        let (mut page, content) = ([0; PAGE_SIZE], [MOVED_TO_MAGIC, &encode(self)].concat());
+        page[..PAGE_CONTENT_SIZE].get_mut(..content.len())?.copy_from_slice(&content);
         stamp_page(&mut page, database, 0, lsn);
         let mut encoder = CommitEncoder::new(database, 1);
         encoder.add_page(0, None, &page);
-        encoder.finish()
+        Some(encoder.finish())
     }
 
     /// Returns `None` if `first_page` belongs to a database that has not moved.
-    pub fn from_page(first_page: &[u8]) -> Option<Self> {
-        decode(first_page.strip_prefix(MOVED_TO_MAGIC)?).ok()
+    pub fn from_page(first_page: &[u8]) -> Option<Result<Self, DecodeError>> {
+        first_page.strip_prefix(MOVED_TO_MAGIC).map(decode)
     }
 
     /// Returns `None` for an ordinary commit.
-    pub fn from_commit(commit: &Commit) -> Option<Self> {
+    pub fn from_commit(commit: &Commit) -> Option<Result<Self, DecodeError>> {
         let delta = (commit.page_count == 1).then(|| commit.clone().next())??.ok()?;
         let mut page = [0; PAGE_SIZE];
         delta.apply(&mut page).ok()?;
@@ -178,8 +192,10 @@ mod tests {
     fn distinguishes_moved_to_from_ordinary_commit() {
         let target = DatabaseAddress { cell: "cell2".into(), database: DatabaseId(9) };
         let record = MovedTo { target, lsn_offset: 41 };
-        let payload = record.encode_commit(DatabaseId(3), Lsn(41));
-        assert_eq!(MovedTo::from_commit(&Commit::decode(&payload).unwrap()), Some(record));
+        let payload = record.encode_commit(DatabaseId(3), Lsn(41)).unwrap();
+        assert_eq!(MovedTo::from_commit(&Commit::decode(&payload).unwrap()), Some(Ok(record)));
+        let damaged_page = [MOVED_TO_MAGIC, &[0xff; 16]].concat();
+        assert!(matches!(MovedTo::from_page(&damaged_page), Some(Err(_))));
 
         let mut encoder = CommitEncoder::new(DatabaseId(3), 1);
         encoder.add_page(0, None, &[1; PAGE_SIZE]);

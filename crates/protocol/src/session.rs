@@ -126,6 +126,8 @@ pub enum ToGateway {
     /// The node does not serve the attachment's epoch. This says nothing about the outcome of a
     /// request.
     Detached(AttachmentId),
+    /// Like `Detached`, but the node may still serve the other databases of the group.
+    DatabaseClosed(AttachmentId),
     /// Ends the session with an encoded FATAL ErrorResponse.
     Terminate(AttachmentId, Bytes),
 }

@@ -204,7 +204,8 @@ impl Attachment {
     /// next owner can run the statements.
     pub fn check_open(&self) -> SqlResult<()> {
         if self.database.is_closed() {
-            self.detach();
+            self.send(ToGateway::DatabaseClosed(self.id));
+            self.close();
         }
         if self.is_closed() { Err(create_closed_error()) } else { Ok(()) }
     }

@@ -22,4 +22,6 @@ mod spool;
 
 pub use link::MessageSender;
 pub use running::{RunningRequest, find_running_request};
-pub use server::{DatabaseDirectory, EventSource, HoldScope, SessionServer, is_panic_confined};
+pub use server::{
+    DatabaseDirectory, EventSource, HoldScope, RequestHold, SessionServer, is_panic_confined,
+};

@@ -65,8 +65,9 @@ pub fn find_missing_reply(
         Ok(ReceiptStatus::Unknown) => {
             return Err(create_unknown_outcome_error("Its receipt may have expired."));
         }
-        // The epoch has ended, so the next owner answers.
+        // The epoch has ended or the database has moved, so the next owner answers.
         Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
+            attachment.check_open()?;
             attachment.detach();
             return Err(error);
         }

@@ -37,6 +37,8 @@ pub enum Channel {
     Map,
     /// One stream per session that a gateway of another cell hands over.
     Forward,
+    /// Questions to a compute node about the databases that it moves to other cells.
+    Move,
     /// Served by the transport itself on every node.
     Admin,
     /// The API of the control process, and the routing tables that it pushes to routers.

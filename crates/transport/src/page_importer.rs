@@ -8,9 +8,9 @@ use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::{DatabaseId, Epoch, GroupId, PageNumber};
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Channel, Network};
+use crate::{Channel, Event, Network, Receiver, Sender};
 
 /// How long one commit may take, including a takeover.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,18 +22,20 @@ const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub enum ImportError {
     #[error("the cell's log is full")]
     DiskFull,
-    #[error("the new database was used, moved or deleted while its pages were being loaded")]
-    NotNew,
-    #[error("a page has the wrong size")]
-    Malformed,
+    #[error("database {0} was used, moved or deleted while its pages were being loaded")]
+    NotNew(DatabaseId),
+    #[error("page {page_number} has {length} bytes")]
+    InvalidPageSize { page_number: PageNumber, length: usize },
     #[error("group {0} has not committed the pages within {COMMIT_TIMEOUT:?}")]
     Timeout(GroupId),
 }
 
 pub struct PageImporter {
     network: Network,
+    channel: (Sender<ImportMessage>, Receiver<ImportMessage>),
     group: GroupId,
     database: DatabaseId,
+    sequence: u64,
     /// The last known epoch of the group's owner.
     epoch: Epoch,
     page_count: u32,
@@ -44,7 +46,15 @@ impl PageImporter {
     pub const PAGES_PER_COMMIT: usize = 256;
 
     pub fn new(network: Network, group: GroupId, database: DatabaseId) -> Self {
-        Self { network, group, database, epoch: Epoch::default(), page_count: 0 }
+        Self {
+            channel: network.open_client_channel(Channel::Control),
+            network,
+            group,
+            database,
+            sequence: 0,
+            epoch: Epoch::default(),
+            page_count: 0,
+        }
     }
 
     /// Commits `pages`, which must leave no hole in the database. After an error or a cancellation
@@ -55,22 +65,28 @@ impl PageImporter {
     ) -> Result<(), ImportError> {
         self.page_count =
             pages.iter().map(|(number, _)| number + 1).fold(self.page_count, u32::max);
-        let Self { group, database, page_count, .. } = *self;
+        self.sequence += 1;
+        let Self { group, database, sequence, page_count, .. } = *self;
         let deadline = Instant::now() + COMMIT_TIMEOUT;
-        // An epoch in which the request may still arrive, and so must not be sent again.
-        let mut uncertain_epoch = Epoch::default();
         while Instant::now() < deadline {
             let epoch = self.epoch;
-            if epoch > uncertain_epoch {
-                let request =
-                    ImportPages { group, epoch, database, page_count, pages: pages.clone() };
-                match self.send_pages(request).await {
-                    Some(ImportOutcome::Committed) => return Ok(()),
-                    Some(ImportOutcome::DiskFull) => return Err(ImportError::DiskFull),
-                    Some(ImportOutcome::NotNew) => return Err(ImportError::NotNew),
-                    Some(ImportOutcome::Malformed) => return Err(ImportError::Malformed),
-                    Some(ImportOutcome::NotOwner) => {}
-                    Some(ImportOutcome::Fenced) | None => uncertain_epoch = epoch,
+            if epoch != Epoch::default() {
+                let request = ImportPages {
+                    group,
+                    epoch,
+                    database,
+                    sequence,
+                    page_count,
+                    pages: pages.clone(),
+                };
+                match timeout(REPLY_TIMEOUT, self.send_pages(request)).await {
+                    Ok(ImportOutcome::Committed) => return Ok(()),
+                    Ok(ImportOutcome::DiskFull) => return Err(ImportError::DiskFull),
+                    Ok(ImportOutcome::NotNew) => return Err(ImportError::NotNew(database)),
+                    Ok(ImportOutcome::InvalidPageSize { page_number, length }) => {
+                        return Err(ImportError::InvalidPageSize { page_number, length });
+                    }
+                    Ok(ImportOutcome::Unavailable) | Err(_) => {}
                 }
             }
             self.epoch = self.find_owner_epoch().await;
@@ -81,11 +97,20 @@ impl PageImporter {
         Err(ImportError::Timeout(group))
     }
 
-    async fn send_pages(&self, request: ImportPages) -> Option<ImportOutcome> {
-        let (owner, message) = (request.epoch.node, ImportMessage::Write(request));
-        match self.network.send_request(owner, Channel::Control, &message, REPLY_TIMEOUT).await {
-            Ok(ImportMessage::Reply(outcome)) => Some(outcome),
-            _ => None,
+    async fn send_pages(&mut self, request: ImportPages) -> ImportOutcome {
+        let ((sender, receiver), owner) = (&mut self.channel, request.epoch.node);
+        while receiver.try_recv().is_some() {}
+        sender.send(owner, &ImportMessage::Write(request));
+        loop {
+            match receiver.recv().await {
+                Event::Message(_, ImportMessage::Reply { epoch, sequence, outcome })
+                    if (epoch, sequence) == (self.epoch, self.sequence) =>
+                {
+                    return outcome;
+                }
+                Event::Disconnected(peer) if peer == owner => return ImportOutcome::Unavailable,
+                _ => {}
+            }
         }
     }
 

@@ -65,18 +65,19 @@ async fn accept_stream(
 
 pub async fn write_message(stream: &mut Stream, message: &impl Message) -> io::Result<()> {
     let body = encode(message);
-    let length = u32::try_from(body.len()).map_err(io::Error::other)?;
-    stream.write_all(&[&length.to_le_bytes()[..], &body].concat()).await?;
+    stream.write_u32_le(body.len().try_into().map_err(io::Error::other)?).await?;
+    stream.write_all(&body).await?;
     stream.flush().await
 }
 
 /// Reads one message of [`write_message`], and no byte after it.
 pub async fn read_message<M: Message>(stream: &mut Stream) -> io::Result<M> {
-    let length = stream.read_u32_le().await? as usize;
-    if length > MAX_MESSAGE_BYTES {
+    let length = stream.read_u32_le().await?;
+    if length as usize > MAX_MESSAGE_BYTES {
         return Err(io::Error::other(format!("a message of {length} bytes is too long")));
     }
-    let mut body = vec![0; length];
-    stream.read_exact(&mut body).await?;
+    // Memory is allocated only for bytes that have arrived.
+    let mut body = Vec::new();
+    stream.take(length.into()).read_to_end(&mut body).await?;
     decode(&body).map_err(io::Error::other)
 }

@@ -6,9 +6,12 @@ use std::time::{Duration, Instant};
 
 use celldb_config::{ArchiveLocation, NodeConfig};
 use celldb_control::get_status;
-use celldb_protocol::CellMap;
+use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
 use celldb_protocol::map::Role;
-use celldb_transport::{MapSubscription, Network};
+use celldb_protocol::map_service::{MapChange, MapMessage};
+use celldb_protocol::quarantine::{Crash, CrashCause};
+use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, PAGE_SIZE};
+use celldb_transport::{Channel, MapClient, MapSubscription, Network, run_on_event_loop};
 use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 
@@ -117,7 +120,10 @@ async fn moves_database_under_load_and_keeps_every_url_working() {
     let row = idle_client.query_one("SHOW application_name", &[]).await.unwrap();
     assert_eq!(row.get::<_, &str>(0), "idle");
     let databases = get_status(region.get_config()).await.unwrap().databases;
-    assert_eq!(databases.iter().map(|it| it.cell.as_str()).collect::<Vec<_>>(), ["cell2"]);
+    assert_eq!(
+        databases.iter().map(|database| database.cell.as_str()).collect::<Vec<_>>(),
+        ["cell2"]
+    );
 
     region.region.kill_node("control").unwrap();
     for url in &urls {
@@ -259,12 +265,156 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
     region.run("db move --cancel shop").await.unwrap();
     compute_nodes().for_each(|node| region.region.resume_node(&node.name).unwrap());
     let error = command.await.unwrap().unwrap_err();
-    assert!(error.ends_with("to cell2: it was cancelled; it stays in cell1\n"), "{error}");
+    assert!(
+        error.ends_with(
+            "to cell2: the move of database 1 was cancelled; the database remains in cell1\n"
+        ),
+        "{error}"
+    );
     let is_clean = async || region.read_map("cell2").await.moves.incoming.is_empty();
     wait_until("control has discarded the copy", is_clean).await;
     let new_url = region.move_database("shop", "cell2").await;
     workload.wait_for_commits().await;
     workload.verify(&new_url).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resumes_database_if_destination_stalls_in_last_pass() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    create_tables(&url, 1).await;
+    let workload = Workload::start(&[url.as_str(); 2], 1).await;
+    let reader = connect(&url).await.unwrap();
+    reader.batch_execute("BEGIN; SELECT count(*) FROM filler").await.unwrap();
+    let wait_for_resumption = region.watch_logs("cell1", "resumed the database");
+    let (_, command) = region.move_until_step(["cell1", "cell2"], "postponed the cutover");
+    let compute_nodes = || region.list_cell_nodes("cell2", Role::Compute);
+    compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    reader.batch_execute("COMMIT").await.unwrap();
+    wait_for_resumption();
+    workload.wait_for_commits().await;
+    compute_nodes().for_each(|node| region.region.resume_node(&node.name).unwrap());
+    let new_url = command.await.unwrap().unwrap();
+    workload.wait_for_commits().await;
+    workload.verify(new_url.trim_end()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn aborts_move_of_database_that_is_quarantined_meanwhile() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    write_value(&url, 1).await;
+    let compute_nodes = || region.list_cell_nodes("cell2", Role::Compute);
+    compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    let (_, command) = region.move_until_step(["cell1", "cell2"], STEPS[0]);
+    let network = Network::connect(region.get_config(), "cell1").unwrap();
+    let record_crashes = async move || {
+        let mut client = MapClient::new(&network);
+        for boot in [1, 2].map(BootId) {
+            let crash = Crash { boot, cause: CrashCause::Abort, unix_seconds: 0 };
+            let change = MapChange::RecordCrash { database: DatabaseId(1), crash };
+            let version = client.change_map(change, Duration::from_secs(30)).await.unwrap();
+            network.deliver_map(version).await;
+        }
+    };
+    run_on_event_loop(record_crashes).await.unwrap();
+    compute_nodes().for_each(|node| region.region.resume_node(&node.name).unwrap());
+    let error = command.await.unwrap().unwrap_err();
+    assert!(
+        error.ends_with("database 1 is quarantined; the database remains in cell1\n"),
+        "{error}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cancels_move_that_waits_for_its_turn() {
+    let region =
+        TestRegion::start_with(2, |config, _| config.cells[0].settings.group_count = 2).await;
+    // Every other database is in the same group, and so has the same owner.
+    for url in region.create_database("--cell cell1 first a second b shop").await.lines() {
+        write_value(url, 1).await;
+    }
+    region
+        .list_cell_nodes("cell2", Role::Compute)
+        .for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    let start_move = |name: &'static str| {
+        let path = region.region.get_config_path();
+        tokio::spawn(async move {
+            run_with_config(&path, &format!("db move --cell cell2 {name}")).await
+        })
+    };
+    let blocked_commands = ["first", "second"].map(start_move);
+    wait_until("two copies have begun", async || {
+        region.read_map("cell2").await.moves.incoming.len() == 2
+    })
+    .await;
+    let command = start_move("shop");
+    wait_until("the move has ended", async || {
+        region.run("db move --cancel shop").await.unwrap();
+        command.is_finished()
+    })
+    .await;
+    assert!(command.await.unwrap().unwrap_err().contains("database 5 was cancelled"));
+    assert!(!blocked_commands.iter().any(JoinHandle::is_finished));
+}
+
+#[tokio::test]
+async fn commits_repeated_import_once_and_ignores_delayed_one() {
+    let region = TestRegion::start(1).await;
+    region.create_database("shop").await;
+    let network = Network::connect(region.get_config(), "cell1").unwrap();
+    let (database, group) =
+        (DatabaseId(1), region.read_map("cell1").await.databases[&DatabaseId(1)].group);
+    let send_requests = async move || {
+        let timeout = Duration::from_secs(30);
+        let mut epoch = Epoch::default();
+        for node in network.list_peers(Role::Log) {
+            let reply = network.send_request(node, Channel::Map, &MapMessage::GetStatus, timeout);
+            let Ok(MapMessage::Status(status)) = reply.await else { panic!("no status") };
+            let replicas = status.replicas.iter().filter(|replica| replica.group == group);
+            epoch = replicas.map(|replica| replica.promised).fold(epoch, Epoch::max);
+        }
+        let mut outcomes = Vec::new();
+        // A page of the wrong size is refused only if the request is applied.
+        for (sequence, length) in [(2, PAGE_SIZE), (2, 1), (1, 1), (3, 1)] {
+            let pages = vec![(0, vec![0; length].into())];
+            let request = ImportMessage::Write(ImportPages {
+                group,
+                epoch,
+                database,
+                sequence,
+                page_count: 1,
+                pages,
+            });
+            let reply = network.send_request(epoch.node, Channel::Control, &request, timeout);
+            let Ok(ImportMessage::Reply { outcome, .. }) = reply.await else { panic!("no reply") };
+            outcomes.push(outcome);
+        }
+        outcomes
+    };
+    let (committed, refused) =
+        (ImportOutcome::Committed, ImportOutcome::InvalidPageSize { page_number: 0, length: 1 });
+    assert_eq!(
+        run_on_event_loop(send_requests).await.unwrap(),
+        [committed, committed, committed, refused]
+    );
+}
+
+#[tokio::test]
+async fn refuses_move_to_cell_without_archive_and_drops_forwards() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        config.cells[1].archive = Some(ArchiveLocation::Directory(directory.join("archive")));
+    })
+    .await;
+    let old_url = region.create_database("--cell cell1 shop").await;
+    write_value(&old_url, 1).await;
+    let url = region.move_database("shop", "cell2").await;
+    let expected = r#"cell1 has no archive, so the move would end the backups of database "shop""#;
+    assert_eq!(region.run("db move --cell cell1 shop").await, build_failure(expected));
+    assert_eq!(read_value(&old_url).await, Ok(1));
+    assert_eq!(region.run("db move --drop-forwards shop").await, Ok(String::new()));
+    assert_eq!(read_value(&old_url).await, Err("3D000".to_owned()));
+    assert_eq!(read_value(&url).await, Ok(1));
 }
 
 #[tokio::test]
@@ -282,7 +432,8 @@ async fn resolves_commit_from_its_receipt_in_the_new_cell() {
     // The request commits, and then waits for the row lock before it has sent any reply.
     let sql =
         "BEGIN; INSERT INTO item VALUES (2); COMMIT; UPDATE item SET value = 3 WHERE value = 1";
-    let request = tokio::spawn(async move { writer.batch_execute(sql).await });
+    let large_sql = format!("{sql} /* {} */", "x".repeat(8 << 20));
+    let request = tokio::spawn(async move { writer.batch_execute(&large_sql).await });
     let read_values = async || {
         let sql = "SELECT array_agg(value ORDER BY value) FROM item";
         connect(&url).await.unwrap().query_one(sql, &[]).await.unwrap().get::<_, Vec<i32>>(0)
@@ -375,7 +526,8 @@ async fn bounds_forwarded_connections_and_closes_those_to_dark_gateway() {
     write_value(&other_url, 1).await;
 
     region.region.freeze_node("cell2-gateway-a1").unwrap();
-    wait_until("the connections close", async || clients.iter().all(|it| it.is_closed())).await;
+    wait_until("the connections close", async || clients.iter().all(|client| client.is_closed()))
+        .await;
     write_value(&url, 2).await;
 }
 
@@ -425,7 +577,7 @@ async fn restores_moved_database_from_either_archive() {
 #[ignore = "a measurement; SIZE_MIB and WRITER_COUNT set its parameters"]
 async fn measure_write_pause() {
     let read_variable =
-        |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (size_mib, writer_count) =
         (read_variable("SIZE_MIB", 256), read_variable("WRITER_COUNT", 32));
     let region = TestRegion::start(2).await;
@@ -439,7 +591,7 @@ async fn measure_write_pause() {
         let (config, move_start_time) = (region.get_config().clone(), Instant::now());
         let run_move =
             async move || celldb_control::move_database(&config, "shop", cell, drop).await;
-        url = celldb_transport::run_on_event_loop(run_move).await.unwrap().unwrap();
+        url = run_on_event_loop(run_move).await.unwrap().unwrap();
         let move_time = move_start_time.elapsed();
         tokio::time::sleep(Duration::from_secs(2)).await;
         let run_time = start_time.elapsed();

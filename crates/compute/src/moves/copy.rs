@@ -16,7 +16,6 @@ use tracing::{info, warn};
 
 use super::{ChangeTracker, Move};
 use crate::directory::Suspension;
-use crate::handoff::wait_until_idle;
 
 /// The cutover begins when at most 4 MiB remain to be copied.
 const MAX_CUTOVER_PAGE_COUNT: usize = 1024;
@@ -26,6 +25,8 @@ const CUTOVER_TIMEOUT: Duration = Duration::from_millis(400);
 /// Lets the clients work off their backlog between two pauses.
 const CUTOVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CUTOVER_COUNT: u32 = 8;
+/// After this many, a cutover aborts the open transactions with 40001, as a takeover does.
+const MAX_POSTPONEMENT_COUNT: u32 = 5;
 /// Throttled passes halve, so a copy that converges needs far fewer.
 const MAX_PASS_COUNT: u32 = 200;
 
@@ -50,19 +51,18 @@ impl<'a> DatabaseCopy<'a> {
         info!(page_count, "copied every page once");
         for cutover_index in 0..MAX_CUTOVER_COUNT {
             let max_page_count = MAX_CUTOVER_PAGE_COUNT >> cutover_index.min(4);
-            self.catch_up(max_page_count).await?;
-            if let Some(suspension) = self.try_cutover().await? {
+            let suspension = self.suspend_database(max_page_count).await?;
+            if let Some(suspension) = self.try_last_pass(suspension).await? {
                 return Ok(suspension);
             }
-            warn!("resumed the database, because its last pass took over {CUTOVER_TIMEOUT:?}");
-            self.tracker.stop_throttling();
+
             sleep(CUTOVER_RETRY_DELAY).await;
         }
         bail!("the last pass took over {CUTOVER_TIMEOUT:?} in each of {MAX_CUTOVER_COUNT} attempts")
     }
 
     /// Slows the writers down if they change pages more than half as fast as those are copied.
-    async fn catch_up(&mut self, max_page_count: usize) -> anyhow::Result<()> {
+    async fn copy_changes(&mut self, max_page_count: usize) -> anyhow::Result<()> {
         while self.tracker.count_pages() > max_page_count {
             if self.pass_count >= MAX_PASS_COUNT {
                 bail!(
@@ -79,17 +79,30 @@ impl<'a> DatabaseCopy<'a> {
         Ok(())
     }
 
-    async fn try_cutover(&mut self) -> anyhow::Result<Option<Suspension>> {
-        self.task.check_not_cancelled()?;
-        self.tracker.stop_throttling();
+    /// Closes the database when few pages remain to be copied, and if possible no transaction is open.
+    async fn suspend_database(&mut self, max_page_count: usize) -> anyhow::Result<Suspension> {
         let (mover, log) = (&self.task.mover, &self.task.log);
-        let scope = HoldScope::Database(log.database);
-        // A transaction that outlasts the hold gets 40001, as in a takeover.
-        mover.sessions.hold_requests(scope);
-        wait_until_idle(&mover.sessions, scope).await;
-        let suspension = mover.directory.suspend_database(log);
-        mover.sessions.release_requests(scope);
+        let mut postponement_count = 0;
+        loop {
+            self.copy_changes(max_page_count).await?;
+            self.tracker.stop_throttling();
+            self.task.check_move_state()?;
+            let hold = mover.sessions.hold_requests(HoldScope::Database(log.database));
+            if hold.wait_until_idle().await || postponement_count == MAX_POSTPONEMENT_COUNT {
+                return Ok(mover.directory.suspend_database(log));
+            }
+            drop(hold);
+            info!("postponed the cutover, because a transaction is open");
+            postponement_count += 1;
+            sleep(CUTOVER_RETRY_DELAY).await;
+        }
+    }
 
+    /// Returns `None` if it has let the database resume.
+    async fn try_last_pass(
+        &mut self,
+        suspension: Suspension,
+    ) -> anyhow::Result<Option<Suspension>> {
         let pages = self.tracker.take_pages();
         info!(page_count = pages.len(), "suspended the database");
         let mut last_pass = pin!(self.copy_pages(pages.into_iter()));
@@ -97,6 +110,7 @@ impl<'a> DatabaseCopy<'a> {
             Ok(result) => result.map(|()| Some(suspension)),
             Err(_) => {
                 drop(suspension);
+                warn!("resumed the database, because its last pass takes over {CUTOVER_TIMEOUT:?}");
                 last_pass.await.map(|()| None)
             }
         }
@@ -116,7 +130,7 @@ impl<'a> DatabaseCopy<'a> {
         self.pass_count += 1;
         let mut pages = fetch_batch(task, &mut page_numbers, min_lsn).await?;
         while !pages.is_empty() {
-            task.check_not_cancelled()?;
+            task.check_move_state()?;
             let page_count = pages.len();
             let (commit, next_pages) = tokio::join!(
                 self.importer.commit_pages(pages),

@@ -5,6 +5,7 @@ mod copy;
 mod tracker;
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,24 +15,28 @@ use celldb_config::RegionConfig;
 use celldb_engine::DatabaseLog;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::moves::{
-    DatabaseAddress, IncomingMove, MoveAttempt, MoveChange, MoveProgress, MoveState, MovedTo,
+    DatabaseAddress, IncomingMove, MoveAttempt, MoveChange, MoveMessage, MoveProgress, MoveState,
+    MovedTo,
 };
 use celldb_protocol::{DatabaseId, Round};
 use celldb_session::SessionServer;
-use celldb_transport::{MapClient, MapClientError, MapSubscription, Network, PageImporter};
+use celldb_transport::{
+    Channel, Event, MapClient, MapClientError, MapSubscription, Network, PageImporter,
+};
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{Instrument, info, info_span, warn};
 
 use self::copy::DatabaseCopy;
 pub(crate) use self::tracker::ChangeTracker;
+use crate::database_log::DatabaseLogHandle;
 use crate::directory::Directory;
-use crate::group_log::DatabaseLogHandle;
 use crate::log_client::LogClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ATTEMPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Long enough for a cell map to fail over to another log node.
 const MAP_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each copy has one batch of pages in flight, so this bounds the load that moves put on a node.
@@ -83,19 +88,25 @@ impl Mover {
         })
     }
 
-    pub fn find_progress(&self, database: DatabaseId) -> Option<MoveProgress> {
-        let attempts = self.attempts.borrow();
-        let matches = attempts.iter().filter(|(attempt, _)| attempt.database == database);
-        matches.max_by_key(|(attempt, _)| attempt.epoch).map(|(_, progress)| *progress)
+    pub async fn serve_progress(self: Rc<Self>) {
+        let (sender, mut receiver) = self.network.open_channel(Channel::Move);
+        loop {
+            if let Event::Message(peer, MoveMessage::GetProgress(database)) = receiver.recv().await
+            {
+                let attempts = self.attempts.borrow();
+                let matches = attempts.iter().filter(|(attempt, _)| attempt.database == database);
+                let latest = matches.max_by_key(|(attempt, _)| attempt.epoch);
+                sender.send(peer, &MoveMessage::Progress(latest.map(|(_, progress)| *progress)));
+            }
+        }
     }
 
     /// Starts an attempt for each move of a served group.
-    pub async fn run(self: Rc<Self>) {
+    pub async fn run_moves(self: Rc<Self>) {
         loop {
             sleep(POLL_INTERVAL).await;
             let map = self.client.get_map();
-            for (&database, outgoing) in map.moves.outgoing.iter().filter(|(_, it)| it.is_active())
-            {
+            for (database, outgoing) in map.moves.list_active_moves() {
                 let Some(entry) = map.databases.get(&database) else { continue };
                 let Some(group_log) = self.directory.find_log(entry.group) else { continue };
                 let attempt = MoveAttempt { epoch: group_log.get_epoch(), ..outgoing.attempt };
@@ -110,9 +121,13 @@ impl Mover {
                     source_map: MapClient::new(&self.network),
                 };
                 let span = info_span!("move", database = entry.name, to = outgoing.destination);
-                spawn_local(task.run(outgoing.destination.clone()).instrument(span));
+                spawn_local(task.run_attempt(outgoing.destination.clone()).instrument(span));
             }
         }
+    }
+
+    fn get_cell_name(&self) -> anyhow::Result<String> {
+        Ok(self.config.get_node(&self.node_name)?.0.name.clone())
     }
 
     fn connect_to_cell(&self, cell: &str) -> anyhow::Result<Destination> {
@@ -122,20 +137,28 @@ impl Mover {
 }
 
 impl Move {
-    async fn run(mut self, destination: String) {
-        if let Err(error) = self.run_steps(&destination).await {
-            warn!("this attempt at the move has stopped: {error:#}");
+    async fn run_attempt(mut self, destination: String) {
+        match self.run_steps(&destination).await {
+            // An older map would start the attempt again.
+            Ok(version) => {
+                while self.mover.client.get_map().version < version {
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+            Err(error) => {
+                warn!("this attempt at the move has stopped: {error:#}");
+                sleep(ATTEMPT_RETRY_DELAY).await;
+            }
         }
-        // The map of this node then shows how the move has ended.
-        sleep(POLL_INTERVAL * 10).await;
         self.mover.attempts.borrow_mut().remove(&self.attempt);
     }
 
-    async fn run_steps(&mut self, cell: &str) -> anyhow::Result<()> {
+    /// Returns the version of the source's map that has finished or aborted the move.
+    async fn run_steps(&mut self, cell: &str) -> anyhow::Result<u64> {
         commit_step(&mut self.source_map, &self.log, MoveChange::Claim(self.attempt)).await?;
         let first_page = self.log.fetch_pages(vec![0], self.log.get_last_lsn()).await?.pages.pop();
         if let Some(record) = first_page.flatten().and_then(|page| MovedTo::from_page(&page)) {
-            return self.finish_move(self.mover.connect_to_cell(cell)?, record).await;
+            return self.finish_move(self.mover.connect_to_cell(cell)?, record?).await;
         }
         // No earlier attempt can decide the move any more, and an error means that this one has not.
         match self.append_moved_to(cell).await {
@@ -148,17 +171,16 @@ impl Move {
             Err(error) if !self.log.is_owned() => Err(error),
             Err(error) => {
                 let reason = format!("{error:#}");
+                warn!("aborting the move: {reason}");
                 let abort = MoveChange::Abort { attempt: self.attempt, reason };
-                commit_step(&mut self.source_map, &self.log, abort).await?;
-                Err(error)
+                Ok(commit_step(&mut self.source_map, &self.log, abort).await?)
             }
         }
     }
 
     /// Copies the database, and appends the record that decides the move. It does not wait for it.
     async fn append_moved_to(&self, cell: &str) -> anyhow::Result<(Destination, MovedTo)> {
-        let _permit = self.mover.copy_permits.acquire().await?;
-        self.check_not_cancelled()?;
+        let _permit = self.acquire_copy_permit().await?;
         let mut destination = self.mover.connect_to_cell(cell)?;
         let (database, importer) = self
             .prepare_destination(&mut destination)
@@ -167,12 +189,15 @@ impl Move {
         info!("prepared the destination");
 
         let suspension = DatabaseCopy::start(self, importer).copy_until_suspended().await?;
+        self.check_move_state()?;
         let lsn = self.log.get_next_lsn();
         let record = MovedTo {
             target: DatabaseAddress { cell: cell.to_owned(), database },
             lsn_offset: self.mover.client.get_map().moves.get_lsn_offset(self.log.database) + lsn.0,
         };
-        self.log.append(record.encode_commit(self.log.database, lsn))?;
+        let payload = record.encode_commit(self.log.database, lsn);
+        self.log
+            .append(payload.with_context(|| format!("the name of cell {cell} is too long"))?)?;
         drop(suspension);
         Ok((destination, record))
     }
@@ -182,10 +207,10 @@ impl Move {
         &self,
         destination: &mut Destination,
     ) -> anyhow::Result<(DatabaseId, PageImporter)> {
-        let Mover { config, node_name, client, .. } = &*self.mover;
-        let source_cell = config.get_node(node_name)?.0.name.clone();
-        let entry = client.get_map().databases.get(&self.log.database).cloned();
-        let (attempt, entry) = (self.attempt, entry.context("the database has left the cell")?);
+        let (attempt, source_cell) = (self.attempt, self.mover.get_cell_name()?);
+        let entry = self.mover.client.get_map().databases.get(&attempt.database).cloned();
+        let entry =
+            entry.with_context(|| format!("database {} has left the cell", attempt.database))?;
         let incoming = IncomingMove { source_cell: source_cell.clone(), attempt, entry };
         let change = MapChange::Move(MoveChange::Prepare(incoming));
         let version = destination.map_client.change_map(change, MAP_TIMEOUT).await?;
@@ -195,8 +220,8 @@ impl Move {
         let map = maps.get_map().context("cannot read the cell map")?;
         let mut copies = map.moves.incoming.iter();
         let (&database, incoming) = copies
-            .find(|(_, it)| it.source_cell == source_cell && it.attempt == attempt)
-            .context("a later attempt has replaced the copy")?;
+            .find(|(_, copy)| copy.source_cell == source_cell && copy.attempt == attempt)
+            .with_context(|| format!("an epoch above {} has replaced the copy", attempt.epoch))?;
         let network = destination.network.clone();
         Ok((database, PageImporter::new(network, incoming.entry.group, database)))
     }
@@ -205,8 +230,13 @@ impl Move {
         &mut self,
         mut destination: Destination,
         MovedTo { target, lsn_offset }: MovedTo,
-    ) -> anyhow::Result<()> {
-        let activation = MoveChange::Activate { database: target.database, lsn_offset };
+    ) -> anyhow::Result<u64> {
+        let activation = MoveChange::Activate {
+            database: target.database,
+            source_cell: self.mover.get_cell_name()?,
+            attempt: self.attempt,
+            lsn_offset,
+        };
         let version = commit_step(&mut destination.map_client, &self.log, activation).await?;
         info!("activated the destination");
         spawn_local(async move { destination.network.deliver_map(version).await });
@@ -215,14 +245,31 @@ impl Move {
         let version = commit_step(&mut self.source_map, &self.log, finish).await?;
         info!("finished the move");
         self.mover.network.deliver_map(version).await;
+        Ok(version)
+    }
+
+    /// Fails if the move must not be decided.
+    fn check_move_state(&self) -> anyhow::Result<()> {
+        let (map, database) = (self.mover.client.get_map(), self.log.database);
+        let state = map.moves.find_active_move(database).map(|outgoing| &outgoing.state);
+        ensure!(self.log.is_owned(), "epoch {} has ended", self.attempt.epoch);
+        ensure!(
+            state == Some(&MoveState::Running),
+            "the move of database {database} was cancelled"
+        );
+        // The destination would not know of the quarantine.
+        ensure!(map.find_quarantine(database).is_none(), "database {database} is quarantined");
         Ok(())
     }
 
-    fn check_not_cancelled(&self) -> anyhow::Result<()> {
-        let map = self.mover.client.get_map();
-        let outgoing = map.moves.find_active_move(self.log.database);
-        ensure!(outgoing.is_some_and(|it| it.state == MoveState::Running), "it was cancelled");
-        Ok(())
+    async fn acquire_copy_permit(&self) -> anyhow::Result<SemaphorePermit<'_>> {
+        let mut acquisition = pin!(self.mover.copy_permits.acquire());
+        loop {
+            self.check_move_state()?;
+            if let Ok(permit) = timeout(POLL_INTERVAL, &mut acquisition).await {
+                return Ok(permit?);
+            }
+        }
     }
 }
 

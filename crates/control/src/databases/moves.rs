@@ -24,7 +24,7 @@ impl Databases {
         name: &str,
         destination: &str,
     ) -> anyhow::Result<(DatabaseAddress, u64)> {
-        self.config.get_cell(destination)?;
+        let has_archive = self.config.get_cell(destination)?.archive.is_some();
         ensure!(
             !self.list_unreachable_cells().iter().any(|cell| cell == destination),
             "{destination} has not answered since control started"
@@ -34,6 +34,10 @@ impl Databases {
         let cell = &self.cells[cell_index];
         let get_map = || cell.get_map().context("cannot read the cell map");
         if cell.config.name != destination {
+            ensure!(
+                has_archive || cell.config.archive.is_none(),
+                "{destination} has no archive, so the move would end the backups of database {name:?}"
+            );
             if get_map()?.moves.find_active_move(database).is_none() {
                 self.choose_cells(Some(destination), 1)?;
             }
@@ -48,6 +52,34 @@ impl Databases {
             (location.cell_index, MapChange::Move(MoveChange::Cancel { database: location.id }))
         });
         self.change_maps(changes, identity).await
+    }
+
+    /// Makes the old URLs of `names` stop working.
+    pub async fn drop_forwards(&self, names: &[String]) -> anyhow::Result<()> {
+        self.locate_databases(names)?;
+        for cell in &self.cells {
+            let cell_name = &cell.config.name;
+            let map = cell.get_map().with_context(|| format!("{cell_name} does not answer"))?;
+            let forwards = map
+                .moves
+                .forwards
+                .iter()
+                .filter(|(_, forward)| names.contains(&forward.entry.name));
+            let remove = |(&database, _)| {
+                MapChange::Move(MoveChange::UpdateForward { database, forward: None })
+            };
+            let changes: Vec<_> = forwards.map(remove).collect();
+            if !changes.is_empty() {
+                // The `MovedTo` pages go too, and only they stop a node that has missed the move.
+                ensure!(
+                    cell.deliver_map(map.version).await,
+                    "a gateway or compute node of {cell_name} does not confirm map version {}",
+                    map.version
+                );
+                cell.change_map(changes).await?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn refresh_cells(&self, names: &[String]) -> anyhow::Result<()> {

@@ -92,7 +92,6 @@ pub struct Multiplexer {
     links: BTreeMap<NodeId, Link>,
     offers: BTreeMap<NodeId, RelayOffer>,
     retry_credits: u32,
-    moving_databases: BTreeSet<DatabaseId>,
     actions: VecDeque<Action>,
 }
 
@@ -112,7 +111,6 @@ impl Multiplexer {
             routes: FxHashMap::default(),
             offers: BTreeMap::new(),
             retry_credits: MAX_RETRY_CREDITS,
-            moving_databases: BTreeSet::new(),
             actions: VecDeque::new(),
         }
     }
@@ -305,6 +303,7 @@ impl Multiplexer {
                 }
             }
             ToGateway::Reply(id, reply) => self.handle_reply(id, reply),
+            ToGateway::DatabaseClosed(id) => self.hold_until_tick(id),
             ToGateway::Detached(id) => self.handle_detached(id),
             ToGateway::Terminate(id, error) => {
                 if self.find_attached(id).is_some() {
@@ -333,10 +332,7 @@ impl Multiplexer {
 
     fn handle_detached(&mut self, id: AttachmentId) {
         let Some(session) = self.find_attached(id) else { return };
-        let (group, database, binding) = (session.group, session.database, session.binding.take());
-        if self.moving_databases.contains(&database) {
-            return self.hold_until_tick(id.session);
-        }
+        let (group, binding) = (session.group, session.binding.take());
         if let Some(route) = self.routes.get_mut(&group) {
             route.is_refused |= binding.is_some_and(|binding| binding.epoch == route.owner.epoch);
         }

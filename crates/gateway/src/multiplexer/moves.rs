@@ -1,19 +1,13 @@
 //! The part of the multiplexer that lets sessions follow their database to another cell.
 
-use std::collections::BTreeSet;
-
-use celldb_protocol::session::{SessionId, ToCompute};
+use bytes::Bytes;
+use celldb_protocol::session::{AttachmentId, SessionId, ToCompute};
 use celldb_protocol::{DatabaseId, GroupId};
 
 use super::session::{ExportedSession, Hold};
 use super::{Action, Delivery, Multiplexer};
 
 impl Multiplexer {
-    /// The owner of one of `databases` may detach its sessions while it still serves the group.
-    pub fn set_moving_databases(&mut self, databases: BTreeSet<DatabaseId>) {
-        self.moving_databases = databases;
-    }
-
     /// Stops the session, whose database has left the cell. [`Delivery::Moved`] is its last delivery.
     pub fn suspend_session(&mut self, id: SessionId) {
         self.send_to_owner(id, ToCompute::Close);
@@ -27,8 +21,8 @@ impl Multiplexer {
         }
     }
 
-    /// Removes a suspended session.
-    pub fn export_session(&mut self, id: SessionId) -> Option<ExportedSession> {
+    /// Removes a suspended session. Returns it, and the bytes of any request in flight.
+    pub fn export_session(&mut self, id: SessionId) -> Option<(ExportedSession, Bytes)> {
         self.busy_sessions.remove(&id);
         Some(self.sessions.remove(&id)?.into_exported(self.options.boot))
     }
@@ -48,8 +42,12 @@ impl Multiplexer {
         id
     }
 
-    pub fn confirm_import(&mut self, id: SessionId) {
+    /// Supplies the bytes of the imported session's request, if it has one.
+    pub fn confirm_import(&mut self, id: SessionId, data: Bytes) {
         if let Some(session) = self.sessions.get_mut(&id) {
+            if let Some(request) = &mut session.request {
+                request.data = data;
+            }
             session.hold.take_if(|hold| *hold == Hold::UnconfirmedImport);
         }
         self.dispatch_request(id);
@@ -57,10 +55,10 @@ impl Multiplexer {
 
     /// The route stays open for the group's other databases, and the retry, which the owner refuses
     /// without work, does not use their retry budget.
-    pub(super) fn hold_until_tick(&mut self, id: SessionId) {
-        if let Some(session) = self.sessions.get_mut(&id)
-            && let Some(request) = &mut session.request
-        {
+    pub(super) fn hold_until_tick(&mut self, id: AttachmentId) {
+        let Some(session) = self.find_attached(id) else { return };
+        session.binding = None;
+        if let Some(request) = &mut session.request {
             request.attempt_count = request.attempt_count.min(1);
             request.held_tick_count += 1;
             session.hold.get_or_insert(Hold::UntilTick);

@@ -16,7 +16,7 @@ const MAX_OWNER_FAILURE_COUNT: u32 = 2;
 pub(super) struct Session {
     pub id: AttachmentId,
     pub group: GroupId,
-    pub database: DatabaseId,
+    database: DatabaseId,
     state: SessionState,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
@@ -39,14 +39,15 @@ pub(super) enum Hold {
 pub struct ExportedSession {
     pub state: SessionState,
     sequence: u64,
-    request: Option<Bytes>,
+    /// 0 if no request is in flight.
+    pub request_length: usize,
     retry: Option<Retry>,
     is_cancelled: bool,
 }
 
 impl ExportedSession {
     pub fn has_request(&self) -> bool {
-        self.request.is_some()
+        self.request_length > 0
     }
 
     /// Returns whether no owner has been sent the session's first request.
@@ -54,8 +55,13 @@ impl ExportedSession {
         self.sequence == 1 && self.has_request() && self.retry.is_none()
     }
 
+    /// Returns whether an owner may have run the request.
+    pub fn is_in_doubt(&self) -> bool {
+        self.retry.is_some()
+    }
+
     pub fn create_timeout_error(&self) -> SqlError {
-        create_timeout_error(self.retry.is_some())
+        create_timeout_error(self.is_in_doubt())
     }
 }
 
@@ -66,7 +72,7 @@ pub(super) struct Binding {
 }
 
 pub(super) struct PendingRequest {
-    data: Bytes,
+    pub data: Bytes,
     /// `None` until the first attempt.
     pub retry: Option<Retry>,
     /// What the current attempt has yet to send.
@@ -86,20 +92,22 @@ impl Session {
         Self { id, group, database, state, sequence: 0, binding: None, request: None, hold: None }
     }
 
-    pub fn into_exported(mut self, gateway_boot: BootId) -> ExportedSession {
+    pub fn into_exported(mut self, gateway_boot: BootId) -> (ExportedSession, Bytes) {
         self.state.original_key.get_or_insert(self.id.session.get_key(gateway_boot));
-        ExportedSession {
+        let data = self.request.as_ref().map(|request| request.data.clone()).unwrap_or_default();
+        let exported = ExportedSession {
             state: self.state,
             sequence: self.sequence,
             retry: self.request.as_ref().and_then(|request| request.retry),
             is_cancelled: self.request.as_ref().is_some_and(|request| request.is_cancelled),
-            request: self.request.map(|request| request.data),
-        }
+            request_length: data.len(),
+        };
+        (exported, data)
     }
 
     pub fn continue_exported(&mut self, exported: ExportedSession) {
-        if let Some(data) = exported.request {
-            self.begin_request(data);
+        if exported.has_request() {
+            self.begin_request(Bytes::new());
         }
         if let Some(request) = &mut self.request {
             (request.retry, request.is_cancelled) = (exported.retry, exported.is_cancelled);

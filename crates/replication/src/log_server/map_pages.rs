@@ -3,15 +3,12 @@
 
 use bytes::Bytes;
 use celldb_protocol::commit::CommitEncoder;
-use celldb_protocol::encoding::{decode, encode_into};
+use celldb_protocol::encoding::{DecodeError, decode, encode_into};
 use celldb_protocol::map::MAP_FORMAT_VERSION;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, stamp_page};
 use celldb_protocol::{CellMap, DatabaseId, Lsn, PAGE_SIZE, Page};
 
 use super::LogServerError;
-
-/// The encoding of the fields that format 1 lacks. The next change stores the current format.
-const FORMAT_1_PADDING: [u8; 32] = [0; 32];
 
 #[derive(Debug, Default)]
 pub(super) struct MapPages(Vec<Page>);
@@ -28,7 +25,7 @@ impl MapPages {
         match content.split_first() {
             None => Ok(None),
             Some((&MAP_FORMAT_VERSION, encoded_map)) => Ok(Some(decode(encoded_map)?)),
-            Some((1, encoded_map)) => Ok(Some(decode(&[encoded_map, &FORMAT_1_PADDING].concat())?)),
+            Some((1, encoded_map)) => Ok(Some(decode_format_1(encoded_map)?)),
             Some((&version, _)) => Err(LogServerError::UnsupportedMapVersion(version)),
         }
     }
@@ -56,4 +53,20 @@ impl MapPages {
         }
         encoder.finish()
     }
+}
+
+/// The next change stores the map in the current format.
+fn decode_format_1(bytes: &[u8]) -> Result<CellMap, DecodeError> {
+    let (databases, deleted_databases, last_database_id, nodes, groups, version, history_id) =
+        decode(bytes)?;
+    Ok(CellMap {
+        databases,
+        deleted_databases,
+        last_database_id,
+        nodes,
+        groups,
+        version,
+        history_id,
+        ..CellMap::default()
+    })
 }

@@ -1,6 +1,7 @@
 //! The server of the `Session` channel: links, attachments and the start of requests.
 
 mod admission;
+mod hold;
 
 use std::cell::{Cell, RefCell};
 use std::panic::Location;
@@ -25,6 +26,7 @@ use tokio::time::MissedTickBehavior;
 
 pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
+pub use self::hold::RequestHold;
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::link::{Link, LinkTable, MessageSender};
@@ -157,16 +159,6 @@ impl SessionServer {
         }
     }
 
-    /// Holds the requests in `scope` that would begin a transaction.
-    pub fn hold_requests(&self, scope: HoldScope) {
-        self.queue.borrow_mut().hold_requests(scope);
-    }
-
-    /// Ends a hold. The held requests begin with the next message from any gateway.
-    pub fn release_requests(&self, scope: HoldScope) {
-        self.queue.borrow_mut().release_requests(scope);
-    }
-
     /// Counts the sessions in `scope` that have an open transaction or a running request.
     pub fn count_open_transactions(&self, scope: HoldScope) -> usize {
         self.active_slots
@@ -201,7 +193,7 @@ impl SessionServer {
     /// Detaches every session of `group`, which the node no longer serves, and ends any hold.
     pub fn drop_group(&self, group: GroupId) {
         self.detach_sessions(|attachment| attachment.group == group);
-        self.release_requests(HoldScope::Group(group));
+        self.queue.borrow_mut().release_requests(HoldScope::Group(group));
     }
 
     fn handle_tick(&self) {
@@ -274,6 +266,8 @@ impl SessionServer {
         let Some(data) = link.assemble_request(id, &mut request) else {
             return link.send(ToGateway::Detached(id));
         };
+        let target =
+            request.attachment.as_ref().map(|attachment| (attachment.group, attachment.epoch));
         let mut predecessor = None;
         let restoration = request.attachment.and_then(|attachment| {
             let slot = self.create_slot(link, id, &attachment)?;
@@ -288,7 +282,13 @@ impl SessionServer {
         });
         let slot = self.find_slot(link, id);
         let Some((session, slot)) = slot.and_then(|slot| Some((slot.session.take()?, slot))) else {
-            return link.send(ToGateway::Detached(id));
+            let mut groups = self.directory.list_served_groups().into_iter();
+            let is_served = groups.any(|served| Some((served.group, served.epoch)) == target);
+            return link.send(if is_served {
+                ToGateway::DatabaseClosed(id)
+            } else {
+                ToGateway::Detached(id)
+            });
         };
         slot.arrival_time.set(Instant::now());
         let attachment = &slot.attachment;

@@ -281,7 +281,7 @@ fn a_handoff_lets_open_transactions_finish_and_holds_new_ones() {
         open.query("BEGIN; INSERT INTO items VALUES (1)").await;
         held.query("BEGIN").await;
         let server = &cell.get_owner().server;
-        server.hold_requests(HoldScope::Group(GROUP));
+        let _hold = server.hold_requests(HoldScope::Group(GROUP));
         held.submit(Messages::new().query("SELECT id FROM items"));
         sleep_millis(2000).await;
         assert_eq!(

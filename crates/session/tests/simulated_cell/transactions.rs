@@ -157,13 +157,14 @@ fn overload_refuses_statements_but_keeps_transaction_boundaries() {
             clients.push(Client::connect(&cell, 1).await);
         }
         // The hold makes all requests enter the queue at once.
-        cell.get_owner().server.hold_requests(HoldScope::Group(GROUP));
+        let server = cell.get_owner().server.clone();
+        let hold = server.hold_requests(HoldScope::Group(GROUP));
         for (id, client) in clients.iter().enumerate() {
             let insert = format!("INSERT INTO items VALUES ({id})");
             client.submit(Messages::new().query("BEGIN").query(&insert).query("COMMIT"));
         }
         sleep_millis(100).await;
-        cell.get_owner().server.release_requests(HoldScope::Group(GROUP));
+        drop(hold);
         // Virtual time stands still while tasks are ready, so the test makes each turn take long.
         for _ in 0..20 {
             tokio::time::advance(HEARTBEAT_INTERVAL).await;

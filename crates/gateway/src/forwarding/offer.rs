@@ -1,8 +1,4 @@
-//! Sessions of databases that have moved to another cell.
-//!
-//! The gateway that has the client's connection hands the session, with any request in flight, to a
-//! gateway of the new cell, and from then on relays bytes. To the owner there it is a takeover: it
-//! restores the session, and looks for the request's receipt, which has moved with the pages.
+//! The side of the old cell: offers a session, and then relays its bytes.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -14,19 +10,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_config::{CellSettings, RegionConfig};
 use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_protocol::NodeId;
 use celldb_protocol::moves::Forward;
 use celldb_protocol::session::{CancelKey, HOLD_TIMEOUT};
-use celldb_protocol::{DatabaseId, NodeId};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::sql_error;
 use celldb_transport::{
     GatewayMonitor, MonitoredGateway, Network, Stream, read_message, write_message,
 };
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::Connection;
-use crate::gateway::{Gateway, Registration};
+use super::{ForwardRequest, Offer, OfferReply};
+use crate::gateway::Registration;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Delivery, ExportedSession};
 use crate::stream::{ClientStream, ConnectionEnd};
@@ -41,33 +37,13 @@ const CHUNK_BYTES: usize = 8 << 10;
 /// New sessions of moved databases may take this part of `max_client_connections`.
 const FORWARDED_SHARE_DIVISOR: u32 = 4;
 
-/// The first message on a stream between gateways of two cells.
-#[derive(Serialize, Deserialize)]
-enum ForwardRequest {
-    /// Answered with an [`OfferReply`]. The receiver runs nothing until a further, empty message
-    /// confirms the offer, so the sender can offer the session elsewhere until it has sent that.
-    Offer(Box<Offer>),
-    Cancel(CancelKey),
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Offer {
-    database: DatabaseId,
-    /// Identifies the password with which a new session has authenticated.
-    salt: [u8; 16],
-    session: ExportedSession,
-}
-
-/// The key of the session on the receiving gateway, or an encoded FATAL ErrorResponse.
-type OfferReply = Result<CancelKey, Bytes>;
-
 pub struct Forwarder {
     config: Arc<RegionConfig>,
     node_name: String,
     /// The cells to which this gateway has forwarded a session, by name.
     cells: RefCell<HashMap<String, Rc<RemoteCell>>>,
-    /// Each forwarded session holds a clone.
-    session_counter: Rc<()>,
+    /// A session from before the move takes one if there is any, and needs none.
+    session_permits: Semaphore,
     max_session_count: usize,
 }
 
@@ -85,13 +61,14 @@ struct RemoteSession<'a> {
 
 impl Forwarder {
     pub fn new(config: Arc<RegionConfig>, node_name: &str, settings: &CellSettings) -> Self {
+        let max_session_count =
+            settings.max_client_connections.div_ceil(FORWARDED_SHARE_DIVISOR) as usize;
         Self {
             config,
             node_name: node_name.to_owned(),
             cells: RefCell::default(),
-            session_counter: Rc::default(),
-            max_session_count: settings.max_client_connections.div_ceil(FORWARDED_SHARE_DIVISOR)
-                as usize,
+            session_permits: Semaphore::new(max_session_count),
+            max_session_count,
         }
     }
 
@@ -100,11 +77,12 @@ impl Forwarder {
     pub async fn forward_session(
         &self,
         forward: Forward,
-        session: ExportedSession,
+        (session, request): (ExportedSession, Bytes),
         client: &mut ClientStream,
         Registration { mailbox, throttle, .. }: &Registration,
     ) -> Result<Bytes, ConnectionEnd> {
-        if session.is_new() && Rc::strong_count(&self.session_counter) > self.max_session_count {
+        let permit = self.session_permits.try_acquire();
+        if session.is_new() && permit.is_err() {
             let error = sql_error!(
                 TOO_MANY_CONNECTIONS,
                 "this gateway forwards {} connections to other cells, which is its limit",
@@ -114,29 +92,26 @@ impl Forwarder {
                 .with_hint("Connect with the URL that `celldb db url` prints.")
                 .into());
         }
-        let _count = Rc::clone(&self.session_counter);
         let cell = self.connect_to_cell(&forward.target.cell).map_err(|error| {
             tracing::error!(cell = forward.target.cell, "cannot forward a session: {error:#}");
             session.create_timeout_error()
         })?;
         let (database, salt) = (forward.target.database, forward.entry.verifier.salt);
-        let RemoteSession { gateway, mut stream, cancel_key } =
+        let RemoteSession { gateway, stream, cancel_key } =
             match cell.offer_session(Offer { database, salt, session }).await {
                 Ok(remote_session) => remote_session,
                 Err(error) => return Ok(error),
             };
         metrics::counter!("celldb_gateway_forwarded_sessions_total").increment(1);
-        write_message(&mut stream, &()).await?;
 
-        let input = client.take_input(client.get_input().len());
+        let input = Bytes::from([request, client.take_input(client.get_input().len())].concat());
         client.release_taken_input();
         let (client_reader, client_writer) = tokio::io::split(client.get_socket());
         let (server_reader, server_writer) = tokio::io::split(stream);
-        let client_reader = AsyncReadExt::chain(io::Cursor::new(input), client_reader);
         // As after the loss of any gateway, the client learns of a failure from its closed connection.
         tokio::select! {
-            _ = relay_bytes(client_reader, server_writer, throttle) => {}
-            _ = relay_bytes(server_reader, client_writer, throttle) => {}
+            _ = relay_bytes(input, client_reader, server_writer, throttle) => {}
+            _ = relay_bytes(Bytes::new(), server_reader, client_writer, throttle) => {}
             () = cell.relay_cancellations(mailbox, gateway.config.id, cancel_key) => {}
             () = gateway.wait_for_eviction() => {}
         }
@@ -166,10 +141,14 @@ impl RemoteCell {
         loop {
             for gateway in self.gateways.list_candidates() {
                 match timeout(OFFER_TIMEOUT, self.send_offer(gateway.config.id, &request)).await {
-                    Ok(Ok((stream, Ok(cancel_key)))) => {
+                    Ok(Ok((stream, OfferReply::Accepted(cancel_key)))) => {
                         return Ok(RemoteSession { gateway, stream, cancel_key });
                     }
-                    Ok(Ok((_, Err(refusal)))) if is_new => return Err(refusal),
+                    Ok(Ok((_, OfferReply::Refused { error, is_retryable })))
+                        if is_new || !is_retryable =>
+                    {
+                        return Err(error);
+                    }
                     _ => {}
                 }
             }
@@ -202,10 +181,17 @@ impl RemoteCell {
 }
 
 async fn relay_bytes(
+    mut prefix: Bytes,
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     throttle: &RequestThrottle,
 ) -> io::Result<()> {
+    while !prefix.is_empty() {
+        throttle.wait_for_turn().await;
+        writer.write_all(&prefix.split_to(prefix.len().min(CHUNK_BYTES))).await?;
+    }
+    drop(prefix);
+    writer.flush().await?;
     let mut chunk = Vec::with_capacity(CHUNK_BYTES);
     while reader.read_buf(&mut chunk).await? > 0 {
         throttle.wait_for_turn().await;
@@ -214,51 +200,4 @@ async fn relay_bytes(
         chunk.clear();
     }
     Ok(())
-}
-
-/// Serves a stream that a gateway of another cell has opened.
-pub async fn serve_forwarded_stream(gateway: Rc<Gateway>, stream: Stream) {
-    let acceptance = Box::pin(timeout(HOLD_TIMEOUT, accept_offer(&gateway, stream))).await;
-    if let Ok(Ok(Some((stream, connection, is_busy)))) = acceptance {
-        connection.serve_imported_session(ClientStream::new(stream), is_busy).await;
-    }
-}
-
-/// Returns a confirmed session, and whether it has a request in flight.
-async fn accept_offer(
-    gateway: &Gateway,
-    mut stream: Stream,
-) -> io::Result<Option<(Stream, Connection<'_>, bool)>> {
-    let offer = match read_message(&mut stream).await? {
-        ForwardRequest::Offer(offer) => *offer,
-        ForwardRequest::Cancel(key) => {
-            gateway.cancel_or_forward(key);
-            return Ok(None);
-        }
-    };
-    let is_busy = offer.session.has_request();
-    let connection = register_offer(gateway, offer).await;
-    let reply: OfferReply = match &connection {
-        Ok(connection) => Ok(connection.registration.cancel_key),
-        Err(error) => Err(encode_fatal_error(error).into()),
-    };
-    write_message(&mut stream, &reply).await?;
-    let Ok(connection) = connection else { return Ok(None) };
-    read_message::<()>(&mut stream).await?;
-    Ok(Some((stream, connection, is_busy)))
-}
-
-async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection<'_>> {
-    let Offer { database, salt, session } = offer;
-    let entry =
-        gateway.databases.find_arrived_database(database, &session.state.database_name).await?;
-    if session.is_new() && salt != entry.verifier.salt {
-        let user = &session.state.user;
-        return Err(sql_error!(
-            INVALID_PASSWORD,
-            "password authentication failed for user \"{user}\""
-        ));
-    }
-    let registration = gateway.register_imported_session(database, session)?;
-    Ok(Connection { gateway, registration })
 }

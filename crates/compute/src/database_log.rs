@@ -1,0 +1,140 @@
+//! One database's share of a group's log, as the engine sees it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use celldb_engine::{DatabaseLog, LogError};
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
+use celldb_replication::{Capacity, Writer};
+
+use crate::clocks::read_lease_clock;
+use crate::group_log::GroupLog;
+use crate::log_quota::LogQuota;
+use crate::moves::ChangeTracker;
+
+/// A payment is about 2 KB.
+const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
+
+pub(crate) struct DatabaseLogHandle {
+    pub group_log: Rc<GroupLog>,
+    pub database: DatabaseId,
+    /// Applies to the commits of clients, not to restores and moves.
+    throttle: Option<WriteThrottle>,
+}
+
+struct WriteThrottle {
+    quota: LogQuota,
+    /// Whether the last commit had at least [`MIN_BULK_COMMIT_BYTES`].
+    is_loading: Cell<bool>,
+}
+
+impl DatabaseLogHandle {
+    pub fn new(group_log: Rc<GroupLog>, database: DatabaseId) -> Self {
+        Self { group_log, database, throttle: None }
+    }
+
+    pub fn with_quota(self, quota: LogQuota) -> Self {
+        Self { throttle: Some(WriteThrottle { quota, is_loading: Cell::new(false) }), ..self }
+    }
+
+    /// Returns whether the epoch lasts.
+    pub fn is_owned(&self) -> bool {
+        self.group_log.use_writer(|_| ()).is_ok()
+    }
+
+    /// Returns the last appended record of the group.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.get_next_lsn().previous()
+    }
+
+    /// Returns a tracker that receives every later commit of the database.
+    pub fn start_tracking(&self) -> Rc<ChangeTracker> {
+        let tracker = Rc::<ChangeTracker>::default();
+        self.group_log.trackers.borrow_mut().insert(self.database, Rc::clone(&tracker));
+        tracker
+    }
+
+    pub fn stop_tracking(&self) {
+        self.group_log.trackers.borrow_mut().remove(&self.database);
+    }
+
+    fn find_tracker(&self) -> Option<Rc<ChangeTracker>> {
+        self.group_log.trackers.borrow().get(&self.database).cloned()
+    }
+}
+
+#[async_trait(?Send)]
+impl DatabaseLog for DatabaseLogHandle {
+    /// After the epoch has ended the value does not matter, because no append succeeds.
+    fn get_next_lsn(&self) -> Lsn {
+        self.group_log.use_writer(|writer| writer.get_next_lsn()).unwrap_or_default()
+    }
+
+    fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        if let Some(tracker) = self.find_tracker() {
+            tracker.record_commit(&payload);
+        }
+        if let Some(throttle) = &self.throttle {
+            throttle.quota.record_append(payload.len());
+            throttle.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
+        }
+        self.group_log.append(payload)
+    }
+
+    fn get_committed_lsn(&self) -> Lsn {
+        self.group_log.get_committed_lsn()
+    }
+
+    async fn wait_for_capacity(&self) -> Result<(), LogError> {
+        if let Some(throttle) = &self.throttle {
+            throttle.quota.wait_for_tokens().await;
+        }
+        if let Some(tracker) = self.find_tracker() {
+            Box::pin(tracker.wait_for_tokens()).await;
+        }
+        if self.throttle.as_ref().is_some_and(|throttle| throttle.is_loading.get()) {
+            self.group_log.wait_for_replica_pages().await?;
+        }
+        loop {
+            let (capacity, commit_lsn) = self
+                .group_log
+                .use_writer(|writer| (writer.get_capacity(), writer.get_commit_lsn()))?;
+            match capacity {
+                Capacity::Available => return Ok(()),
+                Capacity::DiskFull => return Err(LogError::DiskFull),
+                Capacity::Exhausted => {
+                    self.group_log.wait_for_quorum(commit_lsn.next(), Round(0)).await?
+                }
+            }
+        }
+    }
+
+    async fn fetch_pages(
+        &self,
+        pages: Vec<PageNumber>,
+        min_lsn: Lsn,
+    ) -> Result<FetchedPages, LogError> {
+        let (client, group) = (&self.group_log.client, self.group_log.get_group());
+        let min_lsn = min_lsn.max(self.group_log.get_min_fetch_lsn(self.database));
+        self.group_log.wait_for_quorum(min_lsn, Round(0)).await?;
+        self.group_log.use_writer(|_| ())?;
+        client.fetch_pages(group, self.database, pages, min_lsn).await
+    }
+
+    /// After the epoch has ended the value does not matter, because no wait succeeds.
+    fn get_round(&self) -> Round {
+        self.group_log.client.pacer.record_request(self.database);
+        let get_round = |writer: &mut Writer| match self.group_log.client.uses_leases {
+            true => writer.get_leased_round(read_lease_clock()),
+            false => writer.get_next_round(),
+        };
+        self.group_log.use_writer(get_round).unwrap_or_default()
+    }
+
+    async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {
+        self.group_log.wait_for_quorum(lsn, round).await
+    }
+}

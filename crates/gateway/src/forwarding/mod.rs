@@ -1,0 +1,42 @@
+//! Sessions of databases that have moved to another cell.
+//!
+//! The gateway that has the client's connection hands the session, with any request in flight, to a
+//! gateway of the new cell, and from then on relays bytes. To the owner there it is a takeover: it
+//! restores the session, and looks for the request's receipt, which has moved with the pages.
+
+mod accept;
+mod offer;
+
+use bytes::Bytes;
+use celldb_protocol::DatabaseId;
+use celldb_protocol::session::CancelKey;
+use serde::{Deserialize, Serialize};
+
+pub use self::accept::serve_forwarded_stream;
+pub use self::offer::Forwarder;
+use crate::multiplexer::ExportedSession;
+
+/// The first message on a stream between gateways of two cells.
+#[derive(Serialize, Deserialize)]
+enum ForwardRequest {
+    /// The bytes of the request in flight follow only after [`OfferReply::Accepted`]. Until it has
+    /// sent them, the sender can offer the session elsewhere.
+    Offer(Box<Offer>),
+    Cancel(CancelKey),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    database: DatabaseId,
+    /// Identifies the password with which a new session has authenticated.
+    salt: [u8; 16],
+    session: ExportedSession,
+}
+
+#[derive(Serialize, Deserialize)]
+enum OfferReply {
+    /// With the key of the session on the receiving gateway.
+    Accepted(CancelKey),
+    /// `error` is an encoded FATAL ErrorResponse.
+    Refused { error: Bytes, is_retryable: bool },
+}
