@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from history import APPEND_KINDS, BULK_KEY, BULK_ROW_COUNT, History, Step, Transaction
+from history import APPEND_KINDS, BULK_KEY, BULK_ROW_COUNT, History, Measurement, Step, Transaction
 
 FAILOVER_LIMIT_SECONDS = 30
 # The codes of docs/clients.md, and the 23505 of the step `insert`.
@@ -31,6 +31,14 @@ def check_writes(history: History) -> Iterator[str]:
             yield f"appends are stored {sorted(counts)} times: {transaction}"
     for key, element in stored:
         yield f"key {key} holds element {element}, which was rolled back or never sent"
+
+
+def check_triggers(history: History) -> Iterator[str]:
+    """I4: a trigger's write is stored exactly as often as the write that fired it."""
+    if history.audit_rows is not None:
+        stored, audited = get_final_elements(history), Counter(history.audit_rows)
+        for row in (stored - audited) + (audited - stored):
+            yield f"{row} is stored {stored[row]} times and audited {audited[row]} times"
 
 
 def iterate_reads(transaction: Transaction) -> Iterator[tuple[Step, int, list[str], list[str]]]:
@@ -105,7 +113,7 @@ def check_serializability(history: History) -> Iterator[str]:
     """P2, I2, I3, F2: the graph of data dependencies and real-time order has no cycle.
 
     A read is a node of its own if its transaction did not commit, or if it is an unlocked read at
-    READ COMMITTED.
+    READ COMMITTED. A restore is a read whose start and end are the bounds of docs/backup.md.
     """
     graph = Graph(defaultdict(set), {})
     stored = get_final_elements(history)
@@ -123,7 +131,7 @@ def check_serializability(history: History) -> Iterator[str]:
         graph.times[str(transaction.id)] = (transaction.start_time, end_time)
         for step, key, elements, own_elements in iterate_reads(transaction):
             node = str(transaction.id)
-            is_isolated = not transaction.is_read_committed or step.kind == "lock"
+            is_isolated = not transaction.is_read_committed or step.kind in ("lock", "locked_call")
             if not (is_isolated and (is_committed or is_stored)):
                 node = step.element
                 graph.times[node] = (transaction.start_time, transaction.end_time)
@@ -144,7 +152,10 @@ def check_serializability(history: History) -> Iterator[str]:
 
 
 def check_errors(history: History) -> Iterator[str]:
-    """P4, I4: within the budget, only a killed gateway ends a session or leaves a commit in doubt."""
+    """P4, I4: within the budget, only a killed gateway ends a session or leaves a commit in doubt.
+
+    A relayed session depends on gateways that the client cannot name, and ends if one is frozen.
+    """
     for transaction in history.transactions:
         if transaction.sqlstate not in EXPECTED_SQLSTATES:
             yield f"undocumented SQLSTATE: {transaction}"
@@ -153,9 +164,13 @@ def check_errors(history: History) -> Iterator[str]:
             intervals = [i for i in history.intervals if i.overlaps(transaction)]
             is_past_budget = any(interval.kind == "stopped" for interval in intervals)
             is_gateway_killed = transaction.sqlstate is None and any(
-                interval.name == transaction.gateway for interval in intervals
+                interval.name == transaction.gateway and interval.kind == "gateway_killed"
+                for interval in intervals
             )
-            if not (is_past_budget or is_gateway_killed):
+            is_path_broken = transaction.is_relayed and any(
+                interval.kind in ("gateway_killed", "gateway_frozen") for interval in intervals
+            )
+            if not (is_past_budget or is_gateway_killed or is_path_broken):
                 yield f"a running gateway ended the session: {transaction}"
 
 
@@ -169,7 +184,7 @@ def check_serialization_failures(history: History) -> Iterator[str]:
             is_expected = (
                 not transaction.is_read_committed
                 and transaction.mode == "interactive"
-                and not kinds <= {"read", "nextval"}
+                and not kinds <= {"read", "nextval", "spin"}
             )
         else:
             # A pipeline may arrive as several requests, and `read_bulk` has several replies.
@@ -198,16 +213,36 @@ def check_availability(history: History) -> Iterator[str]:
         deadline = interval.start_time + FAILOVER_LIMIT_SECONDS
         if interval.kind == "stopped" and answered:
             yield f"answer during {interval}: {answered[0]}"
-        if interval.kind == "available" and not any(
+        if interval.kind in ("available", "undisturbed") and not any(
             transaction.get_appends() and transaction.end_time <= deadline
             for transaction in answered
         ):
             yield f"no write committed within {FAILOVER_LIMIT_SECONDS} s during {interval}"
 
 
+def check_undisturbed_intervals(history: History) -> Iterator[str]:
+    """P5: a fault in another cell, a handoff or another tenant's limit fails no transaction."""
+    for interval in history.intervals:
+        if interval.kind != "undisturbed":
+            continue
+        for transaction in history.transactions:
+            if interval.contains(transaction) and transaction.error is not None:
+                is_conflict = CONFLICT_MESSAGE in transaction.error
+                if not (is_conflict or transaction.sqlstate in ("23505", "40P01")):
+                    yield f"error during {interval.name}: {transaction}"
+
+
+def check_measurements(measurements: list[Measurement]) -> Iterator[str]:
+    """I6, I7, limits and quarantine. Checks the region, not one database."""
+    for measurement in measurements:
+        if not measurement.minimum <= measurement.value <= measurement.maximum:
+            yield f"out of range: {measurement}"
+
+
 Check = Callable[[History], Iterator[str]]
 CHECKS: list[Check] = [
     check_writes,
+    check_triggers,
     check_reads,
     check_bulk_reads,
     check_inserts,
@@ -217,4 +252,5 @@ CHECKS: list[Check] = [
     check_serialization_failures,
     check_deadlocks,
     check_availability,
+    check_undisturbed_intervals,
 ]

@@ -1,5 +1,6 @@
 """Clients that run random transactions through one gateway each, and record them."""
 
+import contextlib
 import itertools
 import random
 import threading
@@ -7,11 +8,12 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Literal
 
 import psycopg
-from history import BULK_KEY, BULK_ROW_COUNT, Mode, Step, StepKind, Transaction
+from history import BULK_KEY, BULK_ROW_COUNT, CALL_KINDS, Mode, Step, StepKind, Transaction
 from psycopg.pq import TransactionStatus
+from region import wait_until
 
 # Even keys exist from the start. Odd keys are created by an INSERT or an upsert.
 KEY_COUNT = 10_000
@@ -23,6 +25,35 @@ UPSERT = """INSERT INTO lists (key, items) VALUES (%(key)s, %(item)s)
 CREATE_BULK = "CREATE TABLE bulk (id int PRIMARY KEY, item text, padding text)"
 FILL_BULK = f"""INSERT INTO bulk SELECT id, %(item)s, repeat('x', 80)
     FROM generate_series(1, {BULK_ROW_COUNT}) AS id"""
+# `append_item` loses updates unless its read is serializable or locked.
+CREATE_FUNCTIONS = """
+    CREATE FUNCTION append_item(list_key int, item text, is_locking boolean) RETURNS text
+    LANGUAGE plpgsql AS $$
+    DECLARE old_items text;
+    BEGIN
+        IF is_locking THEN
+            SELECT items INTO old_items FROM lists WHERE key = list_key FOR UPDATE;
+        ELSE
+            SELECT items INTO old_items FROM lists WHERE key = list_key;
+        END IF;
+        BEGIN
+            UPDATE lists SET items = items || ' rolled-back' WHERE key = list_key;
+            RAISE EXCEPTION 'roll back this block';
+        EXCEPTION WHEN raise_exception THEN
+            UPDATE lists SET items = old_items || item WHERE key = list_key;
+        END;
+        RETURN old_items;
+    END $$"""
+CREATE_TRIGGER = """
+    CREATE TABLE audit (id bigserial PRIMARY KEY, key int, element text);
+    CREATE FUNCTION audit_append() RETURNS trigger LANGUAGE plpgsql AS $$
+    BEGIN
+        INSERT INTO audit (key, element)
+        VALUES (NEW.key, substr(NEW.items, coalesce(length(OLD.items), 0) + 2));
+        RETURN NEW;
+    END $$;
+    CREATE TRIGGER audit_append AFTER INSERT OR UPDATE ON lists
+    FOR EACH ROW EXECUTE FUNCTION audit_append()"""
 STATEMENTS: dict[StepKind, list[str]] = {
     "read": ["SELECT key, items FROM lists WHERE key BETWEEN %(key)s AND %(key)s + 2"],
     "lock": ["SELECT key, items FROM lists WHERE key = %(key)s FOR UPDATE"],
@@ -31,6 +62,10 @@ STATEMENTS: dict[StepKind, list[str]] = {
     "insert": ["INSERT INTO lists (key, items) VALUES (%(key)s, %(item)s)"],
     "rolled_back_upsert": ["SAVEPOINT s", UPSERT, "ROLLBACK TO SAVEPOINT s"],
     "nextval": ["SELECT nextval('counter')"],
+    "call": ["SELECT %(key)s, append_item(%(key)s, %(item)s, false)"],
+    "locked_call": ["SELECT %(key)s, append_item(%(key)s, %(item)s, true)"],
+    "do_block": ["DO $$ BEGIN PERFORM append_item(%(key)s, %(item)s, true); END $$"],
+    "spin": ["SELECT sum(n) FROM lists, generate_series(1, 100000) AS n WHERE key = 0"],
     "read_bulk": [
         "SELECT key, items FROM lists WHERE key = %(key)s UNION ALL SELECT id, item FROM bulk"
     ],
@@ -47,6 +82,11 @@ STATEMENTS: dict[StepKind, list[str]] = {
     ],
 }
 
+# A reader reads the newest acknowledged write. It never blocks on a write of its own, so it keeps
+# querying an owner that has been replaced. An overloader sends mostly CPU-bound queries.
+ClientRole = Literal["writer", "reader", "bulk", "overloader"]
+LONGEST_PAUSE_SECONDS = {"writer": 0.1, "reader": 0.1, "bulk": 2, "overloader": 0}
+
 Connection = psycopg.Connection[tuple[Any, ...]]
 Cursor = psycopg.Cursor[tuple[Any, ...]]
 
@@ -55,20 +95,41 @@ Cursor = psycopg.Cursor[tuple[Any, ...]]
 class Database:
     name: str
     url: str
+    has_trigger: bool
+    # The cells that have had the database, and so must accept its clients. The last has it now.
+    cells: list[str]
+    has_begun_move: bool = False
     transactions: list[Transaction] = field(default_factory=list)
     transaction_ids: Iterator[int] = field(default_factory=itertools.count)
+    # Readers have their own ids, because writers choose their keys by id.
+    read_ids: Iterator[int] = field(default_factory=lambda: itertools.count(10**9))
     last_write_start_time: float = 0.0
+    last_write_key: int = 0
 
     def create_schema(self) -> None:
-        with psycopg.connect(self.url, connect_timeout=10) as connection:
+        with connect(self.url) as connection:
             connection.execute(f"""
                 CREATE TABLE lists (key int PRIMARY KEY, items text NOT NULL);
                 INSERT INTO lists SELECT k, '' FROM generate_series(0, {KEY_COUNT}, 2) AS k;
-                CREATE SEQUENCE counter; {CREATE_BULK}""")
+                CREATE SEQUENCE counter; {CREATE_BULK}; {CREATE_FUNCTIONS}""")
+            if self.has_trigger:
+                connection.execute(CREATE_TRIGGER)
 
-    def read_lists(self) -> dict[int, str]:
-        with psycopg.connect(self.url, connect_timeout=10, autocommit=True) as connection:
-            return dict(connection.execute("SELECT key, items FROM lists").fetchall())
+    def read_audit_rows(self) -> list[tuple[int, str]] | None:
+        return fetch_rows(self.url, "SELECT key, element FROM audit") if self.has_trigger else None
+
+
+def connect(url: str) -> Connection:
+    return psycopg.connect(url, connect_timeout=10, autocommit=True)
+
+
+def fetch_rows(url: str, query: str) -> list[Any]:
+    with connect(url) as connection:
+        return connection.execute(query).fetchall()
+
+
+def read_lists(url: str) -> dict[int, str]:
+    return dict(fetch_rows(url, "SELECT key, items FROM lists"))
 
 
 def get_parameters(step: Step) -> dict[str, int | str]:
@@ -78,7 +139,7 @@ def get_parameters(step: Step) -> dict[str, int | str]:
 def record_result(step: Step, cursor: Cursor) -> None:
     if step.kind == "nextval":
         step.sequence_value = cursor.fetchall()[0][0]
-    elif step.kind in ("read", "lock"):
+    elif step.kind in ("read", "lock", *CALL_KINDS):
         keys = range(step.key, step.key + (3 if step.kind == "read" else 1))
         step.lists = dict.fromkeys(keys, "") | dict(cursor.fetchall())
     elif step.kind == "read_bulk":
@@ -94,6 +155,9 @@ def run_step(connection: Connection, step: Step, prepare: bool | None = None) ->
         if statement.startswith("COPY"):
             with cursor.copy(statement) as copy:
                 copy.write("".join(f"{i + 1}\t{step.element}\n" for i in range(BULK_ROW_COUNT)))
+        elif statement.startswith("DO"):
+            text = psycopg.ClientCursor(connection).mogrify(statement, get_parameters(step))
+            cursor.execute(text, prepare=False)
         else:
             cursor.execute(statement, get_parameters(step), prepare=prepare)
     return cursor
@@ -158,18 +222,33 @@ class Client:
     address: str
     generator: random.Random
     is_read_committed: bool = False
-    is_bulk: bool = False
+    role: ClientRole = "writer"
+    # The cell that `address` leads to. None for a router's shared port.
+    cell: str | None = None
+    last_commit_start_time: float = 0.0
+
+    def is_reachable(self) -> bool:
+        return self.cell is None or self.cell in self.database.cells
+
+    def generate_read(self) -> Transaction:
+        read_id = next(self.database.read_ids)
+        steps = [Step("read", self.database.last_write_key, f"{read_id}.0")]
+        return Transaction(read_id, self.database.name, self.gateway, "autocommit", False, steps)
 
     def generate_transaction(self) -> Transaction:
         transaction_id = next(self.database.transaction_ids)
         choose = self.generator.choice
         mode: Mode = choose(["autocommit", "query", "pipeline", "interactive", "interactive"])
         kinds: list[StepKind] = ["read", "read", "update", "update", "upsert", "nextval"]
-        if self.is_bulk:
+        kinds.append("locked_call" if self.is_read_committed else choose(CALL_KINDS))
+        if self.role == "bulk":
             bulk_kind: StepKind = choose(["read_bulk", "read_bulk", "copy", "insert_select", "ddl"])
             mode, kinds = "autocommit" if bulk_kind == "read_bulk" else "interactive", [bulk_kind]
+        elif self.role == "overloader" and self.generator.random() < 0.9:
+            mode, kinds = "autocommit", ["spin"]
         elif mode == "autocommit":
-            kinds = [choose([*kinds, "insert"])]
+            # `DO` takes the database lock, which can deadlock in a transaction that holds rows.
+            kinds = [choose([*kinds, "insert", "do_block"])]
         else:
             kinds += ["lock", "rolled_back_upsert"]
             kinds = self.generator.choices(kinds, k=self.generator.randint(2, 4))
@@ -181,14 +260,14 @@ class Client:
         keys = iter(sorted(step.key for step in steps if step.kind != "read"))
         for step in steps:
             step.key = step.key if step.kind == "read" else next(keys)
-            if step.kind in ("update", "lock") and step.key % 2 == 1:
+            if step.kind in ("update", "lock", "do_block", *CALL_KINDS) and step.key % 2 == 1:
                 step.kind = "upsert"
         return Transaction(
             transaction_id, self.database.name, self.gateway, mode, self.is_read_committed, steps
         )
 
     def choose_key(self, kind: StepKind, transaction_id: int) -> int:
-        if self.is_bulk:
+        if self.role == "bulk":
             return BULK_KEY
         offset = self.generator.randrange(ACTIVE_KEY_COUNT)
         key = (transaction_id // TRANSACTIONS_PER_KEY + offset) % KEY_COUNT
@@ -197,12 +276,19 @@ class Client:
     def run_session(self, connection: Connection, stop_event: threading.Event) -> None:
         if self.is_read_committed:
             connection.execute("SET default_transaction_isolation = 'read committed'")
-        while not stop_event.wait(self.generator.uniform(0, 2 if self.is_bulk else 0.1)):
-            transaction = self.generate_transaction()
+        longest_pause = LONGEST_PAUSE_SECONDS[self.role]
+        while not stop_event.wait(self.generator.uniform(0, longest_pause)):
+            transaction = (
+                self.generate_read() if self.role == "reader" else self.generate_transaction()
+            )
             run_transaction(connection, transaction)
+            transaction.is_relayed = self.database.has_begun_move or "router" in self.gateway
             self.database.transactions.append(transaction)
+            if transaction.outcome == "committed":
+                self.last_commit_start_time = transaction.start_time
             if transaction.outcome == "committed" and transaction.get_appends():
                 self.database.last_write_start_time = transaction.start_time
+                self.database.last_write_key = transaction.get_appends()[0].key
             if connection.info.transaction_status != TransactionStatus.IDLE:
                 connection.execute("ROLLBACK")
 
@@ -216,3 +302,19 @@ class Client:
                     self.run_session(connection, stop_event)
             except psycopg.OperationalError:
                 continue
+
+
+@contextlib.contextmanager
+def run_clients(clients: list[Client]) -> Iterator[None]:
+    """Runs each client on a thread, and waits for their last responses at the end."""
+    stop_event = threading.Event()
+    threads = [threading.Thread(target=c.run, args=[stop_event], daemon=True) for c in clients]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+        if not all(thread.is_alive() for thread in threads):
+            raise ChildProcessError("a client ended with an exception")
+    finally:
+        stop_event.set()
+        wait_until(lambda: not any(t.is_alive() for t in threads), 40, "the last responses")

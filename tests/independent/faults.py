@@ -1,4 +1,7 @@
-"""The fault scenarios. Each starts on a healthy cell, and the runner restarts all nodes after it."""
+"""Crashes, pauses and disk faults, and the `Fault` that every scenario receives.
+
+A scenario starts on a healthy region, and the runner restarts all nodes after it.
+"""
 
 import contextlib
 import random
@@ -10,7 +13,7 @@ from dataclasses import dataclass
 from signal import SIGSTOP
 
 from checker import FAILOVER_LIMIT_SECONDS
-from clients import Database
+from clients import Client, Database
 from history import Interval
 from region import Node, Region, wait_until
 
@@ -23,13 +26,15 @@ class Fault:
     name: str
     region: Region
     databases: list[Database]
+    clients: list[Client]
     generator: random.Random
+    target: Database
     owner: Node
     replica: Node
     zones: list[str]
 
     def get_zone(self, index: int, role: str | None = None) -> list[Node]:
-        return self.region.get_nodes(role, self.zones[index])
+        return self.region.get_nodes(role, self.zones[index], self.owner.cell)
 
     @contextlib.contextmanager
     def record_interval(self, interval: Interval) -> Iterator[None]:
@@ -51,6 +56,31 @@ class Fault:
             print(f"  every database wrote after {time.monotonic() - start_time:.1f} s")
             time.sleep(max(0, start_time + minimum_seconds - time.monotonic()))
 
+    def expect_every_client(self) -> None:
+        """Waits for a commit through every gateway, router port and old URL."""
+        start_time = time.monotonic()
+
+        def list_stalled_clients() -> list[str]:
+            return [
+                f"{client.database.name} at {client.gateway} {client.address}"
+                for client in self.clients
+                if client.is_reachable()
+                and client.role != "bulk"
+                and client.last_commit_start_time < start_time
+            ]
+
+        try:
+            wait_until(lambda: not list_stalled_clients(), FAILOVER_LIMIT_SECONDS, "every client")
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}: {list_stalled_clients()}") from error
+
+    @contextlib.contextmanager
+    def expect_no_errors(self, databases: list[Database]) -> Iterator[None]:
+        names = [database.name for database in databases]
+        interval = Interval("undisturbed", self.name, time.monotonic(), database_names=names)
+        with self.record_interval(interval):
+            yield
+
     def expect_no_answers(self, seconds: float) -> None:
         with self.record_interval(Interval("stopped", self.name, time.monotonic())):
             time.sleep(seconds)
@@ -61,18 +91,21 @@ class Fault:
             shutil.rmtree(node.data_directory, ignore_errors=True)
 
 
-def create_fault(name: str, region: Region, databases: list[Database], seed: str) -> Fault:
+Scenario = Callable[[Fault], None]
+
+
+def create_fault(
+    name: str, region: Region, databases: list[Database], clients: list[Client], seed: str
+) -> Fault:
     generator = random.Random(seed)
-    target = generator.choice(databases).name
-    entry = next(entry for entry in region.get_status()["databases"] if entry["name"] == target)
-    computes, logs = region.get_nodes("compute"), region.get_nodes("log")
-    # The owner is null during a handoff.
-    owner = next((node for node in computes if node.name == entry["owner"]), computes[0])
+    target = generator.choice(databases)
+    entry = next(e for e in region.get_status()["databases"] if e["name"] == target.name)
+    owner, logs = region.get_owner(target.name), region.get_nodes("log")
     zones = [owner.zone, *generator.sample(sorted({n.zone for n in logs} - {owner.zone}), 2)]
     replica = generator.choice(
         [node for node in logs if node.zone == zones[1] and node.name in entry["replicas"]]
     )
-    return Fault(name, region, databases, generator, owner, replica, zones)
+    return Fault(name, region, databases, clients, generator, target, owner, replica, zones)
 
 
 def save_replica_disk(fault: Fault) -> None:
@@ -237,22 +270,3 @@ def start_with_only_lagging_disks(fault: Fault) -> None:
     fault.region.kill_nodes(newest_nodes)
     for node in newest_nodes:
         restore_disk(node)
-
-
-SCENARIOS: list[Callable[[Fault], None]] = [
-    kill_owner,
-    freeze_owner_for_20_seconds,
-    freeze_owners_repeatedly,
-    kill_and_freeze_gateways,
-    freeze_zone_and_destroy_log_node,
-    destroy_zone_and_log_node,
-    restart_with_empty_disk,
-    restart_with_old_disk,
-    restart_with_flipped_bits,
-    cold_start,
-    cold_start_without_zone,
-    cold_start_without_zone_and_with_old_disk,
-    restart_random_nodes,
-    freeze_two_zones,
-    start_with_only_lagging_disks,
-]

@@ -9,11 +9,15 @@ BULK_ROW_COUNT = 25_000
 StepKind = Literal[
     "read", "lock", "update", "upsert", "insert", "rolled_back_upsert", "nextval",
     "read_bulk", "copy", "insert_select", "ddl",
+    "call", "locked_call", "do_block", "spin", "restore",
 ]  # fmt: skip
 Mode = Literal["autocommit", "query", "pipeline", "interactive"]
 Outcome = Literal["committed", "aborted", "unknown"]
 
-APPEND_KINDS = ("update", "upsert", "insert", "copy", "insert_select", "ddl")
+CALL_KINDS: tuple[StepKind, ...] = ("call", "locked_call")
+APPEND_KINDS = (
+    "update", "upsert", "insert", "copy", "insert_select", "ddl", "do_block", *CALL_KINDS,
+)  # fmt: skip
 
 
 @dataclass(slots=True)
@@ -21,7 +25,8 @@ class Step:
     """One operation on the table `lists`, which maps keys to lists of unique elements.
 
     The kinds `copy`, `insert_select` and `ddl` append `element` to the list of BULK_KEY, and replace
-    the table `bulk` with BULK_ROW_COUNT rows of that element.
+    the table `bulk` with BULK_ROW_COUNT rows of that element. A call reads a list and appends to it
+    inside a function. `restore` reads all lists of a restored copy.
     """
 
     kind: StepKind
@@ -47,6 +52,8 @@ class Transaction:
     outcome: Outcome = "unknown"
     sqlstate: str | None = None
     error: str | None = None
+    # Whether a router or the gateway of another cell may have been on the connection's path.
+    is_relayed: bool = False
 
     def get_appends(self) -> list[Step]:
         return [step for step in self.steps if step.kind in APPEND_KINDS]
@@ -54,12 +61,17 @@ class Transaction:
 
 @dataclass
 class Interval:
-    """A period in which a gateway is killed, or in which the cell must or must not answer."""
+    """A period in which a gateway has failed, or in which databases must or must not answer.
 
-    kind: Literal["gateway_killed", "available", "stopped"]
+    `undisturbed` also forbids every error that a failover or an overload would cause.
+    """
+
+    kind: Literal["gateway_killed", "gateway_frozen", "available", "undisturbed", "stopped"]
     name: str
     start_time: float
     end_time: float = float("inf")
+    # None means all databases.
+    database_names: list[str] | None = None
 
     def overlaps(self, transaction: Transaction) -> bool:
         return transaction.start_time <= self.end_time and self.start_time <= transaction.end_time
@@ -69,9 +81,21 @@ class Interval:
 
 
 @dataclass
+class Measurement:
+    """A count or a size that a scenario has observed, and the range that is promised for it."""
+
+    name: str
+    value: float
+    minimum: float
+    maximum: float
+
+
+@dataclass
 class History:
     """The transactions of one database, and its lists after the last fault."""
 
     transactions: list[Transaction]
     intervals: list[Interval]
     final_lists: dict[int, str]
+    # The (key, element) rows that a trigger on `lists` wrote. None without that trigger.
+    audit_rows: list[tuple[int, str]] | None

@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 import checker
-from history import BULK_KEY, History, Interval, Step, StepKind, Transaction
+from history import BULK_KEY, History, Interval, Measurement, Step, StepKind, Transaction
 
 
 def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, History]]:
@@ -32,6 +32,14 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     def with_interval(interval: Interval) -> History:
         return replace(history, intervals=[interval])
 
+    def with_error_during(interval: Interval, sqlstate: str | None, **changes: Any) -> History:
+        return replace(with_write(sqlstate=sqlstate, error="", **changes), intervals=[interval])
+
+    def with_restore(lists: dict[int, str], start_time: float, end_time: float) -> History:
+        steps = [Step("restore", 0, "-1.0", lists)]
+        read = Transaction(-1, "", "", "query", False, steps, start_time, end_time, "committed")
+        return replace(history, transactions=[*history.transactions, read])
+
     yield "lost write", checker.check_writes, with_list(earlier_items)
     yield "duplicate commit", checker.check_writes, with_list(" ".join([*elements, element]))
     yield "rolled-back write", checker.check_writes, with_list(" ".join([*elements, "-1.0"]))
@@ -55,8 +63,41 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     )
     yield "slow failover", checker.check_availability, with_interval(Interval("available", "", -99))
 
+    audit_rows = list(checker.get_final_elements(history))
+    yield "skipped trigger", checker.check_triggers, replace(history, audit_rows=audit_rows[1:])
+    repeated_trigger = replace(history, audit_rows=[*audit_rows, (key, element)])
+    yield "trigger fired twice", checker.check_triggers, repeated_trigger
+    stale_call = with_later_step("call", lists={key: earlier_items})
+    yield "stale read in a function", checker.check_serializability, stale_call
+    refused_commit = with_write(outcome="aborted", sqlstate="53000")
+    yield "commit after 53000", checker.check_writes, refused_commit
+    yield "quarantine", checker.check_errors, with_write(sqlstate="55000")
+    frozen_gateway = Interval("gateway_frozen", write.gateway, 0)
+    closed_session = with_error_during(frozen_gateway, None, is_relayed=False)
+    yield "direct session ended by a pause", checker.check_errors, closed_session
+    closed_relay = with_error_during(Interval("available", "", 0), None, is_relayed=True)
+    yield "relayed session ended without a fault", checker.check_errors, closed_relay
+    for sqlstate in ("40001", "53000"):
+        spill_over = with_error_during(Interval("undisturbed", "", 0), sqlstate)
+        yield f"{sqlstate} in an unaffected cell", checker.check_undisturbed_intervals, spill_over
+    old_restore = with_restore({key: earlier_items}, write.end_time + 1e-6, float("inf"))
+    yield "restore of too old a state", checker.check_serializability, old_restore
+    new_restore = with_restore({key: history.final_lists[key]}, 0, write.start_time - 1e-6)
+    yield "restore of a later commit", checker.check_serializability, new_restore
+    first, second = next(
+        appends
+        for transaction in committed
+        if len(appends := transaction.get_appends()) == 2 and appends[0].key != appends[1].key
+    )
+    torn_lists = {first.key: history.final_lists[first.key], second.key: ""}
+    torn_restore = with_restore(torn_lists, 0, float("inf"))
+    yield "restore of half a transaction", checker.check_serializability, torn_restore
+
 
 def check_mutants(history: History) -> Iterator[str]:
     for anomaly, check, mutant in iterate_mutants(history):
         if next(check(mutant), None) is None:
             yield f"{check.__name__} does not detect the injected anomaly: {anomaly}"
+    for value in (0, 2):
+        if not any(checker.check_measurements([Measurement("", value, 1, 1)])):
+            yield f"check_measurements accepts {value} for a range of 1 to 1"

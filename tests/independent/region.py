@@ -3,17 +3,24 @@
 import contextlib
 import json
 import os
+import re
 import select
 import shutil
 import signal
 import subprocess
 import time
+import urllib.request
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from history import Interval
+from history import Interval, Measurement
+
+# Each suite has a network namespace of its own. The ports are below the ephemeral range.
+BASE_PORT = 28000
+# A client notices a closed connection only at its next request.
+NOTICE_SECONDS = 3
 
 
 def wait_until(condition: Callable[[], bool], timeout_seconds: float, description: str) -> None:
@@ -28,6 +35,7 @@ def wait_until(condition: Callable[[], bool], timeout_seconds: float, descriptio
 class Node:
     name: str
     role: str
+    cell: str | None
     zone: str
     address: str
     data_directory: Path
@@ -38,59 +46,134 @@ class Node:
     def has_exited(self, timeout_seconds: float = 0) -> bool:
         return self.pidfd is None or bool(select.select([self.pidfd], [], [], timeout_seconds)[0])
 
+    def get_host(self) -> str:
+        return self.address.split(":")[0]
+
+    def read_metric(self, name: str) -> float:
+        """For compute and log nodes, whose `address` serves HTTP."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{self.address}/metrics", timeout=10) as response:
+            lines = response.read().decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(name + "{"))
+
 
 class Region:
-    def __init__(self, binary: Path, directory: Path, base_port: int | None) -> None:
+    def __init__(self, binary: Path, directory: Path) -> None:
         self.binary, self.directory = binary, directory
+        self.config_path = directory / "region.toml"
         self.nodes: list[Node] = []
         self.intervals: list[Interval] = []
-        port_options = ["--base-port", str(base_port)] if base_port else []
-        # The cache is smaller than the data, so that pages are fetched from log nodes.
-        self.launcher = subprocess.Popen(
-            [binary, "dev", "--data-dir", directory, "--cache-mib", "4", *port_options],
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        )
+        self.measurements: list[Measurement] = []
+        self.launcher: subprocess.Popen[bytes] | None = None
 
-    def load_nodes(self) -> None:
+    def create(self, options: list[str], settings: dict[str, str], extra_config: str) -> None:
+        # The cache is smaller than the data, so that pages are fetched from log nodes.
+        self.start("--cache-mib=4", "--distinct-addresses", f"--base-port={BASE_PORT}", *options)
+        if settings or extra_config:
+            self.stop()
+            text = self.config_path.read_text()
+            for key, value in settings.items():
+                text, count = re.subn(f"(?m)^{key} = .*", f"{key} = {value}", text)
+                if count == 0:
+                    raise KeyError(f"{self.config_path} has no setting {key}")
+            self.config_path.write_text(text + extra_config)
+            self.start()
+
+    def start(self, *options: str) -> None:
         path = self.directory / "nodes.json"
+        path.unlink(missing_ok=True)
+        argv = [str(self.binary), "dev", "--data-dir", str(self.directory), *options]
+        self.launcher = subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         wait_until(path.exists, 60, str(path))
-        for entry in json.loads(path.read_text()):
-            name, role, zone, address = (entry[key] for key in ("name", "role", "zone", "address"))
-            directory, pidfd = Path(entry["data_dir"]), os.pidfd_open(entry["pid"])
-            self.nodes.append(Node(name, role, zone, address, directory, entry["argv"], pidfd))
+        self.nodes = [
+            Node(
+                name=entry["name"],
+                role=entry["role"],
+                cell=entry["cell"],
+                zone=entry["zone"],
+                address=entry["address"],
+                data_directory=Path(entry["data_dir"]),
+                argv=entry["argv"],
+                pidfd=os.pidfd_open(entry["pid"]),
+            )
+            for entry in json.loads(path.read_text())
+        ]
 
     def stop(self) -> None:
         self.kill_nodes(self.nodes)
-        self.launcher.terminate()
-        self.launcher.wait()
+        if self.launcher is not None:
+            self.launcher.terminate()
+            self.launcher.wait()
+
+    def start_command(self, *arguments: str) -> subprocess.Popen[str]:
+        argv = [str(self.binary), *arguments, "--config", str(self.config_path)]
+        return subprocess.Popen(argv, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     def run_command(self, *arguments: str) -> str:
-        config_options = ["--config", str(self.directory / "region.toml")]
-        return subprocess.check_output([self.binary, *arguments, *config_options], text=True)
+        process = self.start_command(*arguments)
+        try:
+            output, errors = process.communicate()
+        finally:
+            process.kill()
+        if process.returncode != 0:
+            raise ChildProcessError(f"`celldb {' '.join(arguments)}` failed: {errors[-500:]}")
+        return output
 
     def get_status(self) -> Any:
         return json.loads(self.run_command("status", "--json"))
+
+    def get_owner(self, database_name: str) -> Node:
+        """Waits out a takeover or a handoff, during which `status` names no owner."""
+        for _ in range(100):
+            names = [
+                e["owner"] for e in self.get_status()["databases"] if e["name"] == database_name
+            ]
+            for node in self.nodes:
+                if node.name in names:
+                    return node
+            time.sleep(0.3)
+        raise TimeoutError(f"database {database_name} has no owner")
+
+    def record_measurement(self, name: str, value: float, minimum: float, maximum: float) -> None:
+        if value != 0:
+            print(f"  {name}: {value:g}")
+        self.measurements.append(Measurement(name, value, minimum, maximum))
 
     def is_healthy(self) -> bool:
         """Whether every loss is repaired, including damage that only scrubbing finds."""
         if crashed := [n.name for n in self.nodes if n.pidfd is not None and n.has_exited()]:
             raise ChildProcessError(f"nodes {crashed} exited without being killed")
         status = self.get_status()
-        return status["cells"][0]["health"] == "healthy" and not any(
+        return all(cell["health"] == "healthy" for cell in status["cells"]) and not any(
             node["log"]["has_unverified_pages"] for node in status["nodes"] if node["role"] == "log"
         )
 
-    def get_nodes(self, role: str | None = None, zone: str | None = None) -> list[Node]:
-        """Returns the matching nodes of the cell, without control and routers."""
+    def get_nodes(
+        self, role: str | None = None, zone: str | None = None, cell: str | None = None
+    ) -> list[Node]:
+        """Returns the matching nodes. Without `role`, it leaves out control and routers."""
         roles = [role] if role else ["log", "compute", "gateway"]
-        return [node for node in self.nodes if node.role in roles and zone in (None, node.zone)]
+        return [
+            node
+            for node in self.nodes
+            if node.role in roles and zone in (None, node.zone) and cell in (None, node.cell)
+        ]
 
     def signal_nodes(self, nodes: Iterable[Node], signal_number: signal.Signals) -> None:
         for node in nodes:
-            if node.pidfd is not None:
-                with contextlib.suppress(ProcessLookupError):
-                    signal.pidfd_send_signal(node.pidfd, signal_number)
+            if node.pidfd is None:
+                continue
+            if node.role == "gateway" and signal_number == signal.SIGSTOP:
+                self.intervals.append(Interval("gateway_frozen", node.name, time.monotonic()))
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(node.pidfd, signal_number)
+            if signal_number != signal.SIGSTOP:
+                self.end_freeze(node)
+
+    def end_freeze(self, node: Node) -> None:
+        for interval in self.intervals:
+            if interval.kind == "gateway_frozen" and interval.name == node.name:
+                interval.end_time = min(interval.end_time, time.monotonic() + NOTICE_SECONDS)
 
     def kill_nodes(self, nodes: list[Node]) -> None:
         """Also deletes the directories of compute nodes and gateways."""
@@ -102,9 +185,8 @@ class Region:
             node.has_exited(timeout_seconds=60)
             os.close(node.pidfd)
             node.pidfd = None
-            if node.role == "gateway":
-                # A client notices the closed connection only at its next request.
-                end_time = time.monotonic() + 3
+            if node.role in ("gateway", "router"):
+                end_time = time.monotonic() + NOTICE_SECONDS
                 self.intervals.append(Interval("gateway_killed", node.name, kill_time, end_time))
             if node.role in ("compute", "gateway"):
                 shutil.rmtree(node.data_directory, ignore_errors=True)

@@ -1,0 +1,201 @@
+"""Overload, limits per database, handoffs, quarantine and the work of a takeover."""
+
+import contextlib
+import math
+import random
+import time
+from dataclasses import replace
+from signal import SIGABRT, SIGSEGV, SIGSTOP
+
+import psycopg
+from clients import Connection, connect, fetch_rows, run_clients
+from faults import Fault
+from region import Region, wait_until
+
+CONNECTION_LIMIT = 150
+MEMORY_LIMIT_MIB = 32
+SIZE_LIMIT_MIB = 128
+LIMIT_SETTINGS = {
+    "max_database_connections": str(CONNECTION_LIMIT),
+    "max_database_memory_mib": str(MEMORY_LIMIT_MIB),
+    "max_database_size_mib": str(SIZE_LIMIT_MIB),
+    # Without handoffs, every change of owner is a takeover.
+    "busy_cpu_percent": "1000",
+}
+OVERLOADING_CLIENT_COUNT = 240
+MEMORY_GROWTH_LIMIT_MIB = 256
+ROWS_PER_MIB = 1024
+PADDING = "repeat(md5(id::text), 30)"
+
+
+def insert_padding(connection: Connection, size_mib: int) -> None:
+    connection.execute("CREATE TABLE IF NOT EXISTS padding (id int, content text)")
+    connection.execute(f"""INSERT INTO padding SELECT id, {PADDING}
+        FROM generate_series(1, {size_mib * ROWS_PER_MIB}) AS id""")
+
+
+def expect_padding(region: Region, url: str, size_mib: int) -> None:
+    [(row_count,)] = fetch_rows(url, f"SELECT count(*) FROM padding WHERE content = {PADDING}")
+    region.record_measurement("missing or extra rows", row_count - size_mib * ROWS_PER_MIB, 0, 0)
+
+
+def count_takeovers(region: Region, cell: str | None = None) -> float:
+    computes = region.get_nodes("compute", cell=cell)
+    return sum(node.read_metric("celldb_takeovers_total") for node in computes)
+
+
+def get_resident_mib(region: Region) -> dict[str, float]:
+    nodes = region.get_status()["nodes"]
+    return {node["name"]: node["resident_bytes"] / 2**20 for node in nodes if node["is_up"]}
+
+
+def expect_bounded_memory(region: Region, initial_mib: dict[str, float]) -> None:
+    growth = max(mib - initial_mib.get(name, 0) for name, mib in get_resident_mib(region).items())
+    region.record_measurement("memory growth, MiB", growth, -math.inf, MEMORY_GROWTH_LIMIT_MIB)
+
+
+def overload_target(
+    fault: Fault, client_count: int = OVERLOADING_CLIENT_COUNT
+) -> contextlib.AbstractContextManager[None]:
+    templates = [c for c in fault.clients if c.database is fault.target and c.role == "writer"]
+    clients = [
+        replace(
+            templates[index % len(templates)],
+            generator=random.Random(fault.generator.random()),
+            role="overloader",
+        )
+        for index in range(client_count)
+    ]
+    return run_clients(clients)
+
+
+def wait_for_refusals(fault: Fault) -> None:
+    start_index = len(fault.target.transactions)
+    wait_until(
+        lambda: sum(t.sqlstate == "53000" for t in fault.target.transactions[start_index:]) > 100,
+        30,
+        "100 refusals with 53000",
+    )
+
+
+def overload_database(fault: Fault) -> None:
+    initial_mib, takeover_count = get_resident_mib(fault.region), count_takeovers(fault.region)
+    others = [database for database in fault.databases if database is not fault.target]
+    with overload_target(fault), fault.expect_no_errors(others):
+        wait_for_refusals(fault)
+        time.sleep(5)
+        expect_bounded_memory(fault.region, initial_mib)
+    takeover_count = count_takeovers(fault.region) - takeover_count
+    fault.region.record_measurement("takeovers under overload", takeover_count, 0, 0)
+
+
+def overload_database_and_kill_zone(fault: Fault) -> None:
+    with overload_target(fault):
+        wait_for_refusals(fault)
+        fault.region.kill_nodes(fault.get_zone(0))
+        fault.expect_writes(minimum_seconds=3)
+
+
+def leave_results_unread(fault: Fault) -> None:
+    """Eight clients each request 10 GB and read none of it."""
+    query = b"SELECT repeat('x', 1000) || n FROM lists, generate_series(1, 2000) AS n"
+    initial_mib = get_resident_mib(fault.region)
+    with contextlib.ExitStack() as stack, fault.expect_no_errors(fault.databases):
+        for _ in range(8):
+            connection = stack.enter_context(contextlib.closing(connect(fault.target.url)))
+            connection.pgconn.send_query(query)
+        time.sleep(6)
+        expect_bounded_memory(fault.region, initial_mib)
+
+
+def create_database(fault: Fault) -> str:
+    """Returns the URL of a database that is named after the scenario and has no other clients."""
+    return fault.region.run_command("db", "create", fault.name).strip()
+
+
+def exceed_connection_limit(fault: Fault) -> None:
+    url, connection_count = create_database(fault), 0
+    host, port = fault.get_zone(0, "gateway")[0].address.split(":")
+    with contextlib.ExitStack() as stack, fault.expect_no_errors(fault.databases):
+        with contextlib.suppress(psycopg.OperationalError):
+            while connection_count <= CONNECTION_LIMIT:
+                stack.enter_context(psycopg.connect(url, host=host, port=port, connect_timeout=10))
+                connection_count += 1
+        fault.expect_writes(minimum_seconds=2)
+    limit = CONNECTION_LIMIT
+    fault.region.record_measurement("accepted connections", connection_count, limit, limit)
+
+
+def exceed_memory_and_size_limits(fault: Fault) -> None:
+    url, size_mib = create_database(fault), 0
+    with connect(url) as connection, fault.expect_no_errors(fault.databases):
+        with contextlib.suppress(psycopg.errors.OutOfMemory):
+            insert_padding(connection, 2 * MEMORY_LIMIT_MIB)
+        expect_padding(fault.region, url, 0)
+        with contextlib.suppress(psycopg.errors.DiskFull):
+            while size_mib <= SIZE_LIMIT_MIB:
+                insert_padding(connection, 4)
+                size_mib += 4
+        fault.region.record_measurement("size, MiB", size_mib, SIZE_LIMIT_MIB - 8, SIZE_LIMIT_MIB)
+        expect_padding(fault.region, url, size_mib)
+        connection.execute("DELETE FROM padding WHERE id <= 256")
+        fault.expect_writes()
+
+
+def take_over_large_database(fault: Fault) -> None:
+    """A frozen zone keeps 96 MiB in the log. The takeover and a first write must read little of it.
+
+    The scan afterwards shows that the metric would count such a transfer.
+    """
+    url, size_mib, region = create_database(fault), 96, fault.region
+    owner = region.get_owner(fault.name)
+    lagging_nodes = region.get_nodes("log", owner.zone)
+    running_nodes = [node for node in region.get_nodes("log") if node not in lagging_nodes]
+
+    def get_sent_mib() -> float:
+        sizes = [node.read_metric("celldb_transport_sent_bytes_total") for node in running_nodes]
+        return sum(sizes) / 2**20
+
+    region.signal_nodes(lagging_nodes, SIGSTOP)
+    with connect(url) as connection:
+        connection.execute("CREATE TABLE marker (id int)")
+        for _ in range(size_mib // 4):
+            insert_padding(connection, 4)
+        initial_mib = get_sent_mib()
+        region.kill_nodes([owner])
+        connection.execute("INSERT INTO marker VALUES (1)")
+    region.record_measurement("takeover, MiB", get_sent_mib() - initial_mib, 0, size_mib / 8)
+    expect_padding(region, url, size_mib)
+    region.record_measurement("scan, MiB", get_sent_mib() - initial_mib, size_mib / 2, math.inf)
+
+
+def hand_off_by_load(fault: Fault) -> None:
+    """One database saturates its owner, which must shed other groups without an error."""
+    takeover_count = count_takeovers(fault.region)
+    with fault.expect_no_errors(fault.databases), overload_target(fault, client_count=4):
+        time.sleep(12)
+    handoff_count = count_takeovers(fault.region) - takeover_count
+    fault.region.record_measurement("handoffs", handoff_count, 1, math.inf)
+
+
+def kill_nodes_during_handoffs(fault: Fault) -> None:
+    with overload_target(fault, client_count=4):
+        for _ in range(4):
+            time.sleep(fault.generator.uniform(1, 2.5))
+            nodes = fault.get_zone(fault.generator.randrange(3), "compute")
+            fault.region.kill_nodes(nodes)
+            fault.expect_writes()
+            fault.region.start_nodes(nodes)
+
+
+def interrupt_owners_of_busy_database(fault: Fault) -> None:
+    """Each owner is inside a request of the same database, which must not be quarantined."""
+    with overload_target(fault, client_count=4):
+        for signal_number in (SIGSTOP, SIGSTOP, SIGSTOP, SIGSEGV, SIGABRT, SIGSEGV):
+            time.sleep(1)
+            owner = fault.region.get_owner(fault.target.name)
+            fault.region.signal_nodes([owner], signal_number)
+            fault.expect_writes(minimum_seconds=4 if signal_number == SIGSTOP else 1)
+            if signal_number != SIGSTOP:
+                fault.region.kill_nodes([owner])
+            fault.region.start_nodes([owner])

@@ -1,0 +1,180 @@
+"""Runs one suite: starts its region and clients, injects its faults, and checks the histories."""
+
+import dataclasses
+import json
+import random
+import shutil
+import signal
+import tempfile
+import time
+import tomllib
+from collections import Counter
+from pathlib import Path
+
+import psycopg
+from checker import CHECKS, check_measurements
+from clients import Client, ClientRole, Database, read_lists, run_clients
+from faults import create_fault
+from history import History, Interval, Measurement, Transaction
+from mutations import check_mutants
+from region import Region, wait_until
+from suites import Suite
+
+# Leaves 30 s of a 6-minute run for the checks.
+RECORDING_TIMEOUT_SECONDS = 330
+RUN_ERRORS = (TimeoutError, ChildProcessError, psycopg.Error)
+
+
+@dataclasses.dataclass
+class Recording:
+    suite: Suite
+    seed: int
+    region: Region
+    databases: list[Database] = dataclasses.field(default_factory=list)
+    clients: list[Client] = dataclasses.field(default_factory=list)
+
+    def create_databases(self) -> None:
+        for index in range(self.suite.database_count):
+            name, cell = f"tenant{index}", f"cell{index % self.suite.cell_count + 1}"
+            url = self.region.run_command("db", "create", "--cell", cell, name).strip()
+            self.databases.append(Database(name, url, has_trigger=index % 3 != 1, cells=[cell]))
+            self.databases[-1].create_schema()
+        if self.suite.prepare_databases is not None:
+            self.suite.prepare_databases(self.region, self.databases)
+
+    def create_clients(self) -> None:
+        """Gives each database a client in every zone, and with several cells two at routers."""
+        suite, generator = self.suite, random.Random(self.seed)
+        config = tomllib.loads(self.region.config_path.read_text())
+
+        def add_client(name: str, address: str, cell: str | None, role: ClientRole) -> None:
+            client = Client(database, name, address, random.Random(generator.random()), cell=cell)
+            client.role = role
+            client.is_read_committed = role == "writer" and generator.random() < 0.35
+            self.clients.append(client)
+
+        for index, database in enumerate(self.databases):
+            bulk_index = index - suite.contended_database_count
+            zone_roles: list[ClientRole] = ["writer"]
+            if bulk_index < 0:
+                zone_roles += ["writer", "reader"]
+            roles = [(zone, role) for zone in config["zones"] for role in zone_roles]
+            if 0 <= bulk_index < suite.bulk_database_count:
+                roles += [(zone, "bulk") for zone in generator.sample(config["zones"], 2)]
+            for cell in ["cell1", "cell2"] if suite.has_moves else database.cells:
+                for zone, role in roles:
+                    gateway = generator.choice(self.region.get_nodes("gateway", zone, cell))
+                    add_client(gateway.name, gateway.address, cell, role)
+            if suite.cell_count > 1:
+                router, cell = generator.choice(config["routers"]), database.cells[0]
+                add_client(router["name"], router["client_address"], None, "writer")
+                add_client(router["name"], router["cell_addresses"][cell], cell, "writer")
+
+    def restart_nodes(self) -> None:
+        region = self.region
+        region.start_nodes(region.nodes if self.suite.needs_control else region.get_nodes())
+
+    def inject_faults(self, pattern: str) -> None:
+        region = self.region
+        scenarios = [scenario for scenario in self.suite.scenarios if pattern in scenario.__name__]
+        random.Random(self.seed).shuffle(scenarios)
+        for scenario in scenarios:
+            name = scenario.__name__
+            fault = create_fault(name, region, self.databases, self.clients, f"{self.seed} {name}")
+            print(
+                f"{time.strftime('%T')} (monotonic {time.monotonic():.1f}) {name}: "
+                f"{fault.target.name}, owner {fault.owner.name}, replica {fault.replica.name}, "
+                f"zones {fault.zones}"
+            )
+            scenario(fault)
+            self.restart_nodes()
+            fault.expect_writes()
+            fault.expect_every_client()
+            wait_until(region.is_healthy, 60, "a healthy region")
+            count = sum(len(c["quarantined_databases"]) for c in region.get_status()["cells"])
+            region.record_measurement(f"quarantined databases after {name}", count, 0, 0)
+
+    def record_histories(self, pattern: str) -> list[str]:
+        """Returns the run's failure, if any. After one, it restarts all nodes for the final read."""
+        with run_clients(self.clients):
+            try:
+                time.sleep(3)
+                self.inject_faults(pattern)
+            except RUN_ERRORS as error:
+                status = json.dumps(self.region.get_status())
+                (self.region.directory / "status.json").write_text(status)
+                self.restart_nodes()
+                return [f"{time.strftime('%T')} the scenario did not finish: {error!r}"]
+        return []
+
+    def read_history(self, database: Database) -> History:
+        intervals = [
+            interval
+            for interval in self.region.intervals
+            if interval.database_names is None or database.name in interval.database_names
+        ]
+        lists, audit_rows = read_lists(database.url), database.read_audit_rows()
+        return History(database.transactions, intervals, lists, audit_rows)
+
+    def find_violations(self, pattern: str) -> list[str]:
+        suite, region = self.suite, self.region
+        options = [f"--cells={suite.cell_count}", *suite.options]
+        region.create(options, suite.settings, suite.extra_config)
+        self.create_databases()
+        self.create_clients()
+        if not suite.needs_control:
+            region.kill_nodes(region.get_nodes("control"))
+        violations = self.record_histories(pattern)
+        histories = {database.name: self.read_history(database) for database in self.databases}
+        signal.alarm(0)
+        region.stop()
+        violations += check_measurements(region.measurements)
+        for name, history in histories.items():
+            violations += [f"{name}: {message}" for check in CHECKS for message in check(history)]
+        return [*violations, *check_mutants(histories[self.databases[-1].name])]
+
+    def get_transactions(self) -> list[Transaction]:
+        return [transaction for database in self.databases for transaction in database.transactions]
+
+    def print_summary(self) -> None:
+        transactions = self.get_transactions()
+        steps = [step for t in transactions if t.outcome == "committed" for step in t.steps]
+        print("outcomes:", dict(Counter(f"{t.outcome} {t.sqlstate or '-'}" for t in transactions)))
+        print("committed steps:", dict(Counter(step.kind for step in steps)))
+        print("moves:", sum(len(database.cells) - 1 for database in self.databases))
+
+    def save_history(self) -> None:
+        records: list[Interval | Measurement | Transaction]
+        records = [*self.region.intervals, *self.region.measurements, *self.get_transactions()]
+        with (self.region.directory / "history.jsonl").open("w") as file:
+            file.writelines(json.dumps(dataclasses.asdict(record)) + "\n" for record in records)
+
+
+def raise_timeout(_signal_number: int, _frame: object) -> None:
+    raise TimeoutError(f"the recording took more than {RECORDING_TIMEOUT_SECONDS} s")
+
+
+def run_suite(suite: Suite, binary: Path, seed: int, pattern: str, keep_files: bool) -> bool:
+    """Returns whether the suite passed."""
+    directory = Path(tempfile.mkdtemp(prefix="celldb-independent-"))
+    recording = Recording(suite, seed, Region(binary, directory))
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.alarm(RECORDING_TIMEOUT_SECONDS)
+    try:
+        violations = recording.find_violations(pattern)
+    except RUN_ERRORS as error:
+        violations = [f"the run did not finish: {error!r}"]
+    finally:
+        signal.alarm(0)
+        recording.region.stop()
+    recording.print_summary()
+    for violation in violations[:10]:
+        print("VIOLATION", violation[:1500])
+    if violations or keep_files:
+        recording.save_history()
+        (directory / "violations.txt").write_text("\n".join(violations))
+        print(f"node logs, history.jsonl and violations.txt are in {directory}")
+    else:
+        shutil.rmtree(directory)
+    print(f"{len(recording.get_transactions())} transactions, {len(violations)} violations")
+    return not violations

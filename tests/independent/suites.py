@@ -1,0 +1,163 @@
+"""The suites. Each has a region of its own, and runs its scenarios in an order that the seed fixes."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import cells
+import faults
+import load
+import membership
+import network
+import restores
+from clients import Database
+from region import Region
+
+
+@dataclass
+class Suite:
+    scenarios: list[faults.Scenario]
+    database_count: int = 12
+    # These databases get twice the writers and a reader per zone. The next ones get bulk loads
+    # and DDL.
+    contended_database_count: int = 3
+    bulk_database_count: int = 0
+    cell_count: int = 1
+    # Whether each database also has clients in the cell that it may move to.
+    has_moves: bool = False
+    needs_control: bool = True
+    options: list[str] = field(default_factory=list)
+    settings: dict[str, str] = field(default_factory=dict)
+    extra_config: str = ""
+    prepare_databases: Callable[[Region, list[Database]], None] | None = None
+
+
+# The longest suites start first.
+SUITES = {
+    "moves": Suite(
+        [
+            cells.move_without_faults,
+            cells.move_and_kill_control,
+            cells.move_and_kill_owners,
+            cells.move_and_kill_gateways_and_router,
+            cells.move_and_kill_zone_and_control,
+            cells.move_and_freeze_owners,
+            cells.move_and_partition_owners,
+            cells.move_and_restart_cell,
+            cells.move_and_cancel,
+            cells.move_repeatedly_under_random_faults,
+        ],
+        database_count=6,
+        contended_database_count=1,
+        cell_count=2,
+        has_moves=True,
+        prepare_databases=cells.add_padding,
+    ),
+    "crashes": Suite(
+        [
+            faults.kill_owner,
+            faults.freeze_owner_for_20_seconds,
+            faults.freeze_owners_repeatedly,
+            faults.kill_and_freeze_gateways,
+            faults.cold_start,
+            faults.cold_start_without_zone,
+            faults.restart_random_nodes,
+            faults.freeze_two_zones,
+        ],
+        bulk_database_count=2,
+        needs_control=False,
+    ),
+    "disks": Suite(
+        [
+            faults.freeze_zone_and_destroy_log_node,
+            faults.destroy_zone_and_log_node,
+            faults.restart_with_empty_disk,
+            faults.restart_with_old_disk,
+            faults.restart_with_flipped_bits,
+            faults.cold_start_without_zone_and_with_old_disk,
+            faults.start_with_only_lagging_disks,
+        ],
+        bulk_database_count=2,
+        needs_control=False,
+    ),
+    "network": Suite(
+        [
+            network.partition_zone,
+            network.partition_zone_and_destroy_log_node,
+            network.drop_packets_from_zone,
+            network.drop_packets_to_zone,
+            network.partition_two_zones_from_each_other,
+            network.partition_owner_from_log_nodes,
+            network.partition_owner_from_gateways,
+            network.partition_owner_with_gateways,
+            network.partition_zones_repeatedly,
+            network.drop_random_packets,
+            network.partition_all_zones,
+        ],
+        bulk_database_count=1,
+        needs_control=False,
+    ),
+    # The failure timeout is shorter than a lease, so only the lease delays a takeover.
+    "leases": Suite(
+        [
+            faults.kill_owner,
+            faults.freeze_owner_for_20_seconds,
+            faults.freeze_owners_repeatedly,
+            faults.cold_start,
+            network.partition_zone,
+            network.partition_owner_with_gateways,
+            network.partition_zones_repeatedly,
+            network.partition_all_zones,
+        ],
+        database_count=6,
+        contended_database_count=6,
+        needs_control=False,
+        settings={"read_leases": "true", "failure_timeout_ms": "250"},
+    ),
+    "overload": Suite(
+        [
+            load.overload_database,
+            load.overload_database_and_kill_zone,
+            load.leave_results_unread,
+            load.exceed_connection_limit,
+            load.exceed_memory_and_size_limits,
+            load.take_over_large_database,
+            load.interrupt_owners_of_busy_database,
+        ],
+        database_count=6,
+        settings=load.LIMIT_SETTINGS,
+    ),
+    "restores": Suite(
+        [
+            restores.restore_across_moves,
+            restores.restore_after_control_outage,
+            restores.restore_after_store_outage,
+            restores.restore_after_zone_loss,
+        ],
+        database_count=2,
+        contended_database_count=0,
+        cell_count=2,
+        has_moves=True,
+        options=["--archive"],
+        settings=restores.ARCHIVE_SETTINGS,
+    ),
+    "membership": Suite(
+        [
+            membership.add_and_remove_nodes,
+            membership.replace_every_log_node,
+            membership.restart_drained_zone,
+        ],
+        contended_database_count=0,
+        extra_config=membership.EXTRA_CONFIG,
+    ),
+    "handoffs": Suite(
+        [load.hand_off_by_load, load.kill_nodes_during_handoffs],
+        needs_control=False,
+        settings={"busy_cpu_percent": "30"},
+    ),
+    "isolation": Suite(
+        [cells.disturb_other_cell],
+        database_count=6,
+        cell_count=2,
+        settings={"busy_cpu_percent": "1000"},
+    ),
+}
