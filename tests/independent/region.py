@@ -69,14 +69,21 @@ class Region:
     def create(self, options: list[str], settings: dict[str, str], extra_config: str) -> None:
         # The cache is smaller than the data, so that pages are fetched from log nodes.
         self.start("--cache-mib=4", "--distinct-addresses", f"--base-port={BASE_PORT}", *options)
-        if settings or extra_config:
+        if settings:
             self.stop()
+            # Some settings are fixed when a cell first starts.
+            for node in self.nodes:
+                shutil.rmtree(node.data_directory, ignore_errors=True)
             text = self.config_path.read_text()
             for key, value in settings.items():
                 text, count = re.subn(f"(?m)^{key} = .*", f"{key} = {value}", text)
                 if count == 0:
                     raise KeyError(f"{self.config_path} has no setting {key}")
-            self.config_path.write_text(text + extra_config)
+            self.config_path.write_text(text)
+            self.start()
+        if extra_config:
+            self.stop()
+            self.config_path.write_text(self.config_path.read_text() + extra_config)
             self.start()
 
     def start(self, *options: str) -> None:

@@ -147,6 +147,8 @@ SUITES = {
             membership.restart_drained_zone,
         ],
         contended_database_count=0,
+        # `config apply` moves one replica at a time.
+        settings={"group_count": "16"},
         extra_config=membership.EXTRA_CONFIG,
     ),
     "handoffs": Suite(
