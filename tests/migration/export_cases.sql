@@ -70,3 +70,9 @@ CREATE TRIGGER set_code BEFORE INSERT OR UPDATE OF code ON narrow
 CREATE TRIGGER disabled AFTER DELETE ON narrow EXECUTE FUNCTION set_code();
 ALTER TABLE narrow DISABLE TRIGGER disabled;
 COMMENT ON TRIGGER set_code ON narrow IS 'Fires';
+
+CREATE DOMAIN currency_code AS char(3) NOT NULL DEFAULT 'USD' CHECK (VALUE ~ '^[A-Z]{3}$');
+CREATE TABLE prices (currency currency_code, region text, tags jsonb, UNIQUE NULLS NOT DISTINCT (currency, region));
+CREATE INDEX prices_tags ON prices USING gin (tags jsonb_path_ops);
+CREATE INDEX prices_region ON prices USING hash (region);
+INSERT INTO prices (tags) VALUES ('{"a": 1}');

@@ -136,7 +136,7 @@ fn names_unsupported_features() {
     for (text, feature) in [
         ("CREATE OR REPLACE PROCEDURE f()", "CREATE PROCEDURE"),
         ("CREATE MATERIALIZED VIEW v AS SELECT 1", "a materialized view"),
-        ("CREATE INDEX ON t USING gin (a)", "index method \"gin\""),
+        ("CREATE INDEX ON t USING gist (a)", "index method \"gist\""),
         ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ... ENABLE ROW"),
         ("SELECT a FROM t TABLESAMPLE system (1)", "TABLESAMPLE"),
         ("SELECT a COLLATE \"en_US\"", "collation \"en_US\""),

@@ -23,7 +23,7 @@ pub(crate) struct Normalized<'a> {
 }
 
 fn starts_data_statement(token: &TokenKind) -> bool {
-    matches!(token, TokenKind::Word(word) if matches!(&**word, "select" | "insert" | "update" | "delete" | "with" | "values"))
+    matches!(token, TokenKind::Word(word) if matches!(&**word, "select" | "insert" | "update" | "delete" | "merge" | "with" | "values"))
 }
 
 /// Returns whether `text` is exactly one query, `INSERT`, `UPDATE` or `DELETE`, judging by its

@@ -5,6 +5,7 @@ pub const BEFORE_DATA: &[&str] = &[
     ENUMS,
     SEQUENCES,
     FUNCTIONS,
+    DOMAINS,
     TABLES,
     TABLE_FUNCTIONS,
     SEQUENCE_OWNERS,
@@ -60,6 +61,15 @@ const ENUMS: &str = "
         SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
         FROM pg_catalog.pg_enum WHERE enumtypid = t.oid))
     FROM pg_catalog.pg_type t WHERE typtype = 'e' ORDER BY typname";
+
+const DOMAINS: &str = "
+    SELECT format('CREATE DOMAIN public.%I AS %s%s%s%s', typname,
+        format_type(typbasetype, typtypmod), ' DEFAULT ' || typdefault,
+        CASE WHEN typnotnull THEN ' NOT NULL' END, (
+            SELECT string_agg(format(' CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)), ''
+                ORDER BY conname)
+            FROM pg_catalog.pg_constraint k WHERE contypid = t.oid))
+    FROM pg_catalog.pg_type t WHERE typtype = 'd' ORDER BY typname";
 
 const SEQUENCES: &str = "
     SELECT format(

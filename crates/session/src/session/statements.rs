@@ -47,7 +47,8 @@ impl Command {
             Statement::Query(_)
             | Statement::Insert(_)
             | Statement::Update(_)
-            | Statement::Delete(_) => Self::Data,
+            | Statement::Delete(_)
+            | Statement::Merge(_) => Self::Data,
             statement => Self::Utility(Box::new(statement)),
         }
     }

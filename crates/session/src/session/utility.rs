@@ -53,7 +53,8 @@ impl Session {
             Statement::Query(_)
             | Statement::Insert(_)
             | Statement::Update(_)
-            | Statement::Delete(_) => {}
+            | Statement::Delete(_)
+            | Statement::Merge(_) => {}
         }
         let plan = self.compile_statement(statement)?;
         self.run_plan(&plan, &[], destination).map(Completion::Command)

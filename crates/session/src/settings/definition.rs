@@ -103,15 +103,21 @@ pub static DEFINITIONS: &[Definition] = &[
     // These change no result, and have no effect.
     define("check_function_bodies", "on", Kind::Bool),
     define("deadlock_timeout", "1s", Kind::Timeout),
+    define("cpu_tuple_cost", "0.01", Kind::Text),
+    define("default_statistics_target", "100", Kind::Text),
     define("default_transaction_deferrable", "off", Kind::Bool),
+    define("effective_cache_size", "4GB", Kind::Text),
     define("enable_bitmapscan", "on", Kind::Bool),
+    define("enable_hashagg", "on", Kind::Bool),
     define("enable_hashjoin", "on", Kind::Bool),
     define("enable_indexscan", "on", Kind::Bool),
     define("enable_mergejoin", "on", Kind::Bool),
     define("enable_nestloop", "on", Kind::Bool),
     define("enable_seqscan", "on", Kind::Bool),
+    define("enable_sort", "on", Kind::Bool),
     define("escape_string_warning", "on", Kind::Bool),
     define("jit", "off", Kind::Bool),
+    define("join_collapse_limit", "8", Kind::Text),
     define("maintenance_work_mem", "64MB", Kind::Memory),
     define("max_parallel_workers_per_gather", "0", Kind::Text),
     define(
@@ -119,7 +125,9 @@ pub static DEFINITIONS: &[Definition] = &[
         "auto",
         Kind::Enum(&["auto", "force_generic_plan", "force_custom_plan"]),
     ),
+    define("random_page_cost", "4", Kind::Text),
     define("row_security", "on", Kind::Bool),
+    define("seq_page_cost", "1", Kind::Text),
     define("synchronous_commit", "on", Kind::Enum(SYNCHRONOUS_COMMIT_LEVELS)),
     define("transaction_deferrable", "off", Kind::Bool),
     define("work_mem", "4MB", Kind::Memory),
@@ -132,6 +140,16 @@ pub static DEFINITIONS: &[Definition] = &[
     define("max_prepared_transactions", "0", Kind::ReadOnly),
     define("server_version_num", "150000", Kind::ReadOnly),
 ];
+
+/// The starts of the names of PostgreSQL's other settings, which are 0A000 instead of 42704.
+const UNSUPPORTED_PREFIXES: &str = "archive_ autovacuum backslash_quote block_size checkpoint_ constraint_exclusion \
+    cpu_ cursor_ data_ default_text_ default_toast_ effective_ enable_ from_collapse_limit fsync geqo gin_ hash_mem_ \
+    hot_standby jit_ listen_addresses log_ max_ min_ parallel_ password_encryption port quote_all_ shared_ ssl \
+    synchronize_ synchronous_ tcp_ temp_ timezone_ track_ vacuum_ wal_ xmlbinary";
+
+pub fn is_unsupported_name(name: &str) -> bool {
+    UNSUPPORTED_PREFIXES.split_whitespace().any(|prefix| name.starts_with(prefix))
+}
 
 pub fn find_definition(name: &str) -> Option<&'static Definition> {
     DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))

@@ -253,6 +253,9 @@ pub fn get_display_name(name: &str) -> &str {
 }
 
 pub fn create_unknown_setting_error(name: &str) -> SqlError {
+    if definition::is_unsupported_name(name) {
+        return SqlError::unsupported(format!("the setting {name}"));
+    }
     sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
 }
 

@@ -23,14 +23,25 @@ pub enum Definition {
         name: QualifiedName,
         labels: Vec<String>,
     },
+    /// The checks of the domain call its value `value`.
+    CreateDomain {
+        name: QualifiedName,
+        column: ColumnDefinition,
+        constraints: Vec<ConstraintDefinition>,
+    },
+    /// `REINDEX`, which has no effect because indexes do not bloat.
+    Reindex {
+        name: QualifiedName,
+    },
     CreateFunction(CreateFunction),
     CreateTrigger(CreateTrigger),
     CreateExtension {
         name: String,
         if_not_exists: bool,
     },
-    /// `ALTER FUNCTION ... OWNER TO`, which has no effect because a database has one role.
-    SetFunctionOwner(CodeObject),
+    /// `ALTER FUNCTION` or `ALTER DOMAIN` with `OWNER TO`, which has no effect because a database has
+    /// one role.
+    SetCodeOwner(CodeObject),
     /// All of `objects` are of one kind.
     DropCode {
         objects: Vec<CodeObject>,
@@ -68,7 +79,7 @@ impl Definition {
         match self {
             Self::CreateSchema { .. }
             | Self::CreateExtension { .. }
-            | Self::SetFunctionOwner(_)
+            | Self::SetCodeOwner(_)
             | Self::DropCode { .. }
             | Self::Do(_)
             | Self::Comment { target: CommentTarget::Code(_), .. }
@@ -81,6 +92,8 @@ impl Definition {
             | Self::CreateSequence { name, .. }
             | Self::CreateView(CreateView { name, .. })
             | Self::CreateEnum { name, .. }
+            | Self::CreateDomain { name, .. }
+            | Self::Reindex { name }
             | Self::CreateFunction(CreateFunction { name, .. })
             | Self::CreateTrigger(CreateTrigger { table: name, .. })
             | Self::Alter { name, .. }
@@ -210,6 +223,7 @@ pub enum ConstraintKind {
         is_primary: bool,
         columns: Vec<String>,
         included_columns: Vec<String>,
+        options: IndexOptions,
     },
     /// `PRIMARY KEY USING INDEX` or `UNIQUE USING INDEX`.
     KeyUsingIndex {
@@ -268,9 +282,41 @@ pub struct CreateIndex {
     pub is_unique: bool,
     pub is_concurrent: bool,
     pub if_not_exists: bool,
+    pub options: IndexOptions,
     pub keys: Vec<IndexKeyDefinition>,
     pub included_columns: Vec<String>,
     pub predicate: Option<Expr>,
+}
+
+/// Stored in the catalog, so the order of the fields is part of the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexOptions {
+    pub method: IndexMethod,
+    /// `NULLS NOT DISTINCT`.
+    pub are_nulls_equal: bool,
+}
+
+/// Stored in the catalog, so the order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexMethod {
+    #[default]
+    Btree,
+    Hash,
+    Brin,
+    Gin,
+}
+
+impl IndexMethod {
+    pub const ALL: [Self; 4] = [Self::Btree, Self::Hash, Self::Brin, Self::Gin];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Btree => "btree",
+            Self::Hash => "hash",
+            Self::Brin => "brin",
+            Self::Gin => "gin",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -373,6 +419,8 @@ pub enum ColumnChange {
     /// `None` for `DROP DEFAULT`.
     SetDefault(Option<Expr>),
     SetNotNull(bool),
+    /// `SET STATISTICS`, `SET STORAGE` or `SET COMPRESSION`, which has no effect.
+    SetStorageParameter,
     AddIdentity(Identity),
     SetIdentity {
         is_always: Option<bool>,

@@ -28,6 +28,7 @@ pub enum Statement {
     Insert(Box<Insert>),
     Update(Box<Update>),
     Delete(Box<Delete>),
+    Merge(Box<Merge>),
     Definition(Box<Definition>),
     Copy(Box<CopyStatement>),
     Transaction(TransactionStatement),

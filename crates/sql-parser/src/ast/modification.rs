@@ -1,4 +1,4 @@
-//! `INSERT`, `UPDATE` and `DELETE`.
+//! `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
 
 use super::{Expr, FromItem, Position, QualifiedName, Query, SelectItem, With};
 
@@ -82,4 +82,32 @@ pub struct Delete {
     pub using: Vec<FromItem>,
     pub filter: Option<Expr>,
     pub returning: Vec<SelectItem>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Merge {
+    pub with: Option<With>,
+    pub table: QualifiedName,
+    pub alias: Option<String>,
+    pub source: FromItem,
+    pub condition: Expr,
+    /// The first one whose condition holds applies to a row.
+    pub clauses: Vec<MergeClause>,
+}
+
+/// `WHEN [NOT] MATCHED [AND condition] THEN action`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct MergeClause {
+    pub is_matched: bool,
+    pub condition: Option<Expr>,
+    pub action: MergeAction,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum MergeAction {
+    Nothing,
+    Update(Vec<Assignment>),
+    Delete,
+    /// An insert of one row into the table of the statement.
+    Insert(Box<Insert>),
 }

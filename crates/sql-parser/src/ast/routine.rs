@@ -103,10 +103,11 @@ impl TriggerOperation {
     }
 }
 
-/// Identifies an existing function, trigger or extension.
+/// Identifies an existing function, trigger, extension or domain.
 #[derive(Clone, Debug, PartialEq)]
 pub enum CodeObject {
     Function { name: QualifiedName, input_types: Option<Vec<TypeName>> },
     Trigger { name: String, table: QualifiedName },
     Extension(String),
+    Domain(QualifiedName),
 }

@@ -88,7 +88,25 @@ impl Parser<'_> {
         } else if self.accept("alter") {
             self.accept("column");
             let name = self.parse_identifier()?;
-            Ok(AlterAction::AlterColumn { name, change: self.parse_column_change()? })
+            let change = match self.peek_symbol(1) {
+                "statistics" | "storage" | "compression" if self.is_at("set") => {
+                    self.parse_column_tuning()
+                }
+                _ => self.parse_column_change(),
+            }?;
+            Ok(AlterAction::AlterColumn { name, change })
+        } else if self.accept_sequence(&["replica", "identity"]) {
+            // Only logical replication reads it.
+            if self.accept_sequence(&["using", "index"]) {
+                self.parse_identifier()?;
+            } else {
+                self.expect_choice(&[(&["default"], ()), (&["full"], ()), (&["nothing"], ())])?;
+            }
+            Ok(AlterAction::SetStorageParameters)
+        } else if self.accept_sequence(&["set", "logged"])
+            || self.accept_sequence(&["set", "unlogged"])
+        {
+            Ok(AlterAction::SetStorageParameters)
         } else {
             self.parse_common_action(ObjectKind::Table)
         }
@@ -114,6 +132,12 @@ impl Parser<'_> {
             true => AlterAction::DropConstraint { name, if_exists, is_cascade },
             false => AlterAction::DropColumn { name, if_exists, is_cascade },
         })
+    }
+
+    fn parse_column_tuning(&mut self) -> SqlResult<ColumnChange> {
+        self.expect("set")?;
+        self.parse_label()?;
+        self.parse_option_value().map(|_| ColumnChange::SetStorageParameter)
     }
 
     fn parse_column_change(&mut self) -> SqlResult<ColumnChange> {

@@ -5,7 +5,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 use super::Parser;
 use crate::ast::{
     CommentTarget, CreateIndex, CreateView, Definition, DropObjects, IndexKeyDefinition,
-    ObjectKind, SequenceOption,
+    IndexMethod, IndexOptions, ObjectKind, SequenceOption,
 };
 
 const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
@@ -27,8 +27,11 @@ const UNSUPPORTED_OBJECT_KINDS: &[&str] = &[
     "trusted", "user",
 ];
 
-const STORAGE_PARAMETER_PREFIXES: [&str; 8] = [
+const STORAGE_PARAMETER_PREFIXES: [&str; 11] = [
     "autovacuum_",
+    "autosummarize",
+    "fastupdate",
+    "pages_per_range",
     "deduplicate_items",
     "fillfactor",
     "log_autovacuum_",
@@ -42,7 +45,8 @@ impl Parser<'_> {
     pub(super) fn parse_definition(&mut self) -> SqlResult<Definition> {
         match self.parse_label()?.as_str() {
             "create" => self.parse_create(),
-            "alter" if self.is_at("function") => self.parse_alter_function(),
+            "alter" if self.is_at_any(&["function", "domain"]) => self.parse_alter_code(),
+            "reindex" => self.parse_reindex(),
             "alter" => self.parse_alter(),
             "do" => self.parse_do(),
             "drop" if self.is_at_code_object() => self.parse_drop_code(),
@@ -84,10 +88,13 @@ impl Parser<'_> {
             "trigger" | "constraint" => {
                 return self.parse_create_trigger(is_replacing).map(Definition::CreateTrigger);
             }
+            "domain" => return self.parse_create_domain(),
             "extension" => return self.parse_create_extension(),
             _ => {}
         }
-        self.refuse_keywords("CREATE", &["recursive", "unlogged"])?;
+        self.refuse_keywords("CREATE", &["recursive"])?;
+        // Every table is logged, which gives all that an unlogged one promises.
+        self.accept("unlogged");
         let is_unique = self.peek_symbol(1) == "index" && self.accept("unique");
         match self.parse_object_kind("CREATE")? {
             ObjectKind::View => self.parse_create_view(is_replacing).map(Definition::CreateView),
@@ -136,14 +143,10 @@ impl Parser<'_> {
         let name = has_name.then(|| self.parse_identifier()).transpose()?;
         self.expect("on")?;
         let table = self.parse_table_name()?;
-        if let Some(method) = self.parse_clause(&["using"], Self::parse_identifier)?
-            && method != "btree"
-        {
-            return Err(self.create_unsupported_error(format!("index method \"{method}\"")));
-        }
+        let method = self.parse_clause(&["using"], Self::parse_index_method)?.unwrap_or_default();
         let keys = self.parse_parenthesized_list(Self::parse_index_key)?;
         let included_columns = self.parse_included_columns()?;
-        self.parse_null_treatment()?;
+        let options = IndexOptions { method, are_nulls_equal: self.parse_null_treatment() };
         self.parse_storage_options()?;
         let predicate = self.parse_clause(&["where"], Self::parse_expression)?;
         Ok(CreateIndex {
@@ -152,10 +155,17 @@ impl Parser<'_> {
             is_unique,
             is_concurrent,
             if_not_exists,
+            options,
             keys,
             included_columns,
             predicate,
         })
+    }
+
+    fn parse_index_method(&mut self) -> SqlResult<IndexMethod> {
+        let name = self.parse_identifier()?;
+        let method = IndexMethod::ALL.into_iter().find(|method| method.get_name() == name);
+        method.ok_or_else(|| self.create_unsupported_error(format!("index method \"{name}\"")))
     }
 
     pub(super) fn parse_index_key(&mut self) -> SqlResult<IndexKeyDefinition> {
@@ -185,9 +195,10 @@ impl Parser<'_> {
         }
     }
 
-    pub(super) fn parse_null_treatment(&mut self) -> SqlResult<()> {
-        self.accept_sequence(&["nulls", "distinct"]);
-        self.refuse(&["nulls", "not", "distinct"], "NULLS NOT DISTINCT")
+    /// Returns true for `NULLS NOT DISTINCT`.
+    pub(super) fn parse_null_treatment(&mut self) -> bool {
+        !self.accept_sequence(&["nulls", "distinct"])
+            && self.accept_sequence(&["nulls", "not", "distinct"])
     }
 
     /// Parses `WITH (fillfactor = 90)`, which only tunes PostgreSQL's storage.
@@ -290,6 +301,13 @@ impl Parser<'_> {
         self.expect("is")?;
         let comment = (!self.accept("null")).then(|| self.parse_string()).transpose()?;
         Ok(Definition::Comment { target, comment: comment.filter(|text| !text.is_empty()) })
+    }
+
+    fn parse_reindex(&mut self) -> SqlResult<Definition> {
+        self.refuse_keywords("REINDEX", &["(", "schema", "database", "system"])?;
+        self.expect_choice(&[(&["table"], ()), (&["index"], ())])?;
+        self.accept("concurrently");
+        Ok(Definition::Reindex { name: self.parse_name()? })
     }
 
     fn parse_maintenance(&mut self, is_vacuum: bool) -> SqlResult<Definition> {

@@ -22,7 +22,7 @@ impl Parser<'_> {
         self.parse_list_clause(&[keyword], Self::parse_from_item)
     }
 
-    fn parse_from_item(&mut self) -> SqlResult<FromItem> {
+    pub(super) fn parse_from_item(&mut self) -> SqlResult<FromItem> {
         self.parse_nested(|parser| {
             let mut item = parser.parse_from_primary()?;
             while parser.is_at_any(&["join", "inner", "left", "right", "full", "cross", "natural"])

@@ -9,6 +9,7 @@ mod copy;
 mod definition;
 mod from;
 mod grouping;
+mod merge;
 mod modification;
 mod name;
 mod operator;

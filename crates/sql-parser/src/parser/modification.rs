@@ -13,10 +13,11 @@ impl Parser<'_> {
     pub(super) fn parse_data_statement(&mut self) -> SqlResult<Statement> {
         self.parse_nested(|parser| {
             let with = parser.parse_with()?;
-            parser.refuse(&["merge"], "MERGE")?;
+
             match parser.peek_symbol(0) {
                 "insert" => parser.parse_insert(with).map(Statement::Insert),
                 "update" => parser.parse_update(with).map(Statement::Update),
+                "merge" => parser.parse_merge(with).map(Statement::Merge),
                 "delete" => parser.parse_delete(with).map(Statement::Delete),
                 _ => parser.parse_query_after(with).map(Statement::Query),
             }
@@ -31,10 +32,7 @@ impl Parser<'_> {
             true => Vec::new(),
             false => self.parse_optional_list(Self::parse_target_column)?,
         };
-        let overriding = self.accept_choice(&[
-            (&["overriding", "system", "value"], Overriding::SystemValue),
-            (&["overriding", "user", "value"], Overriding::UserValue),
-        ]);
+        let overriding = self.parse_overriding();
         let is_default_row = columns.is_empty() && self.accept_sequence(&["default", "values"]);
         let source = (!is_default_row).then(|| self.parse_query()).transpose()?;
         let on_conflict = self.parse_clause(&["on", "conflict"], Self::parse_on_conflict)?;
@@ -50,6 +48,13 @@ impl Parser<'_> {
             on_conflict,
             returning,
         }))
+    }
+
+    pub(super) fn parse_overriding(&mut self) -> Option<Overriding> {
+        self.accept_choice(&[
+            (&["overriding", "system", "value"], Overriding::SystemValue),
+            (&["overriding", "user", "value"], Overriding::UserValue),
+        ])
     }
 
     fn parse_on_conflict(&mut self) -> SqlResult<OnConflict> {
@@ -98,7 +103,7 @@ impl Parser<'_> {
         Ok(Box::new(Delete { with, table, alias, using, filter, returning }))
     }
 
-    fn parse_target_alias(&mut self) -> SqlResult<Option<String>> {
+    pub(super) fn parse_target_alias(&mut self) -> SqlResult<Option<String>> {
         match self.peek_symbol(0) {
             "as" => self.parse_clause(&["as"], Self::parse_identifier),
             "set" => Ok(None),
@@ -106,7 +111,7 @@ impl Parser<'_> {
         }
     }
 
-    fn parse_assignments(&mut self) -> SqlResult<Vec<Assignment>> {
+    pub(super) fn parse_assignments(&mut self) -> SqlResult<Vec<Assignment>> {
         self.expect("set")?;
         Ok(self.parse_list(Self::parse_assignment)?.into_iter().flatten().collect())
     }

@@ -154,13 +154,16 @@ impl Parser<'_> {
     }
 
     pub(super) fn is_at_code_object(&self) -> bool {
-        self.is_at_any(&["function", "trigger", "extension"])
+        self.is_at_any(&["function", "trigger", "extension", "domain"])
     }
 
     /// Parses the name that follows the keyword `kind`.
     pub(super) fn parse_code_object(&mut self, kind: &str) -> SqlResult<CodeObject> {
         if kind == "extension" {
             return self.parse_identifier().map(CodeObject::Extension);
+        }
+        if kind == "domain" {
+            return self.parse_name().map(CodeObject::Domain);
         }
         if kind == "trigger" {
             let name = self.parse_identifier()?;
@@ -184,12 +187,15 @@ impl Parser<'_> {
         Ok(Definition::DropCode { objects, if_exists, is_cascade: self.parse_cascade() })
     }
 
-    pub(super) fn parse_alter_function(&mut self) -> SqlResult<Definition> {
-        self.expect("function")?;
-        let function = self.parse_code_object("function")?;
+    pub(super) fn parse_alter_code(&mut self) -> SqlResult<Definition> {
+        let kind = self.parse_label()?;
+        let object = self.parse_code_object(&kind)?;
         if !self.accept_sequence(&["owner", "to"]) {
-            return Err(self.create_unsupported_error("ALTER FUNCTION other than OWNER TO"));
+            return Err(self.create_unsupported_error(format!(
+                "ALTER {} other than OWNER TO",
+                kind.to_ascii_uppercase()
+            )));
         }
-        self.parse_label().map(|_| Definition::SetFunctionOwner(function))
+        self.parse_label().map(|_| Definition::SetCodeOwner(object))
     }
 }

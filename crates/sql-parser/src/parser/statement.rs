@@ -11,7 +11,7 @@ use crate::ast::{
 #[rustfmt::skip]
 const UNSUPPORTED_COMMANDS: &[&str] = &[
     "call", "checkpoint", "cluster", "explain", "grant", "import", "listen", "load", "notify",
-    "reassign", "refresh", "reindex", "revoke", "security",
+    "reassign", "refresh", "revoke", "security",
 ];
 
 const ISOLATION_LEVELS: &[(&[&str], IsolationLevel)] = &[
@@ -61,7 +61,7 @@ impl<'a> Parser<'a> {
             | ("declare" | "fetch" | "move" | "close" | "unlisten", _) => {
                 self.parse_session_statement().map(Statement::Session)
             }
-            ("create" | "alter" | "drop" | "truncate" | "comment" | "do", _)
+            ("create" | "alter" | "drop" | "truncate" | "comment" | "do" | "reindex", _)
             | ("vacuum" | "analyze" | "analyse", _) => self
                 .parse_definition()
                 .map(|definition| Statement::Definition(Box::new(definition))),

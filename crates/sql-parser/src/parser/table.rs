@@ -5,8 +5,8 @@ use celldb_sql_types::{SqlResult, sql_error};
 use super::Parser;
 use crate::ast::{
     ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
-    CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, LikeProperty,
-    QualifiedName, ReferentialAction, TableElement, TypeName,
+    CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, IndexOptions,
+    LikeProperty, QualifiedName, ReferentialAction, TableElement, TypeName,
 };
 
 const REFERENTIAL_ACTIONS: &[(&[&str], ReferentialAction)] = &[
@@ -91,6 +91,23 @@ impl Parser<'_> {
         constraints: &mut Vec<ConstraintDefinition>,
     ) -> SqlResult<ColumnDefinition> {
         let name = self.parse_identifier()?;
+        self.parse_column_type(name, constraints)
+    }
+
+    pub(super) fn parse_create_domain(&mut self) -> SqlResult<Definition> {
+        self.expect("domain")?;
+        let (name, mut constraints) = (self.parse_name()?, Vec::new());
+        self.accept("as");
+        let column = self.parse_column_type("value".to_owned(), &mut constraints)?;
+        Ok(Definition::CreateDomain { name, column, constraints })
+    }
+
+    /// Parses the type, the default and the constraints of the column `name`.
+    fn parse_column_type(
+        &mut self,
+        name: String,
+        constraints: &mut Vec<ConstraintDefinition>,
+    ) -> SqlResult<ColumnDefinition> {
         let type_name = self.parse_type_name()?;
         let mut column = ColumnDefinition { name, type_name, is_nullable: None, default: None };
         self.refuse_keywords("a column with", &["compression", "storage"])?;
@@ -168,9 +185,9 @@ impl Parser<'_> {
 
     fn parse_column_constraint_kind(&mut self, column: &str) -> SqlResult<Option<ConstraintKind>> {
         let columns = vec![column.to_owned()];
-        Ok(Some(if let Some(is_primary) = self.parse_key_kind()? {
+        Ok(Some(if let Some((is_primary, options)) = self.parse_key_kind()? {
             self.parse_storage_options()?;
-            ConstraintKind::Key { is_primary, columns, included_columns: Vec::new() }
+            ConstraintKind::Key { is_primary, columns, included_columns: Vec::new(), options }
         } else if self.is_at("references") {
             self.parse_references(columns)?
         } else if self.accept("check") {
@@ -181,11 +198,19 @@ impl Parser<'_> {
     }
 
     /// Returns true for `PRIMARY KEY` and false for `UNIQUE`.
-    fn parse_key_kind(&mut self) -> SqlResult<Option<bool>> {
+    fn parse_key_kind(&mut self) -> SqlResult<Option<(bool, IndexOptions)>> {
         if self.accept("unique") {
-            return self.parse_null_treatment().map(|()| Some(false));
+            return Ok(Some((
+                false,
+                IndexOptions {
+                    are_nulls_equal: self.parse_null_treatment(),
+                    ..IndexOptions::default()
+                },
+            )));
         }
-        self.parse_clause(&["primary"], |parser| parser.expect("key").map(|()| true))
+        self.parse_clause(&["primary"], |parser| {
+            parser.expect("key").map(|()| (true, IndexOptions::default()))
+        })
     }
 
     pub(super) fn is_at_table_constraint(&self) -> bool {
@@ -199,8 +224,8 @@ impl Parser<'_> {
     pub(super) fn parse_table_constraint(&mut self) -> SqlResult<ConstraintDefinition> {
         let name = self.parse_clause(&["constraint"], Self::parse_identifier)?;
         self.refuse(&["exclude"], "an exclusion constraint")?;
-        let kind = if let Some(is_primary) = self.parse_key_kind()? {
-            self.parse_table_key(is_primary)?
+        let kind = if let Some((is_primary, options)) = self.parse_key_kind()? {
+            self.parse_table_key(is_primary, options)?
         } else if self.accept("check") {
             ConstraintKind::Check(self.parse_parenthesized(Self::parse_expression)?)
         } else {
@@ -216,7 +241,11 @@ impl Parser<'_> {
         Ok(constraint)
     }
 
-    fn parse_table_key(&mut self, is_primary: bool) -> SqlResult<ConstraintKind> {
+    fn parse_table_key(
+        &mut self,
+        is_primary: bool,
+        options: IndexOptions,
+    ) -> SqlResult<ConstraintKind> {
         if let Some(index_name) = self.parse_clause(&["using", "index"], Self::parse_identifier)? {
             return Ok(ConstraintKind::KeyUsingIndex { is_primary, index_name });
         }
@@ -224,7 +253,7 @@ impl Parser<'_> {
         let included_columns = self.parse_included_columns()?;
         self.parse_storage_options()?;
         self.refuse(&["using", "index", "tablespace"], "TABLESPACE")?;
-        Ok(ConstraintKind::Key { is_primary, columns, included_columns })
+        Ok(ConstraintKind::Key { is_primary, columns, included_columns, options })
     }
 
     fn parse_references(&mut self, columns: Vec<String>) -> SqlResult<ConstraintKind> {

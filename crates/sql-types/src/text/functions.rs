@@ -171,7 +171,8 @@ pub(super) fn register_functions(registry: &mut Registry) {
             overlay_text(text, replacement, start, length)?;
         "repeat"(text: Text, count: Int4) -> Text = repeat_text(text, count)?;
         "reverse"(text: Text) -> Text = text.chars().rev().collect::<String>();
-        "hashtext"(text: Text) -> Int4 = hash_text(text);
+        "hashtext"(text: Text) -> Int4 = hash_text(text, 0) as i32;
+        "hashtextextended"(text: Text, seed: Int8) -> Int8 = hash_text(text, seed);
         "ascii"(text: Text) -> Int4 = text.chars().next().map_or(0, u32::from);
         "chr"(code: Int4) -> Text = convert_code_point(code)?;
         "string_to_array"(text: Text, delimiter: Nullable<Text>) -> TextArray =

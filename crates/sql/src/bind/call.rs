@@ -107,6 +107,9 @@ impl Binder<'_> {
         if name == "pg_typeof" && arguments.len() == 1 {
             return Ok(create_internal_call(&internal::TYPE_OF, arguments, Type::Regtype));
         }
+        if (name, arguments.len()) == ("_pg_expandarray", 1) {
+            return self.bind_array_expansion(arguments.swap_remove(0));
+        }
         for key in &call.within_group {
             arguments.push(self.bind_expr(&key.expr)?);
         }
@@ -127,6 +130,19 @@ impl Binder<'_> {
                 self.apply_resolution(resolution, arguments)
             }
         }
+    }
+
+    /// Binds `information_schema._pg_expandarray`, with which JDBC lists the columns of keys.
+    fn bind_array_expansion(&mut self, array: Expr) -> SqlResult<Expr> {
+        let array = self.convert_vector(array)?;
+        let element_type = resolve_function("unnest", &[array.data_type])?.result_type;
+        let callee = Callee::from_builtin(
+            &internal::NUMBER_ELEMENTS,
+            vec![array.data_type],
+            vec![element_type, Type::Int4],
+        );
+        self.check_set_call_position(&callee)?;
+        Ok(Expr::from_call(callee, vec![array]))
     }
 
     /// Binds the arguments, and moves the named ones to their positions.

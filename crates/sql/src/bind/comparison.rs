@@ -107,10 +107,18 @@ impl Binder<'_> {
         left: &ast::Expr,
         right: &ast::Expr,
     ) -> Option<Expr> {
+        // `xid` has no order, so `xmax::text::int > 0` is the usual way to write `<>`.
+        let mut operand = left;
+        while let Syntax::Cast { operand: inner, .. } = &operand.kind {
+            operand = inner;
+        }
         let is_test = self.get_scope().clause == Clause::InsertReturning
-            && matches!(symbol, "=" | "<>")
-            && matches!(&left.kind, Syntax::Column { table: None, name } if name == "xmax" && matches!(self.find_visible_column(name), Ok(None)))
-            && right.kind == Syntax::Literal(Literal::Integer(0));
+            && (matches!(symbol, "=" | "<>") || (symbol == ">" && operand != left))
+            && matches!(&operand.kind, Syntax::Column { table, name } if name == "xmax"
+&& table.as_ref().is_none_or(|table| self.find_range(table).is_some_and(|range| range.source == SourceId::TARGET))
+&& matches!(self.find_visible_column(name), Ok(None)))
+            && (right.kind == Syntax::Literal(Literal::Integer(0))
+                || matches!(&right.kind, Syntax::Literal(Literal::String(text)) if text == "0"));
         is_test.then(|| {
             Expr::from_column(SourceId::EXCLUDED, Field::HasConflict, Type::Bool, false)
                 .negate_if(symbol == "=")

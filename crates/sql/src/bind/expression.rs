@@ -113,10 +113,10 @@ impl Binder<'_> {
     }
 
     /// Runs `bind` for an expression that may leave operands unevaluated.
-    fn bind_conditionally(
+    pub(super) fn bind_conditionally<T>(
         &mut self,
-        bind: impl FnOnce(&mut Self) -> SqlResult<Expr>,
-    ) -> SqlResult<Expr> {
+        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
         let outer_depth = self.conditional_depth;
         let result = bind(self);
         self.conditional_depth = outer_depth;
@@ -376,8 +376,7 @@ impl Binder<'_> {
             _ => {}
         }
         let record = self.bind_expr(operand)?;
-        let columns =
-            record.get_callee().map(|callee| self.get_result_fields(callee)).unwrap_or_default();
+        let columns = self.find_record_fields(&record);
         let index = columns.iter().position(|(column_name, _)| column_name == name);
         let index = index.filter(|_| record.data_type == Type::Record);
         let index =
@@ -387,8 +386,32 @@ impl Binder<'_> {
         Ok(Expr::from_call(callee.with_options(vec![index as i64]), vec![record]))
     }
 
+    /// Returns the names and types of the fields of `record`, or none if they are unknown.
+    pub(super) fn find_record_fields(&self, record: &Expr) -> Vec<(String, Type)> {
+        let known_output = record.as_column().and_then(|column| {
+            self.record_outputs
+                .iter()
+                .rfind(|(output, _)| (output.source, output.field) == (column.source, column.field))
+        });
+        match (known_output, record.get_callee()) {
+            (Some((_, fields)), _) => fields.clone(),
+            (None, Some(callee)) if callee.get_name() == internal::RECORD.name => {
+                let operands = record.get_operands();
+                operands
+                    .chunks(2)
+                    .filter_map(|field| {
+                        Some((field[0].as_constant()?.as_str()?.to_owned(), field[1].data_type))
+                    })
+                    .collect()
+            }
+            (None, callee) => {
+                callee.map(|callee| self.get_result_fields(callee)).unwrap_or_default()
+            }
+        }
+    }
+
     fn bind_cast(&mut self, operand: &ast::Expr, type_name: &ast::TypeName) -> SqlResult<Expr> {
-        let (target, type_modifier) = self.catalog.resolve_type(type_name)?;
+        let (target, type_modifier) = self.catalog.resolve_base_type(type_name)?;
         self.record_type(target);
         let operand = match (&operand.kind, target.get_element_type()) {
             (Syntax::Array(elements), element_type @ Some(_)) => {
@@ -396,7 +419,10 @@ impl Binder<'_> {
             }
             _ => self.bind_expr(operand)?,
         };
-        self.cast(operand, target, type_modifier, CastContext::Explicit)
+        let value = self.cast(operand, target, type_modifier, CastContext::Explicit)?;
+        let Some(domain) = self.catalog.find_domain(type_name) else { return Ok(value) };
+        self.findings.usage.object_ids.insert(domain.id);
+        self.check_domain_value(value, domain)
     }
 
     /// Every supported collation compares bytes, so only the operand's type is checked.

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, Alias, JoinCondition, JoinKind, QualifiedName};
+use celldb_sql_parser::parse_type_name;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_function, sql_error};
 
 use super::call::{check_plain_call, create_internal_call, create_undefined_error, get_types};
@@ -12,10 +13,10 @@ use super::rewrite::create_function_item;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
 use super::{Binder, Clause, Locate, NameUse};
 use crate::ResultColumn;
-use crate::catalog::{Oid, Relation, Sequence, Table, View};
+use crate::catalog::{Oid, Relation, Sequence, Table, ValueType, View};
 use crate::routine::{Callee, Routine, internal};
 use crate::system_catalog::{self, SystemRelation};
-use crate::tree::{Expr, ExprKind, Field, FromItem, Join, Query, Select, SourceId};
+use crate::tree::{Expr, ExprKind, Field, FromItem, Join, Query, QueryBody, Select, SourceId};
 
 /// Returns a range whose columns are `columns`, in the order of its source's outputs.
 pub(super) fn create_range(
@@ -69,7 +70,10 @@ impl Binder<'_> {
         items.iter().map(bind_item).collect()
     }
 
-    fn bind_from_item(&mut self, item: &ast::FromItem) -> SqlResult<(FromItem, Namespace)> {
+    pub(super) fn bind_from_item(
+        &mut self,
+        item: &ast::FromItem,
+    ) -> SqlResult<(FromItem, Namespace)> {
         let ((item, mut range), alias) = match item {
             ast::FromItem::Join(join) => return self.descend(|binder| binder.bind_join(join)),
             ast::FromItem::Table { name, alias } => {
@@ -86,6 +90,9 @@ impl Binder<'_> {
                     }
                     Some(_) if !column_types.is_empty() => {
                         Err(SqlError::unsupported("WITH ORDINALITY with a column definition list"))
+                    }
+                    _ if !has_ordinality && call.name.name.contains("_populate_record") => {
+                        self.bind_json_population(call)
                     }
                     _ => self.bind_from_function(call, alias.as_ref(), *has_ordinality),
                 };
@@ -193,6 +200,19 @@ impl Binder<'_> {
         let mut range = create_range(name, id, RangeKind::Subquery, &query.columns);
         for (column, reference) in range.columns.iter_mut().zip(query.get_column_references(id)) {
             column.expr = reference;
+        }
+        // The subqueries of one select list reuse their ids.
+        self.record_outputs.retain(|(output, _)| output.source != id);
+        if let QueryBody::Select(select) = &query.body {
+            for (column, output) in range
+                .columns
+                .iter()
+                .zip(&select.outputs)
+                .filter(|(_, output)| output.data_type == Type::Record)
+            {
+                let fields = self.find_record_fields(output);
+                self.record_outputs.extend(column.expr.as_column().map(|output| (output, fields)));
+            }
         }
         (FromItem::Subquery { id, query: Box::new(query) }, range)
     }
@@ -344,6 +364,39 @@ impl Binder<'_> {
         Ok((item, create_range(&call.name.name, id, RangeKind::Derived, &columns)))
     }
 
+    /// Binds `json_populate_record(NULL::table, document)` or a sibling, as `json_to_record` with
+    /// the columns of the table.
+    fn bind_json_population(&mut self, call: &ast::FunctionCall) -> SqlResult<(FromItem, Range)> {
+        let name = &call.name.name;
+        let relation = match &call.arguments[..] {
+            [ast::Expr { kind: ast::ExprKind::Cast { operand, type_name }, .. }, _]
+                if operand.kind == ast::ExprKind::Literal(ast::Literal::Null) =>
+            {
+                Some(self.catalog.resolve_value_type(type_name)?.0)
+            }
+            _ => None,
+        };
+        let Some(ValueType::Row(id)) = relation else {
+            return Err(SqlError::unsupported(format!("{name} with another row than NULL::table")));
+        };
+        self.findings.usage.object_ids.insert(id);
+        let columns = self.catalog.get_row_columns(id);
+        let names: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
+        let type_names = columns
+            .iter()
+            .map(|column| {
+                parse_type_name(&self.catalog.format_type(column.data_type, column.type_modifier))
+            })
+            .collect::<SqlResult<Vec<_>>>()?;
+        let equivalent_call = ast::FunctionCall {
+            name: QualifiedName::new(name.replace("_populate_", "_to_")),
+            arguments: call.arguments[1..].to_vec(),
+            ..call.clone()
+        };
+        let (item, range) = self.bind_json_records(&equivalent_call, &names, &type_names)?;
+        Ok((item, Range { name: name.clone(), ..range }))
+    }
+
     fn bind_parallel_unnest(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {
         check_plain_call(call)?;
         let arrays = self.bind_arguments(call)?.into_iter().map(|array| self.convert_vector(array));
@@ -408,6 +461,34 @@ impl Binder<'_> {
         let join =
             Join { kind: join.kind, left, right, condition: Expr::from_conjuncts(conditions) };
         Ok((FromItem::Join(Box::new(join)), Namespace { ranges: left_names.ranges, columns }))
+    }
+
+    /// Gives each of the `marked_sources` in `item` a last output that is never null. A function
+    /// already has one: its row number.
+    pub(super) fn add_row_markers(&mut self, item: &mut FromItem) {
+        let id = match item {
+            FromItem::Join(join) => {
+                return [&mut join.left, &mut join.right]
+                    .into_iter()
+                    .for_each(|operand| self.add_row_markers(operand));
+            }
+            FromItem::Subquery { id, .. } | FromItem::CommonTable { id, .. }
+                if self.marked_sources.contains(id) =>
+            {
+                *id
+            }
+            _ => return,
+        };
+        self.marked_sources.retain(|&source| source != id);
+        let range = self.get_scope().get_ranges().find(|range| range.source == id);
+        let mut outputs: Vec<_> = range
+            .iter()
+            .flat_map(|range| &range.columns)
+            .map(|column| column.expr.clone())
+            .collect();
+        outputs.push(Expr::from_integer(1));
+        let select = Select { outputs, from: vec![item.clone()], ..Select::default() };
+        *item = FromItem::Subquery { id, query: Box::new(Query::from_select(select)) };
     }
 
     /// Returns the column that replaces a pair of columns in `USING`.

@@ -60,7 +60,7 @@ impl Binder<'_> {
         Ok(modification)
     }
 
-    fn bind_insert_source(
+    pub(super) fn bind_insert_source(
         &mut self,
         table: &Table,
         insert: &ast::Insert,

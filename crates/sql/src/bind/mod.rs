@@ -5,6 +5,7 @@ mod call;
 mod coercion;
 mod common_table;
 mod comparison;
+mod domain;
 mod expression;
 mod from;
 mod grouping;
@@ -12,6 +13,7 @@ mod grouping_sets;
 mod insert;
 mod limits;
 mod locking;
+mod merge;
 mod modification;
 mod name_use;
 mod naming;
@@ -43,7 +45,7 @@ pub(crate) use table::check_copied_column;
 pub(crate) use variable::{Shape, Variable};
 
 use crate::catalog::{Catalog, ColumnId, Oid};
-use crate::tree::{Expr, SourceId, Statement, Step, StoredTable};
+use crate::tree::{ColumnRef, Expr, SourceId, Statement, Step, StoredTable};
 
 pub(crate) struct Binder<'a> {
     catalog: &'a Catalog,
@@ -61,6 +63,11 @@ pub(crate) struct Binder<'a> {
     conditional_depth: usize,
     /// The number of enclosing subqueries that are part of an expression.
     subquery_depth: usize,
+    /// The outer-joined subqueries whose whole row is used, and which need an output that tells
+    /// whether it exists.
+    marked_sources: Vec<SourceId>,
+    /// The outputs of subqueries that are records with known fields.
+    record_outputs: Vec<(ColumnRef, Vec<(String, Type)>)>,
     /// The statement refers to `ctid`.
     has_row_identifier: bool,
     pub findings: Findings,
@@ -116,6 +123,8 @@ impl<'a> Binder<'a> {
             last_column_ids: Vec::new(),
             conditional_depth: 0,
             subquery_depth: 0,
+            marked_sources: Vec::new(),
+            record_outputs: Vec::new(),
             has_row_identifier: false,
             findings: Findings::default(),
         }
@@ -137,13 +146,21 @@ impl<'a> Binder<'a> {
                 let query = self.bind_query_body(query, None)?;
                 Step::Query(self.resolve_unknown_columns(query)?)
             }
+            ast::Statement::Merge(merge) => Step::Query(
+                self.enter_scope(Clause::JoinCondition, |binder| binder.bind_merge(merge))?,
+            ),
             _ => Step::Modification(Box::new(self.bind_modification(statement)?)),
         };
         main.get_columns()
             .iter()
             .try_for_each(|column| check_not_row_identifier(column.data_type))?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
-        Ok(Statement { common_tables, stored_tables, main })
+        Ok(Statement {
+            common_tables,
+            stored_tables,
+            main,
+            counts_all_writes: matches!(statement, ast::Statement::Merge(_)),
+        })
     }
 
     fn allocate_source_id(&mut self) -> SourceId {
@@ -200,6 +217,7 @@ fn get_with_clause(statement: &ast::Statement) -> Option<&ast::With> {
         ast::Statement::Insert(insert) => insert.with.as_ref(),
         ast::Statement::Update(update) => update.with.as_ref(),
         ast::Statement::Delete(delete) => delete.with.as_ref(),
+        ast::Statement::Merge(merge) => merge.with.as_ref(),
         _ => None,
     }
 }

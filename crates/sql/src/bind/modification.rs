@@ -22,6 +22,7 @@ impl<'a> Binder<'a> {
             ast::Statement::Insert(insert) => binder.bind_insert(insert),
             ast::Statement::Update(update) => binder.bind_update(update),
             ast::Statement::Delete(delete) => binder.bind_delete(delete),
+            ast::Statement::Merge(_) => Err(SqlError::unsupported("MERGE in a WITH query")),
             _ => Err(SqlError::internal("the session must execute this statement itself")),
         })
     }

@@ -42,7 +42,7 @@ pub(super) fn create_function_item(
     })
 }
 
-fn get_function_columns(id: SourceId, callee: &Callee) -> Vec<Expr> {
+pub(super) fn get_function_columns(id: SourceId, callee: &Callee) -> Vec<Expr> {
     let types = callee.result_types.iter().enumerate();
     types
         .map(|(index, &data_type)| Expr::from_column(id, Field::Output(index), data_type, true))

@@ -326,7 +326,17 @@ impl Binder<'_> {
                     Expr::from_condition(ExprKind::IsNull(Box::new(range.get_rowid())));
                 Ok(create_record(fields).replace_with_null_if(is_missing))
             }
-            _ => Err(SqlError::unsupported("a whole-row reference to an outer-joined subquery")),
+            RangeKind::Subquery | RangeKind::Derived => {
+                self.marked_sources.push(range.source);
+                let marker = Expr::from_column(
+                    range.source,
+                    Field::Output(range.columns.len()),
+                    Type::Int8,
+                    true,
+                );
+                Ok(create_record(fields)
+                    .replace_with_null_if(Expr::from_condition(ExprKind::IsNull(Box::new(marker)))))
+            }
         }
     }
 

@@ -37,6 +37,7 @@ impl Binder<'_> {
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
         self.bind_limits(&mut select, query)?;
+        select.from.iter_mut().for_each(|item| self.add_row_markers(item));
         let has_grouping_clause = !syntax.grouping_sets.is_empty() || having.is_some();
         self.apply_grouping(
             &mut select,

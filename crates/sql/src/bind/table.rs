@@ -76,6 +76,9 @@ impl Binder<'_> {
     /// a placeholder.
     pub(super) fn bind_default(&mut self, column: &Column) -> SqlResult<Expr> {
         let value = match &column.default {
+            None if let Some(default) = self.catalog.find_domain_default(column) => {
+                self.bind_stored(default, None, Clause::Definition)?
+            }
             None | Some(ColumnDefault::Generated(_)) => {
                 return Ok(Expr::from_constant(Value::Null, column.data_type));
             }
@@ -94,6 +97,10 @@ impl Binder<'_> {
     pub(super) fn bind_table_rules(&mut self, table: &Table) -> SqlResult<TableRules> {
         let mut rules = TableRules::default();
         for (column_index, column) in table.columns.iter().enumerate() {
+            if let Some(domain) = self.catalog.get_column_domain(column) {
+                let value = Expr::from_table_column(SourceId::TARGET, table, column_index);
+                rules.domain_checks.push((column_index, self.check_domain_value(value, domain)?));
+            }
             if let Some(ColumnDefault::Generated(value)) = &column.default {
                 let value = self.bind_stored(value, Some(table), Clause::Definition)?;
                 rules.generated_columns.push(Assignment {
@@ -124,6 +131,7 @@ impl Binder<'_> {
         let bind_predicate = |predicate| self.bind_stored(predicate, Some(table), Clause::Check);
         Ok(UniqueKey {
             index_id: index.id,
+            are_nulls_equal: index.options.are_nulls_equal,
             keys,
             predicate: index.predicate.as_ref().map(bind_predicate).transpose()?,
         })

@@ -151,6 +151,13 @@ impl<'a> Binder<'a> {
 
     /// Returns the names and types of the fields of the rows of `callee`, if it declares any.
     pub(super) fn get_result_fields(&self, callee: &Callee) -> Vec<(String, Type)> {
+        if callee.get_name() == internal::NUMBER_ELEMENTS.name {
+            return ["x", "n"]
+                .map(str::to_owned)
+                .into_iter()
+                .zip(callee.result_types.iter().copied())
+                .collect();
+        }
         let Some(function) = self.find_user_function(callee) else {
             return get_declared_columns(callee)
                 .iter()

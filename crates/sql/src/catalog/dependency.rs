@@ -87,6 +87,18 @@ impl Catalog {
                         graph.add_expression(item, &Table::default(), default);
                     }
                 }
+                Object::Domain(domain) => {
+                    graph.add(
+                        item,
+                        ValueType::Scalar(domain.data_type).get_object_id().map(Item::Object),
+                        false,
+                    );
+                    for expression in
+                        domain.checks.iter().map(|check| &check.condition).chain(&domain.default)
+                    {
+                        graph.add_expression(item, &domain.create_scope(), expression);
+                    }
+                }
                 Object::Trigger(trigger) => {
                     let object_ids =
                         trigger.condition_object_ids.iter().chain([&trigger.function_id]);
@@ -150,6 +162,7 @@ impl GraphBuilder<'_> {
             {
                 self.add(item, [Item::Object(id)], false);
             }
+            self.add(item, column.domain_id.map(Item::Object), false);
             let Some(expression) = column.get_expression() else { continue };
             if column.is_generated() {
                 let operands = table.get_used_column_ids(expression).into_iter();

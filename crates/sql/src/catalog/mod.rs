@@ -4,6 +4,7 @@
 //! commits, rolls back and replicates with the data. Every object belongs to the schema `public`.
 
 mod dependency;
+mod domain;
 mod object;
 mod routine;
 mod storage;
@@ -18,6 +19,7 @@ use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
 pub(crate) use dependency::{Dependency, Item};
+pub use domain::Domain;
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 pub use routine::{Extension, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType};
 pub use storage::CatalogCache;
@@ -208,6 +210,11 @@ impl Catalog {
         if is_in_user_schema(name) {
             if let Some(user_enum) = self.find_enum_by_name(&name.name) {
                 return Ok(Type::Enum(user_enum.id));
+            }
+            if self.get_domains().any(|domain| domain.name == name.name) {
+                return Err(SqlError::unsupported(
+                    "a domain other than as the type of a new column or of a cast in a query",
+                ));
             }
             if let Some(Relation::Table(_) | Relation::View(_)) = self.find_relation(&name.name) {
                 return Err(SqlError::unsupported("the row type of a table"));

@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::ObjectKind;
 use celldb_sql_types::{EnumType, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnId, Extension, Function, Index, Oid, StoredQuery, Table, Trigger};
+use super::{ColumnId, Domain, Extension, Function, Index, Oid, StoredQuery, Table, Trigger};
 
 /// The unit in which a catalog is stored. The order of the variants is part of the disk format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub enum Object {
     Function(Function),
     Trigger(Trigger),
     Extension(Extension),
+    Domain(Domain),
 }
 
 impl Object {
@@ -27,7 +28,8 @@ impl Object {
             | Self::Enum(Enum { id, .. })
             | Self::Function(Function { id, .. })
             | Self::Trigger(Trigger { id, .. })
-            | Self::Extension(Extension { id, .. }) => *id,
+            | Self::Extension(Extension { id, .. })
+            | Self::Domain(Domain { id, .. }) => *id,
         }
     }
 
@@ -47,6 +49,10 @@ impl Object {
         if let Self::Enum(user_enum) = self { Some(user_enum) } else { None }
     }
 
+    pub fn as_domain(&self) -> Option<&Domain> {
+        if let Self::Domain(domain) = self { Some(domain) } else { None }
+    }
+
     pub fn as_function(&self) -> Option<&Function> {
         if let Self::Function(function) = self { Some(function) } else { None }
     }
@@ -61,7 +67,11 @@ impl Object {
             Self::Table(table) => Some(Relation::Table(table)),
             Self::View(view) => Some(Relation::View(view)),
             Self::Sequence(sequence) => Some(Relation::Sequence(sequence)),
-            Self::Enum(_) | Self::Function(_) | Self::Trigger(_) | Self::Extension(_) => None,
+            Self::Enum(_)
+            | Self::Function(_)
+            | Self::Trigger(_)
+            | Self::Extension(_)
+            | Self::Domain(_) => None,
         };
         let indexes = self
             .as_table()

@@ -8,16 +8,17 @@ use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
+use celldb_sql_parser::ast::IndexOptions;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Catalog, Object, Oid};
+use super::{Catalog, ColumnId, Object, Oid};
 
 const FORMAT_VERSION: u8 = 2;
-/// Version 1 is version 2 without functions, triggers and extensions. A catalog that has none of
-/// them keeps it, so that nodes of the previous release can read it during an upgrade.
+/// Version 1 has only tables, views, sequences and enums, and no [`Addition`]. A catalog that needs
+/// no more keeps it, so that nodes of the previous release can read it during an upgrade.
 const OLDEST_FORMAT_VERSION: u8 = 1;
 const HEADER_ID: Oid = 0;
 const RECENT_CATALOG_COUNT: usize = 8;
@@ -105,7 +106,7 @@ impl CatalogCache {
                 let hash = compute_hash(&bytes);
                 catalog.put_entry(self.entries.find_or_create(hash, || {
                     Ok(Entry {
-                        object: decode(&bytes, id)?,
+                        object: decode_object(&bytes, id)?,
                         fingerprint: Some((hash, bytes.len())),
                     })
                 })?);
@@ -153,7 +154,7 @@ impl Catalog {
             let (hash, size) = match entry.fingerprint {
                 Some(fingerprint) => fingerprint,
                 None => {
-                    let bytes = encode(&entry.object)?;
+                    let bytes = encode_object(&entry.object)?;
                     let fingerprint = (compute_hash(&bytes), bytes.len());
                     changed_rows.push((id, bytes));
                     fingerprint
@@ -176,7 +177,7 @@ impl Catalog {
             matches!(
                 object,
                 Object::Table(_) | Object::View(_) | Object::Sequence(_) | Object::Enum(_)
-            )
+            ) && list_additions(object).is_empty()
         };
         let version = if self.get_objects().all(is_old_kind) {
             OLDEST_FORMAT_VERSION
@@ -215,13 +216,60 @@ fn compute_hash(bytes: &[u8]) -> u128 {
     Sha256::digest(bytes)[..16].iter().fold(0, |hash, &byte| hash << 8 | u128::from(byte))
 }
 
+/// A property that version 1 of a table lacks. A list of them follows the table, unless it is empty.
+#[derive(Serialize, Deserialize)]
+enum Addition {
+    IndexOptions(Oid, IndexOptions),
+    ColumnDomain(ColumnId, Oid),
+}
+
+fn list_additions(object: &Object) -> Vec<Addition> {
+    let Object::Table(table) = object else { return Vec::new() };
+    let indexes = table.indexes.iter().filter(|index| index.options != IndexOptions::default());
+    let domains = table
+        .columns
+        .iter()
+        .filter_map(|column| Some(Addition::ColumnDomain(column.id, column.domain_id?)));
+    indexes.map(|index| Addition::IndexOptions(index.id, index.options)).chain(domains).collect()
+}
+
+fn encode_object(object: &Object) -> SqlResult<Vec<u8>> {
+    match list_additions(object) {
+        additions if additions.is_empty() => encode(object),
+        additions => encode(&(object, additions)),
+    }
+}
+
+fn decode_object(bytes: &[u8], id: Oid) -> SqlResult<Object> {
+    let (mut object, rest) =
+        postcard::take_from_bytes(bytes).map_err(|error| create_decoding_error(error, id))?;
+    if let (Object::Table(table), [_, ..]) = (&mut object, rest) {
+        for addition in decode::<Vec<Addition>>(rest, id)? {
+            match addition {
+                Addition::IndexOptions(id, options) => table
+                    .indexes
+                    .iter_mut()
+                    .filter(|index| index.id == id)
+                    .for_each(|index| index.options = options),
+                Addition::ColumnDomain(id, domain_id) => {
+                    table.get_column_mut(id)?.domain_id = Some(domain_id)
+                }
+            }
+        }
+    }
+    Ok(object)
+}
+
+fn create_decoding_error(error: postcard::Error, id: Oid) -> SqlError {
+    sql_error!(DATA_CORRUPTED, "catalog row {id} is invalid: {error}")
+}
+
 fn encode(value: &impl Serialize) -> SqlResult<Vec<u8>> {
     postcard::to_stdvec(value).map_err(SqlError::internal)
 }
 
 fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], id: Oid) -> SqlResult<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| sql_error!(DATA_CORRUPTED, "catalog row {id} is invalid: {error}"))
+    postcard::from_bytes(bytes).map_err(|error| create_decoding_error(error, id))
 }
 
 /// Stores a type as its OID, which is stable when types are added.

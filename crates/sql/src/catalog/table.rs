@@ -5,7 +5,7 @@
 //! column remains in SQLite, and a column that was added later has a SQLite default for the rows
 //! that precede it, so an insert must list exactly the columns in [`Table::columns`].
 
-use celldb_sql_parser::ast::{Deferral, ReferentialAction};
+use celldb_sql_parser::ast::{Deferral, IndexMethod, IndexOptions, ReferentialAction};
 use celldb_sql_types::{SqlError, SqlResult, Type};
 use serde::{Deserialize, Serialize};
 
@@ -131,6 +131,9 @@ pub struct Column {
     #[serde(with = "super::storage::type_as_oid")]
     pub data_type: Type,
     pub type_modifier: i32,
+    /// The domain of which `data_type` is the base type.
+    #[serde(skip)]
+    pub domain_id: Option<Oid>,
     pub is_not_null: bool,
     pub default: Option<ColumnDefault>,
     pub comment: Option<String>,
@@ -145,6 +148,7 @@ impl Column {
             name,
             data_type,
             type_modifier,
+            domain_id: None,
             is_not_null: false,
             default: None,
             comment: None,
@@ -187,10 +191,18 @@ pub struct Index {
     /// `INCLUDE` columns, which are reported in the system catalogs but not stored in the index.
     pub included_column_ids: Vec<ColumnId>,
     pub predicate: Option<StoredExpr>,
+    #[serde(skip)]
+    pub options: IndexOptions,
     pub comment: Option<String>,
 }
 
 impl Index {
+    /// A GIN index is only listed, so queries that it would serve scan the table. Every other
+    /// method is a B-tree.
+    pub fn is_built(&self) -> bool {
+        self.options.method != IndexMethod::Gin
+    }
+
     pub fn is_primary_key(&self) -> bool {
         self.constraint.as_ref().is_some_and(|constraint| constraint.is_primary)
     }

@@ -20,7 +20,7 @@ impl SchemaEditor<'_> {
         match find_serial_type(type_name) {
             Some(_) if type_name.is_array => Err(SqlError::unsupported("an array of serial")),
             Some(data_type) => Ok((data_type, NO_TYPMOD)),
-            None => self.catalog.resolve_type(type_name),
+            None => self.catalog.resolve_base_type(type_name),
         }
     }
 
@@ -40,6 +40,11 @@ impl SchemaEditor<'_> {
         column_id: ColumnId,
         definition: &ColumnDefinition,
     ) -> SqlResult<bool> {
+        if let Some(domain_id) =
+            self.catalog.find_domain(&definition.type_name).map(|domain| domain.id)
+        {
+            self.update_column(table_id, column_id, |column| column.domain_id = Some(domain_id))?;
+        }
         let is_serial = find_serial_type(&definition.type_name).is_some();
         let has_sequence =
             is_serial || matches!(definition.default, Some(ast::ColumnDefault::Identity(_)));
@@ -113,6 +118,7 @@ impl SchemaEditor<'_> {
             }
             value => self.add_sqlite_column(table, column, value.as_ref())?,
         };
+        self.validate_domain(table, column)?;
         if is_not_null && !has_constant {
             self.validate_not_null(table, column)?;
         }
@@ -125,7 +131,10 @@ impl SchemaEditor<'_> {
             Some(ColumnDefault::Identity { sequence_id, .. }) => {
                 Some(create_nextval_call(self.get_sequence(sequence_id)?)?.expr)
             }
-            _ => column.get_expression().map(|stored| stored.expr.clone()),
+            _ => column
+                .get_expression()
+                .or(self.catalog.find_domain_default(column))
+                .map(|stored| stored.expr.clone()),
         })
     }
 
@@ -154,6 +163,7 @@ impl SchemaEditor<'_> {
             ColumnChange::SetDefault(value) => {
                 self.set_default(table_id, column_id, value.as_ref())
             }
+            ColumnChange::SetStorageParameter => Ok(()),
             ColumnChange::SetNotNull(true) => self.set_not_null(table_id, column_id),
             ColumnChange::SetNotNull(false) => self.drop_not_null(table_id, column_id),
             ColumnChange::AddIdentity(identity) => self.add_identity(table_id, column_id, identity),

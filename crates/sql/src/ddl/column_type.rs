@@ -21,7 +21,7 @@ impl SchemaEditor<'_> {
         let old_column = old_table.get_column(column_id)?;
         let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
         check_column_type(&old_column.name, data_type)?;
-        let column = Column { data_type, type_modifier, ..old_column.clone() };
+        let column = Column { data_type, type_modifier, domain_id: None, ..old_column.clone() };
         let old_value = create_column_reference(&column.name);
         let new_value =
             self.lower_column_value(using.unwrap_or(&old_value), &old_table, &column)?;

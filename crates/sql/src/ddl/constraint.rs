@@ -1,6 +1,6 @@
 //! Adds, changes and drops the constraints of a table.
 
-use celldb_sql_parser::ast::{ConstraintDefinition, ConstraintKind, Deferral, Expr};
+use celldb_sql_parser::ast::{ConstraintDefinition, ConstraintKind, Deferral, Expr, IndexOptions};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
@@ -24,8 +24,8 @@ impl SchemaEditor<'_> {
             ConstraintKind::ForeignKey(key) => {
                 self.add_foreign_key(table_id, name, key, is_validated)
             }
-            ConstraintKind::Key { is_primary, columns, included_columns } => {
-                self.add_key(table_id, name, *is_primary, columns, included_columns)
+            ConstraintKind::Key { is_primary, columns, included_columns, options } => {
+                self.add_key(table_id, name, *is_primary, columns, included_columns, *options)
             }
             ConstraintKind::KeyUsingIndex { is_primary, index_name } => self.add_key_using_index(
                 table_id,
@@ -68,6 +68,7 @@ impl SchemaEditor<'_> {
         is_primary: bool,
         columns: &[String],
         included_columns: &[String],
+        options: IndexOptions,
     ) -> SqlResult<()> {
         if let Some(column) = find_duplicate(columns) {
             return Err(sql_error!(DUPLICATE_COLUMN, "column \"{column}\" appears twice in a key"));
@@ -97,6 +98,7 @@ impl SchemaEditor<'_> {
             keys,
             included_column_ids: resolve_column_ids(table, included_columns)?,
             predicate: None,
+            options,
             comment: None,
         };
         self.add_index(table_id, index)?;

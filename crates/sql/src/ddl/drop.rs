@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
+use celldb_sql_parser::ast::{CodeObject, DropObjects, ObjectKind, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::{SchemaEditor, create_missing_error, create_wrong_kind_error};
@@ -55,7 +55,14 @@ impl SchemaEditor<'_> {
             _ if name.schema.is_none() && Type::from_name(&name.name).is_some() => {
                 "the database system"
             }
-            _ => return Ok(self.find_enum(name).map(|found| Item::Object(found.id))),
+            _ => {
+                let domain_id = self.resolve_code_object(&CodeObject::Domain(name.clone())).ok();
+                return Ok(self
+                    .find_enum(name)
+                    .map(|found| found.id)
+                    .or(domain_id)
+                    .map(Item::Object));
+            }
         };
         Err(create_required_error(ObjectKind::Type, name, owner))
     }
@@ -136,6 +143,7 @@ impl SchemaEditor<'_> {
                 Some(format!("type {}", user_enum.definition.name))
             }
             (Some(Object::Function(function)), _) => Some(format!("function {}", function.name)),
+            (Some(Object::Domain(domain)), _) => Some(format!("type {}", domain.name)),
             (Some(Object::Trigger(trigger)), _) => Some(format!("trigger {}", trigger.name)),
             (Some(Object::Extension(extension)), _) => {
                 Some(format!("extension {}", extension.name))

@@ -5,12 +5,12 @@ use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, T
 
 use super::naming::check_creation_schema;
 use super::{SchemaEditor, create_missing_error};
-use crate::catalog::{Enum, Object, Oid, Reference, Trigger, is_in_user_schema};
+use crate::catalog::{Enum, Object, Oid, Reference, Trigger, ValueType, is_in_user_schema};
 
 impl SchemaEditor<'_> {
     pub(super) fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> SqlResult<()> {
         check_creation_schema(name)?;
-        self.check_enum_name(&name.name)?;
+        self.check_user_type_name(&name.name)?;
         let definition = EnumType::new(name.name.clone(), labels)?;
         let id = self.catalog.allocate_id()?;
         self.catalog.put_object(Object::Enum(Enum { id, definition, comment: None }));
@@ -18,9 +18,11 @@ impl SchemaEditor<'_> {
     }
 
     /// Stored expressions name an enum without its schema, so a built-in type must not hide it.
-    fn check_enum_name(&self, name: &str) -> SqlResult<()> {
+    pub(super) fn check_user_type_name(&self, name: &str) -> SqlResult<()> {
         if Type::from_name(name).is_some() || Type::is_unsupported_name(name) {
-            return Err(SqlError::unsupported("an enum with the name of a built-in type"));
+            return Err(SqlError::unsupported(
+                "an enum or a domain with the name of a built-in type",
+            ));
         }
         self.check_type_name(name)
     }
@@ -66,7 +68,7 @@ impl SchemaEditor<'_> {
                 self.rename_label_constants(&reference, label, new_label)?;
             }
             AlterAction::Rename(new_name) => {
-                self.check_enum_name(new_name)?;
+                self.check_user_type_name(new_name)?;
                 self.check_unused_by_views(user_enum.id, None, "renaming an enum")?;
                 self.check_unused_by_code(user_enum.id, &reference)?;
                 user_enum.definition.name.clone_from(new_name);
@@ -99,14 +101,18 @@ impl SchemaEditor<'_> {
                 .filter(|column| trigger.condition_column_ids.contains(&column.id))
                 .any(|column| column.data_type == Type::Enum(id))
         };
-        if defaults.any(|default| default.references.contains(reference))
+        if self
+            .catalog
+            .get_domains()
+            .any(|domain| ValueType::Scalar(domain.data_type).get_object_id() == Some(id))
+            || defaults.any(|default| default.references.contains(reference))
             || self
                 .catalog
                 .get_triggers()
                 .any(|trigger| trigger.condition_object_ids.contains(&id) || has_column(trigger))
         {
             return Err(SqlError::unsupported(
-                "renaming an enum or a label that a trigger's condition or a parameter's default uses",
+                "renaming an enum or a label that a domain, a trigger's condition or a parameter's default uses",
             ));
         }
         Ok(())

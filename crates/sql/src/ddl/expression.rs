@@ -40,7 +40,10 @@ impl SchemaEditor<'_> {
         if has_column {
             return Err(SqlError::unsupported("a column reference in a DEFAULT expression"));
         }
-        if expr.kind == ExprKind::Literal(Literal::Null) && column.type_modifier == NO_TYPMOD {
+        if expr.kind == ExprKind::Literal(Literal::Null)
+            && column.type_modifier == NO_TYPMOD
+            && column.domain_id.is_none()
+        {
             return Ok(None);
         }
         Ok(Some(ColumnDefault::Expression(self.store_column_value(expr, table, column)?)))

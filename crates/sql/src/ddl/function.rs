@@ -1,5 +1,5 @@
 //! `CREATE FUNCTION` and `CREATE EXTENSION`, and the statements that name an existing function,
-//! trigger or extension.
+//! trigger, extension or domain.
 
 use celldb_sql_parser::ast::{
     CodeObject, CreateFunction, Language, ParameterDefinition, ParameterMode, QualifiedName,
@@ -11,8 +11,8 @@ use super::SchemaEditor;
 use super::naming::{check_creation_schema, find_duplicate};
 use crate::bind::check_not_row_identifier;
 use crate::catalog::{
-    Column, Extension, Function, FunctionResult, Item, Object, Oid, Parameter, Table, Trigger,
-    ValueType, is_in_user_schema,
+    Column, Domain, Extension, Function, FunctionResult, Item, Object, Oid, Parameter, Table,
+    Trigger, ValueType, is_in_user_schema,
 };
 use crate::execute::check_sql_function;
 use crate::routine::extension::find_extension;
@@ -183,6 +183,15 @@ impl SchemaEditor<'_> {
             CodeObject::Trigger { name, table } => {
                 Ok(self.resolve_trigger(self.resolve_table(table)?, name)?.id)
             }
+            CodeObject::Domain(name) => {
+                let domain = self
+                    .catalog
+                    .get_domains()
+                    .find(|domain| is_in_user_schema(name) && domain.name == name.name);
+                domain
+                    .map(|domain| domain.id)
+                    .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))
+            }
             CodeObject::Extension(name) if name == Language::PlPgSql.get_name() => {
                 Err(SqlError::unsupported("changing the extension plpgsql"))
             }
@@ -222,7 +231,8 @@ impl SchemaEditor<'_> {
         if let Some(
             Object::Function(Function { comment, .. })
             | Object::Trigger(Trigger { comment, .. })
-            | Object::Extension(Extension { comment, .. }),
+            | Object::Extension(Extension { comment, .. })
+            | Object::Domain(Domain { comment, .. }),
         ) = &mut object
         {
             *comment = new_comment;

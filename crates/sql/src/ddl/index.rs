@@ -1,6 +1,8 @@
 //! `CREATE INDEX`.
 
-use celldb_sql_parser::ast::{CreateIndex, Expr, ExprKind, IndexKeyDefinition, QualifiedName};
+use celldb_sql_parser::ast::{
+    CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod, QualifiedName,
+};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::SchemaEditor;
@@ -36,6 +38,7 @@ impl SchemaEditor<'_> {
             keys,
             included_column_ids,
             predicate,
+            options: definition.options,
             comment: None,
         };
         self.add_index(table_id, index)
@@ -89,6 +92,19 @@ impl SchemaEditor<'_> {
                 "cannot use more than {MAX_INDEX_COLUMN_COUNT} columns in an index"
             ));
         }
+        let method = index.options.method;
+        let is_ordered = index.keys.iter().any(|key| key.is_descending || key.is_nulls_first);
+        if method != IndexMethod::Btree
+            && (index.is_unique
+                || is_ordered
+                || !index.included_column_ids.is_empty()
+                || (method == IndexMethod::Hash && index.keys.len() > 1))
+        {
+            return Err(SqlError::unsupported(format!(
+                "this kind of index with the method \"{}\"",
+                method.get_name()
+            )));
+        }
         for expression in index.get_expressions() {
             self.check_immutable(expression, table, "an index")?;
         }
@@ -99,7 +115,17 @@ impl SchemaEditor<'_> {
                     bind_table_expression(&stored.expr, table, &self.catalog)?.data_type
                 }
             };
-            check_operator_class(key.operator_class.as_deref(), data_type)
+            match (method, key.operator_class.as_deref(), data_type) {
+                (IndexMethod::Gin, None, Type::Array(_))
+                | (IndexMethod::Gin, None | Some("jsonb_ops" | "jsonb_path_ops"), Type::Jsonb) => {
+                    Ok(())
+                }
+                (IndexMethod::Gin, ..) => Err(sql_error!(
+                    UNDEFINED_OBJECT,
+                    "data type {data_type} has no such operator class for access method \"gin\""
+                )),
+                (_, name, _) => check_operator_class(name, data_type),
+            }
         })
     }
 

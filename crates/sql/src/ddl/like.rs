@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::{
     self, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateIndex, Identity,
     IndexKeyDefinition, LikeProperty, QualifiedName, SequenceOption,
 };
-use celldb_sql_parser::parse_type_name;
+use celldb_sql_parser::{parse_type_name, quote_identifier};
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::SchemaEditor;
@@ -28,7 +28,10 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<Vec<ColumnDefinition>> {
         let copy_column = |column: &Column| {
             self.host.check_interrupt()?;
-            let type_name = self.catalog.format_type(column.data_type, column.type_modifier);
+            let type_name = match self.catalog.get_column_domain(column) {
+                Some(domain) => quote_identifier(&domain.name).into_owned(),
+                None => self.catalog.format_type(column.data_type, column.type_modifier),
+            };
             let default =
                 column.default.as_ref().map(|default| self.copy_default(default)).transpose()?;
             Ok(ColumnDefinition {
@@ -110,6 +113,7 @@ impl SchemaEditor<'_> {
                 is_primary: index.is_primary_key(),
                 columns,
                 included_columns,
+                options: index.options,
             };
             return self.add_constraint(
                 table_id,
@@ -122,6 +126,7 @@ impl SchemaEditor<'_> {
             is_unique: index.is_unique,
             is_concurrent: false,
             if_not_exists: false,
+            options: index.options,
             keys: index
                 .keys
                 .iter()

@@ -8,6 +8,7 @@ mod column;
 mod column_type;
 mod comment;
 mod constraint;
+mod domain;
 mod drop;
 mod enum_type;
 mod expression;
@@ -57,10 +58,14 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::CreateFunction(_) => "CREATE FUNCTION",
         Definition::CreateTrigger(_) => "CREATE TRIGGER",
         Definition::CreateExtension { .. } => "CREATE EXTENSION",
-        Definition::SetFunctionOwner(_) => "ALTER FUNCTION",
+        Definition::CreateDomain { .. } => "CREATE DOMAIN",
+        Definition::Reindex { .. } => "REINDEX",
+        Definition::SetCodeOwner(CodeObject::Domain(_)) => "ALTER DOMAIN",
+        Definition::SetCodeOwner(_) => "ALTER FUNCTION",
         Definition::DropCode { objects, .. } => match objects.first() {
             Some(CodeObject::Trigger { .. }) => "DROP TRIGGER",
             Some(CodeObject::Extension(_)) => "DROP EXTENSION",
+            Some(CodeObject::Domain(_)) => "DROP DOMAIN",
             _ => "DROP FUNCTION",
         },
         Definition::Do(_) => "DO",
@@ -122,7 +127,11 @@ pub(crate) fn execute(
         Definition::CreateExtension { name, if_not_exists } => {
             editor.create_extension(name, *if_not_exists)?
         }
-        Definition::SetFunctionOwner(function) => editor.resolve_code_object(function).map(drop)?,
+        Definition::CreateDomain { name, column, constraints } => {
+            editor.create_domain(name, column, constraints)?
+        }
+        Definition::Reindex { name } => editor.resolve_relation(name).map(drop)?,
+        Definition::SetCodeOwner(object) => editor.resolve_code_object(object).map(drop)?,
         Definition::DropCode { objects, if_exists, is_cascade } => {
             editor.drop_code_objects(objects, *if_exists, *is_cascade)?
         }
@@ -149,6 +158,7 @@ fn check_list_length(definition: &Definition) -> SqlResult<()> {
         Definition::Alter { actions, .. } => actions.len(),
         Definition::Drop(drop) => drop.names.len(),
         Definition::DropCode { objects, .. } => objects.len(),
+        Definition::CreateDomain { constraints, .. } => constraints.len(),
         Definition::Truncate { tables, .. } => tables.len(),
         _ => 0,
     };

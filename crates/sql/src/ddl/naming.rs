@@ -33,6 +33,7 @@ impl SchemaEditor<'_> {
         let relation = self.catalog.find_relation(name);
         if matches!(relation, Some(Relation::Table(_) | Relation::View(_)))
             || self.catalog.find_enum_by_name(name).is_some()
+            || self.catalog.get_domains().any(|domain| domain.name == name)
         {
             return Err(sql_error!(DUPLICATE_OBJECT, "type \"{name}\" already exists"));
         }

@@ -45,10 +45,10 @@ impl SchemaEditor<'_> {
 
     /// Builds `index`, and returns 23505 if it is unique and the rows are not.
     pub(super) fn create_sqlite_index(&self, table: &Table, index: &Index) -> SqlResult<()> {
-        if table.is_rowid_index(index) {
+        if table.is_rowid_index(index) || !index.is_built() {
             return Ok(());
         }
-        let mut keys = Vec::new();
+        let (mut keys, mut null_keys) = (Vec::new(), Vec::new());
         for key in &index.keys {
             let (value, data_type) = match &key.value {
                 IndexKeyValue::Column(id) => (format!("c{id}"), table.get_column(*id)?.data_type),
@@ -60,6 +60,10 @@ impl SchemaEditor<'_> {
                     )
                 }
             };
+            null_keys.push(format!(
+                "{value} IS NULL, ifnull({value}, 0) COLLATE {}",
+                data_type.get_collation().get_name()
+            ));
             let direction = if key.is_descending { "DESC" } else { "ASC" };
             keys.push(format!(
                 "{value} COLLATE {} {direction}",
@@ -67,17 +71,29 @@ impl SchemaEditor<'_> {
             ));
         }
         let kind = if index.is_unique { "UNIQUE INDEX" } else { "INDEX" };
-        let mut statement =
-            format!("CREATE {kind} i{} ON t{} ({})", index.id, table.id, keys.join(", "));
+        let mut filter = String::new();
         if let Some(predicate) = &index.predicate {
             let bound = bind_table_condition(&predicate.expr, table, &self.catalog)?;
-            statement += &format!(" WHERE {}", lower_table_condition(&bound, &self.catalog)?);
+            filter = format!(" WHERE {}", lower_table_condition(&bound, &self.catalog)?);
+        }
+        let declare = |prefix, keys: Vec<String>| {
+            format!(
+                "CREATE {kind} {prefix}{} ON t{} ({}){filter};",
+                index.id,
+                table.id,
+                keys.join(", ")
+            )
+        };
+        let mut statement = declare('i', keys);
+        // SQLite's nulls are always distinct, so a second index has keys that are never null.
+        if index.is_unique && index.options.are_nulls_equal {
+            statement += &declare('n', null_keys);
         }
         self.run_sqlite(&statement).map_err(|error| describe_duplicates(error, table, index))
     }
 
     pub(super) fn drop_sqlite_index(&self, id: Oid) -> SqlResult<()> {
-        self.run_sqlite(&format!("DROP INDEX i{id}"))
+        self.run_sqlite(&format!("DROP INDEX IF EXISTS i{id}; DROP INDEX IF EXISTS n{id}"))
     }
 
     /// Adds `column` without writing any row: `value`, evaluated once, becomes the SQLite default

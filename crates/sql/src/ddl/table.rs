@@ -207,13 +207,18 @@ fn order_constraints(
 fn is_repeated_key(earlier: &ConstraintKind, later: &ConstraintKind) -> bool {
     match (earlier, later) {
         (
-            ConstraintKind::Key { columns, included_columns, .. },
+            ConstraintKind::Key { columns, included_columns, options, .. },
             ConstraintKind::Key {
                 is_primary: false,
                 columns: later_columns,
                 included_columns: later_included,
+                options: later_options,
             },
-        ) => columns == later_columns && included_columns == later_included,
+        ) => {
+            columns == later_columns
+                && included_columns == later_included
+                && options == later_options
+        }
         _ => false,
     }
 }

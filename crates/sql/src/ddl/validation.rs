@@ -36,6 +36,17 @@ impl SchemaEditor<'_> {
         Err(error.with_table(table_name).with_column(name))
     }
 
+    /// Checks the values that a new column of a domain has in the existing rows.
+    pub(super) fn validate_domain(&self, table: &Table, column: &Column) -> SqlResult<()> {
+        let Some(domain) = self.catalog.get_column_domain(column) else { return Ok(()) };
+        let outputs = format!(
+            "count({}::{USER_SCHEMA}.{})",
+            quote_identifier(&column.name),
+            quote_identifier(&domain.name)
+        );
+        self.find_row(table, &outputs, "true").map(drop)
+    }
+
     pub(super) fn validate_check(&self, table: &Table, check: &Check) -> SqlResult<()> {
         let (table_name, name) = (&table.name, &check.name);
         if self.find_row(table, "1", &format!("NOT ({})", check.condition.text))?.is_none() {

@@ -1,12 +1,14 @@
 //! Prints constraints and indexes as `pg_get_constraintdef` and `pg_get_indexdef` do.
 
 use celldb_sql_parser::ast::{Deferral, Expr, ExprKind, ReferentialAction};
+use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::SqlResult;
 
 use super::{Style, format_expression};
 use crate::catalog::{
-    Catalog, ColumnId, Constraint, ForeignKey, Index, IndexKey, IndexKeyValue, Table, USER_SCHEMA,
+    Catalog, Check, ColumnId, Constraint, Domain, ForeignKey, Index, IndexKey, IndexKeyValue,
+    Table, USER_SCHEMA,
 };
 
 pub(crate) fn format_constraint(
@@ -19,7 +21,11 @@ pub(crate) fn format_constraint(
         Constraint::Key(index, key) => {
             let keyword = if key.is_primary { "PRIMARY KEY" } else { "UNIQUE" };
             let columns = format_columns(table, &constraint.get_column_ids(table))?;
-            format!("{keyword} ({columns}){}", format_included_columns(table, index)?)
+            format!(
+                "{keyword}{} ({columns}){}",
+                format_null_treatment(index),
+                format_included_columns(table, index)?
+            )
         }
         Constraint::Check(check) => {
             let condition = format_expression(&check.condition.expr, style)?;
@@ -58,13 +64,15 @@ pub(crate) fn format_index(table: &Table, index: &Index, style: Style) -> SqlRes
     let format_key = |key| Ok(format_index_key(table, key, style)? + &format_key_options(key));
     let keys: Vec<_> = index.keys.iter().map(format_key).collect::<SqlResult<_>>()?;
     let mut text = format!(
-        "CREATE {}INDEX {} ON {}{} USING btree ({}){}",
+        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
         if index.is_unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         if style == Style::Full { format!("{USER_SCHEMA}.") } else { String::new() },
         quote_identifier(&table.name),
+        index.options.method.get_name(),
         keys.join(", "),
         format_included_columns(table, index)?,
+        format_null_treatment(index),
     );
     if let Some(predicate) = &index.predicate {
         text += &format!(" WHERE {}", format_expression(&predicate.expr, style)?);
@@ -106,6 +114,22 @@ fn find_name(expr: &Expr) -> Option<&str> {
         ExprKind::NullIf(..) => Some("nullif"),
         _ => None,
     }
+}
+
+fn format_null_treatment(index: &Index) -> &'static str {
+    if index.options.are_nulls_equal { " NULLS NOT DISTINCT" } else { "" }
+}
+
+/// Prints a check of a domain, in which `VALUE` is a keyword.
+pub(crate) fn format_domain_check(check: &Check, style: Style) -> SqlResult<String> {
+    let mut text = format_expression(&check.condition.expr, style)?;
+    let keywords: Vec<_> = Lexer::new(&text)
+        .flatten()
+        .filter(|token| token.kind == TokenKind::Word(Domain::VALUE_NAME.into()))
+        .map(|token| token.start..token.end)
+        .collect();
+    keywords.into_iter().for_each(|range| text[range].make_ascii_uppercase());
+    Ok(format!("CHECK ({text})"))
 }
 
 fn format_key_options(key: &IndexKey) -> String {

@@ -27,6 +27,8 @@ pub(crate) struct Program {
     hash_grouping: Option<Box<HashGrouping>>,
     /// All steps read the state before the statement, so no write may precede the last read.
     defers_writes: bool,
+    /// See [`tree::Statement::counts_all_writes`].
+    counts_all_writes: bool,
     /// The statement inserts one row of a `COPY`, so a foreign key from the table to itself is
     /// checked with the deferred ones.
     pub is_copy: bool,
@@ -51,7 +53,7 @@ impl Program {
         eager_calls: Vec<Expr>,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
-        let tree::Statement { common_tables, stored_tables, main } = statement;
+        let tree::Statement { common_tables, stored_tables, main, counts_all_writes } = statement;
         let lowering = Lowering { catalog, common_tables: &common_tables };
         let stored_table_count = stored_tables.len();
         let hash_grouping = match &main {
@@ -87,6 +89,7 @@ impl Program {
             stored_table_count,
             hash_grouping,
             defers_writes,
+            counts_all_writes,
             is_copy: false,
         })
     }
@@ -168,6 +171,10 @@ impl Program {
         for (step, destination) in &self.steps {
             match *destination {
                 Destination::Client => row_count = step.run(state, sink)?,
+                // The steps of `MERGE` follow its main one.
+                Destination::StoredTable(_) if self.counts_all_writes && step.is_write() => {
+                    row_count += step.run(state, sink)?
+                }
                 Destination::StoredTable(index) => {
                     let mut buffer = RowBuffer::default();
                     step.run(state, &mut buffer)?;

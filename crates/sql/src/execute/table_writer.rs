@@ -27,6 +27,8 @@ pub(super) struct TableWriter {
     pub generated_columns: Vec<Assignment>,
     /// The checks that the write can violate, with their indexes in [`Table::checks`].
     pub checks: Vec<(usize, Expr)>,
+    /// See [`TableRules::domain_checks`].
+    pub domain_checks: Vec<Expr>,
     /// The unique indexes whose entries the write can change.
     pub unique_indexes: Vec<UniqueIndex>,
     /// The index of the column that is the rowid, if it is written.
@@ -75,10 +77,14 @@ impl UniqueIndex {
             refer_to_existing(&mut expr);
             expr
         };
-        let key_tests = definition
-            .keys
-            .iter()
-            .map(|key| Expr::from_comparison(Comparison::Equal, over_existing(key), key.clone()));
+        let key_tests = definition.keys.iter().map(|key| match definition.are_nulls_equal {
+            true => Expr::from_condition(ExprKind::IsDistinct {
+                left: Box::new(over_existing(key)),
+                right: Box::new(key.clone()),
+            })
+            .negate_if(true),
+            false => Expr::from_comparison(Comparison::Equal, over_existing(key), key.clone()),
+        });
         let filter = Expr::from_conjuncts(
             key_tests.chain(definition.predicate.iter().map(over_existing)).collect(),
         );
@@ -103,7 +109,8 @@ impl UniqueIndex {
         }
         let values =
             self.definition.keys.iter().map(|key| Ok(executor.evaluate(key, inputs)?.into_owned()));
-        Ok(Some(values.collect::<SqlResult<Vec<_>>>()?).filter(|key| !has_null(key)))
+        Ok(Some(values.collect::<SqlResult<Vec<_>>>()?)
+            .filter(|key| self.definition.are_nulls_equal || !has_null(key)))
     }
 
     pub fn get_key_id(&self, key: &[Value]) -> KeyId {
@@ -169,6 +176,12 @@ impl TableWriter {
         Ok(Self {
             generated_columns,
             checks: checks.collect(),
+            domain_checks: rules
+                .domain_checks
+                .iter()
+                .filter(|(index, _)| written_columns.contains(index))
+                .map(|(_, check)| check.clone())
+                .collect(),
             unique_indexes: unique_indexes.collect::<SqlResult<_>>()?,
             rowid_column: rowid_column.filter(|index| written_columns.contains(index)),
             insert_text: StatementText::new(format_insert(table)),
@@ -211,6 +224,9 @@ impl TableWriter {
             }
             error.with_detail(format!("Failing row contains ({}).", format_values(executor, row)))
         };
+        for check in &self.domain_checks {
+            executor.evaluate(check, &Inputs { target: row, ..Inputs::default() })?;
+        }
         let is_violated =
             |&&index: &&usize| table.columns[index].is_not_null && is_null(&row[index]);
         if let Some(&index) = self.written_columns.iter().find(is_violated) {

@@ -134,6 +134,7 @@ impl Plan {
             Statement::Insert(_) => "INSERT",
             Statement::Update(_) => "UPDATE",
             Statement::Delete(_) => "DELETE",
+            Statement::Merge(_) => "MERGE",
             Statement::Definition(definition) => {
                 let writes_rows = !matches!(**definition, Definition::Maintain { .. });
                 return Ok(create(

@@ -10,6 +10,7 @@ use celldb_sql_types::{
 };
 
 use super::{Body, Builtin, Callee, ScalarBody, enumeration, is_distinct, is_null};
+use crate::catalog::{Domain, Object};
 use crate::environment::Environment;
 use crate::{LockMode, RowId, WaitPolicy, system_catalog};
 
@@ -29,6 +30,16 @@ const fn define_set(name: &'static str, body: SetBody) -> Builtin {
 
 /// Options: the type modifier, and whether the cast is explicit.
 pub static CAST: Builtin = define_strict("cast", Immutable, cast);
+/// Arguments: a value and the result of each check of a domain. Options: the id of the domain.
+pub static CHECK_DOMAIN: Builtin = define_scalar("check_domain", Stable, check_domain);
+/// Argument: how often `MERGE` would change one row.
+pub static CHECK_MERGE_COUNT: Builtin =
+    define_strict("check_merge_count", Immutable, |_, arguments, _| match arguments {
+        [Value::Int(2..)] => {
+            Err(sql_error!(CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time"))
+        }
+        _ => Ok(Value::Bool(true)),
+    });
 pub static NULLIF: Builtin = define_scalar("nullif", Immutable, nullif);
 pub static GREATEST: Builtin =
     define_scalar("greatest", Immutable, |callee, values, environment| {
@@ -97,6 +108,16 @@ pub static UNNEST_ARRAYS: Builtin = define_set("unnest_arrays", unnest_arrays);
 pub static UNNEST_OPERAND: Builtin = define_set("unnest_operand", unnest_operand);
 /// Returns a row for each record of an array.
 pub static UNNEST_RECORDS: Builtin = define_set("unnest_records", unnest_records);
+/// Returns each element of an array as `x`, and its position as `n`.
+pub static NUMBER_ELEMENTS: Builtin = define_set("number_elements", |_, arrays, _| {
+    Ok(Box::new(
+        arrays
+            .into_iter()
+            .flat_map(into_elements)
+            .zip(1..)
+            .map(|(element, number)| Ok(vec![element, Value::Int(number)])),
+    ))
+});
 pub static JSON_RECORDS: Builtin = define_set("json_records", super::json_record::read_records);
 /// Options: an index into [`Environment::stored_rows`].
 pub static STORED_ROWS: Builtin = define_set("stored_rows", read_stored_rows);
@@ -109,6 +130,8 @@ pub static USER_ROWS: Builtin = define_set("user_rows", crate::execute::call_for
 
 pub(super) static ALL: &[&Builtin] = &[
     &CAST,
+    &CHECK_DOMAIN,
+    &CHECK_MERGE_COUNT,
     &NULLIF,
     &GREATEST,
     &LEAST,
@@ -135,6 +158,7 @@ pub(super) static ALL: &[&Builtin] = &[
     &UNNEST_ARRAYS,
     &UNNEST_OPERAND,
     &UNNEST_RECORDS,
+    &NUMBER_ELEMENTS,
     &JSON_RECORDS,
     &STORED_ROWS,
     &USER_VALUE,
@@ -190,6 +214,32 @@ pub fn convert_value(
             Ok(Value::Text(name))
         }
         (value, ..) => cast_value(value, source, target, environment),
+    }
+}
+
+fn check_domain(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let domain =
+        environment.catalog.get_object(callee.options[0] as u32).and_then(Object::as_domain);
+    let (Some(Domain { name, is_not_null, checks, .. }), [value, results @ ..]) =
+        (domain, arguments)
+    else {
+        return Err(callee.create_misuse_error());
+    };
+    if *is_not_null && is_null(value) {
+        return Err(sql_error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values"));
+    }
+    match checks.iter().zip(results).find(|(_, result)| **result == Value::Bool(false)) {
+        Some((check, _)) => Err(sql_error!(
+            CHECK_VIOLATION,
+            "value for domain {name} violates check constraint \"{}\"",
+            check.name
+        )
+        .with_constraint(&check.name)),
+        None => Ok(value.clone()),
     }
 }
 

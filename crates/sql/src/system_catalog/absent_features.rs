@@ -4,6 +4,9 @@ use super::SystemRelation;
 use super::definition::define_relation;
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_auth_members" 1261 {
+        roleid: Oid, member: Oid, grantor: Oid, admin_option: Bool,
+    }),
     define_relation!(System "pg_foreign_table" 3118 {
         ftrelid: Oid, ftserver: Oid, ftoptions: [Text],
     }),

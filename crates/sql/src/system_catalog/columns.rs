@@ -77,7 +77,10 @@ fn get_attributes(catalog: &Catalog) -> SqlResult<Vec<Attribute>> {
         let mut add =
             |type_oid, column| attributes.push(Attribute { relation_oid, column, type_oid });
         for column in get_columns(class, catalog)? {
-            add(column.data_type.get_oid(), column);
+            match column.domain_id {
+                Some(domain_id) => add(domain_id, Column { type_modifier: NO_TYPMOD, ..column }),
+                None => add(column.data_type.get_oid(), column),
+            }
         }
         let Class::User(Relation::Table(table)) = class else { continue };
         for (id, name, type_oid) in Table::SYSTEM_COLUMNS {

@@ -10,7 +10,7 @@ use super::types::get_collation_oid;
 use super::{OWNER_OID, Schema, SystemRelation};
 use crate::catalog::{Catalog, Constraint, ForeignKey, Index, IndexKey, IndexKeyValue, Oid, Table};
 
-/// The OID, name and input type of each B-tree operator class. The first of a type is its default.
+/// The OID, name and input type of each operator class. The first of a type is its default.
 const OPERATOR_CLASSES: &[(Oid, &str, Type)] = &[
     (10000, "array_ops", Type::AnyArray),
     (10003, "bool_ops", Type::Bool),
@@ -37,6 +37,7 @@ const OPERATOR_CLASSES: &[(Oid, &str, Type)] = &[
     (4217, "text_pattern_ops", Type::Text),
     (4218, "varchar_pattern_ops", Type::Text),
     (4219, "bpchar_pattern_ops", Type::Bpchar),
+    (10091, "jsonb_path_ops", Type::Jsonb),
 ];
 
 fn get_operator_class_oid(declared_name: Option<&str>, data_type: Type) -> Oid {
@@ -75,12 +76,26 @@ fn get_option_flags(key: &IndexKey) -> u8 {
     u8::from(key.is_descending) | u8::from(key.is_nulls_first) << 1
 }
 
+/// The table or the domain that has a constraint.
+struct Owner<'a> {
+    table: Option<&'a Table>,
+    domain_id: Oid,
+}
+
 fn get_constraints(
     catalog: &Catalog,
-) -> impl Iterator<Item = (&Table, Constraint<'_>, Option<&ForeignKey>)> {
+) -> impl Iterator<Item = (Owner<'_>, Constraint<'_>, Option<&ForeignKey>)> {
+    let domain_checks = catalog.get_domains().flat_map(|domain| {
+        domain.checks.iter().map(|check| {
+            (Owner { table: None, domain_id: domain.id }, Constraint::Check(check), None)
+        })
+    });
     catalog
         .get_constraints()
-        .map(|(table, constraint)| (table, constraint, constraint.as_foreign_key()))
+        .map(|(table, constraint)| {
+            (Owner { table: Some(table), domain_id: 0 }, constraint, constraint.as_foreign_key())
+        })
+        .chain(domain_checks)
 }
 
 fn get_action_code(action: ReferentialAction) -> &'static str {
@@ -95,7 +110,7 @@ fn get_action_code(action: ReferentialAction) -> &'static str {
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_constraint" 2606 |catalog, _|
-    for (table, constraint, key) in get_constraints(catalog) => {
+    for (owner, constraint, key) in get_constraints(catalog) => {
         oid: Oid = constraint.get_id(),
         conname: Name = constraint.get_name(),
         connamespace: Oid = Schema::User,
@@ -108,8 +123,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         condeferrable: Bool = key.is_some_and(|key| key.deferral != Deferral::NotDeferrable),
         condeferred: Bool = key.is_some_and(|key| key.deferral == Deferral::InitiallyDeferred),
         convalidated: Bool = constraint.is_validated(),
-        conrelid: Oid = table.id,
-        contypid: Oid = 0,
+        conrelid: Oid = owner.table.map_or(0, |table| table.id),
+        contypid: Oid = owner.domain_id,
         conindid: Oid = match constraint {
             Constraint::Key(index, _) => index.id,
             _ => key.map_or(0, |key| key.referenced_index_id),
@@ -122,7 +137,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         conislocal: Bool = true,
         coninhcount: Int4 = 0,
         connoinherit: Bool = !matches!(constraint, Constraint::Check(_)),
-        conkey: [Int2] = Some(constraint.get_column_ids(table)).filter(|ids| !ids.is_empty()),
+        conkey: [Int2] = owner.table.map(|table| constraint.get_column_ids(table)).filter(|ids| !ids.is_empty()),
         confkey: [Int2] = key.map(|key| key.referenced_column_ids.clone()),
         conpfeqop: [Oid],
         conppeqop: [Oid],
@@ -141,7 +156,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         indnatts: Int2 = index.keys.len() + index.included_column_ids.len(),
         indnkeyatts: Int2 = index.keys.len(),
         indisunique: Bool = index.is_unique,
-        indnullsnotdistinct: Bool = false,
+        indnullsnotdistinct: Bool = index.options.are_nulls_equal,
         indisprimary: Bool = index.is_primary_key(),
         indisexclusion: Bool = false,
         indimmediate: Bool = true,

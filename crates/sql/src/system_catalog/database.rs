@@ -1,7 +1,9 @@
 //! The relations that are the same for every schema: the database, its role and so on.
 
+use celldb_sql_parser::ast::IndexMethod;
+
 use super::definition::define_relation;
-use super::relations::{BTREE_OID, HEAP_OID};
+use super::relations::{HEAP_OID, get_method_oid};
 use super::{OWNER_OID, Schema, SystemRelation};
 use crate::catalog::Oid;
 
@@ -13,6 +15,13 @@ const DEFAULT_TABLESPACE_OID: Oid = 1663;
 
 const COLLATIONS: [(Oid, &str); 3] =
     [(DEFAULT_COLLATION_OID, "default"), (C_COLLATION_OID, "C"), (951, "POSIX")];
+
+/// Returns the OID, the name and the kind of each.
+fn get_access_methods() -> impl Iterator<Item = (Oid, &'static str, &'static str)> {
+    [(HEAP_OID, "heap", "t")]
+        .into_iter()
+        .chain(IndexMethod::ALL.map(|method| (get_method_oid(method), method.get_name(), "i")))
+}
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
     // A tenant sees only its own database.
@@ -86,7 +95,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         pending_restart: Bool = false,
     }),
     define_relation!(System "pg_am" 2601 |_, _|
-    for (oid, name, kind) in [(HEAP_OID, "heap", "t"), (BTREE_OID, "btree", "i")] => {
+    for (oid, name, kind) in get_access_methods() => {
         oid: Oid = oid,
         amname: Name = name,
         amhandler: Regproc = 0,

@@ -2,7 +2,7 @@
 
 use celldb_sql_parser::{parse_expression, quote_identifier};
 use celldb_sql_types::Type::{
-    Bool, Int4, Name, Oid as OidType, Regclass, Regnamespace, Regtype, Text,
+    Bool, Int2, Int4, Name, Oid as OidType, Regclass, Regnamespace, Regtype, Text,
 };
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, sql_error};
 
@@ -14,8 +14,9 @@ use super::{OWNER_OID, Schema};
 use crate::Host;
 use crate::catalog::{Catalog, Function, Object, Oid, Relation, Table, USER_SCHEMA};
 use crate::deparse::{
-    Style, format_constraint, format_expression, format_function, format_function_arguments,
-    format_function_result, format_index, format_index_key, format_trigger, format_view,
+    Style, format_constraint, format_domain_check, format_expression, format_function,
+    format_function_arguments, format_function_result, format_index, format_index_key,
+    format_trigger, format_view,
 };
 
 type Implementation = fn(&Catalog, &dyn Host, &[Value]) -> SqlResult<Value>;
@@ -92,14 +93,35 @@ const FUNCTIONS: &[CatalogFunction] = &[
         find_oid(catalog, name, Regnamespace)
     }),
     // The only role owns everything.
-    define("has_table_privilege", &[Text, Text], Bool, |catalog, _, arguments| {
-        parse_object_name(get_text(arguments, 0)?, Regclass, catalog).map(|_| Value::Bool(true))
+    define("has_table_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
+        check_privilege(catalog, host, arguments, Regclass)
     }),
-    define("has_table_privilege", &[OidType, Text], Bool, |catalog, _, arguments| {
-        Ok(Class::find(catalog, get_oid(arguments)).map(|_| true).into_value())
+    define("has_table_privilege", &[OidType, Text], Bool, is_owned_relation),
+    define("has_schema_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
+        check_privilege(catalog, host, arguments, Regnamespace)
     }),
-    define("has_schema_privilege", &[Text, Text], Bool, |catalog, _, arguments| {
-        parse_object_name(get_text(arguments, 0)?, Regnamespace, catalog).map(|_| Value::Bool(true))
+    define("has_schema_privilege", &[Name, Text, Text], Bool, |catalog, host, arguments| {
+        check_privilege(catalog, host, arguments, Regnamespace)
+    }),
+    define("has_table_privilege", &[Name, Text, Text], Bool, |catalog, host, arguments| {
+        check_privilege(catalog, host, arguments, Regclass)
+    }),
+    define("has_sequence_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
+        check_privilege(catalog, host, arguments, Regclass)
+    }),
+    define("has_database_privilege", &[Text, Text], Bool, |_, host, arguments| {
+        Ok(Value::Bool(get_text(arguments, 0)? == host.get_database_name()))
+    }),
+    define("has_column_privilege", &[OidType, Int2, Text], Bool, is_owned_relation),
+    define("has_any_column_privilege", &[OidType, Text], Bool, is_owned_relation),
+    define("pg_has_role", &[OidType, Text], Bool, |_, _, arguments| {
+        Ok(Value::Bool(get_oid(arguments) == OWNER_OID))
+    }),
+    define("pg_client_encoding", &[], Name, |_, host, _| {
+        Ok(host.get_setting("client_encoding").into_value())
+    }),
+    define("getdatabaseencoding", &[], Name, |_, host, _| {
+        Ok(host.get_setting("server_encoding").into_value())
     }),
     // These describe objects that cannot exist.
     define("shobj_description", &[OidType, Name], Text, get_null),
@@ -134,6 +156,26 @@ fn get_style(arguments: &[Value]) -> Style {
     if arguments.last() == Some(&Value::Bool(true)) { Style::Pretty } else { Style::Full }
 }
 
+/// The arguments are an optional role, the name of an object of the kind `kind`, and a privilege.
+fn check_privilege(
+    catalog: &Catalog,
+    host: &dyn Host,
+    arguments: &[Value],
+    kind: Type,
+) -> SqlResult<Value> {
+    if let [Value::Text(role), _, _] = arguments
+        && *role != host.get_user_name()
+    {
+        return Err(sql_error!(UNDEFINED_OBJECT, "role \"{role}\" does not exist"));
+    }
+    parse_object_name(get_text(arguments, arguments.len() - 2)?, kind, catalog)
+        .map(|_| Value::Bool(true))
+}
+
+fn is_owned_relation(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    Ok(Class::find(catalog, get_oid(arguments)).map(|_| true).into_value())
+}
+
 fn get_null(_: &Catalog, _: &dyn Host, _: &[Value]) -> SqlResult<Value> {
     Ok(Value::Null)
 }
@@ -162,6 +204,11 @@ fn get_constraint_definition(
     arguments: &[Value],
 ) -> SqlResult<Value> {
     let oid = get_oid(arguments);
+    if let Some(check) =
+        catalog.get_domains().flat_map(|domain| &domain.checks).find(|check| check.id == oid)
+    {
+        return format_domain_check(check, get_style(arguments)).map(Value::Text);
+    }
     let found = catalog.get_constraints().find(|(_, constraint)| constraint.get_id() == oid);
     let text = found.map(|(table, constraint)| {
         format_constraint(constraint, table, catalog, get_style(arguments))

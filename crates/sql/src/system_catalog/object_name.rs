@@ -7,7 +7,7 @@ use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 use super::relations::Class;
 use super::types::get_type_functions;
 use super::{Schema, find_relation};
-use crate::catalog::{Catalog, Oid, check_schema_exists};
+use crate::catalog::{Catalog, Object, Oid, check_schema_exists};
 
 /// Returns the OID of the object of the kind `data_type` that is called `text`.
 pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
@@ -29,6 +29,9 @@ pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlR
 
 fn parse_type_oid(text: &str, catalog: &Catalog) -> SqlResult<Oid> {
     let type_name = parse_type_name(text)?;
+    if let Some(domain) = catalog.find_domain(&type_name) {
+        return Ok(domain.id);
+    }
     let relation = catalog.resolve_relation(&type_name.name).ok().filter(|_| !type_name.is_array);
     let row_type_oid = relation.and_then(|relation| Class::User(relation).get_row_type_oid());
     catalog
@@ -87,6 +90,9 @@ pub(crate) fn format_object_name(oid: Oid, data_type: Type, catalog: &Catalog) -
 
 /// Returns the SQL name of the type `oid`, or `None` if there is no such type.
 pub(super) fn format_type(oid: Oid, modifier: Option<i32>, catalog: &Catalog) -> Option<String> {
+    if let Some(Object::Domain(domain)) = catalog.get_object(oid) {
+        return Some(quote_identifier(&domain.name).into_owned());
+    }
     let data_type = Type::from_oid(oid)?;
     let element_type = data_type.get_element_type().unwrap_or(data_type);
     match (element_type, modifier) {

@@ -1,5 +1,6 @@
 //! `pg_class` and the other relations that have one row per table, view or sequence.
 
+use celldb_sql_parser::ast::IndexMethod;
 use celldb_sql_types::SqlResult;
 
 use super::definition::define_relation;
@@ -7,7 +8,7 @@ use super::routines::{PG_EXTENSION_OID, PG_PROC_OID, PG_TRIGGER_OID};
 use super::{OWNER_OID, Schema, SystemRelation, get_system_relations};
 use crate::Host;
 use crate::catalog::{
-    Catalog, Constraint, Enum, Extension, Function, Object, Oid, Relation, Sequence, Table,
+    Catalog, Constraint, Domain, Enum, Extension, Function, Object, Oid, Relation, Sequence, Table,
     Trigger, USER_SCHEMA,
 };
 use crate::deparse::{Style, format_index, format_view};
@@ -17,6 +18,15 @@ pub(super) const PG_TYPE_OID: Oid = 1247;
 pub(super) const PG_CONSTRAINT_OID: Oid = 2606;
 pub(super) const HEAP_OID: Oid = 2;
 pub(super) const BTREE_OID: Oid = 403;
+
+pub(super) fn get_method_oid(method: IndexMethod) -> Oid {
+    match method {
+        IndexMethod::Btree => BTREE_OID,
+        IndexMethod::Hash => 405,
+        IndexMethod::Brin => 3580,
+        IndexMethod::Gin => 2742,
+    }
+}
 
 /// A row of `pg_class`.
 #[derive(Clone, Copy)]
@@ -108,7 +118,7 @@ impl<'a> Class<'a> {
 pub(super) fn get_class_oid(object: &Object) -> Oid {
     match object {
         Object::Table(_) | Object::View(_) | Object::Sequence(_) => PG_CLASS_OID,
-        Object::Enum(_) => PG_TYPE_OID,
+        Object::Enum(_) | Object::Domain(_) => PG_TYPE_OID,
         Object::Function(_) => PG_PROC_OID,
         Object::Trigger(_) => PG_TRIGGER_OID,
         Object::Extension(_) => PG_EXTENSION_OID,
@@ -156,6 +166,7 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
     }
     comments.extend(match object {
         Object::Enum(Enum { comment, .. })
+        | Object::Domain(Domain { comment, .. })
         | Object::Function(Function { comment, .. })
         | Object::Trigger(Trigger { comment, .. })
         | Object::Extension(Extension { comment, .. }) => {
@@ -181,7 +192,11 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         reltype: Oid = class.get_row_type_oid().unwrap_or(0),
         reloftype: Oid = 0,
         relowner: Oid = OWNER_OID,
-        relam: Oid = match class.get_kind() { "r" => HEAP_OID, "i" => BTREE_OID, _ => 0 },
+        relam: Oid = match class {
+            Class::User(Relation::Index(_, index)) => get_method_oid(index.options.method),
+            _ if class.get_kind() == "r" => HEAP_OID,
+            _ => 0,
+        },
         relfilenode: Oid = if class.get_kind() == "v" { 0 } else { class.get_oid() },
         reltablespace: Oid = 0,
         relpages: Int4 = 0,

@@ -6,7 +6,7 @@ use super::database::{C_COLLATION_OID, DEFAULT_COLLATION_OID};
 use super::definition::{define_relation, get_row_oid};
 use super::relations::Class;
 use super::{OWNER_OID, Schema, SystemRelation};
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Domain, Oid};
 
 const FUNCTION_SUFFIXES: [&str; 4] = ["in", "out", "recv", "send"];
 
@@ -14,16 +14,17 @@ const FUNCTION_SUFFIXES: [&str; 4] = ["in", "out", "recv", "send"];
 const FIRST_FUNCTION_OID: Oid = 8000;
 
 /// A row of `pg_type`.
-pub(super) struct TypeEntry {
+pub(super) struct TypeEntry<'a> {
     pub oid: Oid,
     pub name: String,
     pub schema: Schema,
     /// [`Type::Record`] for the row type of a relation.
     pub data_type: Type,
     pub relation_oid: Option<Oid>,
+    pub domain: Option<&'a Domain>,
 }
 
-pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry> {
+pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry<'_>> {
     let enums = catalog.get_enums().map(|user_enum| Type::Enum(user_enum.id));
     let element_types = Type::BUILT_IN.iter().copied().chain(enums);
     let data_types =
@@ -31,19 +32,41 @@ pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry> {
     let row_types = catalog.get_relations().filter_map(|relation| {
         let oid = Class::User(relation).get_row_type_oid()?;
         let (name, relation_oid) = (relation.get_name().to_owned(), Some(relation.get_id()));
-        Some(TypeEntry { oid, name, schema: Schema::User, data_type: Type::Record, relation_oid })
+        Some(TypeEntry {
+            oid,
+            name,
+            schema: Schema::User,
+            data_type: Type::Record,
+            relation_oid,
+            domain: None,
+        })
     });
-    data_types.map(|data_type| describe_type(data_type, catalog)).chain(row_types)
+    let domains = catalog.get_domains().map(|domain| TypeEntry {
+        oid: domain.id,
+        name: domain.name.clone(),
+        schema: Schema::User,
+        data_type: domain.data_type,
+        relation_oid: None,
+        domain: Some(domain),
+    });
+    data_types.map(|data_type| describe_type(data_type, catalog)).chain(row_types).chain(domains)
 }
 
-pub(super) fn describe_type(data_type: Type, catalog: &Catalog) -> TypeEntry {
+pub(super) fn describe_type(data_type: Type, catalog: &Catalog) -> TypeEntry<'_> {
     let element_type = data_type.get_element_type().unwrap_or(data_type);
     let (name, schema) = match catalog.find_enum(element_type.get_oid()) {
         Some(definition) => (definition.name.as_str(), Schema::User),
         None => (element_type.get_name(), Schema::System),
     };
     let name = if element_type == data_type { name.to_owned() } else { format!("_{name}") };
-    TypeEntry { oid: data_type.get_oid(), name, schema, data_type, relation_oid: None }
+    TypeEntry {
+        oid: data_type.get_oid(),
+        name,
+        schema,
+        data_type,
+        relation_oid: None,
+        domain: None,
+    }
 }
 
 pub(super) fn is_passed_by_value(data_type: Type) -> bool {
@@ -117,7 +140,7 @@ fn get_labels(catalog: &Catalog) -> impl Iterator<Item = (Oid, &EnumLabel)> {
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_type" 1247 |catalog, _|
-    for TypeEntry { oid, name, schema, data_type, relation_oid } in get_types(catalog) => {
+    for TypeEntry { oid, name, schema, data_type, relation_oid, domain } in get_types(catalog) => {
         oid: Oid = oid,
         typname: Name = name,
         typnamespace: Oid = schema,
@@ -126,6 +149,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typbyval: Bool = is_passed_by_value(data_type),
         typtype: Char = match data_type.get_category() {
             _ if relation_oid.is_some() => "c",
+            _ if domain.is_some() => "d",
             Category::Enum => "e",
             Category::Pseudo | Category::Unknown => "p",
             _ => "b",
@@ -144,7 +168,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             _ => (data_type.get_element_type().or(data_type.get_vector_element_type()))
                 .map_or(0, Type::get_oid),
         },
-        typarray: Oid = (data_type.get_array_type().filter(|_| relation_oid.is_none()))
+        typarray: Oid = (data_type.get_array_type().filter(|_| oid == data_type.get_oid()))
             .map_or(0, Type::get_oid),
         typinput: Regproc = get_function_oid(data_type, 0),
         typoutput: Regproc = get_function_oid(data_type, 1),
@@ -155,13 +179,13 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typanalyze: Regproc = 0,
         typalign: Char = get_alignment(data_type),
         typstorage: Char = get_storage(data_type),
-        typnotnull: Bool = false,
-        typbasetype: Oid = 0,
-        typtypmod: Int4 = -1,
+        typnotnull: Bool = domain.is_some_and(|domain| domain.is_not_null),
+        typbasetype: Oid = domain.map_or(0, |domain| domain.data_type.get_oid()),
+        typtypmod: Int4 = domain.map_or(-1, |domain| domain.type_modifier),
         typndims: Int4 = 0,
         typcollation: Oid = get_collation_oid(data_type),
-        typdefaultbin: Text,
-        typdefault: Text,
+        typdefaultbin: Text = domain.and_then(Domain::get_default_text),
+        typdefault: Text = domain.and_then(Domain::get_default_text),
         typacl: [Text],
     }),
     define_relation!(System "pg_enum" 3501 |catalog, _|

@@ -67,12 +67,15 @@ pub(crate) struct TableRules {
     pub generated_columns: Vec<Assignment>,
     /// Parallel to [`Table::checks`](crate::catalog::Table::checks).
     pub checks: Vec<Expr>,
+    /// For each column of a domain, its index and a call that fails unless its value is valid.
+    pub domain_checks: Vec<(usize, Expr)>,
     pub unique_keys: Vec<UniqueKey>,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct UniqueKey {
     pub index_id: Oid,
+    pub are_nulls_equal: bool,
     pub keys: Vec<Expr>,
     pub predicate: Option<Expr>,
 }
@@ -85,6 +88,8 @@ pub(crate) struct Statement {
     /// In order of appearance.
     pub stored_tables: Vec<StoredTable>,
     pub main: Step,
+    /// The row count is that of all writes together, as for `MERGE`.
+    pub counts_all_writes: bool,
 }
 
 /// A top-level `WITH` statement that must run exactly once although several steps may read its

@@ -65,6 +65,7 @@ impl RowUpdate {
             observed_columns.is_some_and(|columns| columns.is_disjoint(&writer.written_columns));
         let is_unconstrained = writer.unique_indexes.is_empty()
             && writer.generated_columns.is_empty()
+            && writer.domain_checks.is_empty()
             && triggers.is_empty()
             && keys.get_columns().next().is_none();
         let may_be_blind =
