@@ -44,3 +44,9 @@ for replication, which a reader of the same database cannot avoid, and there was
 to other databases of the same placement group also queue behind the commit. A lower limit would
 shorten that wait, but it would also refuse index builds and restores of large tables, so it stays at
 1 GiB. The owner then needs about 2.7 GB of memory, and a log node up to 2.4 GB.
+
+## Functions on very large values
+
+A probe called each scalar function on a value of 60 MiB, and recorded the longest time between two interrupt checks. The longest were in JSON: copying a `jsonb` tree, printing it, and skipping over `json` text. These now count steps, as the `LIKE` and `SIMILAR TO` translations do, and `||` copies its operands once instead of twice.
+
+Counting steps in `Clone` and `Drop` would cover more, but their callers may hold a borrow of shared state, which another statement could then need. So cloning or freeing one large `jsonb`, and single passes such as `md5` or `reverse`, still do not yield.

@@ -14,6 +14,7 @@ pub(crate) use parser::validate;
 pub use self::subscript::assign_json_subscripts;
 use crate::compare::compare_sequences;
 use crate::function::registry::Registry;
+use crate::interrupt::count_steps;
 use crate::{Numeric, SqlError, SqlResult};
 
 /// Bounds the recursion of every operation, which runs on a small coroutine stack.
@@ -70,6 +71,16 @@ impl Jsonb {
             }
     }
 
+    /// Clones a value of any size without blocking other statements.
+    fn copy(&self) -> SqlResult<Self> {
+        count_steps(1)?;
+        Ok(match self {
+            Self::Array(elements) => Self::Array(copy_elements(elements)?),
+            Self::Object(members) => Self::Object(copy_members(members)?),
+            scalar => scalar.clone(),
+        })
+    }
+
     fn is_scalar(&self) -> bool {
         !matches!(self, Self::Array(_) | Self::Object(_))
     }
@@ -122,6 +133,16 @@ impl Jsonb {
             Self::Object(_) => 5,
         }
     }
+}
+
+fn copy_elements<'a>(elements: impl IntoIterator<Item = &'a Jsonb>) -> SqlResult<Vec<Jsonb>> {
+    elements.into_iter().map(Jsonb::copy).collect()
+}
+
+fn copy_members<'a>(
+    members: impl IntoIterator<Item = &'a (String, Jsonb)>,
+) -> SqlResult<Vec<(String, Jsonb)>> {
+    members.into_iter().map(|(key, value)| Ok((key.clone(), value.copy()?))).collect()
 }
 
 fn compare_keys(left: &str, right: &str) -> Ordering {

@@ -2,26 +2,27 @@
 
 use super::output::Quoted;
 use super::parser::{split_children, trim_whitespace};
-use super::{Jsonb, create_kind_error, find_member, parse_index, resolve_index};
+use super::{
+    Jsonb, copy_elements, copy_members, create_kind_error, find_member, parse_index, resolve_index,
+};
 use crate::function::registry::Registry;
+use crate::interrupt::count_steps;
 use crate::{SqlResult, Value};
 
-fn concatenate(left: &Jsonb, right: &Jsonb) -> Jsonb {
-    let to_elements = |json: &Jsonb| match json {
-        Jsonb::Array(elements) => elements.clone(),
-        _ => vec![json.clone()],
-    };
-    match (left, right) {
-        (Jsonb::Object(left), Jsonb::Object(right)) => {
-            Jsonb::from_members([&left[..], right].concat())
-        }
-        _ => Jsonb::Array([to_elements(left), to_elements(right)].concat()),
+fn concatenate(left: &Jsonb, right: &Jsonb) -> SqlResult<Jsonb> {
+    if let (Jsonb::Object(left), Jsonb::Object(right)) = (left, right) {
+        return copy_members(left.iter().chain(right)).map(Jsonb::from_members);
     }
+    let elements = [left, right].into_iter().flat_map(|json| match json {
+        Jsonb::Array(elements) => elements,
+        _ => std::slice::from_ref(json),
+    });
+    copy_elements(elements).map(Jsonb::Array)
 }
 
 fn delete_keys(json: &Jsonb, keys: &[Value]) -> SqlResult<Jsonb> {
     let is_deleted = |key: &str| keys.iter().any(|candidate| candidate.as_str() == Some(key));
-    let mut json = json.clone();
+    let mut json = json.copy()?;
     match &mut json {
         Jsonb::Object(members) => members.retain(|(key, _)| !is_deleted(key)),
         Jsonb::Array(elements) => {
@@ -33,7 +34,7 @@ fn delete_keys(json: &Jsonb, keys: &[Value]) -> SqlResult<Jsonb> {
 }
 
 fn delete_element(json: &Jsonb, index: i64) -> SqlResult<Jsonb> {
-    let Jsonb::Array(mut elements) = json.clone() else {
+    let Jsonb::Array(mut elements) = json.copy()? else {
         return Err(create_kind_error("delete an index from", json.get_type_name()));
     };
     if let Some(index) = resolve_index(index, elements.len()) {
@@ -42,14 +43,18 @@ fn delete_element(json: &Jsonb, index: i64) -> SqlResult<Jsonb> {
     Ok(Jsonb::Array(elements))
 }
 
-fn strip_nulls(json: &Jsonb) -> Jsonb {
+fn strip_nulls(json: &Jsonb) -> SqlResult<Jsonb> {
+    count_steps(1)?;
     match json {
-        Jsonb::Array(elements) => Jsonb::Array(elements.iter().map(strip_nulls).collect()),
-        Jsonb::Object(members) => {
-            let members = members.iter().filter(|(_, value)| *value != Jsonb::Null);
-            Jsonb::Object(members.map(|(key, value)| (key.clone(), strip_nulls(value))).collect())
+        Jsonb::Array(elements) => {
+            elements.iter().map(strip_nulls).collect::<SqlResult<_>>().map(Jsonb::Array)
         }
-        _ => json.clone(),
+        Jsonb::Object(members) => (members.iter())
+            .filter(|(_, value)| *value != Jsonb::Null)
+            .map(|(key, value)| Ok((key.clone(), strip_nulls(value)?)))
+            .collect::<SqlResult<_>>()
+            .map(Jsonb::Object),
+        _ => Ok(json.clone()),
     }
 }
 
@@ -97,7 +102,7 @@ fn edit_path(json: &Jsonb, path: &[Value], edit: Edit) -> SqlResult<Jsonb> {
     if json.is_scalar() {
         return Err(create_kind_error("change a path in", json.get_type_name()));
     }
-    let mut json = json.clone();
+    let mut json = json.copy()?;
     let is_empty = json == Jsonb::Array(Vec::new()) || json == Jsonb::Object(Vec::new());
     if !is_empty || edit.get_created_value().is_some() {
         edit_node(&mut json, path, edit)?;
@@ -155,7 +160,7 @@ fn edit_node(node: &mut Jsonb, path: &[Value], edit: Edit) -> SqlResult<()> {
 
 pub(super) fn register_functions(registry: &mut Registry) {
     define_functions! { registry;
-        "|| jsonb_concat"(left: Jsonb, right: Jsonb) -> Jsonb = concatenate(left, right);
+        "|| jsonb_concat"(left: Jsonb, right: Jsonb) -> Jsonb = concatenate(left, right)?;
         "-"(json: Jsonb, key: Text) -> Jsonb = delete_keys(json, &[key.into()])?;
         "-"(json: Jsonb, keys: TextArray) -> Jsonb = delete_keys(json, keys)?;
         "-"(json: Jsonb, index: Int4) -> Jsonb = delete_element(json, index)?;
@@ -169,6 +174,6 @@ pub(super) fn register_functions(registry: &mut Registry) {
         "jsonb_insert"(json: Jsonb, path: TextArray, value: Jsonb, is_after: Bool) -> Jsonb =
             edit_path(json, path, Edit::Insert { value, is_after })?;
         "json_strip_nulls"(json: Json) -> Json = strip_nulls_from_text(json)?;
-        "jsonb_strip_nulls"(json: Jsonb) -> Jsonb = strip_nulls(json);
+        "jsonb_strip_nulls"(json: Jsonb) -> Jsonb = strip_nulls(json)?;
     }
 }

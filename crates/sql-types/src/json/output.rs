@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter, Write};
 
 use super::Jsonb;
+use crate::interrupt::count_steps;
 
 /// Displays a string as a JSON string.
 pub(super) struct Quoted<'a>(pub &'a str);
@@ -39,6 +40,8 @@ impl Display for Jsonb {
 
 impl Jsonb {
     fn write(&self, formatter: &mut Formatter<'_>, depth: usize) -> fmt::Result {
+        // `to_string` panics on an error. The next check of the statement reports it again.
+        count_steps(1).ok();
         match self {
             Self::Null => formatter.write_str("null"),
             Self::String(text) => Quoted(text).fmt(formatter),

@@ -116,6 +116,8 @@ impl<'a> Parser<'a> {
 
     /// Checks one value, and returns its text.
     fn skip_value(&mut self) -> SqlResult<&'a str> {
+        count_steps(1)?;
+
         let start = self.input;
         match start.bytes().next() {
             Some(b'"') => self.read_string().map(drop),

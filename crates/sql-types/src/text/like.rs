@@ -73,6 +73,7 @@ fn convert_like_escape(pattern: &str, escape: &str) -> SqlResult<String> {
     let mut output = String::new();
     let mut characters = pattern.chars();
     while let Some(character) = characters.next() {
+        count_steps(1)?;
         if Some(character) == escape {
             output.push('\\');
             output.extend(characters.next());
@@ -90,6 +91,7 @@ fn convert_similar_pattern(pattern: &str, escape: &str) -> SqlResult<String> {
     let mut bracket_depth = 0u32;
     let mut characters = pattern.chars();
     while let Some(character) = characters.next() {
+        count_steps(1)?;
         match character {
             _ if Some(character) == escape => match characters.next() {
                 Some('"') => return Err(SqlError::unsupported("a capture marker in SIMILAR TO")),
