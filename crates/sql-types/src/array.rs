@@ -170,6 +170,23 @@ fn trim_elements(array: &[Value], count: i64) -> SqlResult<&[Value]> {
     })
 }
 
+/// Searches as PostgreSQL does, so that unsorted `thresholds` give the same answer too.
+fn find_bucket(value: &Value, thresholds: &[Value]) -> SqlResult<usize> {
+    if thresholds.iter().any(Value::is_null) {
+        return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs"));
+    }
+    let (mut low, mut high) = (0, thresholds.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        if compare_untyped(value, &thresholds[middle]).is_lt() {
+            high = middle;
+        } else {
+            low = middle + 1;
+        }
+    }
+    Ok(low)
+}
+
 fn join_elements(
     array: &[Value],
     separator: &str,
@@ -216,6 +233,8 @@ pub(crate) fn register_functions(registry: &mut Registry) {
         "array_replace"(
             array: AnyCompatibleArray, old: Nullable<AnyCompatible>, new: Nullable<AnyCompatible>
         ) -> AnyCompatibleArray = replace_elements(array, old, new);
+                "width_bucket"(value: AnyCompatible, thresholds: AnyCompatibleArray) -> Int4 =
+            find_bucket(value, thresholds)?;
         "trim_array"(array: AnyArray, count: Int4) -> AnyArray = trim_elements(array, count)?;
         #[Stable] "array_to_string"(array: AnyArray, separator: Text) -> Text =
             join_elements(array, separator, None, context)?;

@@ -3,6 +3,7 @@
 mod collect;
 mod ordered_set;
 mod reduce;
+mod regression;
 mod statistics;
 
 use std::collections::VecDeque;
@@ -63,6 +64,7 @@ pub(crate) fn register_functions(registry: &mut Registry) {
     collect::register_functions(registry);
     ordered_set::register_functions(registry);
     reduce::register_functions(registry);
+    regression::register_functions(registry);
     statistics::register_functions(registry);
 }
 

@@ -40,7 +40,6 @@ const OVERLOADS: &[(&str, &[Type])] = &[
     ("regexp_replace", &[Text, Text, Text, Int4, Int4]),
     ("regexp_replace", &[Text, Text, Text, Int4, Int4, Text]),
     ("substring", &[Text, Text, Text]),
-    ("width_bucket", &[AnyCompatible, AnyCompatibleArray]),
 ];
 
 /// Returns whether PostgreSQL may know the function `name`, which has no overload here.

@@ -48,8 +48,10 @@ impl Writer<'_> {
                 index.keys.iter().take(bound_count + 1).any(|key| reads_key(expr, key))
             };
             let table = self.tables.get(&source).filter(|_| is_searched(source));
-            table
-                .is_some_and(|table| field == Field::Rowid || table.indexes.iter().any(serves_expr))
+            table.is_some_and(|table| {
+                field == Field::Rowid
+                    || table.indexes.iter().filter(|it| it.is_built()).any(serves_expr)
+            })
         })
     }
 }

@@ -113,6 +113,15 @@ const FUNCTIONS: &[CatalogFunction] = &[
         Ok(Value::Bool(get_text(arguments, 0)? == host.get_database_name()))
     }),
     define("has_column_privilege", &[OidType, Int2, Text], Bool, is_owned_relation),
+    define("has_column_privilege", &[Text, Text, Text], Bool, |_, _, _| {
+        Err(SqlError::unsupported("has_column_privilege with a table name"))
+    }),
+    define("has_any_column_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
+        check_privilege(catalog, host, arguments, Regclass)
+    }),
+    define("pg_has_role", &[Name, Text], Bool, |_, host, arguments| {
+        check_role(host, get_text(arguments, 0)?).map(|()| Value::Bool(true))
+    }),
     define("has_any_column_privilege", &[OidType, Text], Bool, is_owned_relation),
     define("pg_has_role", &[OidType, Text], Bool, |_, _, arguments| {
         Ok(Value::Bool(get_oid(arguments) == OWNER_OID))
@@ -163,13 +172,18 @@ fn check_privilege(
     arguments: &[Value],
     kind: Type,
 ) -> SqlResult<Value> {
-    if let [Value::Text(role), _, _] = arguments
-        && *role != host.get_user_name()
-    {
-        return Err(sql_error!(UNDEFINED_OBJECT, "role \"{role}\" does not exist"));
+    if let [Value::Text(role), _, _] = arguments {
+        check_role(host, role)?;
     }
     parse_object_name(get_text(arguments, arguments.len() - 2)?, kind, catalog)
         .map(|_| Value::Bool(true))
+}
+
+fn check_role(host: &dyn Host, role: &str) -> SqlResult<()> {
+    if role == host.get_user_name() {
+        return Ok(());
+    }
+    Err(sql_error!(UNDEFINED_OBJECT, "role \"{role}\" does not exist"))
 }
 
 fn is_owned_relation(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
