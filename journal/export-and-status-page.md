@@ -12,7 +12,7 @@ A tenant must be able to leave with its data. `pg_dump` does not run against cel
 
 The test loads the same SQL into PostgreSQL and into celldb, copies each into a new PostgreSQL database with its own tool, and compares `pg_dump` of the two copies. The first run differed in one setting out of 3,609 lines: `fillfactor`, which celldb ignores.
 
-Views are the weak part, because the catalog keeps their text as written. Creation order is wrong after `CREATE OR REPLACE`, so the export orders views by the names in their text. `SELECT *` gains columns after `ADD COLUMN`, so the export prepares each query, compares its columns with the view's, and wraps or refuses it. A deparser for bound queries would remove both heuristics.
+The first version kept each view's text as written, so the export ordered views by the names in their text, and wrapped or refused a view whose `*` had gained columns. The catalog now stores views with `*` and `NATURAL` expanded, and the export orders them by `pg_depend`.
 
 ## Status page
 
