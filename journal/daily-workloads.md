@@ -110,6 +110,6 @@ heartbeats of the whole cell.
 - **Small reads** (select-only, `min` and `max`, uncached reads). A reply passes a gateway and waits for a
   quorum round, which proves that the owner is current; PostgreSQL's primary answers at once. An uncached page
   is one more round trip, where PostgreSQL reads the kernel's cache. Sixteen clients also share one thread.
-- **A join without an index.** Probes of the temporary B-tree take over half of the time. It needs a hash join.
+- **A join without an index.** Probes of the temporary B-tree take over half of the time. It has since become [a hash join](query-plans.md).
 - **Loads.** Pages reach the log only at `COMMIT`, while PostgreSQL streams its log during the load.
 - **tpcb-like** was at 0.9 and 1.1 in the first run, and at 2.0 and 2.2 in this one. It was not profiled.
