@@ -103,6 +103,20 @@ def move_and_kill_zone_and_control(fault: Fault) -> None:
     kill_during_moves(fault, region.get_nodes(zone=fault.zones[0]) + region.get_nodes("control"))
 
 
+def move_and_destroy_zone_and_log_nodes(fault: Fault) -> None:
+    """Spends the whole fault budget of both cells."""
+    region = fault.region
+    nodes = region.get_nodes(zone=fault.zones[0])
+    for cell in OTHER_CELL:
+        nodes.append(fault.generator.choice(region.get_nodes("log", fault.zones[1], cell)))
+
+    def interrupt() -> None:
+        fault.destroy_nodes(nodes)
+        fault.expect_writes(minimum_seconds=2)
+
+    interrupt_moves(fault, interrupt)
+
+
 def move_and_freeze_owners(fault: Fault) -> None:
     """The replaced owners resume in the middle of their moves."""
 

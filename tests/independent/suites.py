@@ -40,6 +40,7 @@ SUITES = {
             cells.move_and_kill_owners,
             cells.move_and_kill_gateways_and_router,
             cells.move_and_kill_zone_and_control,
+            cells.move_and_destroy_zone_and_log_nodes,
             cells.move_and_freeze_owners,
             cells.move_and_partition_owners,
             cells.move_and_restart_cell,
