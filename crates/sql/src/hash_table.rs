@@ -3,11 +3,19 @@
 //! It holds no keys and no rows, so it takes 20 to 24 bytes per row, and the join repeats its
 //! condition on each row that it finds.
 
+use std::cell::Cell;
+
 use celldb_sql_types::{SqlResult, count_steps, sql_error};
 
-/// At most 768 MiB, less than a statement may use for other intermediate rows.
+/// For all tables of a node together: about 768 MiB.
 const MAX_ROW_COUNT: usize = 1 << 25;
+/// A table may always have this many rows, so that one tenant's large joins do not fail small ones.
+const GUARANTEED_ROW_COUNT: usize = 1 << 16;
 const END_OF_CHAIN: u32 = u32::MAX;
+
+thread_local! {
+    static TOTAL_ROW_COUNT: Cell<usize> = const { Cell::new(0) };
+}
 
 struct Entry {
     hash: u32,
@@ -31,13 +39,14 @@ pub(crate) struct Probe {
 
 impl HashTable {
     pub fn add_row(&mut self, hash: u32, rowid: i64) -> SqlResult<()> {
-        if self.entries.len() == MAX_ROW_COUNT {
+        if TOTAL_ROW_COUNT.get() >= MAX_ROW_COUNT && self.entries.len() >= GUARANTEED_ROW_COUNT {
             let error = sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
-                "a join without an index needs a hash table of more than {MAX_ROW_COUNT} rows"
+                "the hash tables of joins without an index exceed {MAX_ROW_COUNT} rows on this node"
             );
             return Err(error.with_hint("Create an index on the joined columns."));
         }
+        TOTAL_ROW_COUNT.set(TOTAL_ROW_COUNT.get() + 1);
         self.entries.push(Entry { hash, next_index: END_OF_CHAIN, rowid });
         Ok(())
     }
@@ -72,9 +81,28 @@ impl HashTable {
     }
 }
 
+impl Drop for HashTable {
+    fn drop(&mut self) {
+        TOTAL_ROW_COUNT.set(TOTAL_ROW_COUNT.get() - self.entries.len());
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use celldb_sql_types::SqlState;
+
     use super::*;
+
+    #[test]
+    fn tables_share_one_limit() {
+        TOTAL_ROW_COUNT.set(MAX_ROW_COUNT - 1);
+        let (mut first, mut second) = (HashTable::default(), HashTable::default());
+        first.add_row(0, 0).unwrap();
+        (0..GUARANTEED_ROW_COUNT).for_each(|_| second.add_row(0, 0).unwrap());
+        assert_eq!(second.add_row(0, 0).unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+        drop((first, second));
+        assert_eq!(TOTAL_ROW_COUNT.replace(0), MAX_ROW_COUNT - 1);
+    }
 
     #[test]
     fn finds_the_rows_of_one_hash_in_order() {
