@@ -48,3 +48,7 @@ Receipts hold LSNs, and the two logs' LSNs are unrelated. A receipt with a high 
 - The importer of restores sent a batch again only in a later epoch, so that no delayed copy could overwrite later pages. One lost reply from a healthy owner then failed the whole copy. Batches now have sequence numbers, and are sent again freely.
 - The first cutover closed the database after 100 ms whether or not a transaction was open. It now postpones itself five times first, which adds up to 5 s to a move.
 - The offer of a session contained its request, and had a timeout of 1 s, which a request of 64 MiB need not meet. The request now follows the acceptance, and is itself the second phase.
+
+## Result
+
+With 32 busy writers, the slowest write of a move took at most 88 ms at 16 MiB and 267 ms at 1 GiB ([the table](../docs/moves.md#measured-pause)). At 1 GiB the commit rate fell to between a quarter and a half. One batch of 1 MiB is in flight at a time, and writers that outrun it are throttled. More batches in flight might shorten that, at the neighbours' expense; it was not tried.
