@@ -44,6 +44,17 @@ def count_takeovers(region: Region, cell: str | None = None) -> float:
     return sum(node.read_metric("celldb_takeovers_total") for node in computes)
 
 
+def wait_for_even_ownership(region: Region) -> None:
+    """Groups return to a restarted node by handoffs, which `count_takeovers` includes."""
+
+    def is_even() -> bool:
+        nodes = region.get_status()["nodes"]
+        counts = [node["owned_group_count"] for node in nodes if node["role"] == "compute"]
+        return bool(max(counts) - min(counts) <= 1)
+
+    wait_until(lambda: all(is_even() for _ in range(3)), 60, "groups to return to their nodes")
+
+
 def get_resident_mib(region: Region) -> dict[str, float]:
     nodes = region.get_status()["nodes"]
     return {node["name"]: node["resident_bytes"] / 2**20 for node in nodes if node["is_up"]}
@@ -79,6 +90,7 @@ def wait_for_refusals(fault: Fault) -> None:
 
 
 def overload_database(fault: Fault) -> None:
+    wait_for_even_ownership(fault.region)
     initial_mib, takeover_count = get_resident_mib(fault.region), count_takeovers(fault.region)
     others = [database for database in fault.databases if database is not fault.target]
     with overload_target(fault), fault.expect_no_errors(others):
@@ -171,6 +183,7 @@ def take_over_large_database(fault: Fault) -> None:
 
 def hand_off_by_load(fault: Fault) -> None:
     """One database saturates its owner, which must shed other groups without an error."""
+    wait_for_even_ownership(fault.region)
     takeover_count = count_takeovers(fault.region)
     with fault.expect_no_errors(fault.databases), overload_target(fault, client_count=4):
         time.sleep(12)
