@@ -158,11 +158,14 @@ fn set_verifier(
     Ok(())
 }
 
+/// A zone's nodes in the configuration may include some that are not members and own nothing.
 fn set_drained(map: &mut CellMap, nodes: &[NodeId], is_drained: bool) -> ChangeResult {
-    for node in nodes {
-        let entry = map.nodes.get_mut(node).filter(|entry| entry.role == Role::Compute);
-        entry.ok_or_else(|| reject(format!("node {node} is not a compute node")))?.is_drained =
-            is_drained;
+    require(nodes.iter().any(|node| map.nodes.contains_key(node)), || {
+        "none of the selected nodes is a member of the cell".to_owned()
+    })?;
+    for (node, entry) in map.nodes.iter_mut().filter(|(node, _)| nodes.contains(node)) {
+        require(entry.role == Role::Compute, || format!("node {node} is not a compute node"))?;
+        entry.is_drained = is_drained;
     }
     require(map.list_nodes(Role::Compute).any(|node| !map.nodes[&node].is_drained), || {
         "at least one compute node must stay undrained".to_owned()

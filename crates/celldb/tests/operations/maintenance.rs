@@ -125,6 +125,11 @@ async fn adds_machines_to_running_cell() {
         nodes.for_each(|process| region.restart_node(process.name));
         region.wait_until_healthy().await;
     }
+    for command in ["drain", "undrain"] {
+        let output =
+            build_command([command, "--zone", "a", "--config"]).arg(&path).output().await.unwrap();
+        assert!(output.status.success(), "{command} before `config apply`: {output:?}");
+    }
     let _children = new_nodes.map(|node| {
         build_command(["node", "--name", &node.name, "--config"])
             .arg(&path)
