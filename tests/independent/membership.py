@@ -65,7 +65,10 @@ def add_and_remove_nodes(fault: Fault) -> None:
     region = fault.region
     # The documented restart before `config apply` drains zones that have a node to add.
     for command in ("drain", "undrain"):
-        region.run_command(command, "--zone", "a")
+        process = region.start_command(command, "--zone", "a")
+        _, errors = process.communicate()
+        name = f"exit status of `{command} --zone a` {errors}".strip()
+        region.record_measurement(name, process.returncode, 0, 0)
     run_interrupted_command(fault, "config", "apply")
     running, destroyed, compute = (get_extra_node(fault, index) for index in (0, 1, 3))
     region.record_measurement("replicas on a new node", count_replicas(fault, running), 1, 64)

@@ -145,7 +145,6 @@ SUITES = {
         [
             membership.add_and_remove_nodes,
             membership.replace_every_log_node,
-            membership.restart_drained_zone,
         ],
         contended_database_count=0,
         # `config apply` moves one replica at a time.
@@ -153,7 +152,7 @@ SUITES = {
         extra_config=membership.EXTRA_CONFIG,
     ),
     "handoffs": Suite(
-        [load.hand_off_by_load, load.kill_nodes_during_handoffs],
+        [load.hand_off_by_load, load.kill_nodes_during_handoffs, membership.restart_drained_zone],
         needs_control=False,
         settings={"busy_cpu_percent": "30"},
     ),
