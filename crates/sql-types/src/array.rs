@@ -175,6 +175,10 @@ fn find_bucket(value: &Value, thresholds: &[Value]) -> SqlResult<usize> {
     if thresholds.iter().any(Value::is_null) {
         return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs"));
     }
+    // The order of an enum's labels depends on the type, which a value does not carry.
+    if matches!(value, Value::Text(_)) {
+        return Err(SqlError::unsupported("width_bucket of a string or an enum"));
+    }
     let (mut low, mut high) = (0, thresholds.len());
     while low < high {
         let middle = low.midpoint(high);

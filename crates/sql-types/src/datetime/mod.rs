@@ -76,10 +76,6 @@ impl Timestamp {
         Self(micros - EPOCH_UNIX_SECONDS * MICROS_PER_SECOND)
     }
 
-    pub const fn to_unix_micros(self) -> i64 {
-        self.0.saturating_add(EPOCH_UNIX_SECONDS * MICROS_PER_SECOND)
-    }
-
     pub(crate) fn new(micros: i128) -> SqlResult<Self> {
         let valid_range = -EPOCH_JULIAN_DAY * MICROS_PER_DAY..TIMESTAMP_END_DAY * MICROS_PER_DAY;
         let micros = i64::try_from(micros).ok().filter(|micros| valid_range.contains(micros));

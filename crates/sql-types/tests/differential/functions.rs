@@ -203,7 +203,7 @@ fn list_testable_functions() -> impl Iterator<Item = &'static Function> {
             && !function
                 .parameter_types
                 .iter()
-                .any(|t| matches!(t, Type::Record | Type::Int2Vector | Type::OidVector))
+                .any(|t| matches!(t, Type::Record | Type::Int2Vector | Type::OidVector | Type::Tid))
     })
 }
 

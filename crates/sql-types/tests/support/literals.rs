@@ -57,6 +57,7 @@ pub fn generate_literal(data_type: Type, random: &mut StdRng) -> String {
         Numeric | Float4 | Float8 if is_random => return generate_decimal(random),
         Numeric => "numeric",
         Float4 | Float8 => "float",
+        Xid8 => return random.random_range(0..4).to_string(),
         Bytea => "bytea",
         Uuid => "uuid",
         Date if is_random => return generate_date(random),
