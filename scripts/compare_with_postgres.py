@@ -57,7 +57,9 @@ def run_bench(arguments: argparse.Namespace, system: RunningSystem, *options: st
     p99 = ", ".join(
         f"{kind} {summary['p99_ms']:.1f}" for kind, summary in report["latency"].items()
     )
-    print(f"  {' '.join(options)}: {report['achieved_rate']:.0f}/s, p99 ms: {p99}", file=sys.stderr)
+    totals = f"{report['achieved_rate']:.0f}/s, {report['failures']['count']} failed"
+    cost = f"{get_cpu_us(report):.0f} µs"
+    print(f"  {' '.join(options)}: {totals}, {cost}, p99 ms: {p99}", file=sys.stderr)
     return report
 
 
