@@ -160,8 +160,8 @@ def take_over_large_database(fault: Fault) -> None:
     The scan afterwards shows that the metric would count such a transfer.
     """
     url, size_mib, region = create_database(fault), 96, fault.region
-    owner = region.get_owner(fault.name)
-    lagging_nodes = region.get_nodes("log", owner.zone)
+    wait_for_even_ownership(region)
+    lagging_nodes = region.get_nodes("log", region.get_owner(fault.name).zone)
     running_nodes = [node for node in region.get_nodes("log") if node not in lagging_nodes]
 
     def get_sent_mib() -> float:
@@ -173,7 +173,7 @@ def take_over_large_database(fault: Fault) -> None:
         connection.execute("CREATE TABLE marker (id int)")
         for _ in range(size_mib // 4):
             insert_padding(connection, 4)
-        initial_mib = get_sent_mib()
+        owner, initial_mib = region.get_owner(fault.name), get_sent_mib()
         region.kill_nodes([owner])
         connection.execute("INSERT INTO marker VALUES (1)")
     region.record_measurement("takeover, MiB", get_sent_mib() - initial_mib, 0, size_mib / 8)
