@@ -101,3 +101,13 @@ def partition_all_zones(fault: Fault) -> None:
     with drop_packets(*rules):
         time.sleep(0.5)
         fault.expect_no_answers(4)
+
+
+def return_to_direct_path(fault: Fault) -> None:
+    """One gateway relays through a peer for 2 s. Its return to the direct path is no failover."""
+    gateways = fault.get_zone(1, "gateway")
+    with drop_packets(format_rule(gateways, fault.region.get_nodes("compute"))):
+        time.sleep(2)
+    time.sleep(2)
+    with fault.expect_no_errors(fault.databases):
+        time.sleep(12)

@@ -92,6 +92,7 @@ SUITES = {
             network.partition_owner_with_gateways,
             network.partition_zones_repeatedly,
             network.drop_random_packets,
+            network.return_to_direct_path,
             network.partition_all_zones,
         ],
         bulk_database_count=1,

@@ -5,8 +5,8 @@ use celldb_protocol::session::{Envelope, LinkId, SessionMessage, ToCompute};
 
 use super::Action;
 
-/// A relayed link returns to the direct path after this many probes in a row were answered. The
-/// change aborts open transactions, so a flapping path must not cause it often.
+/// A relayed link tries to return to the direct path after this many probes in a row were answered.
+/// Each attempt holds new transactions for a tick, so a flapping path must not cause it often.
 const DIRECT_PROBE_COUNT: u32 = 50;
 
 pub(super) struct Link {
@@ -17,6 +17,8 @@ pub(super) struct Link {
     received_count: u64,
     silent_tick_count: u32,
     silence_limit: u32,
+    /// For how many ticks in a row some peer has offered to relay.
+    offered_tick_count: u32,
     answered_probe_count: u32,
     is_probe_answered: bool,
 }
@@ -30,6 +32,7 @@ impl Link {
             received_count: 0,
             silent_tick_count: 0,
             silence_limit,
+            offered_tick_count: 0,
             answered_probe_count: 0,
             is_probe_answered: false,
         }
@@ -42,6 +45,11 @@ impl Link {
 
     pub fn is_relayed(&self) -> bool {
         self.next_hop != self.id.compute
+    }
+
+    /// Returns whether new transactions must wait, so that the next tick finds the link unused.
+    pub fn is_draining(&self) -> bool {
+        self.answered_probe_count >= DIRECT_PROBE_COUNT
     }
 
     /// An offer lapses well before the link counts as silent. When a compute node fails, gateways
@@ -77,12 +85,18 @@ impl Link {
     }
 
     /// Advances time and changes the path if necessary. `relay` offers to reach the compute node.
-    pub fn handle_tick(&mut self, relay: Option<NodeId>) {
+    /// `is_drained` is whether the link is draining and no session would notice its reopening.
+    pub fn handle_tick(&mut self, relay: Option<NodeId>, is_drained: bool) {
         self.silent_tick_count = self.silent_tick_count.saturating_add(1);
         let is_answered = std::mem::take(&mut self.is_probe_answered);
-        self.answered_probe_count = if is_answered { self.answered_probe_count + 1 } else { 0 };
+        let is_counted = is_answered && !self.is_draining();
+        self.answered_probe_count = if is_counted { self.answered_probe_count + 1 } else { 0 };
 
-        let next_hop = if self.answered_probe_count >= DIRECT_PROBE_COUNT {
+        // A compute node that has just started reaches some gateways a moment before the others.
+        self.offered_tick_count = relay.map_or(0, |_| self.offered_tick_count.saturating_add(1));
+        let relay = relay.filter(|_| self.offered_tick_count >= self.silence_limit);
+
+        let next_hop = if is_drained {
             self.id.compute
         } else if self.silent_tick_count >= self.silence_limit {
             relay.unwrap_or(self.id.compute)
@@ -95,5 +109,25 @@ impl Link {
             self.silent_tick_count = 0;
             self.reopen();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_protocol::BootId;
+
+    use super::*;
+
+    #[test]
+    fn relays_only_to_a_node_that_peers_have_reached_for_the_silence_limit() {
+        let (gateway, compute, peer) = (NodeId(1), NodeId(2), NodeId(3));
+        let id = LinkId { gateway, gateway_boot: BootId(1), compute, generation: 1 };
+        let mut link = Link::new(id, 3);
+        (0..10).for_each(|_| link.handle_tick(None, false));
+        let next_hops = [(); 3].map(|()| {
+            link.handle_tick(Some(peer), false);
+            link.next_hop
+        });
+        assert_eq!(next_hops, [compute, compute, peer]);
     }
 }

@@ -259,9 +259,12 @@ impl Multiplexer {
         for (&compute, link) in &mut self.links {
             let offers =
                 self.offers.iter().filter(|(_, offer)| offer.compute_nodes.contains(&compute));
+            let is_drained = link.is_draining()
+                && !self.sessions.values().any(|session| session.depends_on_link(link.id));
             // A silent relay is the last choice.
             link.handle_tick(
                 offers.map(|(&peer, _)| peer).min_by_key(|&peer| peer == link.next_hop),
+                is_drained,
             );
             self.actions.push_back(link.send(ToCompute::Ping));
             if link.is_relayed() {
@@ -378,7 +381,8 @@ impl Multiplexer {
         if session.is_sent_to(binding) {
             return Some(());
         }
-        let request = session.request.as_ref().filter(|_| !route.is_refused)?;
+        let is_held = route.is_refused || (link.is_draining() && !session.has_open_transaction());
+        let request = session.request.as_ref().filter(|_| !is_held)?;
 
         if request.attempt_count > 1 {
             self.retry_credits = self.retry_credits.checked_sub(RETRY_COST)?;

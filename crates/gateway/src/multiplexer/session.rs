@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use celldb_protocol::session::{
-    Attachment, AttachmentId, FRAGMENT_BYTES, Reply, Request, Retry, ServedGroup, SessionId,
-    SessionState, ToCompute, join_fragments,
+    Attachment, AttachmentId, FRAGMENT_BYTES, LinkId, Reply, Request, Retry, ServedGroup,
+    SessionId, SessionState, ToCompute, TransactionState, join_fragments,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn};
 use celldb_sql_types::{SqlError, sql_error};
@@ -135,6 +135,20 @@ impl Session {
     pub fn is_sent_to(&self, binding: Binding) -> bool {
         self.binding == Some(binding)
             && self.request.as_ref().is_some_and(|request| request.attempt_count > 0)
+    }
+
+    pub fn has_open_transaction(&self) -> bool {
+        !matches!(self.state.transaction, TransactionState::Idle | TransactionState::Begun(_))
+    }
+
+    /// Returns whether the end of `link` would abort work of the session or release its locks.
+    pub fn depends_on_link(&self, link: LinkId) -> bool {
+        self.binding.is_some_and(|binding| {
+            (binding.epoch.node, binding.link_generation) == (link.compute, link.generation)
+                && (self.is_sent_to(binding)
+                    || self.has_open_transaction()
+                    || self.state.has_session_locks)
+        })
     }
 
     /// Prepares to send the current request to `route`, attaching if necessary.
