@@ -44,6 +44,8 @@ def try_restore(fault: Fault, restore_time: float) -> bool:
 
 
 def wait_for_base(fault: Fault) -> None:
+    """Tries only times after this call, since earlier ones may be in the previous cell's archive."""
+    time.sleep(2)
     wait_until(lambda: try_restore(fault, time.monotonic() - 2), 60, "a restorable state")
 
 
