@@ -47,3 +47,41 @@ The same request costs less on a busier thread, whose caches stay warm: 65 µs o
 | 12 | 6 | 0.66 s | 3.4 s | 269 |
 
 The stall is the figure that matters most, so a local region on a large machine runs 9 compute nodes and 6 gateways.
+
+## One schedule for the whole cell
+
+Each node spaced its rounds or flushes from its own last one, so a payment waited up to 2 ms for a round and again up to 2 ms for a flush, and a log node woke once for each compute node. Now all compute nodes send when the wall clock shows a multiple of the period, and log nodes flush 0.5 ms later. The 10 ms ticks are on the same grid and share those wake-ups.
+
+`celldb demo --fault none --databases 4000 --rate 40000 --history 30 --duration 7`, 9 compute nodes and 6 gateways, one run per row unless it has two figures. CPU is that of three seconds in the middle of the run.
+
+| Rounds | Flushes | Other | Polling | CPU µs | Pipelined p50 / p99, ms | Interactive p50, ms |
+|---|---|---|---|---|---|---|
+| 2 ms, unaligned | 2 ms, unaligned | | 0.25 ms | 310, 294 | 4.9 / 373; 4.8 / 676 | 13 |
+| 2 ms, aligned | At least 1.5 ms apart | | 0.25 ms | 292 | 4.4 / 40 | 12 |
+| 2 ms, aligned | At least 1.5 ms apart | Nap | 0.25 ms | 297 | 4.7 / 1,442 | 13 |
+| 2 ms, aligned | Aligned | Nap | 0.25 ms | 281 | 4.9 / 9.0 | 13 |
+| 2 ms, aligned | Aligned | Nap, Reno in place of BBR | 0.25 ms | 284 | 4.9 / 8.7 | 13 |
+| 2 ms, aligned | Aligned | Nap, 16 admissions per database and turn | 0.25 ms | 281 | 4.8 / 8.5 | 13 |
+| 2 ms, aligned | Aligned | Nap | 0.5 ms | 261 | 5.6 / 10.5 | 17 |
+| 2 ms, aligned | Aligned | Nap | 0.5 ms, aligned | 260 | 4.8 / 9.8 | 16 |
+| 3 ms, aligned | Aligned | Nap | 0.25 ms | 258 | 6.4 / 12.2 | 17 |
+| 3 ms, aligned | Aligned | Nap | 0.5 ms, aligned | 246 | 5.7 / 12.3 | 18 |
+| 3 ms, aligned | Aligned | Nap | 1 ms, aligned | 219 | 6.8 / 18.1 | 25 |
+| 2 ms, aligned | Aligned | Nap, 6 compute nodes, 3 gateways | 0.5 ms, aligned | 209 | 5.1 / 10.6 | 17 |
+| 2 ms, aligned | Aligned | Nap, 3 compute nodes, 3 gateways | 0.5 ms, aligned | 181 | 7.1 / 326 | 24 |
+| **2 ms, aligned** | **Aligned** | **Aligned ticks; later builds on other machines** | **0.25 ms** | **269, 296, 304, 311** | **3.8-4.8 / 7.2-13.4** | **12-15** |
+
+The nap is a sleep of a log node after the first message of a period, meant to collect the others with one wake-up. It saved nothing and cost 0.4 ms, and was dropped. I had estimated that alignment would save 45 µs. It saves 10 to 20, about as much as two machines differ, and takes about 0.9 ms off the median payment. Every row that is cheaper by more than the noise leaves no margin under the objective, so the periods stay.
+
+The runs with a p99 of hundreds of milliseconds were not explained at the time. Later runs with a count of the time for which the host withheld CPUs suggest the cause: see "When the host withholds CPU" in `docs/performance.md`.
+
+## What did not help
+
+| Change | Result |
+|---|---|
+| One round in flight at a time, for up to 0.4 ms, for the clients of one database | pgbench select-only with 16 clients, loaded machine: 13,500 and 11,100 per second against 11,600 and 14,500. The clients already move in step |
+| mimalloc for SQLite and the C library too | 286 and 267 µs against 304 and 269 |
+| That, and one code generation unit | 263 and 262 µs |
+| That, and whole-program link-time optimization | 279 and 274 µs against 296 and 311 on a noisier machine, for a build of 341 s in place of 140 s |
+
+None was kept. In a profile of a busy compute node no function has more than about 5%, and the leading ones wait for memory: copying pages, allocating, and finding a page. A node that is saturated, and so has no wake-ups, still takes 68 µs per request. With 45 µs on the gateway and 65 µs on the log nodes, 180 µs is about the floor of this design on these machines. A third of PostgreSQL's CPU would need the gateway and the owner in one process, or a kernel whose wake-ups are cheap.

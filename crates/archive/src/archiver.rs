@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use celldb_config::{CellConfig, RegionConfig};
+use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{GroupId, Lsn, Record, RecordKind};
-use celldb_transport::spawn_event_loop;
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 use metrics::{counter, gauge};

@@ -97,7 +97,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn run_event_loop(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<ExitCode> {
-    let runtime = celldb_transport::build_runtime()?;
+    let runtime = celldb_event_loop::build_runtime()?;
     LocalSet::new().block_on(&runtime, task).map(|()| ExitCode::SUCCESS)
 }
 

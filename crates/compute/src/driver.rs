@@ -4,12 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
+use celldb_event_loop::Schedule;
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::LogMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{HEARTBEAT_TICKS, Message, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
-use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Schedule, Sender};
+use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender};
 
 use crate::clocks::read_lease_clock;
 use crate::directory::Directory;

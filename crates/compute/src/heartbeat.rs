@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::NodeId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, LogHeartbeat, OwnerHeartbeat};
 use celldb_protocol::map::Role;
-use celldb_transport::{Channel, Event, Network, Sender, spawn_event_loop};
+use celldb_transport::{Channel, Event, Network, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 

@@ -7,8 +7,8 @@
 
 use std::cell::Cell;
 
+use celldb_event_loop::{ConcurrencyMeter, set_coalescing};
 use celldb_protocol::DatabaseId;
-use celldb_transport::{ConcurrencyMeter, set_coalescing};
 
 /// Rounds are spaced out from this many databases per measurement interval.
 const MIN_ACTIVE_DATABASE_COUNT: usize = 24;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use celldb_config::RegionConfig;
-use celldb_transport::{Channel, Network, SOLE_NODE_ID, run_on_event_loop};
+use celldb_event_loop::run_on_event_loop;
+use celldb_transport::{Channel, Network, SOLE_NODE_ID};
 
 use crate::api::{ControlMessage, Reply, Request};
 use crate::{DatabaseListing, MAX_NAMES_PER_REQUEST, Operation};

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_config::CellSettings;
+use celldb_event_loop::{ConcurrencyMeter, set_coalescing};
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
 };
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId};
 use celldb_sql_types::SqlResult;
-use celldb_transport::{ConcurrencyMeter, Event, Sender, set_coalescing};
+use celldb_transport::{Event, Sender};
 use rand::Rng;
 
 use tokio_rustls::TlsAcceptor;

@@ -72,7 +72,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
 
     let (owner_sender, owners) = mpsc::channel(HEARTBEAT_QUEUE_LENGTH);
     let heartbeat_network = network.clone();
-    celldb_transport::spawn_event_loop("heartbeat", async move || {
+    celldb_event_loop::spawn_event_loop("heartbeat", async move || {
         heartbeats::exchange_heartbeats(heartbeat_network, failure_timeout, owner_sender).await;
     })?;
     let maps = MapSubscription::start(&network)?;

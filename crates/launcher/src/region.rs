@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use celldb_config::{Address, LocalLayout, PortReservation, RegionConfig};
 use celldb_control::get_status;
+use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::map::Role;
-use celldb_transport::{Network, run_on_event_loop};
+use celldb_transport::Network;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 

@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
+use celldb_event_loop::compute_delay;
 use celldb_protocol::archive::{ArchiveMessage, CommitSample, MIN_SAMPLE_INTERVAL};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::{GroupId, Lsn, NodeId};
-use celldb_transport::{Channel, Event, Network, compute_delay};
+use celldb_transport::{Channel, Event, Network};
 use tokio::time::sleep;
 
 /// 4 MiB. With the default settings, these are the samples of about eight hours.

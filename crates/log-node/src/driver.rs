@@ -3,13 +3,14 @@
 use std::io;
 use std::time::Duration;
 
+use celldb_event_loop::{ConcurrencyMeter, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{HEARTBEAT_TICKS, LogServer, LogServerOutput, Message, TICK_INTERVAL};
 use celldb_storage::{FlushJob, FlushResult, MaintenanceJob, MaintenanceResult};
-use celldb_transport::{Channel, ConcurrencyMeter, Event, Network, Receiver, Schedule, Sender};
+use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use tokio::sync::mpsc;
 
 use crate::free_space::FreeSpaceMonitor;

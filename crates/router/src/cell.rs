@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use celldb_config::{CellConfig, RegionConfig, RouterConfig};
+use celldb_event_loop::spawn_event_loop;
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transport::{
     GatewayMonitor, TlsContext, bind_listener, configure_client_socket, serve_connections,
-    spawn_event_loop,
 };
 use tokio::io::{AsyncReadExt, copy_bidirectional};
 use tokio::net::TcpStream;

@@ -16,10 +16,8 @@
 mod activity;
 mod admin;
 mod channel;
-mod coalescing;
 mod connection;
 mod endpoint;
-mod event_loop;
 mod gateway_monitor;
 mod handshake;
 mod http;
@@ -32,18 +30,14 @@ mod network;
 mod page_importer;
 mod process;
 mod request;
-mod schedule;
 mod socket;
 mod stream;
-mod timer;
 mod tls;
 
 pub use activity::{ActivityMeter, record_handoff, record_takeover};
 pub use channel::{Message, Receiver, Sender};
-pub use coalescing::{ConcurrencyMeter, set_coalescing};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use endpoint::SOLE_NODE_ID;
-pub use event_loop::{build_runtime, run_on_event_loop, spawn_event_loop};
 pub use gateway_monitor::{GatewayMonitor, MonitoredGateway};
 pub use handshake::Stream;
 pub use http::{HttpResponse, answer_http_request};
@@ -55,10 +49,8 @@ pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
 pub use process::{read_resident_bytes, record_usage};
 pub use request::RequestError;
-pub use schedule::{Schedule, compute_delay};
 pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
 pub use stream::{read_message, write_message};
-pub use timer::PreciseTimer;
 pub use tls::{
     TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,
     load_gateway_client_tls,

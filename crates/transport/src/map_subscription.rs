@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::CellMap;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapMessage;
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::admin::MapVersions;
-use crate::{Channel, Event, Network, spawn_event_loop};
+use crate::{Channel, Event, Network};
 
 /// Each poll goes to the next log node, so a dark zone delays a new map by a few intervals.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::{array, io};
 
 use celldb_config::{ConfigError, RegionConfig};
+use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use tokio::net::TcpStream;
@@ -18,10 +19,7 @@ use crate::admin::{self, MapVersions};
 use crate::endpoint::{Endpoint, Realm};
 use crate::handshake::{HANDSHAKE_TIMEOUT, HandshakeError, Preamble};
 use crate::link::Links;
-use crate::{
-    ListenError, Message, Receiver, SOLE_NODE_ID, Sender, TlsError, monitoring, socket,
-    spawn_event_loop,
-};
+use crate::{ListenError, Message, Receiver, SOLE_NODE_ID, Sender, TlsError, monitoring, socket};
 
 const CHANNEL_COUNT: usize = Channel::Load as usize + 1;
 /// Bounds the connections that await their preamble, and those that await each channel's thread.

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use celldb_config::{CellSettings, RegionConfig};
 use celldb_control::get_status;
+use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::map::{Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, NewDatabase};
-use celldb_transport::{MapClient, Network, run_on_event_loop};
+use celldb_transport::{MapClient, Network};
 use futures_util::future::try_join_all;
 use tokio_postgres::Client;
 

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use celldb_config::{ArchiveLocation, NodeConfig};
 use celldb_control::get_status;
+use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{MapChange, MapMessage};
 use celldb_protocol::quarantine::{Crash, CrashCause};
 use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, PAGE_SIZE};
-use celldb_transport::{Channel, MapClient, MapSubscription, Network, run_on_event_loop};
+use celldb_transport::{Channel, MapClient, MapSubscription, Network};
 use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 

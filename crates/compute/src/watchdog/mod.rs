@@ -15,11 +15,12 @@ use std::time::{Duration, SystemTime};
 
 use celldb_config::CellSettings;
 use celldb_engine::Engine;
+use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::quarantine::{Crash, CrashCause};
 use celldb_protocol::{BootId, DatabaseId};
 use celldb_session::{SessionServer, find_running_request};
-use celldb_transport::{MapClient, Network, spawn_event_loop};
+use celldb_transport::{MapClient, Network};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, sleep};
 

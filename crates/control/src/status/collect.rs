@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_config::{CellConfig, RegionConfig};
+use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::admin::{AdminMessage, ProcessStatus};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{LogNodeStatus, MapMessage};
 use celldb_protocol::{CellMap, NodeId};
-use celldb_transport::{Channel, Network, SOLE_NODE_ID, run_on_event_loop};
+use celldb_transport::{Channel, Network, SOLE_NODE_ID};
 use futures_util::future::{join_all, try_join_all};
 
 use super::summarize::{add_cell, summarize_process};

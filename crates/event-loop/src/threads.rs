@@ -1,4 +1,4 @@
-//! Threads on which channels can be opened.
+//! Threads that each run one event loop.
 
 use std::{io, thread};
 

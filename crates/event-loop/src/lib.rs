@@ -1,0 +1,11 @@
+//! Single-threaded event loops, and when they wake up.
+
+mod coalescing;
+mod schedule;
+mod threads;
+mod timer;
+
+pub use coalescing::{ConcurrencyMeter, set_coalescing};
+pub use schedule::{Schedule, compute_delay};
+pub use threads::{build_runtime, run_on_event_loop, spawn_event_loop};
+pub use timer::PreciseTimer;
