@@ -37,7 +37,8 @@ impl UrlArgs {
                 .with_context(|| format!("cannot read {}", path.display()))?,
             None => String::new(),
         };
-        let file_lines = file_text.lines().map(str::trim).filter(|line| !line.is_empty());
+        let file_lines =
+            file_text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty());
         // The message gives the URL's number, because its text may contain a password.
         (1..)
             .zip(self.urls.iter().map(String::as_str).chain(file_lines))
@@ -61,4 +62,21 @@ fn print_report(
         writeln!(output, "\n{report}\n{}", if passed { "PASSED" } else { "FAILED" })?;
     }
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_url_file_with_any_line_ending() {
+        let urls = ["postgresql://user@127.0.0.1/a", "", "postgresql://user@127.0.0.1/b", ""];
+        for line_ending in ["\n", "\r\n", "\r"] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, urls.join(line_ending)).unwrap();
+            let arguments = UrlArgs { urls: Vec::new(), url_file: Some(file.path().to_owned()) };
+            let databases = arguments.read_urls().unwrap().into_iter().map(|url| url.database);
+            assert_eq!(Vec::from_iter(databases), ["a", "b"], "line_ending={line_ending:?}");
+        }
+    }
 }
