@@ -95,9 +95,12 @@ fn start_logging(format: LogFormat) {
 fn abort_on_panic() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
-        print_panic(info);
-        if !info.location().is_some_and(celldb_session::is_panic_confined) {
-            process::abort();
+        if info.location().is_some_and(celldb_session::is_panic_confined) {
+            return print_panic(info);
         }
+        // Resolving a backtrace can take longer than the node keeps its groups.
+        celldb_compute::start_crash_report();
+        print_panic(info);
+        process::abort();
     }));
 }

@@ -38,6 +38,7 @@ use crate::driver::Driver;
 use crate::heartbeat::HeartbeatThread;
 use crate::log_client::LogClient;
 use crate::moves::Mover;
+pub use crate::watchdog::start_crash_report;
 
 /// Runs the compute node named `node_name` on the current `LocalSet`. It returns only an error.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {

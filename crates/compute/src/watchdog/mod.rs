@@ -25,6 +25,7 @@ use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, sleep};
 
 use self::memory::{MemoryAction, MemoryMonitor};
+pub use self::signals::start_crash_report;
 use self::stall::StallMonitor;
 use crate::clocks::ThreadClock;
 

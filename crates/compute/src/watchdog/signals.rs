@@ -44,6 +44,14 @@ pub(super) fn install_handlers() -> io::Result<()> {
     Ok(())
 }
 
+/// Makes the watchdog report the running request, and returns whether this thread has one. The
+/// thread must then end the process. This function is async-signal-safe.
+pub fn start_crash_report() -> bool {
+    let is_in_request = IS_EVENT_LOOP.get() && find_running_request().is_some();
+    HAS_CRASHED.fetch_or(is_in_request, Ordering::Release);
+    is_in_request
+}
+
 /// Returns the database in whose request the event loop has crashed.
 pub(super) fn find_crashed_database() -> Option<DatabaseId> {
     let request = HAS_CRASHED.load(Ordering::Acquire).then(find_running_request)??;
@@ -59,8 +67,7 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _context:
     // SAFETY: the kernel passes a valid `info`, which has a sender unless `si_code` is positive.
     let (is_fault, is_own) =
         unsafe { ((*info).si_code > 0, (*info).si_code > 0 || (*info).si_pid() == libc::getpid()) };
-    if is_own && IS_EVENT_LOOP.get() && find_running_request().is_some() {
-        HAS_CRASHED.store(true, Ordering::Release);
+    if is_own && start_crash_report() {
         for _ in (0..MAX_WAIT_COUNT).take_while(|_| !IS_REPORTED.load(Ordering::Acquire)) {
             thread::sleep(WAIT_INTERVAL);
         }
