@@ -159,7 +159,11 @@ impl<'a> Parser<'a> {
     fn get_position(&self) -> Position {
         Position(match self.tokens.get(self.index) {
             Some(token) => token.position,
-            None => self.text.chars().count() as u32 + 1,
+            None => {
+                let (position, start) =
+                    self.tokens.last().map_or((1, 0), |token| (token.position, token.start));
+                position + self.text[start..].chars().count() as u32
+            }
         })
     }
 

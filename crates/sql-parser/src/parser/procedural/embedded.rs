@@ -38,6 +38,8 @@ impl<'a> BodyParser<'_, 'a> {
 
     fn parse_tokens(&mut self, tokens: Vec<Token<'a>>) -> SqlResult<Embedded> {
         let Parser { text, depth, deepest, .. } = *self.sql;
+        // Computing the position after the last token scans the rest of `text`.
+        let text = &text[..tokens.iter().map(|token| token.end).max().unwrap_or(0)];
         let mut parser = Parser { text, tokens, index: 0, depth, deepest };
         let statement = parser.parse_statement()?;
         if parser.peek(0).is_some() {
