@@ -126,6 +126,11 @@ pub trait Host {
 pub trait RowSink {
     /// `row` has one value for each of [`Plan::get_columns`](crate::Plan::get_columns).
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()>;
+
+    /// Returns the number of rows after which a query stops. A modification runs to its end.
+    fn get_fetch_limit(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 impl RowSink for Vec<Vec<Value>> {

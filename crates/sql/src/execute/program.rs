@@ -227,8 +227,8 @@ impl Executor<'_> {
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
         let mut cursor = self.open_query(query, inputs)?;
-        let (mut row, mut row_count) = (Vec::new(), 0);
-        while cursor.advance()? {
+        let (mut row, mut row_count, fetch_limit) = (Vec::new(), 0, sink.get_fetch_limit());
+        while row_count < fetch_limit && cursor.advance()? {
             cursor.read_row(&query.column_types, &mut row)?;
             sink.write_row(&row)?;
             row_count += 1;

@@ -385,6 +385,7 @@ fn run_statement<'v>(
         cursor.bind(value, data_type)?;
     }
     let connection = executor.connection;
+    executor.environment.call_history.has_written_row.set(true);
     connection
         .procedural
         .track_write(connection, table.id, operation, || cursor.advance().map(drop))

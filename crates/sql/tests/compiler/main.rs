@@ -2,6 +2,7 @@
 //! and the sharing of plans.
 
 mod database;
+mod functions;
 mod grouping;
 mod hash_joins;
 mod index_use;

@@ -3,13 +3,13 @@
 //! In PostgreSQL a statement never sees what the functions that it calls write. Here both use the
 //! same B-trees, so a call fails with 0A000 if the calling statement could notice.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{SqlError, SqlResult, Volatility};
 
 use crate::bind::TableUse;
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Function, Oid};
 use crate::environment::Environment;
 
 /// The tables that a call has read and written, those of nested calls included.
@@ -36,11 +36,36 @@ pub(crate) struct CallHistory {
     has_call: Cell<bool>,
     /// A table that one of them has written, and that the arguments of a later one may scan.
     changed_argument_table: Cell<Option<Oid>>,
+    written_tables: RefCell<BTreeSet<Oid>>,
+    /// Whether the statement itself has written a row.
+    pub(in crate::execute) has_written_row: Cell<bool>,
+}
+
+impl CallHistory {
+    /// Returns a table that has changed during the statement, if `function` has read it and is not
+    /// volatile. In PostgreSQL such a function uses the statement's snapshot.
+    fn find_changed_table(
+        &self,
+        function: &Function,
+        access: &Access,
+        tables: &TableUse,
+    ) -> Option<Oid> {
+        let is_changed = |table_id: &Oid| {
+            self.written_tables.borrow().contains(table_id)
+                || (self.has_written_row.get() && tables.written.contains(table_id))
+        };
+        access
+            .read
+            .iter()
+            .copied()
+            .find(is_changed)
+            .filter(|_| function.volatility != Volatility::Volatile)
+    }
 }
 
 impl Environment<'_> {
-    /// Checks a call of the function `name` that has just returned.
-    pub(super) fn check_call(&self, name: &str, access: &Access) -> SqlResult<()> {
+    /// Checks a call of `function` that has just returned.
+    pub(super) fn check_call(&self, function: &Function, access: &Access) -> SqlResult<()> {
         let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
         let is_later_call = history.has_call.replace(true);
         let argument_table =
@@ -48,13 +73,11 @@ impl Environment<'_> {
         let table_id = (history.changed_argument_table.replace(argument_table))
             .or(access.written.intersection(&tables.scanned).next().copied())
             // The statement may or may not have written its earlier rows yet.
-            .or(access
-                .read
-                .intersection(&tables.written)
-                .next()
-                .copied()
-                .filter(|_| is_later_call));
+            .or(access.read.intersection(&tables.written).next().copied().filter(|_| is_later_call))
+            .or_else(|| history.find_changed_table(function, access, tables));
+        history.written_tables.borrow_mut().extend(&access.written);
         table_id.map_or(Ok(()), |table_id| {
+            let name = &function.name;
             Err(create_conflict_error(&format!("function {name}"), table_id, self.catalog))
         })
     }

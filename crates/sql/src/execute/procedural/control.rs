@@ -5,7 +5,7 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
 use celldb_sql_types::{SqlResult, Type, Value, count_steps, sql_error};
 
-use super::statement::Outcome;
+use super::statement::{Outcome, RowLimit};
 use super::{Interpreter, ResultKind};
 use crate::routine::internal::into_field_values;
 
@@ -56,8 +56,9 @@ impl Interpreter<'_> {
         &mut self,
         instructions: &'b [Instruction],
     ) -> SqlResult<Flow<'b>> {
-        count_steps(STEPS_PER_INSTRUCTION * (1 + instructions.len()))?;
+        count_steps(STEPS_PER_INSTRUCTION)?;
         for instruction in instructions {
+            count_steps(STEPS_PER_INSTRUCTION)?;
             match self.run_instruction(instruction)? {
                 Flow::Next => {}
                 flow => return Ok(flow),
@@ -101,9 +102,9 @@ impl Interpreter<'_> {
             Instruction::Run { command, targets, is_strict } => {
                 self.run_statement(command, targets, *is_strict)
             }
-            Instruction::Perform(query) => {
-                self.run_embedded(query, 0).map(|outcome| self.record_row_count(outcome.row_count))
-            }
+            Instruction::Perform(query) => self
+                .run_embedded(query, RowLimit::Keep(0))
+                .map(|outcome| self.record_row_count(outcome.row_count)),
             Instruction::GetDiagnostics(items) => self.run_get_diagnostics(items),
         };
         result.map(|()| Flow::Next)
@@ -154,9 +155,13 @@ impl Interpreter<'_> {
         targets: &[Target],
         is_strict: bool,
     ) -> SqlResult<()> {
-        let Outcome { columns, mut rows, mut row_count, is_query } =
-            self.run_command(command, 1)?;
         let is_static = matches!(command, Command::Static(_));
+        let row_limit = match is_static {
+            true => RowLimit::Fetch(1 + usize::from(is_strict)),
+            false => RowLimit::Keep(1),
+        };
+        let Outcome { columns, mut rows, mut row_count, is_query } =
+            self.run_command(command, row_limit)?;
         match (targets.is_empty(), columns.is_empty()) {
             (true, false) if is_static => {
                 return Err(sql_error!(SYNTAX_ERROR, "query has no destination for result data")
@@ -230,7 +235,8 @@ impl Interpreter<'_> {
                 })?
             }
             LoopKind::Rows { targets, command } => {
-                let Outcome { columns, rows, .. } = self.run_command(command, usize::MAX)?;
+                let Outcome { columns, rows, .. } =
+                    self.run_command(command, RowLimit::Keep(usize::MAX))?;
                 if rows.is_empty() {
                     self.assign_row(targets, &columns, Vec::new())?;
                 }
@@ -369,8 +375,12 @@ impl Interpreter<'_> {
 
     fn run_return_query(&mut self, command: &Command) -> SqlResult<()> {
         self.check_returns_set()?;
-        let Outcome { columns, rows, row_count, .. } =
-            self.run_command(command, if self.returns_set { usize::MAX } else { 1 })?;
+        let row_limit = match self.result_kind {
+            ResultKind::Nothing => RowLimit::Keep(0),
+            _ if self.returns_set => RowLimit::Keep(usize::MAX),
+            _ => RowLimit::Fetch(1),
+        };
+        let Outcome { columns, rows, row_count, .. } = self.run_command(command, row_limit)?;
         if self.result_kind != ResultKind::Nothing {
             self.check_result_columns(&columns)?;
             for row in rows {

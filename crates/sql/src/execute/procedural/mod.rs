@@ -240,7 +240,7 @@ fn call_function<'a>(
     let (rows, access) = environment.connection.procedural.enter_call(|| {
         Interpreter::for_function(environment, function, arguments)?.run_body(&function.body.tree)
     })?;
-    environment.check_call(&function.name, &access)?;
+    environment.check_call(function, &access)?;
     Ok((function, rows))
 }
 

@@ -7,7 +7,8 @@ use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_parser::ast::{self, Statement};
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{
-    CastContext, NO_TYPMOD, SqlError, SqlResult, Type, Value, find_cast, sql_error,
+    BYTES_PER_STEP, CastContext, NO_TYPMOD, SqlError, SqlResult, Type, Value, count_steps,
+    find_cast, sql_error,
 };
 use rustc_hash::FxHashMap;
 
@@ -49,15 +50,29 @@ pub(super) struct Outcome {
     pub is_query: bool,
 }
 
+/// How many rows of a statement are needed.
+#[derive(Clone, Copy)]
+pub(super) enum RowLimit {
+    /// Runs the statement to its end, and keeps this many rows.
+    Keep(usize),
+    /// Stops a query after this many rows, so later rows cause no side effect and no error.
+    Fetch(usize),
+}
+
 /// Keeps the first rows of a statement.
 struct LimitedSink {
     rows: RowBuffer,
-    limit: usize,
+    limit: RowLimit,
 }
 
 impl RowSink for LimitedSink {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        if self.rows.get_rows().len() < self.limit { self.rows.write_row(row) } else { Ok(()) }
+        let (RowLimit::Keep(limit) | RowLimit::Fetch(limit)) = self.limit;
+        if self.rows.get_rows().len() < limit { self.rows.write_row(row) } else { Ok(()) }
+    }
+
+    fn get_fetch_limit(&self) -> u64 {
+        if let RowLimit::Fetch(limit) = self.limit { limit as u64 } else { u64::MAX }
     }
 }
 
@@ -156,12 +171,11 @@ impl Interpreter<'_> {
         Ok(compiled)
     }
 
-    /// Runs `compiled` to its end, and keeps up to `row_limit` of its rows.
     fn run_compiled(
         &self,
         compiled: &Compiled,
         parameters: &[Value],
-        row_limit: usize,
+        row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
         let Compiled { program, expression, columns, tables, .. } = compiled;
         let state = self.get_state();
@@ -176,6 +190,7 @@ impl Interpreter<'_> {
             Some(expression) => {
                 let value =
                     executor.evaluate(expression, &Inputs { parameters, ..Inputs::default() })?;
+                count_steps(value.get_size() / BYTES_PER_STEP)?;
                 sink.write_row(std::slice::from_ref(&value)).map(|()| 1)?
             }
             None => program.run(executor, parameters, &mut sink)?,
@@ -191,7 +206,7 @@ impl Interpreter<'_> {
     pub(super) fn run_embedded(
         &mut self,
         embedded: &Embedded,
-        row_limit: usize,
+        row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
         if !is_data_statement(&embedded.statement) {
             return self.run_utility(&embedded.statement);
@@ -202,7 +217,7 @@ impl Interpreter<'_> {
     pub(super) fn run_command(
         &mut self,
         command: &Command,
-        row_limit: usize,
+        row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
         let (text, arguments) = match command {
             Command::Static(embedded) => return self.run_embedded(embedded, row_limit),
@@ -266,7 +281,8 @@ impl Interpreter<'_> {
 
     /// Returns the value and the type of an expression.
     pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, Type)> {
-        let Outcome { columns, mut rows, row_count, .. } = self.run_embedded(expression, 1)?;
+        let Outcome { columns, mut rows, row_count, .. } =
+            self.run_embedded(expression, RowLimit::Fetch(2))?;
         let [column] = &*columns else {
             return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", columns.len()));
         };
