@@ -14,12 +14,14 @@ Succession orders gave every compute node the same number of groups. With 4,000 
 
 The nodes of one zone fail together, so their plans must not pile onto the same survivor. Each runs the same greedy assignment over the whole zone, heaviest group first, and uses the announced choice for groups that are not its own. A group keeps its successor unless another is 5% of a core better.
 
-In the model of `crates/placement/tests/balance.rs`, six nodes carry 2.8 cores, so the four survivors of a zone loss average 0.70. Over 64 positions of the hot tenant:
+In the model of `crates/placement/tests/balance.rs`, six nodes carry 2.8 cores, so the four survivors of a zone loss average 0.70. Over 512 random placements of the databases, and the loss of each zone:
 
 | Successors | Busiest survivor, worst case |
 |---|---|
-| From the map | 1.19 cores |
-| By load | 0.79 cores |
+| From the map | 1.41 cores |
+| By load | 0.96 cores |
+
+The first version of the test had 64 placements and required less than 0.8 cores. It passed with 0.79 only because of its seeds: four of seven other sets of seeds reached 0.84 to 0.94. A single group can carry half a core, and no choice of successor splits it. The test now requires each case to be within 0.05 cores of a lower bound for every assignment.
 
 ## Measuring a group's load
 

@@ -12,6 +12,9 @@ use rand::{Rng, SeedableRng};
 const GROUP_COUNT: u16 = 64;
 const DATABASE_COUNT: u16 = 4000;
 const BUSY_LOAD: f32 = 0.8;
+/// A group keeps its successor unless another one is better by this much.
+const MAX_EXCESS_LOAD: f32 = 0.05;
+const SEED_COUNT: u16 = 512;
 const TICKS_PER_SECOND: u32 = 10;
 const TICKS_PER_HANDOFF: u32 = 3;
 
@@ -41,11 +44,13 @@ impl Cell {
         Self { map, balancers, epochs, demands: BTreeMap::new(), handoff_count: 0 }
     }
 
-    /// Spreads `total_load` over the databases by Zipf's law, with the busiest in `hot_group`.
-    fn set_demand(&mut self, total_load: f32, hot_group: u16) {
+    /// Spreads `total_load` over the databases by Zipf's law, with the busiest in group `seed`,
+    /// modulo the number of groups.
+    fn set_demand(&mut self, total_load: f32, seed: u16) {
+        let hot_group = (seed - 1) % GROUP_COUNT + 1;
         let get_weight = |rank: u16| 1.0 / f32::from(rank + 1);
         let scale = total_load / (0..DATABASE_COUNT).map(get_weight).sum::<f32>();
-        let mut random = StdRng::seed_from_u64(hot_group.into());
+        let mut random = StdRng::seed_from_u64(seed.into());
         self.demands.clear();
         for rank in 0..DATABASE_COUNT {
             let group = if rank == 0 { hot_group } else { random.random_range(1..=GROUP_COUNT) };
@@ -59,6 +64,18 @@ impl Cell {
 
     fn get_max_demand(&self) -> f32 {
         self.balancers.keys().map(|node| self.get_demand(*node)).fold(0.0, f32::max)
+    }
+
+    /// Returns a load that some survivor of `zone` reaches with any choice of successors.
+    fn compute_load_bound(&self, zone: ZoneId) -> f32 {
+        let (lost_nodes, survivors): (Vec<_>, Vec<_>) =
+            self.balancers.keys().copied().partition(|node| self.map.nodes[node].zone == zone);
+        let lost_groups = lost_nodes.iter().flat_map(|node| self.list_groups(*node));
+        let max_lost_demand = lost_groups.map(|group| self.demands[&group]).fold(0.0, f32::max);
+        let demands = survivors.iter().map(|node| self.get_demand(*node));
+        let mean_demand = self.demands.values().sum::<f32>() / survivors.len() as f32;
+        let min_demand = demands.clone().fold(f32::MAX, f32::min);
+        demands.fold(mean_demand.max(min_demand + max_lost_demand), f32::max)
     }
 
     fn list_groups(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
@@ -133,9 +150,9 @@ impl Cell {
     }
 }
 
-fn start_cell(total_load: f32, hot_group: u16) -> Cell {
+fn start_cell(total_load: f32, seed: u16) -> Cell {
     let mut cell = Cell::new();
-    cell.set_demand(total_load, hot_group);
+    cell.set_demand(total_load, seed);
     cell.run(5);
     cell
 }
@@ -143,8 +160,9 @@ fn start_cell(total_load: f32, hot_group: u16) -> Cell {
 #[test]
 fn moves_nothing_while_no_node_is_busy() {
     let mut cell = Cell::new();
-    for hot_group in 1..=GROUP_COUNT {
-        cell.set_demand(2.4, hot_group);
+    for seed in 1..=SEED_COUNT {
+        cell.set_demand(1.0, seed);
+        cell.set_demand((BUSY_LOAD - 0.01) / cell.get_max_demand(), seed);
         cell.run(10);
     }
     assert_eq!(cell.handoff_count, 0);
@@ -181,9 +199,17 @@ fn moves_nothing_during_or_after_overload() {
 #[test]
 fn spreads_lost_zone_evenly_wherever_the_hot_group_is() {
     let (mut worst_planned_load, mut worst_static_load) = (0.0, 0.0);
-    for (hot_group, zone) in (1..=GROUP_COUNT).zip((0..3).chain([1, 0]).map(ZoneId).cycle()) {
-        let mut cell = start_cell(2.8, hot_group);
+    for (seed, zone) in
+        (1..=SEED_COUNT).flat_map(|seed| (0..3).map(move |zone| (seed, ZoneId(zone))))
+    {
+        let mut cell = start_cell(2.8, seed);
+        let load_bound = cell.compute_load_bound(zone);
         cell.remove_zone(zone);
+        let excess_load = cell.get_max_demand() - load_bound;
+        assert!(
+            excess_load < MAX_EXCESS_LOAD,
+            "seed={seed} zone={zone:?} excess_load={excess_load}"
+        );
         worst_planned_load = cell.get_max_demand().max(worst_planned_load);
         for (group, placement) in cell.map.groups.clone().range(GroupId(1)..) {
             let survivor =
@@ -193,5 +219,5 @@ fn spreads_lost_zone_evenly_wherever_the_hot_group_is() {
         worst_static_load = cell.get_max_demand().max(worst_static_load);
     }
     println!("busiest survivor: {worst_planned_load} by load, {worst_static_load} by the map");
-    assert!(worst_planned_load < BUSY_LOAD && worst_static_load > 0.9);
+    assert!(worst_planned_load < 1.0 && worst_static_load > 1.0);
 }
