@@ -77,6 +77,15 @@ impl TestRegion {
     }
 }
 
+impl Drop for TestRegion {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("the region's logs and data remain in {}", self.directory.path().display());
+        }
+    }
+}
+
 pub fn build_command(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments).env_remove("CELLDB_CONFIG").stdin(Stdio::null()).kill_on_drop(true);
@@ -84,7 +93,8 @@ pub fn build_command(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Comman
 }
 
 pub async fn run_command(command: &mut Command) -> CommandResult {
-    let output = tokio::time::timeout(WAIT_TIMEOUT, command.output()).await.unwrap().unwrap();
+    let result = tokio::time::timeout(WAIT_TIMEOUT, command.output()).await;
+    let output = result.unwrap_or_else(|_| panic!("{command:?} ran for {WAIT_TIMEOUT:?}")).unwrap();
     let decode = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(decode(output.stdout)) } else { Err(decode(output.stderr)) }
 }

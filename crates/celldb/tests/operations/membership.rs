@@ -184,8 +184,10 @@ async fn rolls_out_cell_by_cell_and_stops_at_first_unhealthy_cell() {
     wait_for_cells().await;
     let old_versions = list_map_versions().await;
     let output = run_with_config(&path, "config apply").await.unwrap_err();
+    let is_progress =
+        |line: &&str| line.starts_with("cell1: ") && line.ends_with(" groups to rebalance");
     assert_eq!(
-        Vec::from_iter(output.lines().filter(|line| !line.starts_with("cell1: "))),
+        Vec::from_iter(output.lines().filter(|line| !is_progress(line))),
         ["error: stopped at cell2: the cell is degraded; see `celldb status`"]
     );
     let new_versions = list_map_versions().await;

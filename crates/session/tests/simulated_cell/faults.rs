@@ -291,6 +291,37 @@ fn run_replicated_seed(seed: u64, mutation: Option<Mutation>) -> Result<History,
     })
 }
 
+/// Reads through an idle owner that has been replaced. Random runs miss this case, because there a
+/// replaced owner has an uncommitted write, for which its reads wait.
+fn read_from_replaced_owner(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
+    simulate(seed, mutation, async |cell| {
+        let log = ReplicatedLog::start(&cell, seed, seed % 2 == 1);
+        let (mut reader, history) = (Client::open(&cell, 0, &[]), RefCell::<History>::default());
+        let answer = reader.query("CREATE TABLE numbers (number bigint)").await;
+        check_answer(&answer, "CREATE TABLE; idle")?;
+        read_numbers(&mut reader, &history).await?;
+
+        let old_index = usize::from(log.is_owner(1));
+        let (network, new_index) = (Rc::clone(&cell.network), 1 - old_index);
+        let cuts =
+            [(GATEWAYS[0], COMPUTE_NODES[new_index]), (GATEWAYS[1], COMPUTE_NODES[old_index])];
+        cuts.into_iter().for_each(|(gateway, node)| network.set_cut(gateway, node, true));
+        let end_isolation = Rc::clone(&log).isolate_node(old_index);
+        while !log.is_owner(new_index) {
+            sleep_millis(10).await;
+        }
+        let answer = Client::open(&cell, 1, &[]).query("INSERT INTO numbers VALUES (1)").await;
+        check_answer(&answer, "INSERT 0 1; idle")?;
+        history.borrow_mut().visible_numbers.insert(1);
+        run_later(1000, move || {
+            cuts.into_iter().for_each(|(gateway, node)| network.set_cut(gateway, node, false));
+            end_isolation();
+        });
+        read_numbers(&mut reader, &history).await?;
+        Ok(history.take())
+    })
+}
+
 async fn run_clients(
     cell: &Rc<SimulatedCell>,
     inject_faults: impl Future<Output = ()>,
@@ -417,4 +448,12 @@ fn the_gate_must_wait_for_a_round_sent_after_the_request() {
 fn the_real_log_also_needs_the_durability_wait_and_receipts() {
     assert_violation_in(run_replicated_seed, Mutation::SkipDurabilityWait, "missing row");
     assert_violation_in(run_replicated_seed, Mutation::SkipReceiptLookup, "duplicate commit");
+}
+
+#[test]
+fn the_real_log_also_needs_a_round_sent_after_the_request() {
+    for seed in get_seeds() {
+        assert_eq!(read_from_replaced_owner(seed, None).err(), None, "seed {seed}");
+    }
+    assert_violation_in(read_from_replaced_owner, Mutation::AcceptEarlierRound, "missing row");
 }

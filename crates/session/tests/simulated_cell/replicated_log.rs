@@ -48,6 +48,18 @@ impl ReplicatedLog {
         self.run.borrow_mut().end_faults();
     }
 
+    /// Returns whether the compute node with `index` considers itself the owner.
+    pub fn is_owner(&self, index: usize) -> bool {
+        self.run.borrow_mut().cell.get_writer(OWNERS[index], GROUP).is_some()
+    }
+
+    /// Cuts the compute node with `index` off from the log nodes, until the result is called.
+    pub fn isolate_node(self: Rc<Self>, index: usize) -> impl FnOnce() {
+        let fault = Fault::Isolate { nodes: vec![OWNERS[index]] };
+        self.run.borrow_mut().cell.start_fault(&fault);
+        move || self.run.borrow_mut().cell.end_fault(&fault)
+    }
+
     async fn run_steps(self: Rc<Self>, cell: Rc<SimulatedCell>) {
         let mut served_epochs = [None; OWNERS.len()];
         loop {
@@ -141,7 +153,8 @@ impl DatabaseLog for WriterLog {
 
     fn get_round(&self) -> Round {
         let now = self.log.run.borrow().cell.read_clock();
-        self.use_writer(|writer| writer.get_leased_round(now)).unwrap_or_default()
+        let round = self.use_writer(|writer| writer.get_leased_round(now)).unwrap_or_default();
+        if self.log.mutation == Some(Mutation::AcceptEarlierRound) { Round(0) } else { round }
     }
 
     async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {

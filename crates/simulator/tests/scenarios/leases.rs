@@ -3,7 +3,7 @@
 use celldb_protocol::NodeId;
 use celldb_protocol::log::{LogBody, ReplicaState};
 use celldb_simulator::{
-    Access, Cell, CellOptions, Crash, Fault, Outcome, SECOND, Step, Ticket, Violation,
+    Access, Cell, CellOptions, Crash, Envelope, Fault, Outcome, SECOND, Step, Ticket, Violation,
 };
 
 use crate::harness::*;
@@ -197,10 +197,18 @@ fn replaced_owner_gets_no_new_lease() -> TestResult {
     let mut cell = start_cell_with_lease()?;
     isolate_owner(&mut cell)?;
     read_after_successor_write(&mut cell)?;
-    cell.hold_messages(|envelope| envelope.recipient == OWNER);
+    let is_lease_request =
+        |envelope: &Envelope| matches!(get_body(envelope), Some(LogBody::LeaseRequest { .. }));
+    cell.hold_messages(move |envelope| envelope.recipient == OWNER || is_lease_request(envelope));
     cell.end_fault(&Fault::Isolate { nodes: vec![OWNER] });
     cell.run_for(2 * SHORT_TIME)?;
-    let messages = cell.take_held_messages();
+    let (requests, mut messages): (Vec<_>, Vec<_>) =
+        cell.take_held_messages().into_iter().partition(is_lease_request);
+    assert!(requests.len() >= MEMBERS.len(), "request_count={}", requests.len());
+    cell.hold_messages(|envelope| envelope.recipient == OWNER);
+    cell.deliver_messages(requests);
+    cell.run_for(SHORT_TIME)?;
+    messages.extend(cell.take_held_messages());
     let mut replies = messages.iter().filter_map(get_body).peekable();
     assert!(replies.peek().is_some());
     assert!(replies.all(|reply| matches!(reply, LogBody::Refusal { .. })));
