@@ -6,6 +6,7 @@ use anyhow::Context;
 use celldb_bench::sale::SaleReport;
 use serde_json::Value;
 
+use crate::common::acquire_cores;
 use crate::harness::*;
 
 /// Runs `demo` or `verify` to its end, and returns its report.

@@ -1,7 +1,5 @@
 //! Starts a cell for a test, and talks to it.
 
-use std::fs::File;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -12,27 +10,14 @@ use celldb_bench::sale::{LoadReport, Observer, Sale, SaleOptions, SaleReport};
 use celldb_launcher::{LocalLayout, LocalNode};
 use celldb_protocol::map::Role;
 
+use crate::common::acquire_cores;
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_celldb");
 pub const DATA_DIRECTORY: &str = env!("CARGO_TARGET_TMPDIR");
-const CORES_PER_CELL: usize = 4;
 /// The time that passes before a fault, and again after it, in a sale.
 pub const SALE_PHASE: Duration = Duration::from_secs(2);
 
 pub type TestResult = anyhow::Result<()>;
-
-/// Limits the cells that run at once, also between test processes. Hold the file during the test.
-pub fn acquire_cores() -> anyhow::Result<File> {
-    let slot_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_CELL);
-    loop {
-        for slot in 0..slot_count {
-            let file = File::create(Path::new(DATA_DIRECTORY).join(format!("cell-{slot}.lock")))?;
-            if file.try_lock().is_ok() {
-                return Ok(file);
-            }
-        }
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
 
 /// Returns a layout that does not depend on the machine.
 pub fn create_layout() -> LocalLayout {

@@ -4,6 +4,8 @@
 
 mod capacity;
 mod commands;
+#[path = "../common/mod.rs"]
+mod common;
 mod durability;
 mod fencing;
 mod harness;

@@ -12,6 +12,8 @@ use tempfile::TempDir;
 use tokio::process::Command;
 use tokio_postgres::{Client, NoTls};
 
+use crate::common::acquire_cores;
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_celldb");
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -21,6 +23,7 @@ pub type CommandResult = Result<String, String>;
 pub struct TestRegion {
     pub region: LocalRegion,
     pub directory: TempDir,
+    _cores: fs::File,
 }
 
 impl TestRegion {
@@ -33,6 +36,7 @@ impl TestRegion {
         cell_count: u16,
         edit_config: impl FnOnce(&mut RegionConfig, &Path),
     ) -> Self {
+        let cores = acquire_cores().unwrap();
         let directory = tempfile::tempdir().unwrap();
         let mut options = LaunchOptions::new(EXECUTABLE, directory.path());
         options.layout.cell_count = cell_count;
@@ -47,7 +51,7 @@ impl TestRegion {
         .unwrap();
         region.wait_until_serving().await.unwrap();
         region.publish_files().unwrap();
-        Self { region, directory }
+        Self { region, directory, _cores: cores }
     }
 
     pub fn get_config(&self) -> &RegionConfig {

@@ -1,6 +1,8 @@
 //! Tests of the command line and the regional processes, against real processes.
 
 mod clients;
+#[path = "../common/mod.rs"]
+mod common;
 mod databases;
 mod dev;
 mod formats;
