@@ -65,3 +65,14 @@ Tried without a gain:
 | `busy_cpu_percent = 80` instead of 95; one run each | Stall 1.29 s; 3.74 s at the dark gateways | 1.12 s; 4.36 s |
 
 `celldb plan` had used 100, 55 and 13 µs from one machine, which gives 3/3/2. It now uses 150, 75 and 17 µs, which gives 3/5/3.
+
+## Ten cells
+
+The figures are in [docs/region.md](../docs/region.md).
+
+- The first ten-cell run used 6 hosts of 6 cores per zone, which had given 1.11 s with one cell. Its worst cell took 2.97 s. One cell is one sample; ten draw ten sets of machines and hot spots, and the target is about the worst of them.
+- I expected one node per machine to close that gap. It lowered p99 without a fault from 40-1,483 ms to 28-69 ms, but the worst stall only to 2.69 s, and to 1.61 s in the next run on the same machines. The hypervisor withheld 129 µs per request during the first of those faults and 85 µs during the second.
+- The second run's log node fault did nothing. The first run's repairs had emptied those nodes, the cells counted as healthy, and I had not run `config apply`. The report showed it as a phase with no takeover. The pause, overload and double-rate runs at ten cells also had two loaded log nodes in that zone instead of three.
+- A zone plus one log node costs at least 2.4 s even in an idle cell, because a repair waits 1.5 s after the failure timeout. That is close to the clients' 3 s timeout, so at peak many of them also reconnect, which doubles the run's timeouts. A shorter wait was not tried.
+
+What would help next, in order: less CPU per request on the top tenant's thread; spreading one tenant's connections over a zone's gateways, since its URL names only one of them; and fewer quorum packets per request, which would lower latency on this network.
