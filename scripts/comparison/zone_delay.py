@@ -11,6 +11,7 @@ import itertools
 import multiprocessing
 import os
 import select
+import signal
 import socket
 import statistics
 import struct
@@ -57,6 +58,8 @@ def start_zone_delay(round_trip_seconds: float, cpu: int) -> None:
 
 
 def relay_packets(device: int, delay_seconds: float, cpu: int) -> None:
+    # The parent ends the relay with SIGTERM, whose inherited handler would print a traceback.
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     os.sched_setaffinity(0, {cpu})
     queue: deque[tuple[float, bytes]] = deque()
     while True:
