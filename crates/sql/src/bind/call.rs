@@ -105,6 +105,9 @@ impl Binder<'_> {
         }
         check_schema_exists(&call.name)?;
         if name == "pg_typeof" && arguments.len() == 1 {
+            if call.arguments.iter().any(|argument| self.has_domain_type(argument)) {
+                return Err(SqlError::unsupported("pg_typeof of a value of a domain"));
+            }
             return Ok(create_internal_call(&internal::TYPE_OF, arguments, Type::Regtype));
         }
         if (name, arguments.len()) == ("_pg_expandarray", 1) {

@@ -1,5 +1,6 @@
 //! Binding of the constraints of a domain, as a call that returns the value or fails.
 
+use celldb_sql_parser::ast::{self, ExprKind as Syntax};
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::call::get_types;
@@ -10,6 +11,23 @@ use crate::routine::{Callee, internal};
 use crate::tree::Expr;
 
 impl Binder<'_> {
+    /// Returns whether `expr` is a column of a domain or a cast to one.
+    pub(super) fn has_domain_type(&mut self, expr: &ast::Expr) -> bool {
+        match &expr.kind {
+            Syntax::Cast { type_name, .. } => self.catalog.find_domain(type_name).is_some(),
+            Syntax::Column { table, name } => {
+                let origin =
+                    self.bind_column(table.as_ref(), name).ok().and_then(|column| column.origin);
+                origin.is_some_and(|(table_id, column_id)| {
+                    self.catalog
+                        .find_domain_by_column(table_id, |column| column.id == column_id)
+                        .is_some()
+                })
+            }
+            _ => false,
+        }
+    }
+
     /// `value` must have the base type. Each check computes it again.
     pub(super) fn check_domain_value(&mut self, value: Expr, domain: &Domain) -> SqlResult<Expr> {
         if !domain.checks.is_empty() && value.is_volatile() {

@@ -61,6 +61,16 @@ impl Catalog {
         self.get_object(column.domain_id?)?.as_domain()
     }
 
+    /// Returns the domain of the column of the table `table_id` for which `is_selected` holds.
+    pub(crate) fn find_domain_by_column(
+        &self,
+        table_id: Oid,
+        is_selected: impl Fn(&Column) -> bool,
+    ) -> Option<&Domain> {
+        let columns = &self.get_object(table_id)?.as_table()?.columns;
+        self.get_column_domain(columns.iter().find(|column| is_selected(column))?)
+    }
+
     pub(crate) fn find_domain_default(&self, column: &Column) -> Option<&StoredExpr> {
         self.get_column_domain(column)?.default.as_ref()
     }

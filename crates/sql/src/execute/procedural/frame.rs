@@ -165,6 +165,15 @@ impl Interpreter<'_> {
                 Shape::Row { columns: get_columns(table)?.into(), is_record: false }
             }
             DeclaredType::Copied { table: Some(table), name } => {
+                let domain = catalog
+                    .find_domain_by_column(catalog.resolve_relation(table)?.get_id(), |column| {
+                        column.name == *name
+                    });
+                if domain.is_some_and(|domain| domain.is_not_null || !domain.checks.is_empty()) {
+                    return Err(SqlError::unsupported(
+                        "%TYPE of a column whose domain has constraints",
+                    ));
+                }
                 let column = get_columns(table)?.into_iter().find(|column| column.name == *name);
                 let ResultColumn { data_type, type_modifier, .. } = column.ok_or_else(|| {
                     sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
