@@ -9,7 +9,7 @@ use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 use super::{Access, Interpreter, ResultKind};
 use crate::ResultColumn;
 use crate::bind::Shape;
-use crate::catalog::{Oid, Trigger, USER_SCHEMA};
+use crate::catalog::{Column, Oid, Trigger, USER_SCHEMA};
 use crate::environment::Environment;
 
 /// One reason to fire a trigger. The rows are absent for a statement.
@@ -65,7 +65,18 @@ pub(in crate::execute) fn fire_trigger(
         result_columns: Rc::clone(&columns),
         ..Interpreter::new(environment, &function.body.tree, Some((function.id, table.id)))
     };
-    interpreter.declare_rows(&columns, event);
+    if trigger.is_before && table.columns.iter().any(Column::is_generated) {
+        // Generated columns are computed after the `BEFORE` triggers, so `NEW` has nulls in them.
+        let mut event = event.clone();
+        for (value, column) in event.new_row.iter_mut().flatten().zip(&table.columns) {
+            if column.is_generated() {
+                *value = Value::Null;
+            }
+        }
+        interpreter.declare_rows(&columns, &event);
+    } else {
+        interpreter.declare_rows(&columns, event);
+    }
     let arguments = || trigger.arguments.iter().map(|argument| argument.as_str().into()).collect();
     let variables: [(_, _, &dyn Fn() -> Value); _] = [
         ("tg_name", Type::Name, &|| trigger.name.as_str().into()),

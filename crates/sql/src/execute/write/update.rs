@@ -189,6 +189,12 @@ impl<'p> WriteRun<'_, 'p, '_> {
             if !self.fire_before_triggers(&update.triggers, Some(old_row), Some(&mut row))? {
                 return Ok(None);
             }
+            // The triggers saw nulls, and `writer` computes only the generated columns that may change.
+            for (index, column) in self.table.columns.iter().enumerate() {
+                if column.is_generated() {
+                    row[index] = old_row[index].clone();
+                }
+            }
         }
         writer.compute_generated_columns(executor, &mut row)?;
         if executor.environment.host.needs_locks() {
