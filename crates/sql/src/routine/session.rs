@@ -183,7 +183,12 @@ fn set_setting(_: &Callee, arguments: &[Value], environment: &Environment) -> Sq
         return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
     };
     let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
-    environment.host.set_setting(name, value, *is_local == Value::Bool(true)).map(Value::Text)
+    let is_local = *is_local == Value::Bool(true);
+    environment
+        .connection
+        .procedural
+        .set_setting(environment.host, name, value, is_local)
+        .map(Value::Text)
 }
 
 fn get_transaction_id(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {

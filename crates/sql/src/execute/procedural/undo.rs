@@ -12,7 +12,7 @@ use crate::catalog::Oid;
 use crate::environment::Environment;
 use crate::row_buffer::MemoryBudget;
 use crate::row_image::{RowImage, delete_row, get_image_size, read_row, restore_row, update_row};
-use crate::{RowId, SqlConnection, TransactionState};
+use crate::{Host, RowId, SqlConnection, TransactionState};
 
 /// A write of one row. An update or a delete has the rowid.
 #[derive(Clone, Copy)]
@@ -28,22 +28,52 @@ struct Entry {
     old_image: RowImage,
 }
 
+/// A call of `set_config`.
+struct SettingChange {
+    name: String,
+    old_value: Option<String>,
+    is_local: bool,
+}
+
 #[derive(Default)]
 pub(super) struct UndoLog {
     /// The number of running blocks that have handlers.
     depth: Cell<usize>,
     entries: RefCell<(Vec<Entry>, MemoryBudget)>,
+    setting_changes: RefCell<Vec<SettingChange>>,
     /// Counts the statements that have changed what the entries cannot restore.
     schema_change_count: Cell<u64>,
 }
 
 pub(super) struct Mark {
     entry_count: usize,
+    setting_change_count: usize,
     schema_change_count: u64,
     state: TransactionState,
 }
 
 impl ProceduralState {
+    /// Calls [`Host::set_setting`], and keeps the old value if a handler may have to restore it.
+    pub(crate) fn set_setting(
+        &self,
+        host: &dyn Host,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+    ) -> SqlResult<String> {
+        if self.undo_log.depth.get() == 0 {
+            return host.set_setting(name, value, is_local);
+        }
+        let old_value = host.get_setting(name);
+        let byte_count =
+            size_of::<SettingChange>() + name.len() + old_value.as_ref().map_or(0, String::len);
+        self.undo_log.entries.borrow_mut().1.charge_bytes(byte_count)?;
+        let new_value = host.set_setting(name, value, is_local)?;
+        let change = SettingChange { name: name.to_owned(), old_value, is_local };
+        self.undo_log.setting_changes.borrow_mut().push(change);
+        Ok(new_value)
+    }
+
     /// Runs `write`, which performs `operation` on the table `table_id`.
     #[inline]
     pub(in crate::execute) fn track_write(
@@ -88,6 +118,7 @@ impl UndoLog {
         self.depth.update(|depth| depth + 1);
         Mark {
             entry_count: self.entries.borrow().0.len(),
+            setting_change_count: self.setting_changes.borrow().len(),
             schema_change_count: self.schema_change_count.get(),
             state: connection.get_transaction_state(),
         }
@@ -98,6 +129,7 @@ impl UndoLog {
         self.depth.update(|depth| depth - 1);
         if self.depth.get() == 0 {
             self.entries.take();
+            self.setting_changes.take();
         }
     }
 
@@ -105,6 +137,8 @@ impl UndoLog {
     pub fn roll_back(&self, mark: Mark, environment: &Environment) -> SqlResult<()> {
         let Environment { connection, catalog, host, .. } = *environment;
         let entries = self.entries.borrow_mut().0.split_off(mark.entry_count);
+        let setting_changes =
+            self.setting_changes.borrow_mut().split_off(mark.setting_change_count);
         let has_changed_schema = self.schema_change_count.get() != mark.schema_change_count;
         connection.restore_transaction_state(&mark.state);
         self.release(mark);
@@ -112,6 +146,15 @@ impl UndoLog {
             return Err(SqlError::unsupported(
                 "catching an error after a change of schema in the same block",
             ));
+        }
+        for SettingChange { name, old_value, is_local } in setting_changes.into_iter().rev() {
+            // `host` does not expose the session value that a local value hides.
+            if !is_local {
+                return Err(SqlError::unsupported(
+                    "catching an error after set_config with is_local = false in the same block",
+                ));
+            }
+            host.set_setting(&name, old_value.as_deref(), true)?;
         }
         let sqlite = connection.get_sqlite();
         let undo = |Entry { operation, row, old_image }| match operation {
