@@ -28,12 +28,14 @@ mod subscript_assignment;
 mod table;
 mod user_call;
 mod variable;
+mod volatility;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_sql_parser::ast::{self, Position};
 use celldb_sql_types::{SqlResult, Type};
 
+pub(crate) use self::volatility::check_join_filter;
 use common_table::VisibleTable;
 use limits::TreeSize;
 pub(crate) use name_use::{NameUse, QualifiedColumn};

@@ -56,7 +56,7 @@ fn create_window_call(name: &'static str, partition_by: Vec<Expr>, order_by: Vec
     Expr::new(ExprKind::Aggregate(Box::new(call)), Type::Int8)
 }
 
-fn is_volatile_call(expr: &Expr) -> bool {
+pub(super) fn is_volatile_call(expr: &Expr) -> bool {
     expr.get_callee().is_some_and(|callee| callee.volatility == Volatility::Volatile)
 }
 

@@ -10,6 +10,7 @@ use super::limits::check_list_length;
 use super::naming::get_column_name;
 use super::scope::{NamedColumn, RangeKind, find_column};
 use super::table::check_copied_column;
+use super::volatility::check_volatile_calls;
 use super::{Binder, Clause, Locate};
 
 use crate::ResultColumn;
@@ -33,6 +34,7 @@ impl Binder<'_> {
         select.filter = self.bind_filter(syntax.filter.as_ref(), Clause::Where)?;
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
+        check_volatile_calls(&select, having.as_ref())?;
         let keys =
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlError, SqlResult, Value};
 
 use super::Executor;
@@ -73,6 +74,7 @@ impl Program {
                 (false, step) => final_steps.push((step, Destination::StoredTable(index))),
             }
         }
+        check_trigger_order(&steps, catalog)?;
         steps.push((Step::new(main, lowering)?, Destination::Client));
         steps.extend(final_steps.into_iter().rev());
         let defers_writes = match &steps[..] {
@@ -103,12 +105,30 @@ impl Program {
     }
 
     fn get_trigger_sets(&self) -> impl Iterator<Item = &TriggerSet> {
-        self.steps
+        self.steps.iter().flat_map(|(step, _)| step.get_trigger_sets())
+    }
+
+    /// Returns the triggers of `MERGE` in the order in which its `BEFORE` statement triggers fire.
+    fn get_merge_trigger_sets(&self) -> Vec<&TriggerSet> {
+        use TriggerOperation::{Delete, Insert, Update};
+        let mut sets: Vec<_> = self.get_trigger_sets().filter(|set| !set.is_empty()).collect();
+        sets.sort_by_key(|set| {
+            [Insert, Update, Delete].map(|operation| operation != set.operation)
+        });
+        sets
+    }
+
+    /// Returns the triggers that fire before the first step: those of the main statement.
+    fn get_initial_trigger_sets(&self) -> Vec<&TriggerSet> {
+        if self.counts_all_writes {
+            return self.get_merge_trigger_sets();
+        }
+        let main_step = self
+            .steps
             .iter()
-            .flat_map(|(step, _)| {
-                if let Step::Write(write) = step { write.get_trigger_sets() } else { [None; 2] }
-            })
-            .flatten()
+            .skip(1)
+            .find(|(_, destination)| matches!(destination, Destination::Client));
+        main_step.into_iter().flat_map(|(step, _)| step.get_trigger_sets()).collect()
     }
 
     /// Returns the SQLite query with which each step finds its rows.
@@ -167,6 +187,10 @@ impl Program {
         state: &mut StatementState<'p, '_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
+        let environment = state.executor.environment;
+        for triggers in self.get_initial_trigger_sets() {
+            triggers.fire_before_statement(environment, &mut state.events.triggers)?;
+        }
         let mut row_count = 0;
         for (step, destination) in &self.steps {
             match *destination {
@@ -183,8 +207,32 @@ impl Program {
                 }
             }
         }
+        if self.counts_all_writes {
+            // Queuing an event again moves it to the end, which gives PostgreSQL's order.
+            for triggers in self.get_merge_trigger_sets().into_iter().rev() {
+                triggers.queue_events(environment, None, None, &mut state.events.triggers)?;
+            }
+        }
         Ok(row_count)
     }
+}
+
+/// PostgreSQL starts the `referenced_steps` on demand, so its plan decides the order of their triggers.
+fn check_trigger_order(
+    referenced_steps: &[(Step, Destination)],
+    catalog: &Catalog,
+) -> SqlResult<()> {
+    let writes = referenced_steps.iter().map(|(step, _)| step).filter(|step| step.is_write());
+    if writes.clone().count() > 1
+        && writes
+            .flat_map(Step::get_trigger_sets)
+            .any(|triggers| triggers.has_before_statement_triggers(catalog))
+    {
+        return Err(SqlError::unsupported(
+            "reading several data-modifying WITH queries, one with a BEFORE statement trigger,",
+        ));
+    }
+    Ok(())
 }
 
 /// Returns whether `error` is a cardinality violation, a data exception or a constraint violation.
@@ -200,6 +248,11 @@ impl Step {
                 Ok(Self::Write(Box::new(WritePlan::new(*modification, lowering)?)))
             }
         }
+    }
+
+    fn get_trigger_sets(&self) -> impl Iterator<Item = &TriggerSet> {
+        let sets = if let Self::Write(write) = self { write.get_trigger_sets() } else { [None; 2] };
+        sets.into_iter().flatten()
     }
 
     fn is_write(&self) -> bool {

@@ -23,7 +23,7 @@ use crate::row_buffer::MemoryBudget;
 /// The enabled triggers of one kind of write to one table.
 #[derive(Debug)]
 pub(super) struct TriggerSet {
-    operation: TriggerOperation,
+    pub operation: TriggerOperation,
     trigger_ids: Vec<Oid>,
 }
 
@@ -31,6 +31,10 @@ pub(super) struct TriggerSet {
 #[derive(Clone, Default)]
 pub(crate) struct TriggerQueue {
     events: Vec<Rc<TriggerEvent>>,
+    /// The `AFTER` statement events, which follow `events`. One for each trigger and operation.
+    statement_events: Vec<Rc<TriggerEvent>>,
+    /// The `BEFORE` statement triggers that have fired, which a cascade must not fire again.
+    fired_triggers: Vec<(Oid, TriggerOperation)>,
     budget: MemoryBudget,
 }
 
@@ -100,6 +104,10 @@ impl TriggerSet {
             .any(|is_before| self.get_triggers(catalog, is_before, false).next().is_some())
     }
 
+    pub fn has_before_statement_triggers(&self, catalog: &Catalog) -> bool {
+        self.get_triggers(catalog, true, false).next().is_some()
+    }
+
     /// Returns the columns of `table` that the `BEFORE` triggers may change.
     pub fn find_assigned_columns(&self, catalog: &Catalog, table: &Table) -> SqlResult<ColumnSet> {
         let mut columns = ColumnSet::new();
@@ -126,8 +134,17 @@ impl TriggerSet {
         }
     }
 
-    pub fn fire_before_statement(&self, environment: &Environment) -> SqlResult<()> {
+    /// Skips the triggers that have already fired for the statement of `queue`.
+    pub fn fire_before_statement(
+        &self,
+        environment: &Environment,
+        queue: &mut TriggerQueue,
+    ) -> SqlResult<()> {
         for trigger in self.get_triggers(environment.catalog, true, false) {
+            if queue.fired_triggers.contains(&(trigger.id, self.operation)) {
+                continue;
+            }
+            queue.fired_triggers.push((trigger.id, self.operation));
             let event = self.create_event(trigger, None, None);
             if test_trigger_condition(trigger, &event, environment)?
                 && let (_, access) = fire_trigger(trigger, &event, environment)?
@@ -207,16 +224,22 @@ impl TriggerSet {
 
 impl TriggerQueue {
     fn push(&mut self, event: Rc<TriggerEvent>) -> SqlResult<()> {
+        if event.old_row.is_none() && event.new_row.is_none() {
+            self.statement_events.retain(|queued| {
+                (queued.trigger_id, queued.operation) != (event.trigger_id, event.operation)
+            });
+            self.statement_events.push(event);
+            return Ok(());
+        }
         event.old_row.iter().chain(&event.new_row).try_for_each(|row| self.budget.charge(row))?;
         self.events.push(event);
         Ok(())
     }
 
     /// Fires the triggers of a statement, and keeps the deferred ones for the commit.
-    pub(super) fn fire_or_defer(mut self, executor: Executor, is_copy: bool) -> SqlResult<()> {
+    pub(super) fn fire_or_defer(self, executor: Executor, is_copy: bool) -> SqlResult<()> {
         let Executor { connection, environment } = executor;
-        self.events.sort_by_key(|event| event.old_row.is_none() && event.new_row.is_none());
-        for (count, event) in (1..).zip(self.events) {
+        for (count, event) in (1..).zip(self.events.into_iter().chain(self.statement_events)) {
             check_interrupt(executor, count)?;
             let Some(trigger) = find_trigger(environment.catalog, event.trigger_id) else {
                 continue;
@@ -298,7 +321,7 @@ pub(crate) fn run_with_truncate_triggers(
             TriggerOperation::Truncate,
             &ColumnSet::new(),
         );
-        triggers.fire_before_statement(environment)?;
+        triggers.fire_before_statement(environment, &mut queue)?;
         triggers.queue_events(environment, None, None, &mut queue)?;
     }
     truncate()?;

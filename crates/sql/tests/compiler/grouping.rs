@@ -41,7 +41,9 @@ fn hashing_gives_the_rows_of_sorting() {
         };
         assert_eq!(
             run_query(query),
-            run_query(&format!("SELECT * FROM ({query}) s WHERE clock_timestamp() IS NOT NULL")),
+            run_query(&format!(
+                "SELECT * FROM ({query}) s (a) WHERE clock_timestamp() IS NOT NULL OR a IS NULL"
+            )),
             "{query}"
         );
     }

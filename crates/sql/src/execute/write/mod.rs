@@ -17,6 +17,7 @@ use super::foreign_key::{KeyEvents, KeyWatcher};
 use super::search::{ColumnSet, FoundRow, RowSearch, find_target_columns};
 use super::table_writer::{Change, TableWriter};
 use super::trigger::TriggerSet;
+use crate::bind::check_join_filter;
 use crate::catalog::{Oid, Table};
 use crate::lower::{Lowering, SqliteQuery};
 use crate::row_buffer::MemoryBudget;
@@ -67,7 +68,7 @@ pub(super) struct StatementState<'p, 'e> {
     budget: MemoryBudget,
     /// The existing rows that the statement has changed, if it could reach one again.
     changed_rows: FxHashSet<RowId>,
-    events: &'e mut KeyEvents,
+    pub events: &'e mut KeyEvents,
 }
 
 /// One execution of a [`WritePlan`].
@@ -146,9 +147,9 @@ impl WritePlan {
         let inputs = &Inputs { joined_columns: &self.joined_columns, ..*inputs };
         let trigger_sets =
             self.get_trigger_sets().into_iter().flatten().filter(|triggers| !triggers.is_empty());
-        trigger_sets
-            .clone()
-            .try_for_each(|triggers| triggers.fire_before_statement(executor.environment))?;
+        trigger_sets.clone().try_for_each(|triggers| {
+            triggers.fire_before_statement(executor.environment, &mut state.events.triggers)
+        })?;
         let mut run = WriteRun {
             plan: self,
             table,
@@ -188,6 +189,9 @@ fn plan_search(
     lowering: Lowering,
 ) -> SqlResult<(WriteAction, Vec<ColumnRef>)> {
     let has_join = !search.joined.is_empty();
+    if has_join {
+        check_join_filter(search.filter.as_ref())?;
+    }
     let is_simple = !has_join && !search.filter.iter().chain(returning).any(Expr::has_subquery);
     let observed_columns =
         is_simple.then(|| find_target_columns(search.filter.iter().chain(returning)));
