@@ -1,6 +1,7 @@
 //! An in-memory database with a host that records lock requests.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -71,6 +72,7 @@ pub struct TestHost {
     pub is_canceled: bool,
     /// All sequences share one counter.
     last_sequence_value: Cell<i64>,
+    settings: RefCell<BTreeMap<String, String>>,
 }
 
 impl Host for TestHost {
@@ -120,12 +122,14 @@ impl Host for TestHost {
         1
     }
 
-    fn get_setting(&self, _name: &str) -> Option<String> {
-        None
+    fn get_setting(&self, name: &str) -> Option<String> {
+        self.settings.borrow().get(name).cloned()
     }
 
-    fn set_setting(&self, _name: &str, _value: Option<&str>, _is_local: bool) -> SqlResult<String> {
-        Err(SqlError::unsupported("set_config"))
+    fn set_setting(&self, name: &str, value: Option<&str>, _is_local: bool) -> SqlResult<String> {
+        let value = value.unwrap_or_default().to_owned();
+        self.settings.borrow_mut().insert(name.to_owned(), value.clone());
+        Ok(value)
     }
 
     fn send_notice(&self, _notice: SqlError) {}

@@ -10,3 +10,4 @@ mod limits;
 mod locks;
 mod plan_cache;
 mod schema;
+mod side_effects;

@@ -1,0 +1,106 @@
+//! How often and in which order triggers, domain checks and volatile functions take effect.
+
+use crate::database::Database;
+
+fn assert_unsupported(database: &mut Database, statement: &str) {
+    assert_eq!(database.run(statement).unwrap_err().state.as_str(), "0A000", "{statement}");
+}
+
+#[test]
+fn refuses_to_replace_domain_with_base_type() {
+    let mut database = Database::new(
+        "CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+         CREATE TABLE item (id int, amount positive)",
+    );
+    database.run("DO 'DECLARE x item.id%TYPE := -1; BEGIN END'").unwrap();
+    database.run("SELECT pg_typeof(id), pg_typeof(amount + 1) FROM item").unwrap();
+    assert_unsupported(&mut database, "DO 'DECLARE x item.amount%TYPE := -1; BEGIN END'");
+    assert_unsupported(&mut database, "SELECT pg_typeof(amount) FROM item");
+    assert_unsupported(&mut database, "SELECT pg_typeof(1::positive)");
+}
+
+#[test]
+fn fires_statement_triggers_once_and_in_order() {
+    let schema = "CREATE TABLE parent (id int PRIMARY KEY);
+         CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
+         CREATE TABLE log (id serial, event text);
+         INSERT INTO parent VALUES (1), (2), (3);
+         INSERT INTO child VALUES (1), (2);
+         CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql AS
+             $$ BEGIN INSERT INTO log (event) VALUES (tg_when || ' ' || tg_op); RETURN NULL; END $$;
+         CREATE TRIGGER log_before BEFORE INSERT OR UPDATE OR DELETE ON child EXECUTE FUNCTION log_event();
+         CREATE TRIGGER log_after AFTER INSERT OR UPDATE OR DELETE ON child EXECUTE FUNCTION log_event()";
+    for (statement, expected) in [
+        ("DELETE FROM parent", "BEFORE DELETE,AFTER DELETE"),
+        (
+            "WITH old AS (DELETE FROM child RETURNING id) INSERT INTO child SELECT id FROM old",
+            "BEFORE INSERT,BEFORE DELETE,AFTER DELETE,AFTER INSERT",
+        ),
+        (
+            "MERGE INTO child USING parent ON child.id = parent.id
+             WHEN MATCHED AND parent.id = 1 THEN UPDATE SET id = 1
+             WHEN MATCHED AND parent.id = 2 THEN DELETE
+             WHEN MATCHED THEN UPDATE SET id = 2
+             WHEN NOT MATCHED THEN INSERT VALUES (parent.id)",
+            "BEFORE INSERT,BEFORE UPDATE,BEFORE DELETE,AFTER DELETE,AFTER UPDATE,AFTER INSERT",
+        ),
+    ] {
+        let mut database = Database::new(schema);
+        database.run(statement).unwrap();
+        let events = database.run("SELECT event FROM log ORDER BY id").unwrap();
+        assert_eq!(events.join(","), expected, "{statement}");
+    }
+    assert_unsupported(
+        &mut Database::new(schema),
+        "WITH old AS (DELETE FROM child RETURNING id),
+              new AS (INSERT INTO child SELECT id FROM old RETURNING id) SELECT * FROM new",
+    );
+}
+
+#[test]
+fn passes_null_generated_columns_to_before_trigger() {
+    let mut database = Database::new(
+        "CREATE TABLE item (id int, doubled int GENERATED ALWAYS AS (id * 2) STORED, observed int);
+         INSERT INTO item (id) VALUES (1);
+         CREATE FUNCTION copy_doubled() RETURNS trigger LANGUAGE plpgsql AS
+             'BEGIN NEW.observed := NEW.doubled; RETURN NEW; END';
+         CREATE TRIGGER copy_doubled BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION copy_doubled()",
+    );
+    assert_eq!(database.run("UPDATE item SET observed = 0 RETURNING *").unwrap(), ["1,2,NULL"]);
+    assert_eq!(database.run("UPDATE item SET id = 2 RETURNING *").unwrap(), ["2,4,NULL"]);
+}
+
+#[test]
+fn restores_local_settings_in_exception_handler() {
+    let format_block = |is_local: bool| {
+        format!(
+            "DO $$ BEGIN PERFORM set_config('app.user', 'new', {is_local}); RAISE 'failed';
+             EXCEPTION WHEN OTHERS THEN NULL; END $$"
+        )
+    };
+    let mut database = Database::new("SELECT set_config('app.user', 'old', false)");
+    database.run(&format_block(true)).unwrap();
+    assert_eq!(database.run("SELECT current_setting('app.user')").unwrap(), ["old"]);
+    assert_unsupported(&mut database, &format_block(false));
+}
+
+#[test]
+fn refuses_to_skip_volatile_calls() {
+    let mut database = Database::new("CREATE TABLE item (id int)");
+    for statement in [
+        "SELECT sum(random()), sum(random()) FROM item",
+        "SELECT sum(random()) FROM item HAVING sum(random()) > 0",
+        "SELECT FROM item a, item b WHERE random() < 0.5",
+        "SELECT FROM (SELECT a.id FROM item a JOIN item b USING (id)) c WHERE random() < 0.5",
+        "DELETE FROM item USING item b WHERE random() < 0.5",
+    ] {
+        assert_unsupported(&mut database, statement);
+    }
+    for statement in [
+        "SELECT sum(random()), avg(random()) FROM item GROUP BY id ORDER BY 1",
+        "SELECT FROM item WHERE random() < 0.5",
+        "SELECT FROM item a, item b WHERE random() < a.id + b.id",
+    ] {
+        database.run(statement).unwrap();
+    }
+}
