@@ -31,6 +31,8 @@ pub trait SessionContext {
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
     fn send_notice(&self, notice: SqlError);
+    /// Sends `message` to the client with severity INFO, whatever `client_min_messages` is.
+    fn send_info(&self, message: SqlError);
 }
 
 /// A cloneable handle. It runs one transaction at a time.

@@ -234,4 +234,6 @@ impl SessionContext for TestContext {
     }
 
     fn send_notice(&self, _notice: SqlError) {}
+
+    fn send_info(&self, _message: SqlError) {}
 }

@@ -23,6 +23,7 @@ pub enum Severity {
     Error,
     Warning,
     Notice,
+    Info,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -203,6 +204,7 @@ pub fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
         Severity::Error => (b'E', "ERROR"),
         Severity::Warning => (b'N', "WARNING"),
         Severity::Notice => (b'N', "NOTICE"),
+        Severity::Info => (b'N', "INFO"),
     };
     let position = error.position.map(|position| position.to_string());
     let fields = [

@@ -85,6 +85,10 @@ impl SessionContext for Context {
         Ok(settings.find_value(&name).unwrap_or_default())
     }
 
+    fn send_info(&self, message: SqlError) {
+        self.add_notice(Severity::Info, message);
+    }
+
     fn send_notice(&self, notice: SqlError) {
         let is_warning = notice.state == SqlState::WARNING;
         self.add_notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);

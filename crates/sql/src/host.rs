@@ -96,6 +96,8 @@ pub trait Host {
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
     /// Sends `notice` to the client with severity NOTICE.
     fn send_notice(&self, notice: SqlError);
+    /// Sends `message` to the client with severity INFO, whatever `client_min_messages` is.
+    fn send_info(&self, message: SqlError);
 
     /// Implements `txid_current`. An id is higher than every id that the database has returned
     /// before.

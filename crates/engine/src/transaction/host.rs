@@ -183,6 +183,12 @@ impl Host for StatementHost<'_> {
         Ok(reply.into_text().unwrap_or_default())
     }
 
+    fn send_info(&self, message: SqlError) {
+        if self.mode == RunMode::Original {
+            self.transaction.session.context.send_info(message);
+        }
+    }
+
     fn send_notice(&self, notice: SqlError) {
         if self.mode == RunMode::Original {
             self.transaction.session.context.send_notice(notice);

@@ -179,6 +179,7 @@ pub struct Raise {
 pub enum RaiseLevel {
     /// `DEBUG` and `LOG`, which clients do not receive.
     Log,
+    Info,
     Notice,
     Warning,
     Exception,

@@ -70,6 +70,7 @@ pub struct TestHost {
     /// The rowids that another transaction has locked.
     pub busy_rowids: Vec<i64>,
     pub is_canceled: bool,
+    pub info_messages: RefCell<Vec<String>>,
     /// All sequences share one counter.
     last_sequence_value: Cell<i64>,
     settings: RefCell<BTreeMap<String, String>>,
@@ -133,6 +134,10 @@ impl Host for TestHost {
     }
 
     fn send_notice(&self, _notice: SqlError) {}
+
+    fn send_info(&self, message: SqlError) {
+        self.info_messages.borrow_mut().push(message.message.clone());
+    }
 
     fn advance_sequence(&self, _sequence: &Sequence) -> SqlResult<i64> {
         self.last_sequence_value.update(|value| value + 1);

@@ -41,3 +41,9 @@ fn refuses_stable_function_that_would_see_a_write_of_its_statement() {
         assert_eq!(database.run(statement).unwrap_err().state.as_str(), "0A000", "{statement}");
     }
 }
+
+#[test]
+fn sends_raise_info_with_its_own_severity() {
+    let database = Database::new("DO $$ BEGIN RAISE INFO 'first'; RAISE NOTICE 'second'; END $$");
+    assert_eq!(database.host.info_messages.take(), ["first"]);
+}

@@ -8,7 +8,7 @@ use crate::ast::procedural::{Diagnostic, Instruction, Raise, RaiseLevel};
 const LEVELS: &[(&[&str], RaiseLevel)] = &[
     (&["debug"], RaiseLevel::Log),
     (&["log"], RaiseLevel::Log),
-    (&["info"], RaiseLevel::Notice),
+    (&["info"], RaiseLevel::Info),
     (&["notice"], RaiseLevel::Notice),
     (&["warning"], RaiseLevel::Warning),
     (&["exception"], RaiseLevel::Exception),

@@ -93,6 +93,7 @@ impl Interpreter<'_> {
         match level {
             RaiseLevel::Exception => return Err(check_raised_state(error)),
             RaiseLevel::Notice | RaiseLevel::Warning => self.caller.host.send_notice(error),
+            RaiseLevel::Info => self.caller.host.send_info(error),
             RaiseLevel::Log => {}
         }
         Ok(())
