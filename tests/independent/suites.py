@@ -155,6 +155,8 @@ SUITES = {
     "handoffs": Suite(
         [load.hand_off_by_load, load.kill_nodes_during_handoffs, membership.restart_drained_zone],
         needs_control=False,
+        # Every compute node then owns an active database that it can shed.
+        database_count=24,
         settings={"busy_cpu_percent": "30"},
     ),
     "isolation": Suite(
