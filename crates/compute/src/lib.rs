@@ -83,7 +83,6 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     tokio::task::spawn_local(load::exchange_loads(
         node.id,
         network.clone(),
-        clock,
         balancer.clone(),
         client.clone(),
         directory.clone(),

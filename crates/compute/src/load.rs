@@ -4,23 +4,21 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use celldb_event_loop::get_idle_time;
 use celldb_placement::balance::{Balancer, GroupUsage};
 use celldb_protocol::NodeId;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::load::LoadReport;
 use celldb_protocol::map::Role;
 use celldb_transport::{Channel, Event, Network};
-
 use tokio::time::MissedTickBehavior;
 
-use crate::clocks::ThreadClock;
 use crate::directory::Directory;
 use crate::log_client::LogClient;
 
 pub(crate) async fn exchange_loads(
     node: NodeId,
     network: Network,
-    clock: ThreadClock,
     balancer: Rc<RefCell<Balancer>>,
     client: Rc<LogClient>,
     directory: Rc<Directory>,
@@ -28,7 +26,7 @@ pub(crate) async fn exchange_loads(
     let (sender, mut receiver) = network.open_channel::<LoadReport>(Channel::Load);
     let mut recipients = network.list_peers(Role::Compute);
     recipients.retain(|recipient| *recipient != node);
-    let mut meter = ThreadMeter::start(clock);
+    let mut meter = ThreadMeter::start();
     let mut ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -39,7 +37,7 @@ pub(crate) async fn exchange_loads(
                 balancer.handle_report(report);
             }
         }
-        let usages = apportion_load(meter.take_load().unwrap_or(0.0), &directory);
+        let usages = apportion_load(meter.take_load(), &directory);
         let report = balancer.handle_tick(&usages, owner.list_eligible_peers(), owner.get_map());
         owner.set_preferred_owners(balancer.list_preferred_owners().collect());
         recipients.iter().for_each(|recipient| sender.send(*recipient, &report));
@@ -61,22 +59,20 @@ fn apportion_load(load: f32, directory: &Directory) -> Vec<GroupUsage> {
 }
 
 struct ThreadMeter {
-    clock: ThreadClock,
     start_time: Instant,
-    start_cpu_time: Option<Duration>,
+    start_idle_time: Duration,
 }
 
 impl ThreadMeter {
-    fn start(clock: ThreadClock) -> Self {
-        Self { clock, start_time: Instant::now(), start_cpu_time: clock.read_time() }
+    fn start() -> Self {
+        Self { start_time: Instant::now(), start_idle_time: get_idle_time() }
     }
 
-    /// Returns the part of a core that the thread has used since the last call.
-    fn take_load(&mut self) -> Option<f32> {
-        let previous = std::mem::replace(self, Self::start(self.clock));
-        let elapsed = (self.start_time - previous.start_time).max(HEARTBEAT_INTERVAL / 2);
-        Some(
-            self.start_cpu_time?.saturating_sub(previous.start_cpu_time?).div_duration_f32(elapsed),
-        )
+    /// Returns the part of the time since the last call in which the event loop had work.
+    fn take_load(&mut self) -> f32 {
+        let previous = std::mem::replace(self, Self::start());
+        let elapsed = self.start_time - previous.start_time;
+        let busy_time = elapsed.saturating_sub(self.start_idle_time - previous.start_idle_time);
+        busy_time.div_duration_f32(elapsed.max(HEARTBEAT_INTERVAL / 2))
     }
 }

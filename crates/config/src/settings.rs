@@ -25,7 +25,7 @@ pub struct CellSettings {
     pub read_leases: bool,
     /// How long a log node may be down before it is replaced, while its groups keep a quorum.
     pub replace_delay_ms: u64,
-    /// Use of its core at which a compute node passes groups to less busy nodes.
+    /// Share of the time without idling at which a compute node passes groups to less busy nodes.
     pub busy_cpu_percent: u32,
     /// Page cache size of each compute node.
     pub compute_cache_mib: u64,

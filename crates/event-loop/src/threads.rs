@@ -7,13 +7,20 @@ use tokio::sync::oneshot;
 use tokio::task::LocalSet;
 
 use crate::coalescing::{sleep_until_next_period, start_period};
+use crate::idle_time::{end_idle_period, start_idle_period};
 
 /// Returns a single-threaded runtime that honours [`set_coalescing`](crate::set_coalescing).
 pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(sleep_until_next_period)
-        .on_thread_unpark(start_period)
+        .on_thread_park(|| {
+            start_idle_period();
+            sleep_until_next_period();
+        })
+        .on_thread_unpark(|| {
+            end_idle_period();
+            start_period();
+        })
         .build()
 }
 
