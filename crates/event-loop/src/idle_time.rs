@@ -20,7 +20,7 @@ pub(crate) fn start_idle_period() {
 
 pub(crate) fn end_idle_period() {
     if let Some(parked_at) = PARKED_AT.take() {
-        IDLE_TIME.update(|total| total + parked_at.elapsed());
+        IDLE_TIME.set(IDLE_TIME.get() + parked_at.elapsed());
     }
 }
 
