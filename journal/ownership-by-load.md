@@ -35,3 +35,7 @@ Request counts would take an endless scan for an idle group. The scheduler alrea
 - A group used to go to any healthy node that precedes its owner. That would undo the choice of successors right after a failover, so it now returns only to the first.
 - A group that came back within 60 s counted as a failed handoff and doubled a pause that also delays drains. It no longer does if a healthy node handed it back.
 - A handoff ended sessions that held advisory locks. A voluntary one now leaves their group alone.
+
+## CPU time hid saturation
+
+Load was first the thread's CPU time. On a machine whose hypervisor withheld up to 7% of all CPU time, `top` showed the owner of the busiest tenant at 99% before the fault, and two of four runs of a full cell made no handoff. Their stalls were 1.84, 1.45, 0.86 and 1.05 s. CPU time leaves out what the hypervisor withholds, so such a thread can stay under 95% of it with no idle moment. Load is now the time in which the event loop is not waiting for events. The two measures were not run alternately, so the gain of this change by itself is not known. The runs on ten cells used CPU time.

@@ -57,3 +57,5 @@ A checkpoint now writes its pages back 32 at a time with `sync_file_range` befor
 | 32 | 3.9, 5.3 | 74, 89 |
 | 32, with a pause of 1 ms | 5.8, 3.2 | 191, 186 |
 | 8 | 5.6, 9.0 | 132, 118 |
+
+In a full cell with a zone dark, p99 then fell from 11-18 ms to mostly 8-13 ms. Smaller batches with pauses (16 pages, and twice their time), and pre-writing log segments in 128 KiB pieces with pauses, made no difference that one or two runs each could show, and were not kept.
