@@ -14,19 +14,20 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from decimal import Decimal
 from pathlib import Path
 
 import psycopg
-from comparison.celldb import freeze_owner, start_celldb
+from comparison.celldb import SETTLING_SECONDS, freeze_owner, start_celldb
 from comparison.options import create_parser
 from comparison.postgres import start_postgres
-from comparison.system import Deployment, RunningSystem
+from comparison.system import Deployment, RunningSystem, count_stored_bytes
 
 Connection = psycopg.Connection[tuple[object, ...]]
-Figures = dict[str, float]
+Figure = tuple[str, float]
 
+SYSTEMS = ["postgres", "celldb"]
 ROWS_PER_GIGABYTE = 1_000_000
 ROWS_PER_TRANSACTION = 10_000
 ACCOUNT_COUNT = 10_000
@@ -105,9 +106,9 @@ def measure_seconds(action: Callable[[], None], count: int = 1) -> float:
     return (time.perf_counter() - start_time) / count
 
 
-def measure_memory(system: RunningSystem, field: str) -> Figures:
+def measure_memory(system: RunningSystem, field: str) -> dict[str, float]:
     """Returns the largest value of `field` in /proc/PID/status for each role, in MiB."""
-    sizes: Figures = defaultdict(float)
+    sizes: dict[str, float] = defaultdict(float)
     for role, _, pid in (entry.partition("=") for entry in system.server_pids):
         lines = Path(f"/proc/{pid}/status").read_text().splitlines()
         kib = next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:"))
@@ -115,17 +116,26 @@ def measure_memory(system: RunningSystem, field: str) -> Figures:
     return sizes
 
 
-def measure_requests(client: Client) -> Figures:
-    return {
-        "Load, s": measure_seconds(client.load_rows),
-        "Index build, s": measure_seconds(client.build_index),
-        "Point read, ms": 1000 * measure_seconds(client.read_payment, REQUEST_COUNT),
-        "Range scan, ms": 1000 * measure_seconds(client.scan_range, RANGE_COUNT),
-        "Payment, ms": 1000 * measure_seconds(client.send_payment, REQUEST_COUNT),
-    }
+def measure_requests(client: Client) -> Iterator[Figure]:
+    yield "Load, s", measure_seconds(client.load_rows)
+    yield "Index build, s", measure_seconds(client.build_index)
+    yield "Point read, ms", 1000 * measure_seconds(client.read_payment, REQUEST_COUNT)
+    yield "Range scan, ms", 1000 * measure_seconds(client.scan_range, RANGE_COUNT)
+    yield "Payment, ms", 1000 * measure_seconds(client.send_payment, REQUEST_COUNT)
 
 
-def measure_system(arguments: argparse.Namespace, name: str, directory: Path) -> Figures:
+def measure_resources(system: RunningSystem, directory: Path) -> Iterator[Figure]:
+    """Measures the memory and the disk space of celldb."""
+    for label, field in [("Memory", "VmRSS"), ("Peak memory", "VmHWM")]:
+        sizes = measure_memory(system, field)
+        for role in ["compute", "log"]:
+            yield f"{label}, {role} node, MiB", sizes[role]
+    time.sleep(SETTLING_SECONDS)
+    yield "Page files, GB", count_stored_bytes(directory, "pages") / 1e9
+    yield "Logs, GB", count_stored_bytes(directory, "log") / 1e9
+
+
+def measure_system(arguments: argparse.Namespace, name: str, directory: Path) -> Iterator[Figure]:
     deployment = Deployment(directory, arguments.server_cpus, 1, arguments.cache_mib)
     port = arguments.base_port
     with (
@@ -135,36 +145,36 @@ def measure_system(arguments: argparse.Namespace, name: str, directory: Path) ->
         psycopg.connect(system.urls[0], autocommit=True) as connection,
     ):
         client = Client(connection, int(arguments.gigabytes * ROWS_PER_GIGABYTE))
-        figures = measure_requests(client)
-        if name == "celldb":
-            for label, field in [("Memory", "VmRSS"), ("Peak memory", "VmHWM")]:
-                sizes = measure_memory(system, field)
-                figures |= {
-                    f"{label}, {role} node, MiB": sizes[role] for role in ["compute", "log"]
-                }
+        yield from measure_requests(client)
+        if name == "postgres":
+            yield "Page files, GB", count_stored_bytes(directory, "base") / 1e9
+            yield "Logs, GB", count_stored_bytes(directory, "pg_wal") / 1e9
+        else:
+            yield from measure_resources(system, directory)
             with freeze_owner(deployment, arguments.celldb, "tenant0"):
                 stalls = [measure_seconds(client.send_payment) for _ in range(100)]
-                figures["Failover stall, s"] = max(stalls)
+                yield "Failover stall, s", max(stalls)
                 measure_seconds(client.read_payment, 100)
-        return figures
 
 
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--gigabytes", type=float, default=10, help="default: %(default)s")
     parser.add_argument("--cache-mib", type=int, default=64, help="default: %(default)s")
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     arguments = parser.parse_args()
     # Stops the servers and deletes their data, as SIGINT does.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.sched_setaffinity(0, map(int, arguments.client_cpus.split(",")))
     results: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-    for name in ["postgres", "celldb"] * arguments.repeats:
+    for name in arguments.systems * arguments.repeats:
         with tempfile.TemporaryDirectory(dir=arguments.data_dir) as directory:
-            for figure, value in measure_system(arguments, name, Path(directory).resolve()).items():
+            for figure, value in measure_system(arguments, name, Path(directory).resolve()):
+                print(f"{name}: {figure}: {value:.2f}", file=sys.stderr)
                 results[figure][name].append(value)
     print("| Each run | PostgreSQL | celldb |\n|---|---|---|")
     for figure, runs in results.items():
-        cells = (", ".join(f"{run:.2f}" for run in runs[name]) for name in ["postgres", "celldb"])
+        cells = (", ".join(f"{run:.2f}" for run in runs[name]) for name in SYSTEMS)
         print(f"| {figure} | {' | '.join(cells)} |")
 
 

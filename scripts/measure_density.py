@@ -13,23 +13,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from comparison.celldb import create_databases, start_celldb
+from comparison.celldb import SETTLING_SECONDS, create_databases, start_celldb
 from comparison.options import RELEASE_EXECUTABLE, resolve_path
-from comparison.system import Deployment
+from comparison.system import Deployment, count_stored_bytes
 
 FULL_REPLICA_COUNT = 3
-# Two checkpoint intervals, after which pages are in their files and the log is truncated.
-SETTLING_SECONDS = 45
 SINGLE_CREATION_COUNT = 400
 CONCURRENT_COMMAND_COUNT = 64
-
-
-def count_stored_bytes(directory: Path, part: str) -> int:
-    """Returns the space of the `log` or the `pages` directories below `directory`."""
-    command = ["du", "--summarize", "--total", "--block-size=1", *map(str, directory.rglob(part))]
-    # A segment may be removed while du runs, which is an error for it.
-    output = subprocess.run(command, text=True, capture_output=True, check=False).stdout
-    return int(output.split()[-2])
 
 
 def start_sale(executable: Path, urls: list[str], *options: str) -> subprocess.Popen[str]:

@@ -12,6 +12,8 @@ from typing import Any
 from .system import Deployment, RunningSystem, run_command, run_server, wait_until
 
 DOWN_ZONE = "c"
+# Two checkpoint intervals, after which pages are in their files and the log is truncated.
+SETTLING_SECONDS = 45
 
 Node = dict[str, Any]
 

@@ -41,6 +41,14 @@ def measure_cpu_seconds(system: RunningSystem) -> float:
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
+def count_stored_bytes(directory: Path, part: str) -> int:
+    """Returns the blocks allocated to the directories named `part` below `directory`, in bytes."""
+    command = ["du", "--summarize", "--total", "--block-size=1", *map(str, directory.rglob(part))]
+    # A segment may be removed while du runs, which is an error for it.
+    output = subprocess.run(command, text=True, capture_output=True, check=False).stdout
+    return int(output.split()[-2])
+
+
 def wait_until(is_done: Callable[[], bool], description: str) -> None:
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while not is_done():
