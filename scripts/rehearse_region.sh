@@ -23,8 +23,13 @@ format_hosts() {
 }
 
 ip link set lo up
+router_count=0
+if [[ $1 == isolation ]]; then
+    router_count=3
+fi
 cat > "$directory/hosts.toml" << EOF
 clients = $(format_hosts 0 $((2 * cell_count)))
+routers = $(format_hosts 4 "$router_count")
 [zones]
 a = $(format_hosts 1 $((3 * cell_count)))
 b = $(format_hosts 2 $((3 * cell_count)))

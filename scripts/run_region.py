@@ -23,7 +23,7 @@ from multihost.network import ShellNetwork
 from multihost.report import format_report, list_violations
 from multihost.results import Results, get_result_path
 from multihost.runner import run_host
-from multihost.scenarios import SCENARIOS, Run
+from multihost.scenarios import ISOLATION, SCENARIOS, Run
 
 HOST_STEPS = {
     "start": "start the nodes that are not running, and wait until the region is healthy",
@@ -34,7 +34,7 @@ HOST_STEPS = {
 
 
 def add_configure_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("hosts", type=Path, help="a TOML file with `clients` and `[zones]`")
+    parser.add_argument("hosts", type=Path, help="a TOML file of `clients`, `routers`, `[zones]`")
     parser.add_argument("--cells", type=int, default=1)
     parser.add_argument("--databases-per-cell", type=int, default=4000)
     parser.add_argument("--rate-per-cell", type=int, default=40_000, help="requests/s at peak")
@@ -45,7 +45,7 @@ def add_configure_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def add_run_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("scenario", choices=[*SCENARIOS, ISOLATION])
     parser.add_argument("--results", type=Path, default=Path("results"), help="output directory")
     parser.add_argument("--loading-seconds", type=int, default=90, help="time until the load")
     parser.add_argument("--start-at", type=int, help="Unix time of the load; needed with --host")
@@ -53,6 +53,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--phase-seconds", type=int, default=20)
     parser.add_argument("--rate-per-cell", type=int, help="[default: the configured peak]")
     parser.add_argument("--overload-factor", type=float, default=10)
+    parser.add_argument("--rounds", type=int, default=20, help=f"of each fault in {ISOLATION}")
     parser.add_argument("--seed", type=int, default=1, help="of the first cell")
     parser.add_argument("--bench-arguments", type=shlex.split, default=[], help="for celldb bench")
     parser.add_argument(
@@ -121,6 +122,7 @@ def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
         phase_seconds=arguments.phase_seconds,
         rate_per_cell=arguments.rate_per_cell or layout.rate_per_cell,
         overload_factor=arguments.overload_factor,
+        round_count=arguments.rounds,
         seed=arguments.seed,
         bench_arguments=arguments.bench_arguments,
     )

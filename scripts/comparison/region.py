@@ -15,7 +15,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-from .system import run_command, run_server, wait_until
+from .system import has_exited, run_command, run_server, wait_until
 
 Node = dict[str, Any]
 Report = dict[str, Any]
@@ -66,7 +66,7 @@ class Region:
         cpus = [format_cpus(sorted(os.sched_getaffinity(node["pid"]))) for node in nodes]
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)
-        wait_until(lambda: all(map(has_exited, nodes)), "exit of the killed nodes")
+        wait_until(lambda: all(has_exited(it["pid"]) for it in nodes), "exit of the killed nodes")
         for node, node_cpus, path in zip(nodes, cpus, config_paths, strict=True):
             command: list[str | Path] = [self.executable, "node", f"--config={path}"]
             command.append(f"--name={node['name']}")
@@ -81,15 +81,6 @@ class Region:
         """Returns the routers' ports for `cell`, or their shared ports."""
         routers = tomllib.loads(self.config_path.read_text())["routers"]
         return [it["cell_addresses"][cell] if cell else it["client_address"] for it in routers]
-
-
-def has_exited(node: Node) -> bool:
-    """Returns whether every thread has ended, and so released the node's ports and locks."""
-    try:
-        threads = Path(f"/proc/{node['pid']}/task").iterdir()
-        return all((it / "stat").read_text().rpartition(")")[2].split()[0] == "Z" for it in threads)
-    except (FileNotFoundError, ProcessLookupError):
-        return True
 
 
 @contextmanager
@@ -160,22 +151,25 @@ def freeze_nodes(nodes: list[Node]) -> Iterator[None]:
             os.kill(node["pid"], signal.SIGCONT)
 
 
+def write_bad_config(config_path: Path, node_name: str, cell: str, other_cell: str) -> Path:
+    """Writes a copy in which the peers of `node_name` have the addresses of `other_cell`'s."""
+    text = config_path.read_text()
+    cells = {it["name"]: it["nodes"] for it in tomllib.loads(text)["cells"]}
+    pairs = zip(cells[cell], cells[other_cell], strict=True)
+    swaps = {own["address"]: other["address"] for own, other in pairs if own["name"] != node_name}
+    swaps |= {other: own for own, other in swaps.items()}
+    path = config_path.with_name(f"{node_name}.bad.toml")
+    path.touch(mode=0o600)
+    path.write_text(re.sub(r"[\w.-]+:\d+", lambda match: swaps.get(match[0], match[0]), text))
+    return path
+
+
 @contextmanager
 def misconfigure_cell(region: Region, cell: str, other_cell: str) -> Iterator[None]:
     """Runs each node of `cell` with the addresses of `other_cell`'s nodes for all its peers."""
-    text = region.config_path.read_text()
-    cells = {it["name"]: it["nodes"] for it in tomllib.loads(text)["cells"]}
-    pairs = list(zip(cells[cell], cells[other_cell], strict=True))
     nodes = region.list_nodes(cell=cell)
-
-    def write_config(node: Node) -> Path:
-        swaps = {a["address"]: b["address"] for a, b in pairs if a["name"] != node["name"]}
-        swaps |= {other: own for own, other in swaps.items()}
-        path = region.config_path.with_name(f"{node['name']}.bad.toml")
-        path.write_text(re.sub(r"[\d.]+:\d+", lambda match: swaps.get(match[0], match[0]), text))
-        return path
-
-    region.restart_nodes(nodes, [write_config(node) for node in nodes])
+    paths = [write_bad_config(region.config_path, it["name"], cell, other_cell) for it in nodes]
+    region.restart_nodes(nodes, paths)
     try:
         yield
     finally:

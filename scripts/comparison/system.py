@@ -49,6 +49,15 @@ def count_stored_bytes(directory: Path, part: str) -> int:
     return int(output.split()[-2])
 
 
+def has_exited(pid: int) -> bool:
+    """Returns whether every thread has ended, and so released the process's ports and locks."""
+    try:
+        threads = Path(f"/proc/{pid}/task").iterdir()
+        return all((it / "stat").read_text().rpartition(")")[2].split()[0] == "Z" for it in threads)
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 def wait_until(is_done: Callable[[], bool], description: str) -> None:
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while not is_done():

@@ -12,7 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from comparison.system import run_command, wait_until
+from comparison.region import replace_hosts
+from comparison.system import has_exited, run_command, wait_until
 
 from .layout import Layout, Node, TenantSet
 
@@ -53,15 +54,15 @@ class Host:
         Path(self.layout.data_directory).mkdir(parents=True, exist_ok=True)
         for node in self.nodes:
             if not self.find_pid(node):
-                self.start_node(node)
+                self.start_node(node, self.config_path)
         if self.runs_control:
             wait_until(self.is_region_healthy, "healthy region")
             print(f"healthy after {time.monotonic() - start_time:.1f} s", file=sys.stderr)
 
-    def start_node(self, node: Node) -> None:
+    def start_node(self, node: Node, config_path: Path) -> None:
         with self.get_node_file(node, ".log").open("a") as log:
             process = subprocess.Popen(
-                [self.executable, "node", f"--config={self.config_path}", f"--name={node.name}"],
+                [self.executable, "node", f"--config={config_path}", f"--name={node.name}"],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -69,11 +70,20 @@ class Host:
             )
         self.get_node_file(node, ".pid").write_text(str(process.pid))
 
+    def kill_nodes(self) -> None:
+        pids = [pid for pid in map(self.find_pid, self.nodes) if pid]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: all(map(has_exited, pids)), "exit of the nodes")
+
+    def restart_nodes(self, config_paths: list[Path]) -> None:
+        self.kill_nodes()
+        for node, config_path in zip(self.nodes, config_paths, strict=True):
+            self.start_node(node, config_path)
+
     def remove_nodes(self) -> None:
         """Kills the nodes and deletes their data. Their log files stay."""
-        for node in self.nodes:
-            self.send_signal(node, signal.SIGKILL)
-        wait_until(lambda: not any(map(self.find_pid, self.nodes)), "exit of the nodes")
+        self.kill_nodes()
         for node in self.nodes:
             self.delete_data(node)
 
@@ -89,11 +99,14 @@ class Host:
         if not (cell := self.layout.find_client_cell(self.name)):
             return
         clients = self.layout.clients[cell]
-        for tenant_set in [self.layout.get_tenants(cell), *self.layout.list_burst_tenants(cell)]:
+        for tenant_set in self.layout.list_tenant_sets(cell):
             names = tenant_set.list_names()[clients.index(self.name) :: len(clients)]
+            urls = self.run_celldb("db", "create", f"--cell={cell}", *names).split()
+            if tenant_set.is_routed:
+                urls = replace_hosts(urls, [it.client_address for it in self.layout.routers])
             path = self.get_url_path(tenant_set)
             path.touch(mode=0o600)
-            path.write_text(self.run_celldb("db", "create", f"--cell={cell}", *names))
+            path.write_text("\n".join(urls))
 
     def run_celldb(self, *arguments: str) -> str:
         return run_command(self.executable, *arguments, f"--config={self.config_path}")

@@ -11,8 +11,7 @@ from pathlib import Path
 from typing import Any
 
 ROLES = ["log", "compute", "gateway"]
-OVERLOAD_BURST_COUNT = 3
-DATABASES_PER_BURST = 100
+ISOLATION_DATABASE_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -20,11 +19,11 @@ class Node:
     name: str
     role: str
     cell: str | None
-    """None for control."""
+    """None for control and routers."""
     zone: str
     host: str
     port: int
-    """The port for other nodes. A gateway accepts clients on the next port."""
+    """The port for other nodes. A gateway or a router accepts clients on the next port."""
 
     @property
     def client_address(self) -> str:
@@ -38,6 +37,8 @@ class TenantSet:
     cell: str
     prefix: str
     count: int
+    is_routed: bool = False
+    """Whether its clients use the routers' shared ports."""
 
     def list_names(self) -> list[str]:
         return [f"{self.prefix}{index}" for index in range(self.count)]
@@ -70,6 +71,10 @@ class Layout:
     def cells(self) -> list[str]:
         return list(self.clients)
 
+    @property
+    def routers(self) -> list[Node]:
+        return self.find_nodes(role="router")
+
     def find_nodes(self, **attributes: str) -> list[Node]:
         return [node for node in self.nodes if attributes.items() <= vars(node).items()]
 
@@ -89,15 +94,22 @@ class Layout:
     def get_tenants(self, cell: str) -> TenantSet:
         return TenantSet(cell, f"{cell}-tenant", self.databases_per_cell)
 
-    def list_burst_tenants(self, cell: str) -> list[TenantSet]:
-        """Returns the databases for each burst of overload. Only the first cell has any."""
-        indexes = range(OVERLOAD_BURST_COUNT if cell == self.cells[0] else 0)
-        return [TenantSet(cell, f"burst{index}-tenant", DATABASES_PER_BURST) for index in indexes]
+    def get_routed_tenants(self, cell: str) -> TenantSet:
+        return TenantSet(cell, f"{cell}-routed", ISOLATION_DATABASE_COUNT, is_routed=True)
+
+    def get_abusive_tenants(self) -> TenantSet:
+        """Returns the databases whose clients overload the first cell."""
+        return TenantSet(self.cells[0], "abusive", ISOLATION_DATABASE_COUNT, is_routed=True)
+
+    def list_tenant_sets(self, cell: str) -> list[TenantSet]:
+        routed_sets = [self.get_routed_tenants(cell), self.get_abusive_tenants()]
+        tenant_sets = [self.get_tenants(cell), *(routed_sets if self.routers else [])]
+        return [it for it in tenant_sets if it.cell == cell]
 
 
 def plan_cell(executable: Path, database_count: int, rate: int) -> tuple[dict[str, int], str]:
     """Returns `celldb plan`'s nodes per zone for each role, and its settings as TOML."""
-    database_count += OVERLOAD_BURST_COUNT * DATABASES_PER_BURST
+    database_count += 2 * ISOLATION_DATABASE_COUNT
     options = [f"--databases={database_count}", f"--databases-per-cell={database_count}"]
     options += [f"--requests-per-second={rate}", "--data-gib=1"]
     plan = subprocess.check_output([executable, "plan", *options], text=True)
@@ -132,6 +144,8 @@ def place_region(
     zones, cells = list(hosts["zones"]), [f"cell{index + 1}" for index in range(cell_count)]
     clients = divide_hosts(hosts["clients"], cell_count, 1, "clients")
     nodes = [Node("control", "control", None, zones[0], clients[0][0], base_port)]
+    for index, (zone, host) in enumerate(zip(itertools.cycle(zones), hosts.get("routers", []))):
+        nodes.append(Node(f"router{index + 1}", "router", None, zone, host, base_port))
     for zone in zones:
         shares = divide_hosts(hosts["zones"][zone], cell_count, node_counts["log"], f"zones.{zone}")
         for cell, cell_hosts in zip(cells, shares, strict=True):
@@ -146,7 +160,7 @@ def format_table(header: str, **values: Any) -> str:
 def format_config(layout: Layout, settings: str) -> str:
     def format_node(header: str, node: Node, **values: Any) -> str:
         values |= {"name": node.name, "zone": node.zone, "address": f"{node.host}:{node.port}"}
-        if node.role == "gateway":
+        if node.role in ["gateway", "router"]:
             values["client_address"] = node.client_address
         return format_table(header, **values, data_dir=str(layout.get_data_directory(node)))
 
@@ -156,6 +170,12 @@ def format_config(layout: Layout, settings: str) -> str:
         format_table("[security]", allow_plaintext=True),
         format_node("[control]", control, secret=secrets.token_hex(16)),
     ]
+    cell_cpus = {cell: [cpu] for cpu, cell in enumerate(layout.cells, start=1)}
+    for node in layout.routers:
+        tables += [
+            format_node("[[routers]]", node),
+            format_table("[routers.cell_cpus]", **cell_cpus),
+        ]
     for cell in layout.cells:
         tables += [format_table("[[cells]]", name=cell, secret=secrets.token_hex(16)), settings]
         for node_id, node in enumerate(layout.find_nodes(cell=cell), start=1):

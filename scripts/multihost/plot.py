@@ -29,7 +29,7 @@ def save_timeline(results: Results, path: Path) -> None:
     p99_axes.set_ylim(bottom=1)
     for axes in [rate_axes, p99_axes]:
         axes.legend(loc="lower right", fontsize="small")
-    for phase, offsets in run.list_phases():
+    for phase, offsets in run.phases:
         rate_axes.annotate(phase.name, (offsets.start, 1.02), xycoords=("data", "axes fraction"))
         for axes in [rate_axes, p99_axes, stall_axes]:
             axes.axvline(offsets.start, color="black", linewidth=0.8, linestyle="--")

@@ -1,12 +1,12 @@
 """The report of a run, as Markdown."""
 
-import statistics
 from collections import Counter
 from collections.abc import Iterable
 
+from .isolation import describe_faults, describe_ratios
 from .layout import ROLES
 from .results import LATENCY_OBJECTIVE_MS, Completions, Results, get_quantile_ms
-from .scenarios import NO_FAULT, OVERLOAD, Faults, Phase, get_dark_zone, list_victims
+from .scenarios import ISOLATION, Faults, Phase, get_dark_zone, list_victims
 
 # Longer than the clients' response timeout, after which the dark gateways' clients arrive.
 RECOVERY_HOLD_SECONDS = 4
@@ -95,54 +95,29 @@ def describe_usage(results: Results, phase: Phase, offsets: range) -> Row:
     return row | {"Bytes between zones": f"{cross_zone_bytes / request_count:,.0f}"}
 
 
-def describe_isolation(results: Results, cell: str) -> Row:
-    """Compares the median of the phases' p99s with and without overload of the first cell."""
-    row, medians = {"Cell": cell}, {}
-    for name in [NO_FAULT, OVERLOAD]:
-        periods = [offsets for phase, offsets in results.run.list_phases() if phase.name == name]
-        p99s = [results.merge_period(cell, offsets).get_p99_ms() for offsets in periods]
-        medians[name] = statistics.median(p99s)
-        row[f"p99, {name}"] = f"{medians[name]:.1f} ({min(p99s):.1f}-{max(p99s):.1f})"
-    return row | {"Ratio": f"{medians[OVERLOAD] / medians[NO_FAULT]:.2f}"}
-
-
-def format_isolation(results: Results) -> list[str]:
-    run, layout = results.run, results.layout
-    bursts = zip(
-        *(results.hosts[it]["bursts"] for it in layout.clients[layout.cells[0]]), strict=True
-    )
-    goodputs = [f"{sum(shard['achieved_rate'] for shard in burst):,.0f}" for burst in bursts]
-    return [
-        f"## Overload of {layout.cells[0]}",
-        f"Of {run.rate_per_cell * run.overload_factor:,.0f} extra requests/s, the bursts completed "
-        + ", ".join(goodputs),
-        format_table(describe_isolation(results, cell) for cell in layout.cells),
-    ]
-
-
 def list_violations(results: Results) -> list[str]:
-    """Failed and slow requests are expected in an overloaded cell; wrong answers never are."""
+    """Failed and slow requests are expected in the faulty cell of ISOLATION; wrong answers never are."""
     layout, violations = results.layout, []
-    for report in results.list_bench_reports():
+    for report in results.list_bench_reports(layout.cells):
         audit = report["audit"]
         for incidents in [report["wrong_answers"], audit["violations"], audit["failures"]]:
             violations += incidents["examples"]
-    for cell in layout.cells[1:] if results.run.scenario == OVERLOAD else layout.cells:
+    for cell in layout.cells[1:] if results.run.scenario == ISOLATION else layout.cells:
         total = Completions.merge(results.timelines[cell])
         stall_seconds = max(
             total.get_stall_seconds(), total.get_stall_seconds(at_dark_gateway=True)
         )
         if stall_seconds > PROMISED_STALL_SECONDS:
             violations.append(f"{cell}: a payment took {stall_seconds:.1f} s")
-        for host in layout.clients[cell]:
-            violations += results.hosts[host]["sale"]["failures"]["examples"]
+        for report in results.list_bench_reports([cell]):
+            violations += report["failures"]["examples"]
     return violations
 
 
 def format_summary(results: Results) -> str:
     layout, run = results.layout, results.run
     machines = Counter(result["machine"] for result in results.hosts.values())
-    reports, cell_count = results.list_bench_reports(), len(layout.cells)
+    reports, cell_count = results.list_bench_reports(layout.cells), len(layout.cells)
     retries = sum((Counter(report["retries"]) for report in reports), Counter[str]())
     lines = [
         f"Cells: {cell_count}, with {layout.databases_per_cell * cell_count:,} databases and "
@@ -162,16 +137,26 @@ def format_summary(results: Results) -> str:
     return "\n".join(f"- {line}" for line in lines)
 
 
-def format_report(results: Results) -> str:
-    run, phases = results.run, results.run.list_phases()
-    sections = [f"# Scenario {run.scenario}", format_summary(results)]
-    if run.scenario == OVERLOAD:
-        sections += format_isolation(results)
-    else:
-        for phase, offsets in phases:
-            rows = (describe_cell(results, it, phase, offsets) for it in results.layout.cells)
-            title = f"## From {offsets.start} s to {offsets.stop} s: {phase.name} (latency in ms)"
-            sections += [title, format_table(rows)]
+def format_phases(results: Results) -> list[str]:
+    sections, phases = [], results.run.phases
+    for phase, offsets in phases:
+        rows = (describe_cell(results, it, phase, offsets) for it in results.layout.cells)
+        title = f"## From {offsets.start} s to {offsets.stop} s: {phase.name} (latency in ms)"
+        sections += [title, format_table(rows)]
     sections.append("## Per request: CPU in µs (with the cores of the busiest one) and traffic")
-    sections.append(format_table(describe_usage(results, *phase) for phase in phases))
-    return "\n\n".join(sections)
+    return [*sections, format_table(describe_usage(results, *phase) for phase in phases)]
+
+
+def format_isolation(results: Results) -> list[str]:
+    faulty_cell, *other_cells = results.layout.cells
+    sections = [f"## The faults of {faulty_cell}", format_table(describe_faults(results))]
+    for cell in other_cells:
+        title = f"## p99 of {cell} in ms, and ratios with 95% confidence intervals"
+        sections += [title, format_table(describe_ratios(results, cell))]
+    return sections
+
+
+def format_report(results: Results) -> str:
+    scenario = results.run.scenario
+    sections = format_isolation(results) if scenario == ISOLATION else format_phases(results)
+    return "\n\n".join([f"# Scenario {scenario}", format_summary(results), *sections])

@@ -14,7 +14,8 @@ from .scenarios import Run
 
 KINDS = ["pipelined", "interactive", "lookup"]
 PAYMENT_KINDS = ["pipelined", "interactive"]
-# The p99 of pipelined payments and of look-ups, on separate machines.
+OBJECTIVE_KINDS = ["pipelined", "lookup"]
+# The p99 of each of OBJECTIVE_KINDS, on separate machines.
 LATENCY_OBJECTIVE_MS = 30
 
 Histogram = Counter[int]
@@ -71,7 +72,7 @@ class Completions:
 
     def get_p99_ms(self) -> float:
         """Returns the figure that the latency objective limits."""
-        return max(get_quantile_ms(self.histograms[it], 0.99) for it in ["pipelined", "lookup"])
+        return max(get_quantile_ms(self.histograms[it], 0.99) for it in OBJECTIVE_KINDS)
 
     def get_stall_seconds(self, at_dark_gateway: bool = False) -> float:
         histograms = self.dark_gateway_histograms if at_dark_gateway else self.histograms
@@ -89,11 +90,11 @@ class Results:
         if any(run != runs[0] for run in runs):
             raise ValueError(f"{directory} holds the results of different runs")
         self.run = runs[0]
-        self.timelines = {cell: self.merge_timelines(cell) for cell in layout.cells}
+        self.timelines = {cell: self.merge_timelines(cell, "sale") for cell in layout.cells}
         """The completions of each second, by cell."""
 
-    def merge_timelines(self, cell: str) -> list[Completions]:
-        timelines = [self.hosts[host]["sale"].pop("timeline") for host in self.layout.clients[cell]]
+    def merge_timelines(self, cell: str, key: str) -> list[Completions]:
+        timelines = [self.hosts[host][key]["timeline"] for host in self.layout.clients[cell]]
         seconds: list[list[Completions]] = [[] for _ in range(self.run.end_offset)]
         for timeline in timelines:
             for interval in timeline:
@@ -120,6 +121,6 @@ class Results:
         values = self.list_counter_values(host, source, key, offsets)
         return values[-1] - values[0] if values else 0.0
 
-    def list_bench_reports(self) -> list[Any]:
-        clients = [result for result in self.hosts.values() if "sale" in result]
-        return [report for result in clients for report in [result["sale"], *result["bursts"]]]
+    def list_bench_reports(self, cells: list[str]) -> list[Any]:
+        clients = [self.hosts[host] for cell in cells for host in self.layout.clients[cell]]
+        return [it[key] for it in clients for key in ["sale", "routed_sale", "abuse"] if key in it]

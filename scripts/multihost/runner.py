@@ -5,6 +5,7 @@ starts and ends on time even on a host that is cut off.
 """
 
 import json
+import signal
 import subprocess
 import sys
 import time
@@ -17,57 +18,73 @@ from typing import Any
 from .host import Host
 from .layout import TenantSet
 from .network import Network, NftNetwork
-from .scenarios import OVERLOAD, Faults, Run, get_dark_zone
+from .scenarios import ISOLATION, Faults, Run, get_dark_zone
 from .usage import describe_machine, take_sample
 
 # `celldb status` reads every cell's map, so it runs before the load.
 STATUS_OFFSET = -3
+# That of the busiest tenant. All abusive tenants together have about five times as many.
+ABUSIVE_POOL_SIZE = 200
 
 
 def sleep_until(run: Run, offset: int) -> None:
     time.sleep(max(0.0, run.start_time + offset - time.time()))
 
 
-def run_bench(host: Host, tenant_set: TenantSet, arguments: list[str]) -> Any:
-    """Runs this host's shard of the sale on `tenant_set`, and returns its report."""
+def start_bench(
+    host: Host, run: Run, tenant_set: TenantSet, arguments: list[str]
+) -> subprocess.Popen[str]:
+    """Starts this host's shard of the sale on `tenant_set`, for the whole run."""
     clients = host.layout.clients[tenant_set.cell]
-    shard = [f"--shard-index={clients.index(host.name)}", f"--shard-count={len(clients)}"]
-    shard += [
-        f"--total-databases={tenant_set.count}",
-        f"--url-file={host.get_url_path(tenant_set)}",
-    ]
-    process = subprocess.run(
-        [host.executable, "bench", "--json", *shard, *arguments],
-        capture_output=True,
-        text=True,
-        check=False,
-    )
-    if not process.stdout:
-        raise RuntimeError(f"celldb bench failed on {host.name}: {process.stderr[-2000:]}")
-    for line in process.stderr.splitlines():
+    options = {
+        "shard-index": clients.index(host.name),
+        "shard-count": len(clients),
+        "total-databases": tenant_set.count,
+        "url-file": host.get_url_path(tenant_set),
+        "start-at": run.start_time,
+        "warm-up": run.warm_up_seconds,
+        "duration": run.end_offset - run.warm_up_seconds,
+    }
+    command = [str(host.executable), "bench", "--json", *arguments]
+    command += [f"--{name}={value}" for name, value in options.items()]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def wait_for_report(host: Host, bench: subprocess.Popen[str]) -> Any:
+    output, errors = bench.communicate()
+    if not output:
+        raise RuntimeError(f"celldb bench failed on {host.name}: {errors[-2000:]}")
+    for line in errors.splitlines():
         if line.startswith("the load starts"):
             print(f"{host.name}: {line}", file=sys.stderr)
-    return json.loads(process.stdout)
+    return json.loads(output)
 
 
-def run_sale(host: Host, cell: str, run: Run) -> Any:
-    layout = host.layout
-    arguments = [f"--start-at={run.start_time}", f"--warm-up={run.warm_up_seconds}"]
-    arguments += [f"--duration={run.end_offset - run.warm_up_seconds}", "--histograms"]
-    arguments += [f"--rate={run.rate_per_cell}", f"--seed={run.seed + layout.cells.index(cell)}"]
-    arguments.append("--interval=1")
+def start_sale(host: Host, run: Run, tenant_set: TenantSet, rate: float) -> subprocess.Popen[str]:
+    layout, cell = host.layout, tenant_set.cell
+    arguments = [f"--rate={rate}", f"--seed={run.seed + layout.cells.index(cell)}"]
+    arguments += ["--histograms", "--interval=1"]
     if run.has_dark_zone:
         gateways = layout.find_nodes(cell=cell, role="gateway", zone=get_dark_zone(layout))
         arguments += [f"--dark-gateway={node.client_address}" for node in gateways]
-    return run_bench(host, layout.get_tenants(cell), arguments + run.bench_arguments)
+    return start_bench(host, run, tenant_set, arguments + run.bench_arguments)
 
 
-def run_burst(host: Host, run: Run, tenant_set: TenantSet, offsets: range) -> Any:
-    """Overloads a cell. Requests fail after 1 s, so that the backlog ends with the load."""
-    arguments = [f"--start-at={run.start_time + offsets.start}", f"--duration={len(offsets)}"]
-    arguments += [f"--rate={run.rate_per_cell * run.overload_factor}", "--request-timeout=1"]
-    arguments += ["--warm-up=0", "--history=20", "--hot-spot-period=3600"]
-    return run_bench(host, tenant_set, arguments)
+def start_benches(host: Host, run: Run, cell: str) -> dict[str, subprocess.Popen[str]]:
+    """Returns the load generators of a client host, by the key of their reports."""
+    layout, rate = host.layout, run.rate_per_cell
+    if run.scenario != ISOLATION:
+        return {"sale": start_sale(host, run, layout.get_tenants(cell), rate)}
+    benches = {
+        "sale": start_sale(host, run, layout.get_tenants(cell), rate / 2),
+        "routed_sale": start_sale(host, run, layout.get_routed_tenants(cell), rate / 2),
+    }
+    if cell == layout.cells[0]:
+        # Requests fail after 1 s, so that the backlog ends with the load.
+        arguments = [f"--rate={rate * run.overload_factor}", "--request-timeout=1"]
+        arguments += ["--history=20", "--hot-spot-period=86400", f"--pool-size={ABUSIVE_POOL_SIZE}"]
+        benches["abuse"] = start_bench(host, run, layout.get_abusive_tenants(), arguments)
+    return benches
 
 
 def collect_samples(host: Host, network: Network | None, run: Run) -> list[Any]:
@@ -88,10 +105,20 @@ def count_owned_databases(host: Host, run: Run) -> Counter[str]:
     return Counter(it["owner"] for it in host.get_status()["databases"] if it["name"] in tenants)
 
 
+def run_phases(run: Run, faults: Faults) -> None:
+    for phase, offsets in run.phases:
+        sleep_until(run, offsets.start)
+        for inject_fault in phase.faults:
+            inject_fault(faults)
+    sleep_until(run, run.end_offset)
+
+
 def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
     """Returns the host's results. A server host uses nftables unless `network` is given."""
     if time.time() > run.start_time:
         raise ValueError(f"--start-at {run.start_time} is in the past on {host.name}")
+    if run.scenario == ISOLATION and (len(host.layout.cells) < 2 or not host.layout.routers):
+        raise ValueError(f"the scenario {ISOLATION} needs routers and at least two cells")
     cell = host.layout.find_client_cell(host.name)
     with ExitStack() as cleanup, ThreadPoolExecutor(max_workers=8) as pool:
         if cell:
@@ -103,22 +130,14 @@ def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
         }
         if host.runs_control:
             tasks["owned_database_counts"] = pool.submit(count_owned_databases, host, run)
-        if cell:
-            tasks["sale"] = pool.submit(run_sale, host, cell, run)
-        burst_offsets = [offsets for phase, offsets in run.list_phases() if phase.name == OVERLOAD]
-        burst_tenants = host.layout.list_burst_tenants(cell) if cell else []
-        bursts = [
-            pool.submit(run_burst, host, run, tenant_set, offsets)
-            for tenant_set, offsets in zip(burst_tenants, burst_offsets, strict=False)
-        ]
-        faults = Faults(host, network, cleanup)
-        for phase, offsets in run.list_phases():
-            sleep_until(run, offsets.start)
-            for inject_fault in phase.faults:
-                inject_fault(faults)
+        benches = start_benches(host, run, cell) if cell else {}
+        tasks |= {key: pool.submit(wait_for_report, host, it) for key, it in benches.items()}
+        faults = Faults(host, network, benches.get("abuse"), cleanup.enter_context(ExitStack()))
+        try:
+            run_phases(run, faults)
+        finally:
+            if faults.abusive_bench:
+                faults.end_faults()
+                faults.abusive_bench.send_signal(signal.SIGCONT)
         results = {key: task.result() for key, task in tasks.items()}
-        return results | {
-            "run": asdict(run),
-            "machine": describe_machine(),
-            "bursts": [burst.result() for burst in bursts],
-        }
+        return results | {"run": asdict(run), "machine": describe_machine()}

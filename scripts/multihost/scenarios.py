@@ -1,15 +1,23 @@
 """The scenarios, as phases that each start with faults."""
 
+import functools
+import os
+import random
 import signal
+import subprocess
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
 
+from comparison.abuse import Clients, reconnect
+from comparison.region import write_bad_config
+
 from .host import Host
-from .layout import OVERLOAD_BURST_COUNT, Layout, Node
+from .layout import Layout, Node
 from .network import Network
 
-NO_FAULT, OVERLOAD = "no fault", "overload"
+NO_FAULT, BASELINE, ISOLATION = "no fault", "baseline", "isolation"
+RECONNECTING_CLIENTS_PER_CPU = 64
 
 
 def get_dark_zone(layout: Layout) -> str:
@@ -28,6 +36,8 @@ class Faults:
     host: Host
     network: Network | None
     """None on a client host."""
+    abusive_bench: subprocess.Popen[str] | None
+    """The load generator that overloads the first cell, on that cell's client hosts."""
     cleanup: ExitStack
 
     def list_own_victims(self, role: str) -> list[Node]:
@@ -66,6 +76,45 @@ class Faults:
         for node in self.list_own_victims("compute"):
             self.host.send_signal(node, signal.SIGCONT)
 
+    def is_in_first_cell(self) -> bool:
+        layout = self.host.layout
+        return self.host.name in layout.list_server_hosts(cell=layout.cells[0])
+
+    def overload_first_cell(self) -> None:
+        """The generator discards the requests that have expired while it was stopped."""
+        if bench := self.abusive_bench:
+            bench.send_signal(signal.SIGCONT)
+            self.cleanup.callback(bench.send_signal, signal.SIGSTOP)
+
+    def start_reconnect_storm(self) -> None:
+        if self.abusive_bench:
+            path = self.host.get_url_path(self.host.layout.get_abusive_tenants())
+            urls, cpus = path.read_text().split(), sorted(os.sched_getaffinity(0))
+            clients = Clients(reconnect, urls, cpus, RECONNECTING_CLIENTS_PER_CPU)
+            self.cleanup.enter_context(clients.run())
+
+    def cut_off_first_cell(self) -> None:
+        if self.network and self.is_in_first_cell():
+            self.network.cut_off_host()
+            self.cleanup.callback(self.network.reconnect_host)
+
+    def cut_off_zone_of_first_cell(self) -> None:
+        if self.is_in_dark_zone():
+            self.cut_off_first_cell()
+
+    def misconfigure_first_cell(self) -> None:
+        """Restarts its nodes with the addresses of the second cell's nodes for all their peers."""
+        if self.is_in_first_cell():
+            host, (cell, other_cell, *_) = self.host, self.host.layout.cells
+            path = host.config_path
+            self.cleanup.callback(host.restart_nodes, [path] * len(host.nodes))
+            host.restart_nodes(
+                [write_bad_config(path, node.name, cell, other_cell) for node in host.nodes]
+            )
+
+    def end_faults(self) -> None:
+        self.cleanup.close()
+
 
 @dataclass(frozen=True)
 class Phase:
@@ -88,8 +137,30 @@ SCENARIOS = {
         Phase("owner paused", (Faults.pause_owners,)),
         Phase("owner resumed", (Faults.resume_owners,)),
     ],
-    "overload": [Phase(NO_FAULT), *[Phase(OVERLOAD), Phase(NO_FAULT)] * OVERLOAD_BURST_COUNT],
 }
+# The faults of the isolation scenario. NO_FAULT is the control, which shows the noise.
+CELL_FAULTS = {
+    NO_FAULT: (),
+    "overload": (Faults.overload_first_cell,),
+    "reconnect storm": (Faults.start_reconnect_storm,),
+    "black hole": (Faults.cut_off_first_cell,),
+    "zone dark": (Faults.cut_off_zone_of_first_cell,),
+    "bad configuration": (Faults.misconfigure_first_cell,),
+}
+
+
+def list_isolation_phases(round_count: int, seed: int) -> list[Phase]:
+    """Each round has every fault once, after a baseline phase of its own.
+
+    The order is random, so that no periodic work of a cell coincides with one fault.
+    """
+    generator, names = random.Random(seed), list(CELL_FAULTS)
+    recovery = Phase("recovery", (Faults.end_faults,))
+    phases = [Phase("warm-up", CELL_FAULTS["overload"]), recovery]
+    for _ in range(round_count):
+        for name in generator.sample(names, len(names)):
+            phases += [Phase(BASELINE), Phase(name, CELL_FAULTS[name]), recovery]
+    return phases
 
 
 @dataclass(frozen=True)
@@ -103,13 +174,17 @@ class Run:
     phase_seconds: int
     rate_per_cell: int
     overload_factor: float
+    round_count: int
     seed: int
     bench_arguments: list[str]
 
-    def list_phases(self) -> list[tuple[Phase, range]]:
-        """Returns each phase with its offsets."""
+    @functools.cached_property
+    def phases(self) -> list[tuple[Phase, range]]:
+        """Each phase with its offsets."""
         phases, offset = [], self.warm_up_seconds
-        for phase in SCENARIOS[self.scenario]:
+        for phase in SCENARIOS.get(self.scenario) or list_isolation_phases(
+            self.round_count, self.seed
+        ):
             end_offset = offset + phase.length * self.phase_seconds
             phases.append((phase, range(offset, end_offset)))
             offset = end_offset
@@ -117,8 +192,8 @@ class Run:
 
     @property
     def end_offset(self) -> int:
-        return self.list_phases()[-1][1].stop
+        return self.phases[-1][1].stop
 
     @property
     def has_dark_zone(self) -> bool:
-        return any(Faults.cut_off_zone in phase.faults for phase in SCENARIOS[self.scenario])
+        return any(Faults.cut_off_zone in phase.faults for phase, _ in self.phases)

@@ -24,7 +24,10 @@ def describe_machine() -> str:
 def read_machine_counters() -> dict[str, float]:
     ticks = Path("/proc/stat").read_text().split()[1:9]
     user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, ticks)
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
     return {
+        "accepted_connections": int(values[names.index("PassiveOpens")]),
         "busy_seconds": (user + nice + system + irq + softirq) / TICKS_PER_SECOND,
         "stolen_seconds": steal / TICKS_PER_SECOND,
     }
