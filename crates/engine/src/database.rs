@@ -133,7 +133,9 @@ impl DatabaseState {
                     self.tenant.cancellation.trigger(error.clone());
                 }
             };
-            if let Some(bytes) = self.store.load().await.inspect_err(close_if_fenced)? {
+            // The header is empty if the first transaction has staged pages and has not committed.
+            let header = self.store.load().await.inspect_err(close_if_fenced)?;
+            if let Some(bytes) = header.filter(|bytes| !bytes.is_empty()) {
                 self.header.replace(Header::decode(&bytes)?);
             }
             Ok(())

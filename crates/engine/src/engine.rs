@@ -19,14 +19,15 @@ pub struct EngineOptions {
     pub page_cache_bytes: usize,
     /// Memory for replaced pages that open snapshots still see.
     pub snapshot_bytes: usize,
-    /// Limit on the pages that one transaction changes, and separately on its buffered results.
+    /// Limit on the changed pages that one transaction holds in memory, and separately on its buffered
+    /// results. Staged pages do not count.
     pub max_transaction_bytes: usize,
     /// Limit on the changed pages, histories and buffered results of all transactions of one database.
     pub max_database_memory_bytes: usize,
     pub max_database_bytes: u64,
     /// Where large sorts spill.
     pub temporary_directory: PathBuf,
-    /// Limit on the spill files of one transaction.
+    /// Limit on the spill files of one transaction. The size of its database applies if that is larger.
     pub max_temporary_bytes: u64,
     /// Limit on open transactions, each of which holds a SQLite connection. One database may have
     /// half of them.

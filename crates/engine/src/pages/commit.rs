@@ -34,10 +34,10 @@ impl Snapshot {
         interrupt: &Interrupt,
     ) -> SqlResult<EncodedOverlay> {
         // SQLite does not write a page that it allocates and frees in one transaction.
-        for page_number in self.version.page_count..overlay.page_count {
+        for page_number in self.get_page_count()..overlay.page_count {
             overlay.pages.entry(page_number).or_insert_with(|| Rc::new([0; PAGE_SIZE]));
         }
-        let page_count = self.version.page_count.max(overlay.page_count);
+        let page_count = self.get_page_count().max(overlay.page_count);
         let mut pages: Vec<_> =
             overlay.pages.into_iter().map(|(number, page)| (number, page, 0)).collect();
         pages.sort_unstable_by_key(|(page_number, ..)| *page_number);
@@ -75,7 +75,7 @@ impl Snapshot {
         }
         let mut missing = Vec::new();
         let page_numbers = overlay.pages.iter().map(|(page_number, ..)| *page_number);
-        for page_number in page_numbers.filter(|&number| number < self.version.page_count) {
+        for page_number in page_numbers.filter(|&number| number < self.get_page_count()) {
             match self.find_page(page_number)? {
                 Some(page) => drop(replaced.insert(page_number, page)),
                 None => missing.push(page_number),
@@ -84,11 +84,7 @@ impl Snapshot {
         for batch in missing.chunks(MAX_PAGES_PER_FETCH) {
             store.start_fetch(batch.iter().copied());
             for &page_number in batch {
-                let page = match self.find_page(page_number)? {
-                    Some(page) => page,
-                    None => self.fetch_page(page_number, interrupt)?,
-                };
-                replaced.insert(page_number, page);
+                replaced.insert(page_number, self.read_page(page_number, interrupt)?);
             }
         }
         Ok(replaced)
@@ -104,6 +100,19 @@ impl PageStore {
         replaced: PageMap,
         header: Option<&[u8]>,
     ) -> SqlResult<Lsn> {
+        let lsn = self.append_overlay(overlay, replaced, header, |_| true)?;
+        self.head.update(|head| Version { lsn, ..head });
+        Ok(lsn)
+    }
+
+    /// Appends `overlay` and caches its pages. The snapshots that satisfy `is_reader` keep `replaced`.
+    pub(super) fn append_overlay(
+        self: &Rc<Self>,
+        overlay: EncodedOverlay,
+        replaced: PageMap,
+        header: Option<&[u8]>,
+        is_reader: impl Fn(&Snapshot) -> bool,
+    ) -> SqlResult<Lsn> {
         let EncodedOverlay { mut encoder, page_count, mut pages } = overlay;
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page, trailer_offset) in &mut pages {
@@ -112,13 +121,13 @@ impl PageStore {
         }
         let lsn = self.append_with_header(encoder, header)?;
 
-        self.preserve_pages(&replaced);
+        self.preserve_pages(&replaced, is_reader);
         drop(replaced);
         for (page_number, page, _) in pages {
             self.fetches.borrow_mut().remove(&page_number);
             self.cache_page(page_number, page, lsn);
         }
-        self.head.set(Version { lsn, page_count });
+        self.head.update(|head| Version { page_count, ..head });
         Ok(lsn)
     }
 
@@ -150,17 +159,18 @@ impl PageStore {
         Ok(lsn)
     }
 
-    fn preserve_pages(&self, replaced: &PageMap) {
+    fn preserve_pages(&self, replaced: &PageMap, is_reader: impl Fn(&Snapshot) -> bool) {
         if replaced.is_empty() {
             return;
         }
-        let snapshots: Vec<_> = self.snapshots.borrow().iter().filter_map(Weak::upgrade).collect();
+        let mut snapshots: Vec<_> =
+            self.snapshots.borrow().iter().filter_map(Weak::upgrade).collect();
+        snapshots.retain(|snapshot| is_reader(snapshot));
         let cached_pages = self.pages.borrow();
         for (page_number, page) in replaced {
             // A snapshot from before this version of the page has already kept an older one.
             let page_lsn = cached_pages.get(page_number).map_or(Lsn::ZERO, |cached| cached.lsn);
-            let readers =
-                snapshots.iter().rev().take_while(|reader| reader.version.lsn >= page_lsn);
+            let readers = snapshots.iter().rev().take_while(|reader| reader.lsn >= page_lsn);
             readers.for_each(|reader| reader.preserve_page(*page_number, page));
         }
     }

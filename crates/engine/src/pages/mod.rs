@@ -15,6 +15,8 @@ mod commit;
 mod header;
 mod overlay;
 mod snapshot;
+mod sqlite_file;
+mod staging;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -30,6 +32,7 @@ pub use header::HEADER_PAGE_COUNT;
 pub(crate) use header::MAX_HEADER_SIZE;
 pub(crate) use overlay::Overlay;
 pub(crate) use snapshot::Snapshot;
+pub(crate) use staging::Stager;
 pub(crate) use store::PageStore;
 
 pub(crate) type PageMap = FxHashMap<PageNumber, Rc<Page>>;
@@ -37,8 +40,8 @@ pub(crate) type PageMap = FxHashMap<PageNumber, Rc<Page>>;
 /// Identifies the content of a database's SQLite pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Version {
-    /// The last commit that changed a SQLite page, or zero if it belongs to an earlier epoch.
+    /// The last commit of a transaction, or zero if it belongs to an earlier epoch.
     pub lsn: Lsn,
-    /// The size of the database, header pages included.
+    /// The size of the database, header pages and staged pages included.
     pub page_count: u32,
 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use celldb_protocol::{Page, PageNumber};
+use celldb_protocol::{Lsn, Page, PageNumber};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::{PageMap, PageStore, Version};
@@ -15,7 +15,9 @@ const EXPIRY_DIVISOR: usize = 64;
 /// All transactions that start at one version share one snapshot.
 pub(crate) struct Snapshot {
     pub(super) store: Rc<PageStore>,
-    pub version: Version,
+    pub lsn: Lsn,
+    /// Grows when a transaction on this snapshot stages pages.
+    pub(super) page_count: Cell<u32>,
     /// This version's content of the pages that later commits have replaced.
     preserved: RefCell<PageMap>,
     is_expired: Cell<bool>,
@@ -23,13 +25,18 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub(super) fn new(store: Rc<PageStore>) -> Self {
-        let version = store.get_head();
-        Self { store, version, preserved: RefCell::default(), is_expired: Cell::new(false) }
+        let Version { lsn, page_count } = store.get_head();
+        let (preserved, is_expired) = Default::default();
+        Self { store, lsn, page_count: Cell::new(page_count), preserved, is_expired }
+    }
+
+    pub fn get_page_count(&self) -> u32 {
+        self.page_count.get()
     }
 
     /// Returns whether no commit has followed this snapshot.
     pub fn is_head(&self) -> bool {
-        self.version == self.store.get_head()
+        self.lsn == self.store.get_head().lsn
     }
 
     /// Returns the page if it is in memory.
@@ -46,9 +53,8 @@ impl Snapshot {
 
     /// Starts one fetch for the missing pages among `page_numbers`.
     pub fn start_fetch(&self, page_numbers: impl IntoIterator<Item = PageNumber>) {
-        self.store.start_fetch(
-            page_numbers.into_iter().filter(|&number| number < self.version.page_count),
-        );
+        self.store
+            .start_fetch(page_numbers.into_iter().filter(|&number| number < self.get_page_count()));
     }
 
     pub fn is_fetching(&self, page_number: PageNumber) -> bool {
@@ -76,6 +82,15 @@ impl Snapshot {
         })
     }
 
+    /// Returns the page, and blocks to fetch it if it is not in memory.
+    pub(super) fn read_page(
+        &self,
+        page_number: PageNumber,
+        interrupt: &Interrupt,
+    ) -> SqlResult<Rc<Page>> {
+        self.find_page(page_number)?.map_or_else(|| self.fetch_page(page_number, interrupt), Ok)
+    }
+
     fn find_preserved_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
         if self.is_expired.get() {
             return Err(sql_error!(SERIALIZATION_FAILURE, "snapshot too old")
@@ -86,7 +101,7 @@ impl Snapshot {
 
     /// Keeps `page`, which a commit is about to replace, unless an older version is already kept.
     pub(super) fn preserve_page(&self, page_number: PageNumber, page: &Rc<Page>) {
-        if self.is_expired.get() || page_number >= self.version.page_count {
+        if self.is_expired.get() || page_number >= self.get_page_count() {
             return;
         }
         let cache = &self.store.cache;

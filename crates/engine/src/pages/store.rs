@@ -112,7 +112,7 @@ impl PageStore {
         if oldest.is_none() {
             snapshots.clear();
         }
-        oldest.map(|oldest| oldest.version.lsn)
+        oldest.map(|oldest| oldest.lsn)
     }
 
     pub(super) fn get_cached_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {

@@ -13,8 +13,12 @@ use super::inputs::{CALL_SIZE, Call, Inputs, Reply};
 use super::row_changes::InsertedRows;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::{LockScope, create_advisory_lock};
+use crate::connection::Connection;
 use crate::header::Position;
 use crate::locks::{Lock, LockTarget};
+
+/// A writer whose overlay has this part of its limit, 64 MiB, queues for the database lock.
+const ESCALATION_OVERLAY_DIVISOR: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RunMode {
@@ -28,6 +32,7 @@ pub(super) enum RunMode {
 pub(super) struct StatementHost<'a> {
     pub transaction: &'a TransactionContext,
     pub mode: RunMode,
+    pub connection: &'a Connection,
     pub inputs: RefCell<&'a mut Inputs>,
     pub inserted_rows: &'a InsertedRows,
     pub snapshot_lsn: Lsn,
@@ -42,6 +47,40 @@ pub(super) fn read_clock() -> Timestamp {
 }
 
 impl StatementHost<'_> {
+    /// Lets a transaction that holds the database lock stage pages, and makes a large one queue for it.
+    pub fn prepare_staging(&self) {
+        let view = self.connection.get_view();
+        if view.get_overlay_bytes() > self.get_max_transaction_bytes() / ESCALATION_OVERLAY_DIVISOR
+        {
+            self.transaction.locks.request_exclusive_access();
+        }
+        if self.transaction.is_pinned_at(self.snapshot_lsn) {
+            view.enable_staging();
+        }
+    }
+
+    /// Keeps the memory of a long statement bounded. If the head has moved before the statement got the
+    /// database lock, it fails as a stale one, and its next run can stage pages.
+    fn limit_memory(&self) -> SqlResult<()> {
+        let (locks, max_bytes) = (&self.transaction.locks, self.get_max_transaction_bytes());
+        let byte_count = self.connection.get_view().get_overlay_bytes();
+        if byte_count > max_bytes / 4 * 3 {
+            locks.lock_database_exclusively(true)?;
+        }
+        self.prepare_staging();
+        if self.transaction.is_pinned_at(self.snapshot_lsn) {
+            self.connection.vfs.stop_recording();
+        } else if locks.is_exclusive() && byte_count > max_bytes / ESCALATION_OVERLAY_DIVISOR {
+            self.is_stale.set(true);
+            return Err(SqlError::internal("the statement must run again on the newest version"));
+        }
+        Ok(())
+    }
+
+    fn get_max_transaction_bytes(&self) -> usize {
+        self.transaction.session.database.engine.options.max_transaction_bytes
+    }
+
     /// Returns the recorded reply to `call`, or records the result of `perform`.
     fn make_call(
         &self,
@@ -56,7 +95,7 @@ impl StatementHost<'_> {
             return inputs.reject_call();
         }
         let reply = perform();
-        let max_size = self.transaction.session.database.engine.options.max_transaction_bytes / 4;
+        let max_size = self.get_max_transaction_bytes() / 4;
         let is_pinned = self.transaction.is_pinned_at(self.snapshot_lsn);
         inputs.record_call(call, reply.clone(), if is_pinned { 0 } else { max_size / CALL_SIZE });
         reply
@@ -131,6 +170,9 @@ impl Host for StatementHost<'_> {
     }
 
     fn check_interrupt(&self) -> SqlResult<()> {
+        if self.mode == RunMode::Original && self.transaction.locks.is_writer() {
+            self.limit_memory()?;
+        }
         self.transaction.session.interrupt.check()
     }
 

@@ -85,11 +85,13 @@ impl Workspace {
         let host = StatementHost {
             transaction,
             mode,
+            connection: &self.connection,
             inputs: RefCell::new(inputs),
             inserted_rows: &self.inserted_rows,
             snapshot_lsn: self.snapshot_lsn,
             is_stale: Cell::new(false),
         };
+        host.prepare_staging();
         let result = run_preemptible(&transaction.session.interrupt, || function(&host));
         (self.connection.check_result(result), host.is_stale.get())
     }

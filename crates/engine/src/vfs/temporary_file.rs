@@ -62,7 +62,7 @@ impl TemporaryFile {
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> SqlResult<()> {
         self.view.check_interrupt()?;
         self.set_size(self.size.max(offset + bytes.len() as u64));
-        let limit = self.view.options.max_temporary_bytes;
+        let limit = self.view.options.max_temporary_bytes.max(self.view.get_size());
         if self.view.temporary_bytes.get() > limit {
             return Err(sql_error!(
                 CONFIGURATION_LIMIT_EXCEEDED,

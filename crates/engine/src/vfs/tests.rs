@@ -268,7 +268,7 @@ async fn enforces_size_limits() {
         fixture.write(&format_insert(200, 4000));
         assert_eq!(get_state(&format_insert(200, 4000)), SqlState::DISK_FULL);
         assert_eq!(
-            get_state("SELECT * FROM items ORDER BY value"),
+            get_state("SELECT padding, upper(padding) FROM items ORDER BY value"),
             SqlState::CONFIGURATION_LIMIT_EXCEEDED
         );
         assert_eq!(fixture.query("SELECT count(*) FROM items"), Ok(400));

@@ -12,7 +12,7 @@ use super::read_ahead::{MAX_WINDOW_PAGE_COUNT, ReadAhead};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 use crate::memory::{MemoryBudget, MemoryCharge};
-use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, copy_page};
+use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, Stager, copy_page};
 
 /// At the start of each transaction, SQLite reads these bytes of the file and drops its page cache
 /// if they differ from its copy.
@@ -32,6 +32,8 @@ pub(crate) struct View {
     pub(super) options: Rc<EngineOptions>,
     attachment: RefCell<Option<Attachment>>,
     pub overlay: RefCell<Overlay>,
+    /// Present while the head cannot move.
+    stager: RefCell<Option<Stager>>,
     page_charge: RefCell<Option<MemoryCharge>>,
     read_ahead: ReadAhead,
     read_count: Cell<u32>,
@@ -46,7 +48,7 @@ impl View {
             options,
             attachment: RefCell::default(),
             overlay: RefCell::default(),
-
+            stager: RefCell::default(),
             page_charge: RefCell::default(),
             read_ahead: ReadAhead::default(),
             read_count: Cell::new(0),
@@ -57,8 +59,9 @@ impl View {
 
     /// Shows `snapshot` to SQLite, which must not be in a transaction.
     pub fn attach(&self, snapshot: Rc<Snapshot>, interrupt: Rc<Interrupt>) {
-        self.overlay.replace(Overlay::new(snapshot.version.page_count));
+        self.overlay.replace(Overlay::new(snapshot.get_page_count()));
         self.attachment.replace(Some(Attachment { snapshot, interrupt }));
+        self.stager.take();
         self.read_ahead.reset();
         self.failure.set(None);
     }
@@ -66,7 +69,20 @@ impl View {
     /// Releases the snapshot and the overlay. Any read fails from now on, so SQLite cannot block.
     pub fn detach(&self) {
         self.overlay.take();
+        self.stager.take();
         self.attachment.take();
+    }
+
+    /// Lets written pages go to the log before the commit. The snapshot must be the head, and stay so
+    /// for as long as it is attached.
+    pub fn enable_staging(&self) {
+        let create_stager = || Stager::new(self.options.max_transaction_bytes);
+        self.stager.borrow_mut().get_or_insert_with(create_stager);
+    }
+
+    /// Returns the size of the written pages that are in memory.
+    pub fn get_overlay_bytes(&self) -> usize {
+        self.overlay.borrow().get_version_count() * PAGE_SIZE
     }
 
     /// Counts the written pages against `budget`, until [`release_page_charge`](Self::release_page_charge).
@@ -84,10 +100,7 @@ impl View {
 
     /// Returns the LSN of the attached snapshot, or zero.
     pub fn get_snapshot_lsn(&self) -> Lsn {
-        self.attachment
-            .borrow()
-            .as_ref()
-            .map_or(Lsn::ZERO, |attachment| attachment.snapshot.version.lsn)
+        self.attachment.borrow().as_ref().map_or(Lsn::ZERO, |attachment| attachment.snapshot.lsn)
     }
 
     /// Removes the pages that SQLite has written.
@@ -150,7 +163,7 @@ impl View {
             return Ok(None);
         }
         self.use_attachment(|Attachment { snapshot, interrupt }| {
-            if page_number >= snapshot.version.page_count {
+            if page_number >= snapshot.get_page_count() {
                 return Ok(None);
             }
             self.read_count.update(|count| count.wrapping_add(1));
@@ -190,13 +203,17 @@ impl View {
                 "the database has reached its size limit of {max_database_bytes} bytes"
             ));
         }
-        let mut overlay = self.overlay.borrow_mut();
-        overlay.write_page(get_page_number(offset), page);
-        let byte_count = overlay.get_version_count() * PAGE_SIZE;
+        self.overlay.borrow_mut().write_page(get_page_number(offset), page);
+        if let Some(stager) = &mut *self.stager.borrow_mut() {
+            self.use_attachment(|Attachment { snapshot, interrupt }| {
+                stager.stage_pages(&mut self.overlay.borrow_mut(), snapshot, interrupt)
+            })?;
+        }
+        let byte_count = self.get_overlay_bytes();
         if byte_count > max_transaction_bytes {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
-                "the transaction changes more than {max_transaction_bytes} bytes of pages"
+                "the transaction changes more than {max_transaction_bytes} bytes of existing pages"
             )
             .with_hint("Split the work into several transactions."));
         }

@@ -5,6 +5,7 @@ mod harness;
 mod database_lock;
 mod durability;
 mod functions;
+mod large_transactions;
 mod limits;
 mod random_histories;
 mod read_committed;
