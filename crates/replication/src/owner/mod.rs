@@ -96,6 +96,9 @@ impl Owner {
             map.groups.iter().filter(|(_, placement)| placement.succession.contains(&self.node));
         self.eligible_groups = eligible.map(|(group, _)| *group).collect();
         for (group, placement) in &map.groups {
+            if self.map.groups.get(group).is_some_and(|old| old.generation < placement.generation) {
+                self.succession.forget_handoff(*group);
+            }
             self.drive_writer(*group, |writer| {
                 writer.observe_epoch(Epoch::from_generation(placement.generation));
                 writer.update_placement(placement);
@@ -330,6 +333,10 @@ impl Owner {
         action(writer);
         if let Some(fencing_epoch) = writer.get_fencing_epoch() {
             tracing::info!(%group, epoch = %writer.get_epoch(), %fencing_epoch, "fenced");
+            // The next generation belongs to a repair, so no other node has taken over.
+            if fencing_epoch.generation != writer.get_epoch().generation + 1 {
+                self.succession.record_release(group, self.now);
+            }
             self.highest_epochs.insert(group, fencing_epoch);
             self.remove_writer(group, was_serving);
         } else if writer.is_serving() && !was_serving {
@@ -343,7 +350,6 @@ impl Owner {
             writer.release_lease(&mut self.lease_releases);
         }
         self.fetcher.cancel_group(group);
-        self.succession.record_release(group, self.now);
         self.events.extend(was_serving.then_some(OwnerEvent::Lost(group)));
     }
 }

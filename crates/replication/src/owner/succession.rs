@@ -115,10 +115,12 @@ impl Succession {
     }
 
     pub fn record_handoff(&mut self, group: GroupId, now: Tick) {
+        self.record_release(group, now);
         self.handed_off_at.insert(group, now);
     }
 
-    /// A handoff has not failed if a healthy node hands the group back, so no pause must follow.
+    /// A handoff has not failed if a healthy node hands the group back, or if a repair ends the
+    /// successor's epoch, so no pause must follow.
     pub fn forget_handoff(&mut self, group: GroupId) {
         self.handed_off_at.remove(&group);
     }
@@ -132,6 +134,8 @@ impl Succession {
         } else if self.is_handoff_allowed(now) {
             self.hysteresis = (self.hysteresis * 2).min(MAX_HYSTERESIS_TICKS);
             self.handoff_allowed_at = now + self.hysteresis;
+            let pause_seconds = self.hysteresis / TICKS_PER_SECOND;
+            tracing::info!(%group, pause_seconds, "a handoff did not last; pausing handoffs");
         }
     }
 

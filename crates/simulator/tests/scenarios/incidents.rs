@@ -211,3 +211,16 @@ fn commits_become_visible_in_log_order() -> TestResult {
     assert_eq!(read_write_count(&mut cell)?, 7);
     Ok(())
 }
+
+#[test]
+fn owner_resumes_at_once_after_each_change_of_members() -> TestResult {
+    let mut cell = start_cell()?;
+    for members in [[0, 2, 3, 4, 6, 7], [0, 2, 3, 5, 6, 7], [0, 2, 3, 5, 6, 8]] {
+        change_members(&mut cell, members)?;
+        cell.run_for(SECOND / 5)?;
+        assert_eq!(cell.list_owners(GROUP), [OWNER]);
+        assert_eq!(cell.get_epoch(GROUP).generation, cell.get_placement(GROUP).generation);
+        cell.run_for(2 * SECOND)?;
+    }
+    Ok(())
+}
