@@ -151,13 +151,15 @@ async fn adds_machines_to_running_cell() {
     let (output, _) = tokio::join!(apply_config, increments);
     let groups = get_status(&config).await.unwrap().cells.remove(0).groups;
     assert_eq!(
-        groups
-            .iter()
-            .filter(|group| group.caught_up_replicas.contains(&"new-log".to_owned()))
-            .count(),
+        groups.iter().filter(|group| group.replicas.contains(&"new-log".to_owned())).count(),
         3,
         "four log nodes share the zone's twelve replicas"
     );
+    // A handoff to the new compute node can leave a replica with a hole for a moment.
+    wait_until("all replicas have caught up", async || {
+        get_status(&config).await.unwrap().is_healthy()
+    })
+    .await;
     assert!(output.starts_with("cell1: 18 nodes, room for "), "{output}");
     wait_until("the new node owns a group", async || {
         count_owned_groups(&config, "new-compute").await > 0

@@ -8,7 +8,7 @@ use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
-use celldb_protocol::{CellMap, GroupId, NodeId, ZoneId};
+use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, ZoneId};
 
 use super::collect::{CellReport, ProcessReport};
 use super::{
@@ -277,9 +277,11 @@ impl Summarizer<'_> {
             .find(|replica| replica.group == group)
     }
 
+    /// A new member counts no missing records until it has learned a commit LSN.
     fn is_caught_up(&self, group: GroupId, member: &Member) -> bool {
         self.find_replica(group, member).is_some_and(|replica| {
             replica.state == ReplicaState::Voting
+                && replica.commit_lsn > Lsn(0)
                 && replica.missing_record_count == 0
                 && replica.damaged_page_count == 0
                 && (!member.is_full || replica.applied_lsn.is_some())
