@@ -74,6 +74,11 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        // A small commit fits into the replicas' reserve, and `wait_for_capacity` has admitted it.
+        let size_mib = u32::try_from(payload.len() >> 20).unwrap_or(u32::MAX);
+        if size_mib > 0 && !self.group_log.use_writer(|writer| writer.has_disk_space(size_mib))? {
+            return Err(LogError::DiskFull);
+        }
         if let Some(tracker) = self.find_tracker() {
             tracker.record_commit(&payload);
         }

@@ -1,37 +1,96 @@
-//! The free space of the file system that holds a log node's data.
+//! The free space of the file system that holds a log node's data. See `journal/full-disk.md`.
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 
-use celldb_replication::LogServer;
+use celldb_config::{NodeConfig, RegionConfig};
+use celldb_protocol::ZONE_COUNT;
+use celldb_protocol::map::Role;
+use celldb_replication::{FreeSpace, LogServer};
+
+use crate::emergency_space::EmergencySpace;
 
 /// Writes are refused with less free space than this, or than an eighth of a smaller file system.
 /// The reserve holds the commits in flight, takeovers, and the pages that are yet to be written.
 const RESERVE_BYTES: u64 = 256 << 20;
-/// With less free space than this many reserves, records are not kept for the archiver, so that an
-/// archive outage never leads to refused writes.
-const SCARCE_RESERVE_COUNT: u64 = 4;
+/// Each further log node on the file system may still write a cache of pages and a log segment.
+const RESERVE_BYTES_PER_NEIGHBOR: u64 = 64 << 20;
+/// With less space than this many [`RESERVE_BYTES`] above the reserve, records are not kept for the
+/// archiver, so that an archive outage never leads to refused writes.
+const SCARCE_RESERVE_COUNT: u64 = 3;
 
 pub(crate) struct FreeSpaceMonitor {
     directory: File,
+    /// The log nodes that use this file system, including this one.
+    node_count: u64,
+    emergency_space: Arc<EmergencySpace>,
 }
 
 impl FreeSpaceMonitor {
-    pub fn open(data_dir: &Path) -> io::Result<Self> {
-        Ok(Self { directory: File::open(data_dir)? })
+    pub fn open(
+        config: &RegionConfig,
+        node: &NodeConfig,
+        emergency_space: Arc<EmergencySpace>,
+    ) -> io::Result<Self> {
+        let device = find_device(&node.data_dir);
+        let nodes = config.list_nodes().filter(|(_, other)| {
+            other.role == Role::Log
+                && other.address.host == node.address.host
+                && find_device(&other.data_dir) == device
+        });
+        let node_count = nodes.count() as u64;
+        Ok(Self { directory: File::open(&node.data_dir)?, node_count, emergency_space })
     }
 
     pub fn update_server(&self, server: &mut LogServer) -> io::Result<()> {
         let usage = rustix::fs::fstatvfs(&self.directory)?;
-        let reserve_bytes = RESERVE_BYTES.min(usage.f_blocks * usage.f_frsize / 8);
-        let free_bytes = usage.f_bavail * usage.f_frsize;
-        celldb_transport::record_usage(
-            usage.f_blocks.saturating_sub(usage.f_bavail),
-            usage.f_blocks,
-        );
-        server.set_space_low(free_bytes < reserve_bytes);
-        server.set_space_scarce(free_bytes < SCARCE_RESERVE_COUNT * reserve_bytes);
-        Ok(())
+        let (free_bytes, total_bytes) =
+            (usage.f_bavail * usage.f_frsize, usage.f_blocks * usage.f_frsize);
+        celldb_transport::record_usage(total_bytes.saturating_sub(free_bytes), total_bytes);
+        server.set_free_space(classify_space(free_bytes, total_bytes, self.node_count));
+        self.emergency_space.refill_space(free_bytes)
+    }
+}
+
+/// Returns the device of `path`, or of its nearest ancestor if its node has not created it yet.
+fn find_device(path: &Path) -> Option<u64> {
+    path.ancestors().find_map(|path| path.metadata().ok()).map(|metadata| metadata.dev())
+}
+
+fn classify_space(free_bytes: u64, total_bytes: u64, node_count: u64) -> FreeSpace {
+    let limit_bytes = |bytes: u64| bytes.min(total_bytes / 8);
+    let reserve_bytes =
+        limit_bytes(RESERVE_BYTES) + limit_bytes((node_count - 1) * RESERVE_BYTES_PER_NEIGHBOR);
+    let usable_bytes = free_bytes.saturating_sub(reserve_bytes);
+    // A commit goes to two logs and one page file per zone. The pages count twice, because those of
+    // the previous commit may not have been written yet.
+    let (log_count, page_file_count) =
+        (node_count.min(2 * ZONE_COUNT as u64), node_count.min(ZONE_COUNT as u64));
+    let max_commit_bytes = usable_bytes / (log_count + 2 * page_file_count);
+    FreeSpace {
+        is_low: usable_bytes == 0,
+        is_scarce: usable_bytes < SCARCE_RESERVE_COUNT * limit_bytes(RESERVE_BYTES),
+        max_commit_mib: u32::try_from(max_commit_bytes >> 20).unwrap_or(u32::MAX),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scales_reserve_and_commit_size_with_nodes_on_file_system() {
+        let classify = |free_mib: u64, total_mib: u64, node_count| {
+            let space = classify_space(free_mib << 20, total_mib << 20, node_count);
+            (space.is_low, space.is_scarce, space.max_commit_mib)
+        };
+        assert_eq!(classify(256, 8192, 1), (true, true, 0));
+        assert_eq!(classify(1024, 8192, 1), (false, false, 256));
+        assert_eq!(classify(768, 8192, 9), (true, true, 0));
+        assert_eq!(classify(1368, 8192, 9), (false, true, 50));
+        assert_eq!(classify(140, 512, 9), (false, true, 1));
     }
 }

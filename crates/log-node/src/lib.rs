@@ -5,8 +5,10 @@
 
 mod commit_samples;
 mod driver;
+mod emergency_space;
 mod free_space;
 mod page_thread;
+mod waiting_disk;
 mod worker;
 
 use std::sync::Arc;
@@ -15,28 +17,32 @@ use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_protocol::BootId;
 use celldb_replication::{LogServer, LogServerOptions, count_ticks};
-use celldb_storage::{FileDisk, LogOptions, LogStore, PageOptions, PageService};
+use celldb_storage::{LogOptions, LogStore, PageOptions, PageService};
 use celldb_transport::Network;
 
 use crate::commit_samples::serve_commit_samples;
 use crate::driver::Driver;
+use crate::emergency_space::EmergencySpace;
 use crate::free_space::FreeSpaceMonitor;
 use crate::page_thread::PageThread;
+use crate::waiting_disk::WaitingDisk;
 
 /// Runs the log node named `node_name` on the current `LocalSet`. It returns only an error, which
 /// includes any failed write: after one, the content of the disk is unknown until it is reopened.
+/// A write that finds the disk full does not fail, but waits.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
     let (cell, node) = config.get_node(node_name)?;
     let settings = &cell.settings;
     let network = Network::bind(&config, node_name)?;
     let log_limit_bytes = settings.get_log_disk_limit_bytes();
-    let open_disk = |name| FileDisk::open(&node.data_dir.join(name)).map(Arc::new);
-    let (store, report) =
-        LogStore::open(open_disk("log")?, LogOptions::from_limit(log_limit_bytes))
-            .context("cannot open the log")?;
-    let pages =
-        PageService::open(open_disk("pages")?, PageOptions::from_log_limit(log_limit_bytes))
-            .context("cannot open the page files")?;
+    let emergency_space =
+        Arc::new(EmergencySpace::open(&node.data_dir).context("cannot open the emergency space")?);
+    let log_disk = WaitingDisk::open(&node.data_dir.join("log"), Some(emergency_space.clone()))?;
+    let page_disk = WaitingDisk::open(&node.data_dir.join("pages"), None)?;
+    let (store, report) = LogStore::open(log_disk, LogOptions::from_limit(log_limit_bytes))
+        .context("cannot open the log")?;
+    let pages = PageService::open(page_disk, PageOptions::from_log_limit(log_limit_bytes))
+        .context("cannot open the page files")?;
     tracing::info!(is_empty = report.is_empty, is_damaged = report.is_damaged, "opened the log");
 
     let options = LogServerOptions {
@@ -53,11 +59,12 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let mut initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
     initial_map.capacity_plan = Some(settings.build_capacity_plan());
-    let server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
+    let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     if cell.archive.is_some() {
         let interval = settings.get_archive_interval();
         tokio::task::spawn_local(serve_commit_samples(network.clone(), node.id, interval));
     }
-    let free_space = FreeSpaceMonitor::open(&node.data_dir)?;
+    let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
+    free_space.update_server(&mut server)?;
     Driver::new(&network, server, PageThread::start(pages)?, free_space)?.run().await
 }

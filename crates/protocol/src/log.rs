@@ -97,6 +97,8 @@ pub struct AppendReply {
     /// Position at which the replica's pages are durable; 0 for a tail replica.
     pub checkpoint_lsn: Lsn,
     pub is_disk_full: bool,
+    /// The size of the largest commit for which the replica has disk space.
+    pub max_commit_mib: u32,
 }
 
 /// A replica's log as far as a takeover or a recovery needs it. Its size is bounded by the

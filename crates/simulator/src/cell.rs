@@ -9,7 +9,7 @@ use celldb_protocol::map_service::{LogNodeStatus, MapChange};
 use celldb_protocol::{
     CellMap, DatabaseId, Epoch, GroupId, NodeId, PageNumber, ZONE_COUNT, ZoneId,
 };
-use celldb_replication::{LogServerError, Message, TICK_INTERVAL, Tick};
+use celldb_replication::{FreeSpace, LogServerError, Message, TICK_INTERVAL, Tick};
 use celldb_storage::SimulatedDisk;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -217,7 +217,9 @@ impl Cell {
     pub fn set_space_low(&mut self, is_space_low: bool) {
         for node in &mut self.nodes {
             if let Process::Log(process) = &mut node.process {
-                process.server.set_space_low(is_space_low);
+                process
+                    .server
+                    .set_free_space(FreeSpace { is_low: is_space_low, ..FreeSpace::UNLIMITED });
             }
         }
     }

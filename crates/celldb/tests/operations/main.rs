@@ -6,6 +6,7 @@ mod common;
 mod databases;
 mod dev;
 mod formats;
+mod full_disk;
 mod functions;
 mod harness;
 mod isolation;

@@ -25,6 +25,21 @@ pub struct LogServerOptions {
     pub archive_retention: Tick,
 }
 
+/// The state of the file system, whatever has filled it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FreeSpace {
+    /// The node reports a full disk, as it does at the limit of its log.
+    pub is_low: bool,
+    /// The node keeps no records for the archiver.
+    pub is_scarce: bool,
+    /// The size of the largest commit that still fits.
+    pub max_commit_mib: u32,
+}
+
+impl FreeSpace {
+    pub const UNLIMITED: Self = Self { is_low: false, is_scarce: false, max_commit_mib: u32::MAX };
+}
+
 pub(super) struct Environment {
     pub options: LogServerOptions,
     pub store: LogStore,
@@ -34,10 +49,7 @@ pub(super) struct Environment {
     pub damaged_records: Vec<DamagedRecords>,
     /// The size of the log at the last tick.
     pub log_bytes: u64,
-    /// Whether the file system is nearly full, whatever has filled it.
-    pub is_space_low: bool,
-    /// Whether the file system will soon be nearly full.
-    pub is_space_scarce: bool,
+    pub free_space: FreeSpace,
     pub flush_started_at: Option<Tick>,
     pub now: Tick,
 }
@@ -52,8 +64,7 @@ impl Environment {
             outbox: Outbox::default(),
             page_commands: Vec::new(),
             damaged_records: Vec::new(),
-            is_space_low: false,
-            is_space_scarce: false,
+            free_space: FreeSpace::UNLIMITED,
             flush_started_at: None,
             now: 0,
         })
@@ -74,7 +85,7 @@ impl Environment {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.is_space_low || self.log_bytes >= self.options.log_limit_bytes
+        self.free_space.is_low || self.log_bytes >= self.options.log_limit_bytes
     }
 
     /// A quarter of the limit leaves room for the log to grow while pages are copied.
@@ -84,7 +95,7 @@ impl Environment {
 
     /// Retention ends well before the log counts as long, so an archive outage has no other effect.
     pub fn get_archive_retention(&self) -> Tick {
-        if self.log_bytes < self.options.log_limit_bytes / 8 && !self.is_space_scarce {
+        if self.log_bytes < self.options.log_limit_bytes / 8 && !self.free_space.is_scarce {
             self.options.archive_retention
         } else {
             0

@@ -94,6 +94,7 @@ impl HostedGroup {
     ) {
         let mut context = ReplicaContext {
             is_disk_full: environment.is_disk_full(),
+            max_commit_mib: environment.free_space.max_commit_mib,
             checkpoint_lsn: self.get_page_progress().checkpoint_lsn,
             has_current_pages: self.has_current_pages()
                 && !self.pages.as_ref().is_some_and(PageFeed::is_lagging),

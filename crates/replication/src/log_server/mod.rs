@@ -35,7 +35,7 @@ use celldb_storage::{
 
 use self::disk_clock::DISK_CLOCK_KEY;
 use self::environment::Environment;
-pub use self::environment::LogServerOptions;
+pub use self::environment::{FreeSpace, LogServerOptions};
 use self::hosted_group::HostedGroup;
 use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
 use self::latency::{LatencyMonitor, PROBE_TICKS};
@@ -186,14 +186,8 @@ impl LogServer {
         self.is_heartbeat_due |= self.witness.remove_owner(peer);
     }
 
-    /// While `is_space_low`, the node reports a full disk, as it does at the limit of its log.
-    pub fn set_space_low(&mut self, is_space_low: bool) {
-        self.environment.is_space_low = is_space_low;
-    }
-
-    /// While `is_space_scarce`, the node keeps no records for the archiver.
-    pub fn set_space_scarce(&mut self, is_space_scarce: bool) {
-        self.environment.is_space_scarce = is_space_scarce;
+    pub fn set_free_space(&mut self, free_space: FreeSpace) {
+        self.environment.free_space = free_space;
     }
 
     pub fn tick(&mut self) {

@@ -34,6 +34,7 @@ pub struct ReplicaContext<'a> {
     pub outbox: &'a mut Outbox,
     pub disk_clocks: &'a DiskClocks,
     pub is_disk_full: bool,
+    pub max_commit_mib: u32,
     pub checkpoint_lsn: Lsn,
     pub has_current_pages: bool,
 }
@@ -297,6 +298,7 @@ impl Replica {
             has_current_pages: context.has_current_pages,
             checkpoint_lsn: context.checkpoint_lsn,
             is_disk_full: context.is_disk_full,
+            max_commit_mib: context.max_commit_mib,
         });
         match repeated {
             Some(_) => context.outbox.send_log(writer, self.group, reply),

@@ -26,6 +26,7 @@ pub(super) struct Follower {
     pub checkpoint_lsn: Lsn,
     pub has_current_pages: bool,
     pub is_disk_full: bool,
+    pub max_commit_mib: u32,
     /// The end of the latest read lease that it has granted, on the owner's clock.
     pub lease_expires_at: Duration,
 }
@@ -41,6 +42,7 @@ impl Follower {
             checkpoint_lsn: Lsn::ZERO,
             has_current_pages: false,
             is_disk_full: false,
+            max_commit_mib: u32::MAX,
             lease_expires_at: Duration::ZERO,
         }
     }
@@ -48,6 +50,11 @@ impl Follower {
     pub fn confirm_round(&mut self, round: Round) {
         self.confirmed_round = self.confirmed_round.max(round);
         self.unanswered.take_if(|(unanswered_round, _)| *unanswered_round <= round);
+    }
+
+    /// Returns whether a commit of `size_mib`, rounded down, fits on its disk.
+    pub fn has_disk_space(&self, size_mib: u32) -> bool {
+        !self.is_disk_full && size_mib <= self.max_commit_mib
     }
 
     pub fn is_responsive(&self, now: Tick) -> bool {

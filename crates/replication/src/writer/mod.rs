@@ -163,15 +163,19 @@ impl Writer {
     }
 
     pub fn get_capacity(&self) -> Capacity {
-        if self.followers.iter().any(|follower| follower.is_disk_full)
-            && !self.has_quorum_with_disk_space()
-        {
+        if !self.has_disk_space(0) {
             Capacity::DiskFull
         } else if self.tail.exceeds_window() {
             Capacity::Exhausted
         } else {
             Capacity::Available
         }
+    }
+
+    /// Returns whether a commit of `size_mib`, rounded down, fits on the disks that it depends on.
+    pub fn has_disk_space(&self, size_mib: u32) -> bool {
+        self.followers.iter().all(|follower| follower.has_disk_space(size_mib))
+            || self.has_quorum_with_disk_space(size_mib)
     }
 
     /// Returns the full replicas in the order in which a node in `zone` should fetch from them.
@@ -400,6 +404,7 @@ impl Writer {
         self.confirm_round(index, reply.round);
         let follower = &mut self.followers[index];
         follower.is_disk_full = reply.is_disk_full;
+        follower.max_commit_mib = reply.max_commit_mib;
         follower.has_current_pages = reply.has_current_pages;
         follower.durable_lsn = follower.durable_lsn.max(reply.durable_lsn);
         if reply.durable_lsn.is_none() {
@@ -492,14 +497,13 @@ impl Writer {
     fn should_stream(&self, index: usize) -> bool {
         let follower = &self.followers[index];
         follower.is_responsive(self.now)
-            && !(follower.is_disk_full && self.has_quorum_with_disk_space())
+            && !(follower.is_disk_full && self.has_quorum_with_disk_space(0))
     }
 
-    fn has_quorum_with_disk_space(&self) -> bool {
-        let usable = self
-            .followers
-            .iter()
-            .filter(|follower| follower.is_responsive(self.now) && !follower.is_disk_full);
+    fn has_quorum_with_disk_space(&self, size_mib: u32) -> bool {
+        let usable = self.followers.iter().filter(|follower| {
+            follower.is_responsive(self.now) && follower.has_disk_space(size_mib)
+        });
         usable.count() >= self.get_quorum()
     }
 

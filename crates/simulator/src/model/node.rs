@@ -85,6 +85,7 @@ impl Node {
             outbox: &mut outbox,
             disk_clocks: &DiskClocks::default(),
             is_disk_full: false,
+            max_commit_mib: u32::MAX,
             checkpoint_lsn: Lsn::ZERO,
             has_current_pages: false,
         };

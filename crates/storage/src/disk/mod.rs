@@ -39,11 +39,16 @@ pub trait DiskFile: Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof` if the file is too short.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
-    /// Writes all of `data`, extending the file if necessary.
+    /// Writes all of `data`, extending the file if necessary. It may wait for free space.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
 
+    /// Like [`write_at`](Self::write_at), but fails with `StorageFull` instead of waiting.
+    fn try_write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_at(offset, data)
+    }
+
     /// Writes `length` zero bytes. Both arguments are multiples of 4 KiB, and no other thread may use
-    /// the file meanwhile.
+    /// the file meanwhile. It never waits for free space.
     fn write_zeros(&self, offset: u64, length: u64) -> io::Result<()> {
         write_zero_blocks(self, offset, length)
     }

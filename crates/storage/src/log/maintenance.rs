@@ -18,14 +18,13 @@ use crate::{DamagedRecords, Disk, StorageError};
 const SEGMENT_SECONDS: u64 = 4;
 /// Truncation releases segments in bursts. This many are kept to be recycled.
 const MAX_RELEASED_SEGMENT_COUNT: usize = 4;
-const DISK_FULL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct MaintenanceState {
     pub now: Duration,
     pub copy_cursor: Option<CopyCursor>,
     is_running: bool,
-    next_prewrite_time: Duration,
+
     next_scrub_time: Duration,
     scrub_cursor: (GroupId, Lsn),
     write_rate: WriteRate,
@@ -166,10 +165,7 @@ impl LogStore {
                     self.finish_read(run, is_copy, &mut damaged_records);
                 }
             }
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                tracing::warn!(%error, "cannot pre-write a log segment");
-                self.maintenance.next_prewrite_time = self.maintenance.now + DISK_FULL_RETRY_DELAY;
-            }
+
             Err(error) => return Err(error.into()),
         }
         self.maintenance.is_running = false;
@@ -197,7 +193,7 @@ impl LogStore {
             .find_map(|(number, length)| recyclable_lengths.contains(length).then_some(*number));
         let length = match released_segment {
             Some(number) => self.released_segments.remove(&number)?,
-            None if self.maintenance.now < self.maintenance.next_prewrite_time => return None,
+
             None => target_length,
         };
         let number = self.writer.get_active_header().number + 1;

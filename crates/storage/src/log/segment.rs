@@ -32,12 +32,20 @@ pub struct WritableSegment {
 }
 
 impl WritableSegment {
-    /// Writes every block of a new file, so that a flush changes no file system metadata.
+    /// Writes every block of a new file, so that a flush changes no file system metadata. On a full
+    /// disk the file stays sparse instead, and each flush takes only the blocks that it needs.
     pub fn create(disk: &dyn Disk, header: SegmentHeader) -> io::Result<WritableSegment> {
         let file = disk.create_file(TEMPORARY_NAME)?;
         for offset in (0..header.length).step_by(PREWRITE_SYNC_BYTES as usize) {
-            file.write_zeros(offset, PREWRITE_SYNC_BYTES.min(header.length - offset))?;
-            file.sync_data()?;
+            match file.write_zeros(offset, PREWRITE_SYNC_BYTES.min(header.length - offset)) {
+                Ok(()) => file.sync_data()?,
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    file.set_length(0)?;
+                    file.set_length(header.length)?;
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
         }
         WritableSegment { header, file }.publish(disk, TEMPORARY_NAME)
     }

@@ -120,11 +120,13 @@ impl PageCache {
     }
 
     /// Writes the page to its file if it has changed. It is not durable until the file is synced.
-    pub fn write_back(&mut self, group: GroupId, slot: Slot) -> io::Result<()> {
-        self.frame_indexes
-            .get(&(group, slot))
-            .copied()
-            .map_or(Ok(()), |index| self.write_frame(index))
+    /// Returns `false` if the disk is full, since waiting for space would delay fetches.
+    pub fn try_write_back(&mut self, group: GroupId, slot: Slot) -> io::Result<bool> {
+        let Some(&index) = self.frame_indexes.get(&(group, slot)) else { return Ok(true) };
+        match self.write_frame(index, DiskFile::try_write_at) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
     /// Returns the slots of `group` that were written since the last call, up to a limit, in any
@@ -133,12 +135,16 @@ impl PageCache {
         self.written_slots.remove(&group).unwrap_or_default()
     }
 
-    fn write_frame(&mut self, index: usize) -> io::Result<()> {
+    fn write_frame(
+        &mut self,
+        index: usize,
+        write: impl Fn(&(dyn DiskFile + 'static), u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let frame = &mut self.frames[index];
         if frame.is_dirty
             && let Some((group, slot)) = frame.key
         {
-            self.files[&group].write_at(get_slot_offset(slot), &*frame.page)?;
+            write(&*self.files[&group], get_slot_offset(slot), &*frame.page)?;
             frame.is_dirty = false;
             let written_slots = self.written_slots.entry(group).or_default();
             if written_slots.len() < MAX_WRITTEN_SLOT_COUNT {
@@ -158,7 +164,7 @@ impl PageCache {
             let index = self.clock_hand;
             self.clock_hand = (index + 1) % self.capacity;
             if !std::mem::take(&mut self.frames[index].is_referenced) {
-                self.write_frame(index)?;
+                self.write_frame(index, DiskFile::write_at)?;
                 if let Some(key) = self.frames[index].key.take() {
                     self.frame_indexes.remove(&key);
                 }

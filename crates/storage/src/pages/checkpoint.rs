@@ -104,8 +104,11 @@ impl PageService {
         let Some(checkpoint) = &mut self.checkpoints.running else { return Ok(()) };
         let Some(group) = checkpoint.group else { return Ok(()) };
         let slots = &mut checkpoint.unwritten_slots;
-        for slot in slots.drain(..slots.len().min(self.context.options.checkpoint_pages_per_tick)) {
-            self.context.cache.write_back(group, slot)?;
+        for _ in 0..slots.len().min(self.context.options.checkpoint_pages_per_tick) {
+            if !self.context.cache.try_write_back(group, slots[0])? {
+                break;
+            }
+            slots.pop_front();
         }
         if let Some(mut job) = checkpoint.job.take_if(|_| slots.is_empty()) {
             job.written_slots = self.context.cache.take_written_slots(group);

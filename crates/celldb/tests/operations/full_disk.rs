@@ -1,0 +1,191 @@
+//! Log nodes that share a small file system. Mounting it needs root; otherwise the tests skip.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use celldb_control::get_status;
+use celldb_protocol::map::Role;
+use rustix::io::Errno;
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_change, unmount,
+};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use tempfile::TempDir;
+use tokio_postgres::Client;
+
+use crate::harness::{TestRegion, connect, get_sqlstate, wait_until};
+
+const ROWS_PER_MIB: i64 = 1024;
+const DISK_FULL: &str = "53100";
+
+/// A file system of 512 MiB that only the calling thread and its children see, so that it cannot
+/// outlive the test.
+struct SmallDisk(TempDir);
+
+impl SmallDisk {
+    fn mount() -> Option<Self> {
+        // SAFETY: `NEWNS` does not unshare the descriptor table.
+        match unsafe { unshare_unsafe(UnshareFlags::NEWNS) } {
+            Err(Errno::PERM) => {
+                eprintln!("skipped: this process may not mount a file system");
+                return None;
+            }
+            result => result.unwrap(),
+        }
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        mount("tmpfs", directory.path(), "tmpfs", MountFlags::empty(), c"size=512m").unwrap();
+        Some(Self(directory))
+    }
+
+    async fn start_region(&self) -> TestRegion {
+        TestRegion::start_with(1, |config, _| {
+            for node in config.cells[0].nodes.iter_mut().filter(|node| node.role == Role::Log) {
+                node.data_dir = self.get_path(&node.name);
+            }
+        })
+        .await
+    }
+
+    fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Appends to the file `filler` until no block is free.
+    fn fill_space(&self) {
+        let mut file =
+            File::options().create(true).append(true).open(self.get_path("filler")).unwrap();
+        let block = vec![1; 1 << 20];
+        let error = std::iter::repeat_with(|| file.write_all(&block)).find_map(Result::err);
+        assert_eq!(error.unwrap().kind(), ErrorKind::StorageFull);
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        unmount(self.0.path(), UnmountFlags::DETACH).unwrap();
+    }
+}
+
+/// A table whose rows are numbered from 1.
+struct Table {
+    client: Client,
+    acknowledged_row_count: i64,
+}
+
+impl Table {
+    async fn create(region: &TestRegion) -> Self {
+        let client = connect(&region.create_database("shop").await).await.unwrap();
+        client.batch_execute("CREATE TABLE item (id bigint, data text)").await.unwrap();
+        Self { client, acknowledged_row_count: 0 }
+    }
+
+    /// Returns `false` if the transaction was refused for lack of disk space.
+    async fn try_insert_rows(&mut self, row_count: i64) -> bool {
+        let (first_id, last_id) =
+            (self.acknowledged_row_count + 1, self.acknowledged_row_count + row_count);
+        let sql = format!(
+            "INSERT INTO item SELECT id, repeat(md5(id::text), 30)
+             FROM generate_series({first_id}, {last_id}) AS id"
+        );
+        match self.client.batch_execute(&sql).await.map_err(get_sqlstate) {
+            Ok(()) => self.acknowledged_row_count = last_id,
+            Err(sqlstate) => assert_eq!(sqlstate, DISK_FULL),
+        }
+        self.acknowledged_row_count == last_id
+    }
+
+    async fn check_rows(&self) {
+        let sql = "SELECT count(*), count(DISTINCT id), max(id),
+            count(*) FILTER (WHERE data = repeat(md5(id::text), 30)) FROM item";
+        let row = self.client.query_one(sql, &[]).await.unwrap();
+        assert_eq!(
+            [0, 1, 2, 3].map(|index| row.get::<_, i64>(index)),
+            [self.acknowledged_row_count; 4]
+        );
+    }
+}
+
+/// Restarts all nodes but the gateways, which keep the test's connection.
+fn restart_cell(test: &TestRegion) {
+    assert_eq!(test.region.reap_exited_nodes(), []);
+    let nodes =
+        || test.get_config().cells[0].nodes.iter().filter(|node| node.role != Role::Gateway);
+    nodes().for_each(|node| test.region.kill_node(&node.name).unwrap());
+    nodes().for_each(|node| test.region.start_node(&node.name).unwrap());
+}
+
+async fn wait_for_owners(test: &TestRegion) {
+    wait_until("every group has an owner", async || {
+        let cell = get_status(test.get_config()).await.unwrap().cells.remove(0);
+        cell.map_version.is_some() && cell.groups.iter().all(|group| group.owner.is_some())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_bulk_load_before_shared_disk_is_full() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let test = disk.start_region().await;
+    let mut table = Table::create(&test).await;
+    // Six logs and three page files of this commit would take more than the whole disk.
+    assert!(!table.try_insert_rows(64 * ROWS_PER_MIB).await);
+    assert!(table.try_insert_rows(4 * ROWS_PER_MIB).await);
+    while table.try_insert_rows(4 * ROWS_PER_MIB).await {}
+    table.check_rows().await;
+    assert_eq!(test.region.reap_exited_nodes(), []);
+    for node in test.get_config().cells[0].list_nodes(Role::Log) {
+        let log = fs::read_to_string(test.region.get_log_path(&node.name)).unwrap();
+        assert!(!log.contains("waits for free disk space"), "{log}");
+    }
+}
+
+#[tokio::test]
+async fn serves_reads_and_restarts_on_disk_that_another_program_has_filled() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let test = disk.start_region().await;
+    let mut table = Table::create(&test).await;
+    assert!(table.try_insert_rows(4 * ROWS_PER_MIB).await);
+    disk.fill_space();
+    while table.try_insert_rows(1).await {}
+    table.check_rows().await;
+
+    for _ in 0..2 {
+        disk.fill_space();
+        restart_cell(&test);
+        wait_for_owners(&test).await;
+        table.check_rows().await;
+    }
+
+    fs::remove_file(disk.get_path("filler")).unwrap();
+    wait_until("writes are accepted", async || table.try_insert_rows(1).await).await;
+    test.wait_until_healthy().await;
+    table.check_rows().await;
+}
+
+#[tokio::test]
+async fn waits_for_space_after_emergency_space_is_used_up() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let test = disk.start_region().await;
+    let mut table = Table::create(&test).await;
+    assert!(table.try_insert_rows(4 * ROWS_PER_MIB).await);
+    let log_nodes = || test.get_config().cells[0].list_nodes(Role::Log);
+    for node in log_nodes() {
+        test.region.kill_node(&node.name).unwrap();
+        fs::remove_file(node.data_dir.join("emergency-space")).unwrap();
+    }
+    disk.fill_space();
+    log_nodes().for_each(|node| test.region.start_node(&node.name).unwrap());
+    let is_waiting = |name| {
+        let log = fs::read_to_string(test.region.get_log_path(name)).unwrap();
+        log.contains("a write waits for free disk space")
+    };
+    wait_until("a write waits", async || log_nodes().any(|node| is_waiting(&node.name))).await;
+
+    restart_cell(&test);
+    fs::remove_file(disk.get_path("filler")).unwrap();
+    test.wait_until_healthy().await;
+    wait_until("writes are accepted", async || table.try_insert_rows(1).await).await;
+    table.check_rows().await;
+}
