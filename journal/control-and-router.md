@@ -20,7 +20,19 @@ A creation that timed out could commit later, after the user had repeated it in 
 | Make each creation conditional on the map's version | Concurrent creations would reject each other. |
 | A term in the map, which every creation names | Chosen. |
 
-After any error, control keeps the names reserved, raises that cell's term, and reads the map. The creation is then either in the map or can never be. A control process that starts does the same in every cell before it creates anything. Other names and other cells are not blocked. Two control processes that run at once could still give a name to two cells.
+After any error, control keeps the names reserved, raises that cell's term, and reads the map. The creation is then either in the map or can never be. Other names and other cells are not blocked.
+
+## Two control processes
+
+An operator who moves control to another machine may leave the old process running. Each creation named whatever term its cell had, so both processes could give one name to two cells.
+
+| Option, judged by reasoning | Result |
+|---|---|
+| A lock in one cell | That cell's outage would stop creations everywhere. |
+| Each process remembers the term that it raised in each cell | Two that start together can each end with one cell, and both believe that they have all. |
+| One claim for all cells, in the high bits of the term | Chosen. It needs no new field in the map. |
+
+A process creates only while every map that it has shows its claim. If it finds another, it makes a higher one, so no process is locked out by one that has since died. Two that get requests at once fence each other off, and some requests fail.
 
 ## A database is usable when `db create` returns
 

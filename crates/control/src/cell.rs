@@ -29,7 +29,9 @@ pub(crate) struct CellHandle {
     network: Network,
     subscription: MapSubscription,
     routers: Vec<Network>,
-    /// Whether `subscription` has every database that an earlier control process can create.
+    /// The client of the last successful change, which is connected to the owner of the map.
+    idle_client: Cell<Option<MapClient>>,
+    /// Whether `subscription` has a map that was read by quorum since this process started.
     is_current: Cell<bool>,
 }
 
@@ -45,6 +47,7 @@ impl CellHandle {
             network,
             subscription,
             routers,
+            idle_client: Cell::new(None),
             is_current: Cell::new(false),
         });
         spawn_local(Rc::clone(&handle).follow_cell());
@@ -56,9 +59,13 @@ impl CellHandle {
         self.subscription.get_map().filter(|_| self.is_current.get())
     }
 
+    pub fn get_control_term(&self) -> Option<u64> {
+        self.get_map().map(|map| map.control_term)
+    }
+
     /// Commits `changes` in order. Returns once the live routers and the cell's live nodes know.
     pub async fn change_map(&self, changes: Vec<MapChange>) -> anyhow::Result<()> {
-        let mut client = MapClient::new(&self.network);
+        let mut client = self.idle_client.take().unwrap_or_else(|| MapClient::new(&self.network));
         let mut version = 0;
         let name = &self.config.name;
         for change in changes {
@@ -68,6 +75,7 @@ impl CellHandle {
                 Err(error) => bail!("{name}: {error}; the change may still take effect"),
             };
         }
+        self.idle_client.set(Some(client));
         let update_routers = async {
             let result = timeout(MAP_TIMEOUT, self.subscription.wait_for_version(version)).await;
             self.update_routers().await;
@@ -83,7 +91,8 @@ impl CellHandle {
     }
 
     async fn follow_cell(self: Rc<Self>) {
-        self.read_current_map().await;
+        self.commit_until_visible(MapChange::ReadVersion).await;
+        self.is_current.set(true);
         loop {
             self.update_routers().await;
             sleep(ROUTER_UPDATE_INTERVAL).await;
@@ -119,16 +128,10 @@ impl CellHandle {
         }
     }
 
-    /// Returns once no creation of `control_term` can take effect any more, and [`get_map`](Self::get_map)
-    /// has every one that did. It waits for as long as the cell is down.
-    pub async fn end_control_term(&self, control_term: u64) {
-        self.commit_until_visible(MapChange::RaiseControlTerm(control_term + 1)).await;
-    }
-
-    async fn read_current_map(&self) {
-        self.commit_until_visible(MapChange::ReadVersion).await;
-        self.end_control_term(self.subscription.get_map().map_or(0, |map| map.control_term)).await;
-        self.is_current.set(true);
+    /// Returns once no creation below `control_term` can take effect any more, and the known map has
+    /// every one that did. It waits for as long as the cell is down.
+    pub async fn raise_control_term(&self, control_term: u64) {
+        self.commit_until_visible(MapChange::RaiseControlTerm(control_term)).await;
     }
 
     async fn commit_until_visible(&self, change: MapChange) {

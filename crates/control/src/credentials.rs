@@ -22,13 +22,16 @@ type Salt = [u8; 16];
 
 /// Returns the verifier for each of `salts`. It blocks, and uses all cores.
 pub(crate) fn compute_verifiers(secret: &Secret, salts: &[Salt]) -> Vec<ScramVerifier> {
+    let compute_chunk = |chunk: &[Salt]| -> Vec<_> {
+        chunk.iter().map(|salt| compute_verifier(&derive_password(secret, salt), *salt)).collect()
+    };
+    if salts.len() == 1 {
+        return compute_chunk(salts);
+    }
     // Concurrent calls would each start a thread per core, and starve control's event loop.
     static ALL_CORES: Mutex<()> = Mutex::new(());
     let _guard = ALL_CORES.lock();
     let thread_count = thread::available_parallelism().map_or(1, usize::from);
-    let compute_chunk = |chunk: &[Salt]| -> Vec<_> {
-        chunk.iter().map(|salt| compute_verifier(&derive_password(secret, salt), *salt)).collect()
-    };
     thread::scope(|scope| {
         let chunks = salts.chunks(salts.len().div_ceil(thread_count).max(1));
         let threads: Vec<_> =

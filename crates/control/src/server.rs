@@ -22,6 +22,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let (sender, mut receiver) = network.open_channel(Channel::Control);
     spawn_local(export_cell_metrics(Arc::clone(&config)));
     let databases = Rc::new(Databases::start(config)?);
+    spawn_local(Rc::clone(&databases).claim_first_term());
     spawn_local(Rc::clone(&databases).run_move_cleanup());
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
     loop {

@@ -1,10 +1,16 @@
 //! `celldb db`.
 
+use std::fs;
+use std::process::Stdio;
+
+use celldb_config::PortReservation;
+use celldb_control::get_status;
 use celldb_protocol::map::Role;
 use futures_util::future::join_all;
 
 use crate::harness::{
-    TestRegion, build_failure, connect, read_value, replace_hosts, wait_until, write_value,
+    TestRegion, build_command, build_failure, connect, read_value, replace_hosts, run_with_config,
+    wait_until, write_value,
 };
 
 #[tokio::test]
@@ -57,6 +63,59 @@ async fn gives_contested_name_to_one_caller() {
 }
 
 #[tokio::test]
+async fn gives_name_to_one_cell_when_two_control_processes_run() {
+    let region = TestRegion::start(2).await;
+    let (mut config, port) = (region.get_config().clone(), PortReservation::reserve(1).unwrap());
+    config.control.address.port = port.get_base_port();
+    config.control.data_dir.set_file_name("second-control");
+    let paths = [region.region.get_config_path(), region.directory.path().join("second.toml")];
+    fs::write(&paths[1], config.to_toml().unwrap()).unwrap();
+    let mut command = build_command(["node", "--name", "control", "--config"]);
+    let _second_control = command.arg(&paths[1]).stderr(Stdio::null()).spawn().unwrap();
+    let is_ready = async || run_with_config(&paths[1], "db create first").await.is_ok();
+    wait_until("the second control process creates a database", is_ready).await;
+
+    let mut expected_names = vec!["first".to_owned()];
+    for name in (0..20).map(|index| format!("shop{index:02}")) {
+        let commands = ["cell1", "cell2"].map(|cell| format!("db create --cell {cell} {name}"));
+        // Each process may fence off the other, and then neither creates the database.
+        wait_until("a creation succeeds", async || {
+            let runs =
+                paths.iter().zip(&commands).map(|(path, words)| run_with_config(path, words));
+            let results = join_all(runs).await;
+            assert!(results.iter().any(Result::is_err), "{results:?}");
+            results.iter().any(Result::is_ok)
+        })
+        .await;
+        expected_names.push(name);
+    }
+    wait_until("each name is in one cell", async || {
+        let databases = get_status(region.get_config()).await.unwrap().databases;
+        let mut names = Vec::from_iter(databases.into_iter().map(|database| database.name));
+        names.sort();
+        names == expected_names
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn answers_each_of_many_concurrent_creations_with_its_own_result() {
+    let region = TestRegion::start(1).await;
+    region.create_database("shop7").await;
+    let commands = Vec::from_iter((0..24).map(|index| format!("db create shop{index}")));
+    let results = join_all(commands.iter().map(|command| region.run(command))).await;
+    for (index, result) in results.into_iter().enumerate() {
+        if index == 7 {
+            assert_eq!(result, build_failure(r#"database "shop7" already exists"#));
+        } else {
+            let client = connect(result.unwrap().trim_end()).await.unwrap();
+            let row = client.query_one("SELECT current_database()", &[]).await.unwrap();
+            assert_eq!(row.get::<_, &str>(0), format!("shop{index}"));
+        }
+    }
+}
+
+#[tokio::test]
 async fn refuses_database_that_would_not_fit_without_one_zone() {
     let region = TestRegion::start_with(1, |config, _| {
         config.cells[0].settings.max_client_connections = 150;
@@ -94,6 +153,6 @@ async fn keeps_name_in_one_cell_when_timed_out_creation_is_repeated() {
     })
     .await;
     region.wait_until_healthy().await;
-    let databases = celldb_control::get_status(region.get_config()).await.unwrap().databases;
+    let databases = get_status(region.get_config()).await.unwrap().databases;
     assert_eq!(databases.iter().filter(|database| database.name == "shop").count(), 1);
 }

@@ -1,8 +1,9 @@
 //! Control's operations on the databases of a region.
 
+mod creation;
 mod moves;
+mod term;
 
-use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::identity;
@@ -17,9 +18,11 @@ use celldb_protocol::map::{DatabaseEntry, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::{CellMap, DatabaseId};
 use futures_util::future::join_all;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use self::creation::{CreationQueue, PendingNames};
+use self::term::TermClaim;
 use crate::cell::{CellHandle, MAP_TIMEOUT};
 use crate::credentials::{build_url, compute_verifiers};
 use crate::{DatabaseListing, DatabaseLocation, compute_database_limit};
@@ -29,8 +32,10 @@ const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct Databases {
     config: Arc<RegionConfig>,
     cells: Vec<Rc<CellHandle>>,
-    /// The names of creations that may still commit, each with the index of its cell.
-    pending_names: Rc<RefCell<BTreeMap<String, usize>>>,
+    /// By cell index.
+    creation_queues: Vec<CreationQueue>,
+    pending_names: PendingNames,
+    term_claim: TermClaim,
     /// Until this time, requests wait for the cells whose map has not been read yet.
     startup_deadline: Instant,
 }
@@ -44,12 +49,25 @@ struct Location {
 impl Databases {
     pub fn start(config: Arc<RegionConfig>) -> anyhow::Result<Self> {
         let cells = config.cells.iter().map(|cell| CellHandle::start(&config, cell));
+        let cells: Vec<_> = cells.collect::<anyhow::Result<_>>()?;
+        let pending_names = PendingNames::default();
+        let start_queue = |cell| CreationQueue::start(Rc::clone(cell), Rc::clone(&pending_names));
         Ok(Self {
-            cells: cells.collect::<anyhow::Result<_>>()?,
+            creation_queues: cells.iter().map(start_queue).collect(),
+            cells,
             config,
-            pending_names: Rc::default(),
+            pending_names,
+            term_claim: TermClaim::default(),
             startup_deadline: Instant::now() + MAP_TIMEOUT,
         })
+    }
+
+    /// Claims the term as soon as every cell has answered, so that a cell that fails later does not
+    /// prevent creations in the others.
+    pub async fn claim_first_term(self: Rc<Self>) {
+        while self.claim_term().await.is_err() {
+            sleep(STARTUP_POLL_INTERVAL).await;
+        }
     }
 
     pub async fn wait_for_startup(&self) {
@@ -64,7 +82,7 @@ impl Databases {
             name: name.clone(),
             cell: self.cells[cell_index].config.name.clone(),
         };
-        let databases = index_databases(&maps).into_iter().map(describe).collect();
+        let databases = index_databases(&maps, |_| true).into_iter().map(describe).collect();
         DatabaseListing { databases, unreachable_cells: self.list_unreachable_cells() }
     }
 
@@ -75,6 +93,8 @@ impl Databases {
         names: &[String],
     ) -> anyhow::Result<Vec<String>> {
         let verifiers = self.generate_verifiers(names.len()).await?;
+        self.claim_term().await?;
+        // Nothing yields until the names are pending and the terms have been read.
         self.check_new_names(names)?;
         let cell_indexes = self.choose_cells(cell_name, names.len())?;
         self.pending_names.borrow_mut().extend(names.iter().cloned().zip(cell_indexes.clone()));
@@ -84,7 +104,10 @@ impl Databases {
             verifier,
         });
         let batches = group_by_cell(cell_indexes.into_iter().zip(databases));
-        let commits = batches.into_iter().map(|(index, batch)| self.commit_creation(index, batch));
+        let commits = batches.into_iter().map(|(index, batch)| {
+            let control_term = self.cells[index].get_control_term().unwrap_or_default();
+            self.creation_queues[index].create_databases(control_term, batch)
+        });
         join_all(commits).await.into_iter().collect::<anyhow::Result<()>>()?;
         self.build_urls(names)
     }
@@ -131,12 +154,16 @@ impl Databases {
         self.build_urls(names)
     }
 
-    fn check_new_names(&self, names: &[String]) -> anyhow::Result<()> {
+    async fn claim_term(&self) -> anyhow::Result<()> {
         if let Some(cell) = self.list_unreachable_cells().first() {
             bail!(
                 "cannot check that the names are unused, because {cell} has not answered since control started"
             );
         }
+        self.term_claim.acquire_claim(&self.cells).await
+    }
+
+    fn check_new_names(&self, names: &[String]) -> anyhow::Result<()> {
         let maps = self.get_region_maps();
         let pending_names = self.pending_names.borrow();
         // The map of a moved database's new cell may be too old to have it.
@@ -145,8 +172,9 @@ impl Databases {
             .filter(|forward| maps.resolve_forward(forward).is_some())
             .map(|forward| &forward.entry);
         let entries = maps.0.values().flat_map(|map| map.databases.values()).chain(moved);
-        let existing = entries.map(|entry| &entry.name);
-        let mut used_names: BTreeSet<_> = existing.collect();
+        let new_names = BTreeSet::from_iter(names);
+        let mut used_names: BTreeSet<_> =
+            entries.map(|entry| &entry.name).filter(|name| new_names.contains(name)).collect();
         for name in names {
             validate_database_name(name)?;
             if let Some(&cell_index) = pending_names.get(name) {
@@ -193,33 +221,6 @@ impl Databases {
         (0..database_count).map(choose).collect()
     }
 
-    /// After an error the request may still be in flight. Its names then stay pending until the cell
-    /// has fenced it off, so that a repeated creation cannot put them into a second cell.
-    async fn commit_creation(
-        &self,
-        cell_index: usize,
-        databases: Vec<NewDatabase>,
-    ) -> anyhow::Result<()> {
-        let (cell, pending_names) =
-            (Rc::clone(&self.cells[cell_index]), Rc::clone(&self.pending_names));
-        let names: BTreeSet<_> = databases.iter().map(|database| database.name.clone()).collect();
-        let release_names =
-            move || pending_names.borrow_mut().retain(|name, _| !names.contains(name));
-        let control_term = cell.get_map().map_or(0, |map| map.control_term);
-        let result = cell
-            .change_map(vec![MapChange::CreateDatabasesInTerm { control_term, databases }])
-            .await;
-        if result.is_ok() {
-            release_names();
-        } else {
-            spawn_local(async move {
-                cell.end_control_term(control_term).await;
-                release_names();
-            });
-        }
-        result
-    }
-
     /// Groups `items` by their cell index, and commits in each cell the changes that `build_changes`
     /// makes of its items. A failing cell does not stop the others.
     async fn change_maps<T>(
@@ -251,7 +252,8 @@ impl Databases {
 
     fn locate_databases(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
         let maps: Vec<_> = self.list_maps().collect();
-        let index = index_databases(&maps);
+        let selected_names = BTreeSet::from_iter(names);
+        let index = index_databases(&maps, |name| selected_names.contains(name));
         let locate = |name: &String| match (index.get(name), self.list_unreachable_cells().first())
         {
             (Some(&(cell_index, id, entry)), _) => {
@@ -282,16 +284,18 @@ fn group_by_cell<T>(items: impl Iterator<Item = (usize, T)>) -> BTreeMap<usize, 
     batches
 }
 
-/// Returns the cell index, identifier and entry of each name. At the end of a move two maps have the
-/// database, and the destination's, which has the higher LSN offset, counts.
+/// Returns the cell index, identifier and entry of each selected name. At the end of a move two
+/// maps have the database, and the destination's, which has the higher LSN offset, counts.
 fn index_databases(
     maps: &[(usize, Arc<CellMap>)],
+    is_selected: impl Fn(&String) -> bool,
 ) -> BTreeMap<&String, (usize, DatabaseId, &DatabaseEntry)> {
     let mut databases = Vec::new();
     for (cell_index, map) in maps {
         databases.extend(
             map.databases
                 .iter()
+                .filter(|(_, entry)| is_selected(&entry.name))
                 .map(|(&id, entry)| (map.moves.get_lsn_offset(id), *cell_index, id, entry)),
         );
     }
