@@ -1,4 +1,4 @@
-"""Compares a cell's p99 during each fault of the first cell with the baseline phases before it.
+"""Compares a cell's p99 during each fault of the first cell with its p99 in the baseline phases.
 
 The main statistic is the ratio of the medians of the phases' p99s. The p99 of the pooled requests
 would also show a rise in a few phases, but one pause of a machine can decide it. The method is
@@ -18,16 +18,15 @@ from .scenarios import BASELINE, CELL_FAULTS
 
 RESAMPLE_COUNT = 1000
 PATHS = {"direct": "sale", "router": "routed_sale"}
+RATIO_COLUMNS = ["Path", "Fault", "Medians", "Ratio of medians", "Pooled", "Ratio of pooled"]
 
 Sample = TypeVar("Sample")
 Latencies = list[list[int]]
 """The sorted microseconds of one phase's requests, for each of OBJECTIVE_KINDS."""
 
 
-def list_pairs(results: Results, fault: str) -> list[tuple[range, range]]:
-    """Returns the offsets of the baseline phase and of the phase with `fault`, for each round."""
-    pairs = itertools.pairwise(results.run.phases)
-    return [(baseline[1], offsets) for baseline, (phase, offsets) in pairs if phase.name == fault]
+def list_periods(results: Results, phase_name: str) -> list[range]:
+    return [offsets for phase, offsets in results.run.phases if phase.name == phase_name]
 
 
 def list_latencies(phase: Completions) -> Latencies:
@@ -47,50 +46,43 @@ def compute_pooled_p99_ms(phases: list[Latencies]) -> float:
     return max(map(find_p99_us, zip(*phases, strict=True))) / 1000
 
 
-def compare_pairs(
-    pairs: list[tuple[Sample, Sample]], compute_statistic: Callable[[list[Sample]], float]
+def compare_phases(
+    baselines: list[Sample], faults: list[Sample], statistic: Callable[[list[Sample]], float]
 ) -> tuple[str, str]:
-    """Returns both statistics, and their ratio with a percentile bootstrap over whole pairs."""
+    """Returns both statistics, and their ratio with a percentile bootstrap over whole rounds."""
+    size = len(baselines) // len(faults)
 
-    def compute_statistics(sample: list[tuple[Sample, Sample]]) -> list[float]:
-        return [compute_statistic(list(column)) for column in zip(*sample, strict=True)]
+    def compute_ratio(round_indexes: Sequence[int]) -> float:
+        sample = [it for index in round_indexes for it in baselines[index * size :][:size]]
+        return statistic([faults[index] for index in round_indexes]) / statistic(sample)
 
-    generator = random.Random(0)
-    samples = (generator.choices(pairs, k=len(pairs)) for _ in range(RESAMPLE_COUNT))
-    ratios = [fault / baseline for baseline, fault in map(compute_statistics, samples)]
-    lower_bound, *_, upper_bound = statistics.quantiles(ratios, n=40, method="inclusive")
-    baseline, fault = compute_statistics(pairs)
-    ratio = f"{fault / baseline:.3f} ({lower_bound:.3f}-{upper_bound:.3f})"
-    return f"{baseline:.2f}, {fault:.2f}", ratio
+    generator, indexes = random.Random(0), range(len(faults))
+    samples = (generator.choices(indexes, k=len(indexes)) for _ in range(RESAMPLE_COUNT))
+    low, *_, high = statistics.quantiles(map(compute_ratio, samples), n=40, method="inclusive")
+    ratio = f"{compute_ratio(indexes):.3f} ({low:.3f}-{high:.3f})"
+    return f"{statistic(baselines):.2f}, {statistic(faults):.2f}", ratio
 
 
 def describe_ratios(results: Results, cell: str) -> Iterator[dict[str, str]]:
     for path, key in PATHS.items():
         seconds = results.merge_timelines(cell, key)
+        p99s, latencies = {}, {}
+        for name in [BASELINE, *CELL_FAULTS]:
+            periods = list_periods(results, name)
+            phases = [Completions.merge(seconds[it.start : it.stop]) for it in periods]
+            p99s[name] = [phase.get_p99_ms() for phase in phases]
+            latencies[name] = [list_latencies(phase) for phase in phases]
         for fault in CELL_FAULTS:
-            pairs = [
-                [Completions.merge(seconds[it.start : it.stop]) for it in pair]
-                for pair in list_pairs(results, fault)
-            ]
-            p99s = [(baseline.get_p99_ms(), phase.get_p99_ms()) for baseline, phase in pairs]
-            medians, median_ratio = compare_pairs(p99s, statistics.median)
-            latencies = [(list_latencies(baseline), list_latencies(it)) for baseline, it in pairs]
-            pooled, pooled_ratio = compare_pairs(latencies, compute_pooled_p99_ms)
-            yield {
-                "Path": path,
-                "Fault": fault,
-                "Median: baseline, fault": medians,
-                "Ratio of medians": median_ratio,
-                "Pooled: baseline, fault": pooled,
-                "Ratio of pooled": pooled_ratio,
-            }
+            medians = compare_phases(p99s[BASELINE], p99s[fault], statistics.median)
+            pooled = compare_phases(latencies[BASELINE], latencies[fault], compute_pooled_p99_ms)
+            yield dict(zip(RATIO_COLUMNS, [path, fault, *medians, *pooled], strict=True))
 
 
 def describe_fault(results: Results, name: str) -> dict[str, str]:
     """Returns rates per second that show whether the phases called `name` had their effect."""
     layout = results.layout
     faulty_cell, other_cell, *_ = layout.cells
-    periods = [offsets for phase, offsets in results.run.phases if phase.name == name]
+    periods = list_periods(results, name)
     offsets = set(itertools.chain(*periods))
     routers = [node.host for node in layout.routers]
 
