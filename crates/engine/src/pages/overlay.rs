@@ -1,5 +1,6 @@
 //! The private pages of a transaction, and its savepoints.
 
+use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
 use celldb_protocol::{Page, PageNumber};
@@ -7,6 +8,7 @@ use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
 
 use super::PageMap;
+use super::buffer::recycle_page;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -149,11 +151,12 @@ impl Overlay {
     }
 
     fn record_undo(&mut self, page_number: PageNumber, previous: Option<Rc<Page>>) {
-        if let Some(undo_log) = self.undo_logs.last_mut() {
-            undo_log.pages.entry(page_number).or_insert_with(|| {
+        match self.undo_logs.last_mut().map(|undo_log| undo_log.pages.entry(page_number)) {
+            Some(Entry::Vacant(entry)) => {
                 self.undo_page_count += usize::from(previous.is_some());
-                previous
-            });
+                entry.insert(previous);
+            }
+            _ => previous.into_iter().for_each(recycle_page),
         }
     }
 }

@@ -142,18 +142,19 @@ impl View {
             buffer.fill(0xFF);
             return Ok(true);
         }
-        let written = self.overlay.borrow().get_page(get_page_number(offset)).cloned();
-        let page = match written {
-            Some(page) => Some(page),
-            None => self.map_page(offset)?,
+        let mut copy_from = |page: Option<&Page>| {
+            let start = offset as usize % PAGE_SIZE;
+            let bytes = page.and_then(|page| page.get(start..start + buffer.len()));
+            match bytes {
+                Some(bytes) => buffer.copy_from_slice(bytes),
+                None => buffer.fill(0),
+            }
+            bytes.is_some()
         };
-        let start = offset as usize % PAGE_SIZE;
-        let bytes = page.as_ref().and_then(|page| page.get(start..start + buffer.len()));
-        match bytes {
-            Some(bytes) => buffer.copy_from_slice(bytes),
-            None => buffer.fill(0),
+        if let Some(page) = self.overlay.borrow().get_page(get_page_number(offset)) {
+            return Ok(copy_from(Some(page)));
         }
-        Ok(bytes.is_some())
+        Ok(copy_from(self.map_page(offset)?.as_deref()))
     }
 
     /// Returns the snapshot's page at `offset`, unless the connection has written or added it.
