@@ -60,7 +60,10 @@ fn compute_padding<'a>(text: &'a str, length: i64, fill: &str) -> SqlResult<(&'a
     let length = length.max(0) as usize;
     check_value_size(length * 4)?;
     let text = &text[..find_character_offset(text, length)];
-    Ok((text, fill.chars().cycle().take(length - text.chars().count()).collect()))
+    let (padding_length, fill_length) =
+        (length - text.chars().count(), fill.chars().count().max(1));
+    let last_part = &fill[..find_character_offset(fill, padding_length % fill_length)];
+    Ok((text, fill.repeat(padding_length / fill_length) + last_part))
 }
 
 fn pad_left(text: &str, length: i64, fill: &str) -> SqlResult<String> {
@@ -68,7 +71,7 @@ fn pad_left(text: &str, length: i64, fill: &str) -> SqlResult<String> {
 }
 
 fn pad_right(text: &str, length: i64, fill: &str) -> SqlResult<String> {
-    compute_padding(text, length, fill).map(|(text, padding)| format!("{text}{padding}"))
+    compute_padding(text, length, fill).map(|(text, padding)| [text, &padding].concat())
 }
 
 fn repeat_text(text: &str, count: i64) -> SqlResult<String> {
