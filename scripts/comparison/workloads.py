@@ -215,6 +215,15 @@ def update_in_bulk(client: Client) -> object:
     return client.connection.execute(query).rowcount
 
 
+def delete_in_bulk(client: Client) -> object:
+    """Deletes the oldest third. PostgreSQL leaves most of the work to VACUUM, so that is included."""
+    query = "DELETE FROM payments WHERE created_at < %s"
+    end_time = FIRST_PAYMENT_TIME + client.payment_count // 3 * PAYMENT_INTERVAL
+    row_count = client.connection.execute(query, (end_time,)).rowcount
+    client.connection.execute("VACUUM payments")
+    return row_count
+
+
 def store_large_rows(client: Client) -> object:
     generator, digest = random.Random(5), hashlib.sha256()
     ids = range(int(100 * client.scale))
@@ -282,6 +291,7 @@ CACHED_SUITE: dict[str, Workload] = {
     "top 100": repeat_query(LARGEST_PAYMENTS),
     "min and max": repeat_query("SELECT min(created_at), max(created_at) FROM payments", 1000),
     "bulk UPDATE": update_in_bulk,
+    "bulk DELETE": delete_in_bulk,
     "large rows": store_large_rows,
     "queue": process_queue,
     "pgbench -i": initialize_pgbench,
