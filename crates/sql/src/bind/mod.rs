@@ -81,6 +81,7 @@ pub(crate) struct Findings {
     pub usage: Usage,
     pub tables: TableUse,
     pub locks_rows: bool,
+    pub calls_user_function: bool,
     /// A function that the statement calls may write or lock rows.
     pub calls_writing_function: bool,
     /// Parameters cannot replace the literals, because expressions must be recognized as equal: for
@@ -98,6 +99,12 @@ pub(crate) struct TableUse {
     /// Scanned by the arguments of a user's function, which are complete before it runs.
     pub scanned_by_arguments: BTreeSet<Oid>,
     pub written: BTreeSet<Oid>,
+}
+
+impl TableUse {
+    pub fn scans_written_table(&self) -> bool {
+        self.scanned.union(&self.scanned_by_arguments).any(|id| self.written.contains(id))
+    }
 }
 
 /// The catalog objects that a statement names itself, without those behind views and defaults.

@@ -118,6 +118,7 @@ impl<'a> Binder<'a> {
             );
         }
         self.findings.usage.object_ids.insert(function.id);
+        self.findings.calls_user_function = true;
         self.findings.calls_writing_function |= self.catalog.may_write_rows(function);
         let callee = self.create_user_callee(function, get_types(&arguments), function.returns_set);
         self.check_set_call_position(&callee)?;

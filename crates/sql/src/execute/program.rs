@@ -96,6 +96,15 @@ impl Program {
         })
     }
 
+    /// See [`WritePlan::allow_streaming`].
+    pub fn allow_streaming(&mut self) {
+        for (step, _) in &mut self.steps {
+            if let Step::Write(write) = step {
+                write.allow_streaming();
+            }
+        }
+    }
+
     pub fn writes_rows(&self) -> bool {
         self.steps.iter().any(|(step, _)| step.is_write())
     }

@@ -72,26 +72,65 @@ impl RowSearch {
         })
     }
 
-    /// Returns all rows at once, so that the caller's writes cannot affect the search.
-    pub fn find_rows(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Vec<FoundRow>> {
+    /// Returns the first row.
+    pub fn find_row(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Option<FoundRow>> {
         let mut cursor = executor.open_query(&self.query, inputs)?;
-        let types = &self.query.column_types;
-        let first_further_index = 1 + self.column_indexes.len();
-        let (mut rows, mut budget) = (Vec::new(), MemoryBudget::default());
-        while cursor.advance()? {
-            let Value::Int(rowid) = cursor.read(0, Type::Int8)? else {
-                return Err(SqlError::internal("a row has no rowid"));
-            };
-            let mut values = vec![Value::Null; self.column_count];
-            for (output_index, &column_index) in (1..).zip(&self.column_indexes) {
-                values[column_index] = cursor.read(output_index, types[output_index])?;
-            }
-            for (output_index, &data_type) in types.iter().enumerate().skip(first_further_index) {
-                values.push(cursor.read(output_index, data_type)?);
-            }
-            budget.charge(&values)?;
-            rows.push(FoundRow { rowid, values });
+        if !cursor.advance()? {
+            return Ok(None);
         }
-        Ok(rows)
+        let mut row = self.create_row();
+        let types = self.query.column_types.iter().enumerate();
+        self.fill_row(&mut row, types.map(|(index, &data_type)| cursor.read(index, data_type)))?;
+        Ok(Some(row))
+    }
+
+    /// Finds all rows before it passes one to `visit`, so that its writes cannot affect the search.
+    pub fn visit_rows(
+        &self,
+        executor: Executor,
+        inputs: &Inputs,
+        mut visit: impl FnMut(&FoundRow) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let mut outputs = self.collect_outputs(executor, inputs)?.into_iter();
+        let mut row = self.create_row();
+        while outputs.len() > 0 {
+            self.fill_row(&mut row, outputs.by_ref().take(self.query.column_types.len()).map(Ok))?;
+            visit(&row)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the outputs of all rows, concatenated.
+    fn collect_outputs(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Vec<Value>> {
+        let mut cursor = executor.open_query(&self.query, inputs)?;
+        let (mut outputs, mut budget) = (Vec::new(), MemoryBudget::default());
+        while cursor.advance()? {
+            for (index, &data_type) in self.query.column_types.iter().enumerate() {
+                let value = cursor.read(index, data_type)?;
+                budget.charge_bytes(value.get_size())?;
+                outputs.push(value);
+            }
+        }
+        Ok(outputs)
+    }
+
+    fn create_row(&self) -> FoundRow {
+        FoundRow { rowid: 0, values: vec![Value::Null; self.column_count] }
+    }
+
+    fn fill_row(
+        &self,
+        row: &mut FoundRow,
+        mut outputs: impl Iterator<Item = SqlResult<Value>>,
+    ) -> SqlResult<()> {
+        let Some(Value::Int(rowid)) = outputs.next().transpose()? else {
+            return Err(SqlError::internal("a row has no rowid"));
+        };
+        row.rowid = rowid;
+        row.values.truncate(self.column_count);
+        for (&column_index, value) in self.column_indexes.iter().zip(&mut outputs) {
+            row.values[column_index] = value?;
+        }
+        outputs.try_for_each(|value| value.map(|value| row.values.push(value)))
     }
 }

@@ -137,7 +137,7 @@ impl UniqueIndex {
 
     /// Returns the existing row that has the key of `row`, for which the index must have a key.
     pub fn find_conflict(&self, executor: Executor, row: &[Value]) -> SqlResult<Option<FoundRow>> {
-        Ok(self.search.find_rows(executor, &Inputs { target: row, ..Inputs::default() })?.pop())
+        self.search.find_row(executor, &Inputs { target: row, ..Inputs::default() })
     }
 }
 

@@ -166,7 +166,10 @@ impl Plan {
         let Binder { parameters, findings, .. } = binder;
         let (parameter_types, columns) =
             (parameters.get_types()?, bound.main.get_columns().to_vec());
-        let program = Program::new(bound, findings.eager_calls, catalog)?;
+        let mut program = Program::new(bound, findings.eager_calls, catalog)?;
+        if !findings.calls_user_function && !findings.tables.scans_written_table() {
+            program.allow_streaming();
+        }
         let writes_rows = program.writes_rows() || findings.calls_writing_function;
         Ok(Self {
             parameter_types,

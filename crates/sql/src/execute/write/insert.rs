@@ -16,13 +16,15 @@ use crate::execute::trigger::TriggerSet;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::row_buffer::RowBuffer;
 use crate::tree::{self, ColumnRef, Expr, InsertSource, TableRules};
-use crate::{KeyId, LockMode};
+use crate::{KeyId, LockMode, RowSink};
 
 #[derive(Debug)]
 pub(super) struct InsertPlan {
     /// Without a query, each of `rows` is inserted once. With one, there is one row, which is
     /// inserted for each row of the query.
     query: Option<SqliteQuery>,
+    /// Whether each row of `query` is inserted before the next is computed.
+    is_streaming: bool,
     rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
@@ -72,6 +74,14 @@ struct OwnRows {
     rowids: FxHashSet<i64>,
     /// The keys of inserts that are deferred, and therefore in no index yet.
     deferred_keys: FxHashMap<KeyId, Vec<Vec<Value>>>,
+}
+
+struct FunctionSink<F>(F);
+
+impl<F: FnMut(&[Value]) -> SqlResult<()>> RowSink for FunctionSink<F> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.0(row)
+    }
 }
 
 enum Conflict {
@@ -125,9 +135,24 @@ impl InsertPlan {
         let triggers =
             TriggerSet::new(lowering.catalog, table, TriggerOperation::Insert, &ColumnSet::new());
         Ok((
-            Self { query, rows, writer, keys, triggers, arbiter_ids, conflict_update },
+            Self {
+                query,
+                is_streaming: false,
+                rows,
+                writer,
+                keys,
+                triggers,
+                arbiter_ids,
+                conflict_update,
+            },
             source_columns,
         ))
+    }
+
+    /// A trigger could change what the query reads.
+    pub fn allow_streaming(&mut self) {
+        let has_triggers = self.get_trigger_sets().iter().flatten().any(|set| !set.is_empty());
+        self.is_streaming = !has_triggers;
     }
 
     pub fn reads_tables_for_each_row(&self) -> bool {
@@ -170,13 +195,16 @@ impl<'p> WriteRun<'_, 'p, '_> {
                 .zip(rows)
                 .try_for_each(|row| self.insert_row(insert, row, inputs, own_rows));
         };
+        let mut insert_row = |joined: &[Value]| {
+            let inputs = &Inputs { joined, ..*inputs };
+            self.insert_row(insert, (first_template, first_row.clone()), inputs, own_rows)
+        };
+        if insert.is_streaming {
+            return executor.stream_query(query, inputs, &mut FunctionSink(insert_row)).map(drop);
+        }
         let mut source_rows = RowBuffer::default();
         executor.stream_query(query, inputs, &mut source_rows)?;
-        for joined in source_rows.into_rows() {
-            let inputs = &Inputs { joined: &joined, ..*inputs };
-            self.insert_row(insert, (first_template, first_row.clone()), inputs, own_rows)?;
-        }
-        Ok(())
+        source_rows.into_rows().into_iter().try_for_each(|joined| insert_row(&joined))
     }
 
     fn insert_row(

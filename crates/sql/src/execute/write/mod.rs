@@ -110,6 +110,13 @@ impl WritePlan {
         })
     }
 
+    /// Tells an `INSERT` that neither its source nor a function depends on the rows that it writes.
+    pub fn allow_streaming(&mut self) {
+        if let WriteAction::Insert(insert) = &mut self.action {
+            insert.allow_streaming();
+        }
+    }
+
     /// Returns whether a subquery runs between the writes of two rows.
     pub fn reads_tables_for_each_row(&self) -> bool {
         self.returning.iter().any(RowExpr::reads_tables)
@@ -162,9 +169,9 @@ impl WritePlan {
         match &self.action {
             WriteAction::Insert(insert) => run.insert_rows(insert, inputs)?,
             WriteAction::Modify { search, has_join, operation } => {
-                for row in search.find_rows(executor, inputs)? {
-                    run.modify_row(operation, *has_join, &row, inputs)?;
-                }
+                search.visit_rows(executor, inputs, |row| {
+                    run.modify_row(operation, *has_join, row, inputs)
+                })?
             }
         }
         for triggers in trigger_sets.rev() {
