@@ -24,6 +24,9 @@ use crate::{Channel, Event, Message};
 
 /// The shortest time between the starts of two dials to one peer.
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// For this long after a handshake has shown a misconfiguration, dials fail without connecting. The
+/// address may belong to another cell, which they would slow down. See `journal/cell-isolation.md`.
+const MISCONFIGURATION_BACKOFF: Duration = Duration::from_secs(5);
 const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 
@@ -47,6 +50,8 @@ pub(crate) struct Link {
     /// `Disconnected` events in the inbox. Messages are dropped while there are any.
     pending_disconnect_count: Cell<u32>,
     next_dial_time: Cell<Option<Instant>>,
+    /// When the last dial showed a misconfiguration. A new connection clears it.
+    misconfigured_at: Cell<Option<Instant>>,
 }
 
 impl Link {
@@ -170,11 +175,18 @@ impl<M: Message> Links<M> {
             sleep_until(next_dial_time).await;
         }
         link.next_dial_time.set(Some(Instant::now() + DIAL_INTERVAL));
+        if link.misconfigured_at.get().is_some_and(|it| it.elapsed() < MISCONFIGURATION_BACKOFF) {
+            let cause = link.last_error.borrow().clone().unwrap_or_default();
+            return self.disconnect(peer, &link, &cause, true);
+        }
         let target = (peer, &self.endpoint.realm.peers[&peer]);
         let handshake = handshake::dial(&self.endpoint, self.channel, self.local_id, target);
         match timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(Into::into).flatten() {
             Ok(stream) => self.serve(peer, &link, stream).await,
-            Err(error) => self.disconnect(peer, &link, &error, error.is_misconfiguration()),
+            Err(error) => {
+                link.misconfigured_at.set(error.is_misconfiguration().then(Instant::now));
+                self.disconnect(peer, &link, &error, error.is_misconfiguration());
+            }
         }
     }
 
@@ -221,6 +233,7 @@ impl<M: Message> Links<M> {
     async fn serve(&self, peer: NodeId, link: &Link, stream: Stream) {
         link.state.set(LinkState::Connected);
         link.last_error.take();
+        link.misconfigured_at.take();
         let error = connection::serve(stream, peer, &link.outbox, &self.inbox).await;
         self.disconnect(peer, link, &error, error.kind() == io::ErrorKind::InvalidData);
     }

@@ -6,9 +6,9 @@ use celldb_config::{LocalLayout, PortReservation, RegionConfig, Secret};
 use celldb_protocol::NodeId;
 use celldb_transport::{Channel, Event, Message, Network, Receiver, Sender};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::LocalSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const FIRST: NodeId = NodeId(1);
 const SECOND: NodeId = NodeId(2);
@@ -151,6 +151,32 @@ fn refuses_other_cell_other_secret_and_other_node() {
         }
         sleep(Duration::from_millis(20)).await;
         assert_eq!(node.receiver.try_recv(), None);
+    });
+}
+
+#[test]
+fn fails_dials_without_connecting_after_a_misconfiguration() {
+    run_test(async |config| {
+        let address = config.cells[0].nodes[1].address.as_tuple();
+        let listener = TcpListener::bind(address).await.unwrap();
+        let mut node = Node::<u32>::start(&config, FIRST);
+        let start_time = Instant::now();
+        let dial_repeatedly = async {
+            loop {
+                node.sender.send(SECOND, &1);
+                assert_eq!(node.receiver.recv().await, Event::Disconnected(SECOND));
+            }
+        };
+        let accept_two_connections = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.write_all(b"not CELL").await.unwrap();
+            listener.accept().await.unwrap();
+        };
+        tokio::select! {
+            () = dial_repeatedly => {}
+            () = accept_two_connections => {}
+        }
+        assert!(start_time.elapsed() >= Duration::from_secs(5));
     });
 }
 
