@@ -1,6 +1,6 @@
 //! Cancellation and time slices: the two reasons for which running code gives up the thread.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -8,7 +8,7 @@ use celldb_sql_types::{SqlError, SqlResult};
 use tokio::sync::Notify;
 
 use crate::coroutine::block_on;
-use crate::scheduler::Tenant;
+use crate::scheduler::{SliceKind, Tenant};
 
 /// An error that stops all work that watches it.
 #[derive(Default)]
@@ -44,17 +44,19 @@ impl Cancellation {
 /// The handle through which one session's work waits, yields and is cancelled.
 pub(crate) struct Interrupt {
     tenant: Rc<Tenant>,
+    slice_kind: Cell<SliceKind>,
     pub cancellation: Cancellation,
 }
 
 impl Interrupt {
     pub fn new(tenant: Rc<Tenant>) -> Self {
-        Self { tenant, cancellation: Cancellation::default() }
+        Self { tenant, slice_kind: Cell::default(), cancellation: Cancellation::default() }
     }
 
     /// Yields if the time slice has ended, and fails if the work is cancelled.
     pub fn check(&self) -> SqlResult<()> {
-        if self.tenant.charge_running_time() {
+        if self.tenant.check_time_slice(self.slice_kind.get()) {
+            self.slice_kind.set(SliceKind::Short);
             self.wait(self.tenant.wait_for_turn())?;
         }
         self.check_cancellation()
@@ -63,6 +65,7 @@ impl Interrupt {
     /// Yields if the database has used more than its share of the thread. This is for the start of a
     /// transaction, where waiting holds no connection and causes no rebase.
     pub fn wait_for_share(&self) -> SqlResult<()> {
+        self.slice_kind.set(SliceKind::Full);
         if self.tenant.has_exceeded_share() {
             self.wait(self.tenant.wait_for_turn())
         } else {

@@ -3,6 +3,10 @@
 //! A database that has used up a time slice waits in a queue, of which one entry resumes per turn of
 //! the event loop. Sockets and all other databases are therefore served between any two slices. A
 //! database has one entry, however many of its coroutines wait, and an idle thread delays nobody.
+//!
+//! A request needs several turns, and waits for a slice in each. A transaction that has been
+//! preempted therefore continues in shorter slices while other databases are active. See
+//! `journal/tenant-isolation.md`.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -17,19 +21,39 @@ use crate::interrupt::Cancellation;
 /// the thread never waits.
 const SLICES_PER_WINDOW: u32 = 4;
 
+/// The shortest slice of a preempted transaction is this part of a full one.
+const SHORT_SLICES_PER_SLICE: u32 = 5;
+/// A database counts as sharing the thread for this long after another one has run.
+const SHARING_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// A database with this many coroutines waiting for the thread should begin no more transactions.
 const MAX_WAITER_COUNT: usize = 128;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum SliceKind {
+    #[default]
+    Full,
+    /// For a transaction that has already been preempted.
+    Short,
+}
 
 pub(crate) struct Scheduler {
     time_slice: Duration,
     run_queue: Mutex<()>,
     /// Running time up to here has been charged to some database.
     charged_until: Cell<Instant>,
+    /// How long other work ran before the latest slice began.
+    last_yield_duration: Cell<Duration>,
 }
 
 impl Scheduler {
     pub fn new(time_slice: Duration) -> Self {
-        Self { time_slice, run_queue: Mutex::new(()), charged_until: Cell::new(Instant::now()) }
+        Self {
+            time_slice,
+            run_queue: Mutex::new(()),
+            charged_until: Cell::new(Instant::now()),
+            last_yield_duration: Cell::default(),
+        }
     }
 }
 
@@ -41,6 +65,9 @@ pub(crate) struct Tenant {
     waiter_token: Rc<()>,
     window_start: Cell<Instant>,
     used_time: Cell<Duration>,
+    /// Equals the scheduler's unless another database has been charged since this one.
+    charged_until: Cell<Instant>,
+    shared_until: Cell<Instant>,
     /// Grows until the node reads it, to compare the load of its databases.
     pub running_time: Cell<Duration>,
     /// Triggered when the database is closed.
@@ -49,32 +76,57 @@ pub(crate) struct Tenant {
 
 impl Tenant {
     pub fn new(scheduler: Rc<Scheduler>) -> Self {
+        let now = Instant::now();
         Self {
+            charged_until: scheduler.charged_until.clone(),
+            shared_until: Cell::new(now),
             scheduler,
             run_queue: Mutex::new(()),
             waiter_token: Rc::default(),
-            window_start: Cell::new(Instant::now()),
+            window_start: Cell::new(now),
             used_time: Cell::default(),
             running_time: Cell::default(),
             cancellation: Cancellation::default(),
         }
     }
 
-    /// Charges the current coroutine's time to this database. Returns whether that coroutine alone
-    /// has run for a time slice, after which it must call [`wait_for_turn`](Self::wait_for_turn).
-    pub fn charge_running_time(&self) -> bool {
-        let Some(resumed_at) = get_resume_time() else { return false };
+    /// Charges the current coroutine's time to this database. Returns how long that coroutine has
+    /// run since it was last resumed.
+    pub fn charge_running_time(&self) -> Option<Duration> {
+        let resumed_at = get_resume_time()?;
         let Scheduler { time_slice, charged_until, .. } = &*self.scheduler;
         let now = Instant::now();
+        if self.charged_until.replace(now) != charged_until.get() {
+            self.shared_until.set(now + SHARING_TIMEOUT);
+        }
         let start = charged_until.replace(now).max(resumed_at);
         if start - self.window_start.get() > time_slice.saturating_mul(SLICES_PER_WINDOW) {
             self.start_window(start);
         }
         self.running_time.update(|total| total + (now - start));
-        let has_used_slice = now - resumed_at >= *time_slice;
-        self.used_time
-            .update(|used| if has_used_slice { *time_slice } else { used + (now - start) });
-        has_used_slice
+        self.used_time.update(|used| used.saturating_add(now - start));
+        Some(now - resumed_at)
+    }
+
+    /// Charges the current coroutine's time. Returns whether that coroutine alone has run for its
+    /// time slice, after which it must call [`wait_for_turn`](Self::wait_for_turn).
+    pub fn check_time_slice(&self, slice_kind: SliceKind) -> bool {
+        let Some(running_time) = self.charge_running_time() else { return false };
+        let has_ended = running_time >= self.get_time_slice(slice_kind, self.charged_until.get());
+        if has_ended {
+            self.used_time.set(self.scheduler.time_slice);
+        }
+        has_ended
+    }
+
+    /// A short slice grows with the other work of a turn, so that a busy node does not starve it.
+    fn get_time_slice(&self, slice_kind: SliceKind, now: Instant) -> Duration {
+        let Scheduler { time_slice, last_yield_duration, .. } = &*self.scheduler;
+        if slice_kind == SliceKind::Short && now < self.shared_until.get() {
+            last_yield_duration.get().clamp(*time_slice / SHORT_SLICES_PER_SLICE, *time_slice)
+        } else {
+            *time_slice
+        }
     }
 
     pub fn has_exceeded_share(&self) -> bool {
@@ -96,8 +148,11 @@ impl Tenant {
         let _tenant_turn = self.run_queue.lock().await;
         if self.has_exceeded_share() {
             let _node_turn = self.scheduler.run_queue.lock().await;
+            let yielded_at = Instant::now();
             tokio::task::yield_now().await;
-            self.start_window(Instant::now());
+            let now = Instant::now();
+            self.scheduler.last_yield_duration.set(now - yielded_at);
+            self.start_window(now);
         }
     }
 
@@ -116,6 +171,29 @@ mod tests {
     use super::*;
     use crate::interrupt::Interrupt;
     use crate::run_coroutine;
+
+    #[tokio::test]
+    async fn shortens_slices_of_preempted_transactions_while_another_database_is_active() {
+        let scheduler = Rc::new(Scheduler::new(Duration::from_secs(50)));
+        let [tenant, other_tenant] = [(); 2].map(|()| Tenant::new(scheduler.clone()));
+        run_coroutine(move || {
+            let start_time = Instant::now();
+            let get_seconds = |kind, time| tenant.get_time_slice(kind, time).as_secs();
+            tenant.charge_running_time();
+            assert_eq!(get_seconds(SliceKind::Short, start_time), 50);
+
+            std::thread::sleep(Duration::from_millis(1));
+            other_tenant.charge_running_time();
+            tenant.charge_running_time();
+            assert_eq!(get_seconds(SliceKind::Full, start_time), 50);
+            for (yield_seconds, expected_seconds) in [(99, 50), (20, 20), (0, 10)] {
+                scheduler.last_yield_duration.set(Duration::from_secs(yield_seconds));
+                assert_eq!(get_seconds(SliceKind::Short, start_time), expected_seconds);
+            }
+            assert_eq!(get_seconds(SliceKind::Short, Instant::now() + SHARING_TIMEOUT), 50);
+        })
+        .await;
+    }
 
     #[tokio::test]
     async fn alternates_databases_whatever_their_coroutine_counts() {
