@@ -84,59 +84,76 @@ class Experiment:
             yield
 
 
-def measure_peak(experiment: Experiment, urls: list[str]) -> float:
-    """Raises the offered rate until the cell is far behind, and returns the best goodput."""
-    peak, rate = 0.0, 6 * experiment.rate
+def measure_goodput(experiment: Experiment, urls: list[str], rate: float) -> float:
+    with experiment.start_abuser(urls, rate=rate, duration=OVERLOAD_SECONDS) as bench:
+        goodput: float = bench.wait_for_report()["achieved_rate"]
+    print(f"  {goodput:.0f} of {rate:.0f} requests/s", file=sys.stderr)
+    return goodput
+
+
+def find_peak(experiment: Experiment, urls: list[str]) -> tuple[float, float]:
+    """Returns the best goodput and its offered rate, which rises until the cell is far behind."""
+    runs, rate = [], 6 * experiment.rate
     while True:
-        with experiment.start_abuser(urls, rate=rate, duration=2) as bench:
-            goodput: float = bench.wait_for_report()["achieved_rate"]
-        print(f"  {goodput:.0f} of {rate:.0f} requests/s", file=sys.stderr)
-        peak = max(peak, goodput)
+        goodput = measure_goodput(experiment, urls, rate)
+        runs.append((goodput, rate))
         if goodput < 0.6 * rate:
-            return peak
-        rate *= 1.6
+            return max(runs)
+        rate *= 1.4
 
 
-def measure_overload(experiment: Experiment, urls: list[str], compute_nodes: list[Node]) -> str:
-    """Returns the figures of one row. Half of `urls` get the overload, and half a normal load."""
-    observer_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
-    with experiment.start_observer(observer_urls, rate=experiment.rate) as observer:
+def measure_recovery(experiment: Experiment, urls: list[str], overload: Condition) -> float:
+    """Returns the seconds from the end of `overload` until p99 is within twice its normal value."""
+    with experiment.start_observer(urls, rate=experiment.rate) as observer:
         normal_p99_ms = get_p99_ms(observer.wait_for_report())
-    initial_count = count_takeovers(compute_nodes)
-    peak = measure_peak(experiment, abuser_urls)
-    # On the way to the peak, a node that is busy before the others may shed groups.
-    if handoff_count := count_takeovers(compute_nodes) - initial_count:
-        print(f"  {handoff_count} groups moved on the way to the peak", file=sys.stderr)
-        time.sleep(GROUP_RETURN_SECONDS)
-    takeover_count = count_takeovers(compute_nodes)
-    with experiment.start_abuser(abuser_urls, rate=3 * peak, duration=OVERLOAD_SECONDS) as abuser:
-        goodput = abuser.wait_for_report()["achieved_rate"]
-
     duration = 2 * OVERLOAD_SECONDS + RECOVERY_SECONDS
     options = {"rate": experiment.rate, "duration": duration, "interval": INTERVAL_SECONDS}
-    with experiment.start_observer(observer_urls, **options) as observer:
+    with experiment.start_observer(urls, **options) as observer:
         observer.wait_for_load()
         start_time = time.monotonic() - INTERVAL_SECONDS
-        with experiment.run_background_load(abuser_urls, rate=3 * peak):
+        with overload():
             time.sleep(OVERLOAD_SECONDS)
         drop_seconds = time.monotonic() - start_time
         timeline = observer.wait_for_report()["timeline"]
     recovery_times = (
-        f"{first['start_seconds'] - drop_seconds:.1f}"
+        first["start_seconds"] - drop_seconds
         for first, second in itertools.pairwise(timeline)
         if first["start_seconds"] >= drop_seconds
         and 0 < max(get_p99_ms(first), get_p99_ms(second)) <= 2 * normal_p99_ms
     )
-    takeover_count = count_takeovers(compute_nodes) - takeover_count
-    recovery_time = next(recovery_times, "never")
-    return f"{peak:,.0f} | {goodput / peak:.0%} | {takeover_count} | {recovery_time}"
+    return float(next(recovery_times, math.inf))
+
+
+def measure_overload(experiment: Experiment, urls: list[str], compute_nodes: list[Node]) -> str:
+    """Returns the figures of one row. Half of `urls` get the overload, and half a normal load.
+
+    The best of several noisy runs overstates the peak, so each run at three times that goodput is
+    compared with a new run at the rate that gave it.
+    """
+    observer_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
+    initial_count = count_takeovers(compute_nodes)
+    best_goodput, best_rate = find_peak(experiment, abuser_urls)
+    # On the way to the peak, a node that is busy before the others may shed groups.
+    if handoff_count := count_takeovers(compute_nodes) - initial_count:
+        print(f"  {handoff_count} groups moved on the way to the peak", file=sys.stderr)
+        time.sleep(GROUP_RETURN_SECONDS)
+    initial_count, rate = count_takeovers(compute_nodes), 3 * best_goodput
+    overload = functools.partial(experiment.run_background_load, abuser_urls, rate=rate)
+    peaks, percentages, recovery_times = [], [], []
+    for _ in range(experiment.repeat_count):
+        peaks.append(measure_goodput(experiment, abuser_urls, best_rate))
+        percentages.append(100 * measure_goodput(experiment, abuser_urls, rate) / peaks[-1])
+        recovery_times.append(measure_recovery(experiment, observer_urls, overload))
+    takeover_count = count_takeovers(compute_nodes) - initial_count
+    figures = [format_range(peaks, 0), format_range(percentages, 0), str(takeover_count)]
+    return " | ".join([*figures, format_range(recovery_times, 1)])
 
 
 def run_overload_scenario(experiment: Experiment) -> list[str]:
     region = experiment.region
     urls = region.create_databases(CELL_A, "overload", 2 * DATABASE_COUNT)
     row = measure_overload(experiment, urls, region.list_nodes(cell=CELL_A, role="compute"))
-    lines = ["| 3x load | Peak/s | Goodput | Takeovers | Recovery, s |", "|---" * 5 + "|"]
+    lines = ["| 3x load | Peak/s | Goodput, % | Takeovers | Recovery, s |", "|---" * 5 + "|"]
     lines.append(f"| all zones | {row} |")
 
     def list_survivors(role: str) -> list[Node]:
