@@ -84,7 +84,8 @@ impl Driver {
     fn send_round(&self, schedule: &mut Schedule) {
         let (mut owner, pacer) = (self.client.borrow_owner(), &self.client.pacer);
         if owner.list_writers().any(|(_, writer)| writer.needs_flush()) {
-            if !schedule.try_start_batch(pacer.is_batching()) {
+            // An early round would take time from a saturated node's backlog, and shorten nothing.
+            if !schedule.try_start_batch(pacer.is_batching() || self.sessions.is_saturated()) {
                 return;
             }
             owner.flush(&mut self.client.borrow_outbox());

@@ -102,6 +102,11 @@ impl<Job> AdmissionQueue<Job> {
         self.turns.is_empty()
     }
 
+    /// Iterates over the first job of each database.
+    pub fn list_first_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.queues.values().filter_map(|queue| Some(&queue.front()?.job))
+    }
+
     /// Begins a turn of the event loop.
     pub fn reset_budget(&mut self) {
         self.budget.total_count = 0;

@@ -117,6 +117,11 @@ impl SessionServer {
         })
     }
 
+    /// Returns whether some database has more requests than its run queue holds.
+    pub fn is_saturated(&self) -> bool {
+        self.queue.borrow().list_first_jobs().any(|job| !job.can_start())
+    }
+
     /// Opens the `Session` channel and serves it for ever. It must run on a `LocalSet`.
     pub async fn run(self: &Rc<Self>, network: &Network) {
         let (sender, receiver) = network.open_channel(Channel::Session);
