@@ -10,8 +10,8 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
 use celldb_replication::{Capacity, Writer};
 
-use crate::clocks::read_lease_clock;
 use crate::group_log::GroupLog;
+use crate::lease_clock::read_lease_clock;
 use crate::log_quota::LogQuota;
 use crate::moves::ChangeTracker;
 

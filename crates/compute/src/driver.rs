@@ -12,9 +12,9 @@ use celldb_replication::{HEARTBEAT_TICKS, Message, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
 use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender};
 
-use crate::clocks::read_lease_clock;
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
+use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 
 pub(crate) struct Driver {
@@ -25,7 +25,6 @@ pub(crate) struct Driver {
     maps: MapSubscription,
     log_channel: (Sender<LogMessage>, Receiver<LogMessage>),
     page_channel: (Sender<TransferMessage>, Receiver<TransferMessage>),
-    tick_count: u64,
 }
 
 impl Driver {
@@ -39,16 +38,7 @@ impl Driver {
     ) -> Self {
         let (log_channel, page_channel) =
             (network.open_channel(Channel::Log), network.open_channel(Channel::Pages));
-        Self {
-            client,
-            directory,
-            sessions,
-            heartbeats,
-            maps,
-            log_channel,
-            page_channel,
-            tick_count: 0,
-        }
+        Self { client, directory, sessions, heartbeats, maps, log_channel, page_channel }
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
@@ -56,8 +46,8 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                is_tick = schedule.wait_for_deadline() => if is_tick? {
-                    self.tick().context("the heartbeat thread has stopped")?;
+                due_tick = schedule.wait_for_deadline() => if let Some(tick_count) = due_tick? {
+                    self.tick(tick_count).context("the heartbeat thread has stopped")?;
                 },
                 event = self.log_channel.1.recv() => self.handle_event(event, Message::Log),
                 event = self.page_channel.1.recv() => self.handle_event(event, Message::Transfer),
@@ -93,9 +83,8 @@ impl Driver {
         pacer.clear_waiters();
     }
 
-    fn tick(&mut self) -> Option<()> {
-        self.tick_count += 1;
-        if self.tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+    fn tick(&mut self, tick_count: u64) -> Option<()> {
+        if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             self.client.pacer.update_concurrency();
         }
         let (mut owner, mut outbox) = (self.client.borrow_owner(), self.client.borrow_outbox());

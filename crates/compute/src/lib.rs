@@ -3,7 +3,6 @@
 //! The node keeps nothing on disk but temporary files (I8). This crate connects the replication
 //! state machines to sockets and timers, and presents each served group to the engine as a log.
 
-mod clocks;
 mod database_log;
 mod deletion;
 mod directory;
@@ -12,6 +11,7 @@ mod group_log;
 mod handoff;
 mod heartbeat;
 mod import;
+mod lease_clock;
 mod load;
 mod log_client;
 mod log_quota;
@@ -32,7 +32,6 @@ use celldb_replication::{Owner, count_ticks};
 use celldb_session::SessionServer;
 use celldb_transport::{MapSubscription, Network};
 
-use crate::clocks::ThreadClock;
 use crate::directory::Directory;
 use crate::driver::Driver;
 use crate::heartbeat::HeartbeatThread;
@@ -68,8 +67,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let max_log_rate = settings.get_max_database_log_bytes_per_second();
     let directory = Rc::new(Directory::new(engine.clone(), client.clone(), max_log_rate));
     let sessions = SessionServer::new(directory.clone(), settings);
-    let clock = ThreadClock::open_for_current_thread()?;
-    watchdog::start_watchdog(network.clone(), boot, clock, engine, sessions.clone(), settings)?;
+    watchdog::start_watchdog(network.clone(), boot, engine, sessions.clone(), settings)?;
     let driver = Driver::new(
         &network,
         client.clone(),

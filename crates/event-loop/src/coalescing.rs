@@ -22,15 +22,15 @@ pub fn set_coalescing(is_enabled: bool) {
 }
 
 /// Runs before the runtime waits for events. Unlike that wait, this sleep is not interrupted by them.
-pub(crate) fn sleep_until_next_period() {
+pub(crate) fn sleep_until_next_period(now: Instant) {
     if let Some(resumed_at) = RESUMED_AT.take() {
-        std::thread::sleep(POLLING_PERIOD.saturating_sub(resumed_at.elapsed()));
+        std::thread::sleep(POLLING_PERIOD.saturating_sub(now - resumed_at));
     }
 }
 
-pub(crate) fn start_period() {
+pub(crate) fn start_period(now: Instant) {
     if RESUMED_AT.get().is_none() && IS_COALESCING.get() {
-        RESUMED_AT.set(Some(Instant::now()));
+        RESUMED_AT.set(Some(now));
     }
 }
 

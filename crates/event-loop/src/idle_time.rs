@@ -14,13 +14,13 @@ pub fn get_idle_time() -> Duration {
     IDLE_TIME.get()
 }
 
-pub(crate) fn start_idle_period() {
-    PARKED_AT.set(Some(Instant::now()));
+pub(crate) fn start_idle_period(now: Instant) {
+    PARKED_AT.set(Some(now));
 }
 
-pub(crate) fn end_idle_period() {
+pub(crate) fn end_idle_period(now: Instant) {
     if let Some(parked_at) = PARKED_AT.take() {
-        IDLE_TIME.set(IDLE_TIME.get() + parked_at.elapsed());
+        IDLE_TIME.set(IDLE_TIME.get() + (now - parked_at));
     }
 }
 

@@ -21,6 +21,7 @@ pub struct Schedule {
     timer: PreciseTimer,
     tick_interval: Duration,
     offset: Duration,
+    tick_count: u64,
     next_tick_at: Instant,
     next_batch_at: Instant,
     /// Whether [`Self::try_start_batch`] has refused a batch.
@@ -36,15 +37,16 @@ impl Schedule {
             timer,
             tick_interval,
             offset,
+            tick_count: 0,
             next_tick_at: now,
             next_batch_at: now,
             is_batch_waiting: false,
         })
     }
 
-    /// Waits until a tick or a refused batch is due, and returns whether a tick is. Missed ticks
-    /// are skipped. It is cancel safe.
-    pub async fn wait_for_deadline(&mut self) -> io::Result<bool> {
+    /// Waits until a tick or a refused batch is due. At a tick it returns the number of ticks so
+    /// far, without the missed ones, which are skipped. It is cancel safe.
+    pub async fn wait_for_deadline(&mut self) -> io::Result<Option<u64>> {
         let batch_deadline = Some(self.next_batch_at).filter(|_| self.is_batch_waiting);
         let deadline = batch_deadline.unwrap_or(self.next_tick_at).min(self.next_tick_at);
         self.timer.sleep_until(deadline).await?;
@@ -52,7 +54,7 @@ impl Schedule {
         // Both deadlines are computed from separate clock readings, and may differ by their jitter.
         let tick_time = Instant::now() + BATCH_PERIOD / 4;
         let Some(delay) = tick_time.checked_duration_since(self.next_tick_at) else {
-            return Ok(false);
+            return Ok(None);
         };
         if delay > MAX_TICK_DELAY {
             tracing::warn!(?delay, "the event loop was blocked");
@@ -62,7 +64,8 @@ impl Schedule {
         let earliest_time = self.next_tick_at + self.tick_interval - MAX_CLOCK_JITTER;
         let min_delay = earliest_time.saturating_duration_since(Instant::now());
         self.next_tick_at = self.get_next_time(self.tick_interval, min_delay.max(BATCH_PERIOD / 2));
-        Ok(true)
+        self.tick_count += 1;
+        Ok(Some(self.tick_count))
     }
 
     /// Returns whether a batch may start now: once per period, or always unless `is_batching`.

@@ -1,5 +1,6 @@
 //! Threads that each run one event loop.
 
+use std::time::Instant;
 use std::{io, thread};
 
 use tokio::runtime::{Builder, Runtime};
@@ -14,12 +15,14 @@ pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(|| {
-            start_idle_period();
-            sleep_until_next_period();
+            let now = Instant::now();
+            start_idle_period(now);
+            sleep_until_next_period(now);
         })
         .on_thread_unpark(|| {
-            end_idle_period();
-            start_period();
+            let now = Instant::now();
+            end_idle_period(now);
+            start_period(now);
         })
         .build()
 }

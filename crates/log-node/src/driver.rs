@@ -42,7 +42,6 @@ pub(crate) struct Driver {
     job_results: mpsc::UnboundedReceiver<JobResult>,
     active_groups: ConcurrencyMeter,
     is_batching: bool,
-    tick_count: u64,
 }
 
 impl Driver {
@@ -72,17 +71,16 @@ impl Driver {
             job_results,
             active_groups: ConcurrencyMeter::default(),
             is_batching: false,
-            tick_count: 0,
         })
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
         let mut schedule = Schedule::new(TICK_INTERVAL, FLUSH_OFFSET)?;
         loop {
-            let mut is_tick = false;
+            let mut due_tick = None;
             tokio::select! {
                 biased;
-                result = schedule.wait_for_deadline() => is_tick = result?,
+                result = schedule.wait_for_deadline() => due_tick = result?,
                 Some(result) = self.job_results.recv() => match result {
                     JobResult::Flush(result) => self.server.finish_flush(result)?,
                     JobResult::Maintenance(result) => self.server.finish_maintenance(result)?,
@@ -104,10 +102,10 @@ impl Driver {
                 event = self.page_channel.1.recv() => deliver_events(&mut self.server, event, &mut self.page_channel.1, Message::Transfer),
             }
             self.server.set_page_backlog(self.page_thread.has_backlog());
-            if is_tick {
-                self.tick()?;
+            if let Some(tick_count) = due_tick {
+                self.tick(tick_count)?;
             }
-            self.process_output(is_tick);
+            self.process_output(due_tick.is_some());
             if self.server.needs_flush()
                 && schedule.try_start_batch(self.is_batching)
                 && let Some(job) = self.server.start_flush()
@@ -117,9 +115,8 @@ impl Driver {
         }
     }
 
-    fn tick(&mut self) -> anyhow::Result<()> {
-        self.tick_count += 1;
-        if self.tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+    fn tick(&mut self, tick_count: u64) -> anyhow::Result<()> {
+        if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             self.is_batching = self.active_groups.take_count() >= MIN_ACTIVE_GROUP_COUNT;
             self.free_space.update_server(&mut self.server)?;
         }

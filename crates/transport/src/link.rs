@@ -175,7 +175,8 @@ impl<M: Message> Links<M> {
             sleep_until(next_dial_time).await;
         }
         link.next_dial_time.set(Some(Instant::now() + DIAL_INTERVAL));
-        if link.misconfigured_at.get().is_some_and(|it| it.elapsed() < MISCONFIGURATION_BACKOFF) {
+        if link.misconfigured_at.get().is_some_and(|time| time.elapsed() < MISCONFIGURATION_BACKOFF)
+        {
             let cause = link.last_error.borrow().clone().unwrap_or_default();
             return self.disconnect(peer, &link, &cause, true);
         }

@@ -6,6 +6,7 @@
 mod memory;
 mod signals;
 mod stall;
+mod thread_clock;
 
 use std::io;
 use std::rc::Rc;
@@ -27,7 +28,7 @@ use tokio::time::{MissedTickBehavior, sleep};
 use self::memory::{MemoryAction, MemoryMonitor};
 pub use self::signals::start_crash_report;
 use self::stall::StallMonitor;
-use crate::clocks::ThreadClock;
+use self::thread_clock::ThreadClock;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const CACHE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -44,14 +45,13 @@ pub(crate) fn is_reporting_crash() -> bool {
 pub(crate) fn start_watchdog(
     network: Network,
     boot: BootId,
-    clock: ThreadClock,
     engine: Engine,
     sessions: Rc<SessionServer>,
     settings: &CellSettings,
 ) -> io::Result<()> {
     let cache_bytes = Arc::new(AtomicU64::new(0));
     let mut memory = MemoryMonitor::new(settings, cache_bytes.clone());
-    let mut stalls = StallMonitor::new(clock);
+    let mut stalls = StallMonitor::new(ThreadClock::open_for_current_thread()?);
     let (cancellations, cancelled_databases) = mpsc::channel(1);
     spawn_event_loop("watchdog", async move || {
         let mut ticker = tokio::time::interval(SAMPLE_INTERVAL);

@@ -6,7 +6,7 @@ use celldb_protocol::DatabaseId;
 use celldb_session::RunningRequest;
 
 use super::SAMPLE_INTERVAL;
-use crate::clocks::ThreadClock;
+use super::thread_clock::ThreadClock;
 use crate::heartbeat::STALL_TIMEOUT;
 
 /// A thread that is stopped, or waits for a disk or a core, has used less. Such a stall is not

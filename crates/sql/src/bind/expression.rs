@@ -63,7 +63,7 @@ impl Binder<'_> {
             Syntax::And(operands) => self.bind_connective(ExprKind::And, "AND", operands),
             Syntax::Or(operands) => self.bind_connective(ExprKind::Or, "OR", operands),
             Syntax::Not(operand) => {
-                self.bind_condition(operand, "NOT").map(|it| it.negate_if(true))
+                self.bind_condition(operand, "NOT").map(|condition| condition.negate_if(true))
             }
             Syntax::Is { operand, test, is_negated } => self.bind_test(operand, *test, *is_negated),
             Syntax::IsDistinct { left, right, is_negated } => {

@@ -50,7 +50,7 @@ impl Writer<'_> {
             let table = self.tables.get(&source).filter(|_| is_searched(source));
             table.is_some_and(|table| {
                 field == Field::Rowid
-                    || table.indexes.iter().filter(|it| it.is_built()).any(serves_expr)
+                    || table.indexes.iter().filter(|index| index.is_built()).any(serves_expr)
             })
         })
     }

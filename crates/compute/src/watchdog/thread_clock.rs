@@ -1,19 +1,10 @@
-//! The clocks that `Instant` does not offer.
+//! The CPU time of one thread, which any thread can read. `rustix` has no such clock.
 
 use std::io;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
-/// Returns the time since boot. Unlike `Instant`, it includes the time for which the machine was
-/// suspended, during which a read lease runs out on the replicas.
-pub(crate) fn read_lease_clock() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("CLOCK_BOOTTIME is not negative")
-}
-
-/// The CPU time of one thread, which any thread can read. `rustix` has no such clock.
 #[derive(Clone, Copy)]
-pub(crate) struct ThreadClock(libc::clockid_t);
+pub(super) struct ThreadClock(libc::clockid_t);
 
 impl ThreadClock {
     pub fn open_for_current_thread() -> io::Result<Self> {
