@@ -44,7 +44,10 @@ def run_bench(arguments: argparse.Namespace, system: RunningSystem, *options: st
     command = ["taskset", "--cpu-list", arguments.client_cpus, arguments.celldb, "bench", "--json"]
     command += ["--url-file=-", f"--server-pid={','.join(system.server_pids)}"]
     command += [f"--duration={arguments.duration}", f"--history={arguments.history}"]
-    command += ["--request-timeout=2", *options]
+    # A saturated system spends its time on requests that are about to time out, so the
+    # saturation throughput is measured with a timeout that none reaches.
+    timeout_seconds = 40 if arguments.scenario == "hot-tenant" else 2
+    command += [f"--request-timeout={timeout_seconds}", *options]
     urls = "\n".join(system.urls)
     result = subprocess.run(command, input=urls, text=True, capture_output=True, check=False)
     if not result.stdout:
