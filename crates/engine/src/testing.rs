@@ -198,6 +198,7 @@ impl DatabaseLog for MemoryLog {
 #[derive(Default)]
 pub struct TestContext {
     pub lock_timeout: Cell<Option<Duration>>,
+    pub notices: RefCell<Vec<String>>,
 }
 
 impl SessionContext for TestContext {
@@ -225,6 +226,10 @@ impl SessionContext for TestContext {
         self.lock_timeout.get()
     }
 
+    fn searches_user_schema(&self) -> bool {
+        true
+    }
+
     fn get_setting(&self, _name: &str) -> Option<String> {
         None
     }
@@ -233,7 +238,9 @@ impl SessionContext for TestContext {
         Err(SqlError::unsupported(name))
     }
 
-    fn send_notice(&self, _notice: SqlError) {}
+    fn send_notice(&self, notice: SqlError) {
+        self.notices.borrow_mut().push(notice.message.clone());
+    }
 
     fn send_info(&self, _message: SqlError) {}
 }

@@ -70,6 +70,10 @@ impl SessionContext for Context {
         self.process_id
     }
 
+    fn searches_user_schema(&self) -> bool {
+        self.settings.borrow().get_values().searches_user_schema
+    }
+
     fn get_setting(&self, name: &str) -> Option<String> {
         self.settings.borrow().find_value(&name.to_ascii_lowercase())
     }

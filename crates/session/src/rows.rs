@@ -31,6 +31,7 @@ impl Columns {
             name: name.to_owned(),
             data_type: Type::Text,
             type_modifier: NO_TYPMOD,
+            nominal_oid: None,
             table_oid: 0,
             column_number: 0,
         };
@@ -49,7 +50,7 @@ impl Columns {
 pub fn hash_description(columns: &[ResultColumn]) -> u64 {
     columns.iter().fold(0, |hash, column| {
         let type_bits =
-            u64::from(column.data_type.get_oid()) << 32 | u64::from(column.type_modifier as u32);
+            u64::from(column.get_type_oid()) << 32 | u64::from(column.type_modifier as u32);
         xxh3_64_with_seed(column.name.as_bytes(), xxh3_64_with_seed(&type_bits.to_le_bytes(), hash))
     })
 }
@@ -84,7 +85,7 @@ pub fn write_description(output: &mut Vec<u8>, columns: &[ResultColumn], formats
         name: &column.name,
         table_oid: column.table_oid,
         column_number: column.column_number,
-        type_oid: column.data_type.get_oid(),
+        type_oid: column.get_type_oid(),
         type_size: column.data_type.get_size(),
         type_modifier: column.type_modifier,
         format: formats.get_format(index),
@@ -204,6 +205,10 @@ impl RowSink for ClientSink<'_> {
             write_fields(output, row, self.columns, &self.destination.formats, &self.time_zone)
         })?;
         if self.output.is_full() { self.output.flush(true) } else { Ok(()) }
+    }
+
+    fn get_fetch_limit(&self) -> u64 {
+        self.destination.remaining_count
     }
 }
 

@@ -173,3 +173,12 @@ fn sliding_sum_has_the_scale_of_its_current_rows() {
         window.remove_oldest_row();
     }
 }
+
+#[test]
+fn groups_are_extracted_only_from_unambiguous_matches() {
+    let extract = |text, pattern| evaluate("regexp_match", &[(text, Text), (pattern, Text)]);
+    assert_eq!(extract("EUR 12.50", r"^(EUR|USD) (\d+)(\.\d+)?$"), "{EUR,12,.50}");
+    assert_eq!(extract("a-b-c", "(.*)-(.*)"), "{a-b,c}");
+    assert_eq!(extract("abcd", "(a|ab)(c|bcd)(d*)"), "0A000");
+    assert_eq!(extract("aaa", "(a+)+"), "0A000");
+}

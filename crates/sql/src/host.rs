@@ -35,6 +35,13 @@ pub struct KeyId {
     pub key_hash: u64,
 }
 
+/// The numbers of locks and of row writes at the start of a block that has an exception handler.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LockMark {
+    pub lock_count: usize,
+    pub write_count: usize,
+}
+
 /// A call of one of the `pg_advisory_*` functions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdvisoryRequest {
@@ -88,6 +95,8 @@ pub trait Host {
     fn get_database_name(&self) -> String;
     fn get_user_name(&self) -> String;
     fn get_backend_pid(&self) -> i32;
+    /// Returns whether `search_path` has the schema `public`.
+    fn searches_user_schema(&self) -> bool;
     /// Implements `current_setting`; `None` means that no setting is called `name`.
     fn get_setting(&self, name: &str) -> Option<String>;
     /// Returns the rows of `pg_settings`.
@@ -120,6 +129,12 @@ pub trait Host {
     fn lock_row(&self, row: RowId, mode: LockMode, policy: WaitPolicy) -> SqlResult<bool>;
     /// Exclusively locks a key before the statement adds it to a unique index.
     fn lock_key(&self, key: KeyId) -> SqlResult<()>;
+    fn create_lock_mark(&self) -> LockMark;
+    /// Releases the locks taken since `mark`. The caller has undone all writes since then.
+    fn release_later_locks(&self, mark: LockMark);
+    /// Called before a volatile function reads a table, for which PostgreSQL takes a new snapshot.
+    /// The host runs the statement again or refuses it, if it has waited since its own snapshot.
+    fn refresh_snapshot(&self) -> SqlResult<()>;
     /// Returns whether the lock was acquired or released.
     fn handle_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool>;
 }

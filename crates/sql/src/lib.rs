@@ -25,8 +25,8 @@ mod tree;
 
 pub use execute::{TransactionState, execute};
 pub use host::{
-    AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMode, RowId, RowSink, SettingDescription,
-    WaitPolicy,
+    AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMark, LockMode, RowId, RowSink,
+    SettingDescription, WaitPolicy,
 };
 pub use normalize::is_data_statement;
 pub use plan::{
@@ -34,4 +34,4 @@ pub use plan::{
 };
 pub use plan_cache::PlanCache;
 pub use sqlite::SqlConnection;
-pub use system_catalog::parse_object_name;
+pub use system_catalog::{needs_search_path, parse_object_name};

@@ -4,7 +4,7 @@ use celldb_sql_parser::ast;
 use celldb_sql_types::SqlResult;
 
 use crate::ResultColumn;
-use crate::bind::{Binder, Clause, Parameters};
+use crate::bind::{Binder, Clause, Parameters, Usage};
 use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
 use crate::lower;
 use crate::tree::Expr;
@@ -15,6 +15,9 @@ pub(crate) struct QueryDescription {
     /// The relations and enums that the query names itself.
     pub object_ids: Vec<Oid>,
     pub table_columns: Vec<(Oid, ColumnId)>,
+    pub uses_search_path: bool,
+    /// A column may be an array of a domain, which is described as one of the base type.
+    pub has_nominal_array: bool,
 }
 
 fn create_binder(catalog: &Catalog) -> Binder<'_> {
@@ -28,6 +31,13 @@ pub(crate) fn bind_table_expression(
     catalog: &Catalog,
 ) -> SqlResult<Expr> {
     create_binder(catalog).bind_table_expression(expr, Some(table), Clause::Definition)
+}
+
+/// Binds an expression over the columns of `table`, and returns what it names.
+pub(crate) fn find_usage(expr: &ast::Expr, table: &Table, catalog: &Catalog) -> SqlResult<Usage> {
+    let mut binder = create_binder(catalog);
+    binder.bind_table_expression(expr, Some(table), Clause::Definition)?;
+    Ok(binder.findings.usage)
 }
 
 /// Returns the objects that a stored expression over the columns of `table` names.
@@ -70,10 +80,14 @@ pub(crate) fn lower_table_condition(expr: &Expr, catalog: &Catalog) -> SqlResult
 pub(crate) fn describe_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<QueryDescription> {
     let mut binder = create_binder(catalog);
     let columns = binder.bind_typed_query(query)?.columns;
+    let has_nominal_array =
+        columns.iter().any(|column| binder.may_be_nominal_array(column.get_type()));
     let usage = binder.findings.usage;
     Ok(QueryDescription {
+        has_nominal_array,
         columns,
         object_ids: Vec::from_iter(usage.object_ids),
         table_columns: Vec::from_iter(usage.table_columns),
+        uses_search_path: usage.uses_search_path,
     })
 }

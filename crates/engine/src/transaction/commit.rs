@@ -55,18 +55,19 @@ fn try_commit(
 ) -> SqlResult<bool> {
     let TransactionContext { session, locks, .. } = context;
     let (database, connection) = (&session.database, &workspace.connection);
-    let (result, is_stale) =
-        workspace.use_host(context, RunMode::Original, &mut context.create_inputs(), |host| {
-            connection.sql.check_deferred_constraints(&connection.catalog, host)
-        });
+    let inputs = &mut context.create_inputs();
+    let (result, is_stale) = workspace.use_host(context, RunMode::Original, inputs, |host| {
+        connection.sql.check_deferred_constraints(&connection.catalog, host)
+    });
     if is_stale && !result.as_ref().is_err_and(super::is_transient) {
         return Ok(false);
     }
-    result?;
+    result.inspect_err(|_| inputs.send_notices(&*session.context))?;
     let has_locks = || locks.find_revoked_lock().is_none();
     let Some(lsn) = database.try_commit(connection, receipt, &session.interrupt, has_locks)? else {
         return Ok(false);
     };
+    inputs.send_notices(&*session.context);
     locks.publish_commit(lsn);
     session.observe_database();
     Ok(true)

@@ -106,11 +106,12 @@ impl History {
 pub(super) struct HashingSink<'a> {
     hasher: Xxh3Default,
     output: Option<&'a mut dyn RowSink>,
+    fetch_limit: u64,
 }
 
 impl<'a> HashingSink<'a> {
-    pub fn new(output: Option<&'a mut dyn RowSink>) -> Self {
-        Self { hasher: Xxh3Default::new(), output }
+    pub fn new(output: Option<&'a mut dyn RowSink>, fetch_limit: u64) -> Self {
+        Self { hasher: Xxh3Default::new(), output, fetch_limit }
     }
 
     pub fn get_row_hash(&self) -> u64 {
@@ -122,6 +123,10 @@ impl RowSink for HashingSink<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
         row.hash(&mut self.hasher);
         self.output.as_mut().map_or(Ok(()), |output| output.write_row(row))
+    }
+
+    fn get_fetch_limit(&self) -> u64 {
+        self.fetch_limit
     }
 }
 

@@ -5,17 +5,20 @@ use std::time::{Duration, SystemTime};
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Sequence;
-use celldb_sql::{AdvisoryRequest, Host, KeyId, LockMode, RowId, SettingDescription, WaitPolicy};
+use celldb_sql::{
+    AdvisoryRequest, Host, KeyId, LockMark, LockMode, RowId, SettingDescription, WaitPolicy,
+};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
 
-use super::inputs::{CALL_SIZE, Call, Inputs, Reply};
+use super::inputs::{CALL_SIZE, Call, Inputs, Notice, Reply};
 use super::row_changes::InsertedRows;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::{LockScope, create_advisory_lock};
 use crate::connection::Connection;
 use crate::header::Position;
 use crate::locks::{Lock, LockTarget};
+use crate::vfs::VfsHandle;
 
 /// A writer whose overlay has this part of its limit, 64 MiB, queues for the database lock.
 const ESCALATION_OVERLAY_DIVISOR: usize = 16;
@@ -29,6 +32,13 @@ pub(super) enum RunMode {
     ReplayWithoutLocks,
 }
 
+/// Something after which a function expects to see what other transactions have committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wait {
+    AdvisoryLock,
+    Sleep,
+}
+
 pub(super) struct StatementHost<'a> {
     pub transaction: &'a TransactionContext,
     pub mode: RunMode,
@@ -36,9 +46,12 @@ pub(super) struct StatementHost<'a> {
     pub inputs: RefCell<&'a mut Inputs>,
     pub inserted_rows: &'a InsertedRows,
     pub snapshot_lsn: Lsn,
+    pub vfs: &'a VfsHandle,
     /// Whether the statement has locked something that changed after its snapshot. It runs on, to
     /// collect its other locks, and then runs again.
     pub is_stale: Cell<bool>,
+    /// The last wait that ended with a newer version than the snapshot.
+    pub last_wait: Cell<Option<Wait>>,
 }
 
 pub(super) fn read_clock() -> Timestamp {
@@ -114,6 +127,12 @@ impl StatementHost<'_> {
         Ok(is_acquired)
     }
 
+    fn record_wait(&self, wait: Wait) {
+        if self.snapshot_lsn != self.transaction.session.database.store.get_head().lsn {
+            self.last_wait.set(Some(wait));
+        }
+    }
+
     fn perform_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool> {
         let TransactionContext { session, locks, should_refresh, .. } = self.transaction;
         match request {
@@ -121,10 +140,17 @@ impl StatementHost<'_> {
                 let lock = create_advisory_lock(key, is_shared);
                 // The client expects its next statement to see the work of the previous holder.
                 should_refresh.set(true);
-                match is_transaction_scoped {
+                let was_held = [LockScope::Session, LockScope::Transaction]
+                    .into_iter()
+                    .any(|scope| session.has_advisory_lock(lock, scope));
+                let is_held = match is_transaction_scoped {
                     true => locks.acquire_advisory_lock(lock, should_wait),
                     false => session.acquire_advisory_lock(lock, LockScope::Session, should_wait),
+                }?;
+                if is_held && !was_held {
+                    self.record_wait(Wait::AdvisoryLock);
                 }
+                Ok(is_held)
             }
             AdvisoryRequest::Unlock { key, is_shared } => Ok(session
                 .release_advisory_lock(create_advisory_lock(key, is_shared), LockScope::Session)),
@@ -163,7 +189,9 @@ impl Host for StatementHost<'_> {
     fn sleep(&self, duration: Duration) -> SqlResult<()> {
         match self.mode {
             RunMode::Original => {
-                self.transaction.session.interrupt.wait(tokio::time::sleep(duration))
+                self.transaction.session.interrupt.wait(tokio::time::sleep(duration))?;
+                self.record_wait(Wait::Sleep);
+                Ok(())
             }
             RunMode::Replay | RunMode::ReplayWithoutLocks => Ok(()),
         }
@@ -194,6 +222,11 @@ impl Host for StatementHost<'_> {
 
     fn get_backend_pid(&self) -> i32 {
         self.transaction.session.context.get_backend_pid()
+    }
+
+    fn searches_user_schema(&self) -> bool {
+        // The setting may have changed since the original run, which has checked it.
+        self.mode != RunMode::Original || self.transaction.session.context.searches_user_schema()
     }
 
     fn get_setting(&self, name: &str) -> Option<String> {
@@ -227,13 +260,13 @@ impl Host for StatementHost<'_> {
 
     fn send_info(&self, message: SqlError) {
         if self.mode == RunMode::Original {
-            self.transaction.session.context.send_info(message);
+            self.inputs.borrow_mut().add_notice(Notice::Info(message));
         }
     }
 
     fn send_notice(&self, notice: SqlError) {
         if self.mode == RunMode::Original {
-            self.transaction.session.context.send_notice(notice);
+            self.inputs.borrow_mut().add_notice(Notice::Other(notice));
         }
     }
 
@@ -319,7 +352,51 @@ impl Host for StatementHost<'_> {
             .map(drop)
     }
 
+    fn create_lock_mark(&self) -> LockMark {
+        LockMark {
+            lock_count: self.transaction.locks.get_lock_count(),
+            write_count: self.vfs.get_recorded_count(),
+        }
+    }
+
+    fn release_later_locks(&self, mark: LockMark) {
+        // A stale run is discarded, and the next one must not queue for these locks again.
+        if self.mode == RunMode::Original && self.is_stale.get() {
+            return;
+        }
+        // Without their locks, a rebase must not copy these rows over newer versions.
+        self.vfs.truncate_recording(mark.write_count);
+        if self.transaction.locks.get_lock_count() > mark.lock_count {
+            self.transaction.locks.release_later_locks(mark.lock_count);
+        }
+    }
+
+    fn refresh_snapshot(&self) -> SqlResult<()> {
+        match (self.last_wait.take(), self.transaction.options.isolation) {
+            (Some(Wait::AdvisoryLock), _) if !self.inputs.borrow().is_streamed => {
+                self.is_stale.set(true)
+            }
+            (Some(_), Isolation::ReadCommitted) => {
+                return Err(SqlError::unsupported(
+                    "reading a table in a function at READ COMMITTED, after another transaction has committed during this wait,",
+                ));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn handle_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool> {
+        if let AdvisoryRequest::Lock { key, is_shared, is_transaction_scoped: true, .. } = request
+            && self.mode == RunMode::Original
+        {
+            let lock = create_advisory_lock(key, is_shared);
+            match self.transaction.session.has_advisory_lock(lock, LockScope::Transaction) {
+                true => _ = self.transaction.locks.acquire_advisory_lock(lock, false)?,
+                // A handler may have released the lock that a recorded reply stands for.
+                false => self.inputs.borrow_mut().discard_unused_calls(),
+            }
+        }
         let reply = self.make_call(Call::Advisory(request), || {
             self.perform_advisory_request(request).map(|flag| Reply { flag, ..Reply::default() })
         });

@@ -1,10 +1,14 @@
 //! What a statement obtains from outside its snapshot, recorded so that a replay obtains the same.
 
 use celldb_sql::{AdvisoryRequest, RowId};
-use celldb_sql_types::{SqlResult, TimeZone, Timestamp};
+use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 use rustc_hash::FxHashSet;
 
 use super::create_serialization_error;
+use crate::SessionContext;
+
+/// The session drops any further notices of one statement too.
+const MAX_NOTICE_COUNT: usize = 1000;
 
 /// Identifies a call that is not deterministic, or whose effect must not be repeated.
 #[derive(Clone, Debug, PartialEq)]
@@ -49,11 +53,22 @@ impl Reply {
 /// The approximate memory of one recorded call.
 pub(super) const CALL_SIZE: usize = size_of::<(Call, SqlResult<Reply>)>() + 32;
 
+pub(super) enum Notice {
+    Info(SqlError),
+    Other(SqlError),
+}
+
 pub(super) struct Inputs {
     pub statement_time: Timestamp,
     pub time_zone: TimeZone,
     /// The rows that `SKIP LOCKED` did not skip. A replay skips all others.
     pub unskipped_rows: FxHashSet<RowId>,
+    /// The number of rows after which a query stops.
+    pub fetch_limit: u64,
+    /// Whether the rows go to the client as they are produced, so that the statement cannot run again.
+    pub is_streamed: bool,
+    /// The notices of the current run. The client receives only those of the final one.
+    notices: Vec<Notice>,
     calls: Vec<(Call, SqlResult<Reply>)>,
     next_index: usize,
     /// Whether the last run has made calls that are not the recorded ones.
@@ -67,6 +82,9 @@ impl Inputs {
             statement_time,
             time_zone,
             unskipped_rows,
+            fetch_limit: u64::MAX,
+            is_streamed: false,
+            notices: Vec::new(),
             calls,
             next_index: 0,
             has_diverged: false,
@@ -77,6 +95,22 @@ impl Inputs {
     pub fn rewind(&mut self) {
         self.next_index = 0;
         self.has_diverged = false;
+        self.notices.clear();
+    }
+
+    pub fn add_notice(&mut self, notice: Notice) {
+        if self.notices.len() < MAX_NOTICE_COUNT {
+            self.notices.push(notice);
+        }
+    }
+
+    pub fn send_notices(&mut self, context: &dyn SessionContext) {
+        for notice in std::mem::take(&mut self.notices) {
+            match notice {
+                Notice::Info(message) => context.send_info(message),
+                Notice::Other(notice) => context.send_notice(notice),
+            }
+        }
     }
 
     /// Returns the recorded reply, if `call` is the next recorded call.

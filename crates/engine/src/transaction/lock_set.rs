@@ -6,6 +6,7 @@ use std::rc::Rc;
 use celldb_protocol::Lsn;
 use celldb_sql::LockMode;
 use celldb_sql_types::SqlResult;
+use rustc_hash::FxHashSet;
 
 use crate::advisory_locks::LockScope;
 use crate::locks::{Acquisition, Lock, LockTarget};
@@ -34,6 +35,9 @@ pub(super) struct LockSet {
     locks: RefCell<Vec<Lock>>,
     /// The blind update locks that have not been upgraded. Another transaction may revoke them.
     blind_locks: RefCell<Vec<Lock>>,
+    /// The locks of the discarded runs of the current statement. Each stays held, and returns to
+    /// `locks` when it is requested again, so that `locks` has the order of the final run.
+    retained_locks: RefCell<FxHashSet<Lock>>,
 }
 
 impl LockSet {
@@ -44,6 +48,7 @@ impl LockSet {
             database_access,
             locks: RefCell::default(),
             blind_locks: RefCell::default(),
+            retained_locks: RefCell::default(),
         }
     }
 
@@ -102,17 +107,41 @@ impl LockSet {
         let acquisition = self.session.acquire_lock(lock, should_wait)?;
         if lock.mode == LockMode::KeyProbe {
             self.session.database.locks.release(&self.session.lock_owner, lock);
-        } else if acquisition == Acquisition::Granted {
-            self.locks.borrow_mut().push(lock);
-            if lock.mode == LockMode::BlindUpdate {
-                self.blind_locks.borrow_mut().push(lock);
-            }
+        } else if self.remove_retained_lock(lock) || acquisition == Acquisition::Granted {
+            self.add_lock(lock);
         }
         Ok(acquisition != Acquisition::Blocked)
     }
 
+    fn add_lock(&self, lock: Lock) {
+        self.locks.borrow_mut().push(lock);
+        if lock.mode == LockMode::BlindUpdate {
+            self.blind_locks.borrow_mut().push(lock);
+        }
+    }
+
+    fn remove_retained_lock(&self, lock: Lock) -> bool {
+        let mut retained_locks = self.retained_locks.borrow_mut();
+        !retained_locks.is_empty() && retained_locks.remove(&lock)
+    }
+
+    /// Moves all but the first `lock_count` locks to `retained_locks`.
+    pub fn retain_later_locks(&self, lock_count: usize) {
+        self.retained_locks.borrow_mut().extend(self.locks.borrow_mut().drain(lock_count..));
+    }
+
+    /// Ends a statement. It keeps the locks that only its discarded runs have requested.
+    pub fn restore_retained_locks(&self) {
+        if !self.retained_locks.borrow().is_empty() {
+            self.retained_locks.take().into_iter().for_each(|lock| self.add_lock(lock));
+        }
+    }
+
     pub fn acquire_advisory_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
         if self.session.has_advisory_lock(lock, LockScope::Transaction) {
+            if self.remove_retained_lock(lock) {
+                self.add_lock(lock);
+            }
             return Ok(true);
         }
         let is_acquired =
@@ -194,6 +223,7 @@ impl LockSet {
 
 impl Drop for LockSet {
     fn drop(&mut self) {
+        self.restore_retained_locks();
         self.release_later_locks(0);
         let SessionState { database, lock_owner, .. } = &*self.session;
         if self.database_access.get() > DatabaseAccess::Shared {

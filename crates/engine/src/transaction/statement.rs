@@ -52,6 +52,7 @@ impl Transaction {
     ) -> SqlResult<CommandTag> {
         self.check_not_failed()?;
         let result = self.execute_statement(plan.clone(), parameters, sink);
+        self.context.locks.restore_retained_locks();
         self.is_failed = result.is_err();
         result
     }
@@ -66,6 +67,9 @@ impl Transaction {
         if std::mem::replace(&mut self.has_run_statement, true) {
             inputs.statement_time = read_clock();
         }
+        if plan.has_effects_per_row() {
+            inputs.fetch_limit = sink.get_fetch_limit();
+        }
         self.context.session.interrupt.check()?;
         self.acquire_statement_locks(&plan)?;
 
@@ -75,16 +79,20 @@ impl Transaction {
             update_plan(&mut plan, &self.update_workspace()?.connection.catalog)?;
             let charge = MemoryCharge::new(&self.context.session.database.memory);
             let mut buffer = RowBuffer { rows: Vec::new(), size: 0, max_size, charge };
-            let is_final = plan.is_read_only() || self.is_pinned();
-            let output: &mut dyn RowSink = if is_final { sink } else { &mut buffer };
+            inputs.is_streamed =
+                (plan.is_read_only() && !plan.calls_locking_function()) || self.is_pinned();
+            let output: &mut dyn RowSink = if inputs.is_streamed { sink } else { &mut buffer };
+            let lock_count = self.context.locks.get_lock_count();
             let run = self.run_original(&plan, parameters, &mut inputs, output)?;
             if !run.is_stale || run.outcome.result.as_ref().is_err_and(is_transient) {
                 break (run, buffer);
             }
+            self.context.locks.retain_later_locks(lock_count);
             self.get_workspace().is_valid = false;
             self.count_attempt(&mut attempt_count);
         };
 
+        inputs.send_notices(&*self.context.session.context);
         let result = run.outcome.result.clone();
         self.record_statement(plan, parameters, inputs, run)?;
         let tag = result?;

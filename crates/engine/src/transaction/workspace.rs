@@ -89,7 +89,9 @@ impl Workspace {
             inputs: RefCell::new(inputs),
             inserted_rows: &self.inserted_rows,
             snapshot_lsn: self.snapshot_lsn,
+            vfs: &self.connection.vfs,
             is_stale: Cell::new(false),
+            last_wait: Cell::new(None),
         };
         host.prepare_staging();
         let result = run_preemptible(&transaction.session.interrupt, || function(&host));
@@ -116,7 +118,7 @@ impl Workspace {
         }
 
         let change_count = connection.sql.get_sqlite().total_changes();
-        let mut sink = HashingSink::new(output);
+        let mut sink = HashingSink::new(output, inputs.fetch_limit);
         let (result, is_stale) = self.use_host(transaction, mode, inputs, |host| {
             celldb_sql::execute(plan, &connection.sql, parameters, host, &mut sink)
         });

@@ -118,6 +118,17 @@ impl VfsHandle {
         self.get_vfs().row_writes.replace(Some(Vec::new()));
     }
 
+    pub fn get_recorded_count(&self) -> usize {
+        self.get_vfs().row_writes.borrow().as_ref().map_or(0, Vec::len)
+    }
+
+    /// Forgets all but the first `write_count` recorded writes.
+    pub fn truncate_recording(&self, write_count: usize) {
+        if let Some(writes) = &mut *self.get_vfs().row_writes.borrow_mut() {
+            writes.truncate(write_count);
+        }
+    }
+
     /// Returns the row writes since [`start_recording`](Self::start_recording), in order.
     pub fn stop_recording(&self) -> Vec<RowWrite> {
         self.get_vfs().row_writes.take().unwrap_or_default()

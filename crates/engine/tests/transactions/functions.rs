@@ -1,6 +1,8 @@
 //! Functions and triggers whose transactions are rebased.
 
-use crate::harness::{BEGIN_READ_COMMITTED, Fixture, run_test};
+use std::time::Duration;
+
+use crate::harness::{BEGIN_READ_COMMITTED, Fixture, run_test, sleep};
 
 const ISOLATION_LEVELS: [&str; 2] = ["BEGIN", BEGIN_READ_COMMITTED];
 
@@ -92,6 +94,92 @@ fn fires_deferred_trigger_only_for_rows_of_the_final_run() {
             assert_eq!(fixture.get_balances(), "100, 100, 2");
         });
     }
+}
+
+#[test]
+fn releases_locks_of_a_block_whose_error_is_caught() {
+    for begin in ISOLATION_LEVELS {
+        run_test(move |fixture| {
+            create_function(
+                &fixture,
+                "try_transfer() RETURNS boolean",
+                "UPDATE accounts SET balance = 1 WHERE id = 1;
+                 BEGIN
+                     PERFORM pg_advisory_xact_lock(7);
+                     UPDATE accounts SET balance = balance + 1 WHERE id <= 2;
+                     DELETE FROM accounts WHERE id = 3;
+                     RAISE 'failed';
+                 EXCEPTION WHEN raise_exception THEN RETURN false;
+                 END;",
+            );
+            let [client] = fixture.begin(begin);
+            assert_eq!(client.run("SELECT try_transfer()"), "f");
+            assert_eq!(fixture.run("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"), "2, 3");
+            assert_eq!(fixture.run("SELECT pg_try_advisory_xact_lock(7)"), "t");
+            assert_eq!(fixture.run("UPDATE accounts SET balance = 5 WHERE id > 1"), "UPDATE 2");
+            client.run_all("COMMIT");
+            assert_eq!(fixture.get_balances(), "1, 5, 5");
+        });
+    }
+}
+
+#[test]
+fn keeps_only_locks_and_notices_of_the_final_run() {
+    for begin in ISOLATION_LEVELS {
+        run_test(move |fixture| {
+            create_function(
+                &fixture,
+                "debit(amount int) RETURNS boolean",
+                "RAISE NOTICE 'debit';
+                 UPDATE accounts SET balance = balance - amount WHERE id = 1;
+                 RAISE NOTICE 'accepted';
+                 RETURN true;
+                 EXCEPTION WHEN check_violation THEN RETURN false;",
+            );
+            let [first, second] = fixture.begin(begin);
+            assert_eq!(first.run("SELECT debit(60)"), "t");
+            let second_debit = second.start_blocked("SELECT debit(60)");
+            first.run_all("COMMIT");
+            assert_eq!(second_debit.finish(), "f");
+            assert_eq!(*second.settings.notices.borrow(), ["debit"]);
+            assert_eq!(fixture.run("SELECT id FROM accounts FOR UPDATE NOWAIT"), "1, 2, 3");
+        });
+    }
+}
+
+#[test]
+fn shows_a_function_the_writes_of_the_previous_holder_of_an_advisory_lock() {
+    for begin in ISOLATION_LEVELS {
+        run_test(move |fixture| {
+            create_function(
+                &fixture,
+                "count_accounts() RETURNS bigint",
+                "PERFORM pg_advisory_xact_lock(7); RETURN (SELECT count(*) FROM accounts);",
+            );
+            let [first, second] = fixture.begin(begin);
+            assert_eq!(first.run("SELECT count_accounts()"), "3");
+            let count = second.start_blocked("SELECT count_accounts()");
+            first.run_all("INSERT INTO accounts (id, balance) VALUES (4, 0); COMMIT");
+            assert_eq!(count.finish(), "4");
+            assert_eq!(fixture.run("SELECT pg_try_advisory_xact_lock(7)"), "f");
+        });
+    }
+}
+
+#[test]
+fn refuses_a_read_committed_read_that_would_miss_a_commit_during_sleep() {
+    run_test(|fixture| {
+        create_function(
+            &fixture,
+            "poll() RETURNS bigint",
+            "PERFORM pg_sleep(3600); RETURN (SELECT count(*) FROM accounts);",
+        );
+        let [client] = fixture.begin(BEGIN_READ_COMMITTED);
+        let count = client.start_blocked("SELECT poll()");
+        assert_eq!(fixture.run("DELETE FROM accounts WHERE id = 1"), "DELETE 1");
+        sleep(Duration::from_secs(3600));
+        assert_eq!(count.finish(), "0A000");
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::EmptyMessage;
-use celldb_sql::catalog::Catalog;
+use celldb_sql::catalog::{Catalog, check_search_path};
 use celldb_sql::{CommandTag, Plan, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_error};
@@ -64,7 +64,7 @@ impl Session {
         if let Some(query_text) = command.find_query_text(text) {
             let catalog = self.get_catalog()?;
             let plan = plan.insert(self.prepare_plan(query_text, &parameter_types, &catalog)?);
-            parameter_types = plan.get_parameter_types().to_vec();
+            parameter_types = plan.get_described_types().to_vec();
         } else if let Some(index) =
             parameter_types.iter().position(|&data_type| data_type == Type::Unknown)
         {
@@ -204,16 +204,8 @@ impl Session {
             .inspect(|_| sink.write_pending_description())
     }
 
-    /// Plans are compiled as if the path had the schema `public`.
     pub(super) fn check_search_path(&self, plan: &Plan) -> SqlResult<()> {
-        if plan.uses_search_path()
-            && !self.context.settings.borrow().get_values().searches_user_schema
-        {
-            return Err(SqlError::unsupported(
-                "a name without a schema while search_path is empty",
-            ));
-        }
-        Ok(())
+        check_search_path(plan.uses_search_path(), || self.context.searches_user_schema())
     }
 
     /// Returns a destination that sends `row_limit` rows to the client and spools the rest.
@@ -235,6 +227,9 @@ impl Session {
         destination: Option<&mut Destination>,
     ) -> SqlResult<(&'static str, u64)> {
         let portal = self.portals.get_portal("cursor", name)?;
+        if matches!(portal.state, PortalState::Stopped) {
+            return Err(create_partial_fetch_error());
+        }
         let (PortalState::Open { command, rows }, Some(columns)) =
             (&mut portal.state, &portal.columns)
         else {
@@ -262,4 +257,8 @@ impl Session {
         }
         Ok((command, row_count))
     }
+}
+
+pub(super) fn create_partial_fetch_error() -> SqlError {
+    SqlError::unsupported("fetching in several parts a query whose functions have side effects")
 }

@@ -1,10 +1,12 @@
 //! The extended query protocol.
 
+use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, Parse, Target};
 use celldb_protocol::session::{ByteRange, Phase, StateChange};
-use celldb_sql::{CommandTag, parse_object_name};
+use celldb_sql::catalog::check_search_path;
+use celldb_sql::{CommandTag, needs_search_path, parse_object_name};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlResult, Type, Value, decode_utf8, parse_binary, parse_text, sql_error};
 
@@ -71,7 +73,7 @@ impl Session {
         }
         self.block.begin_implicit();
         let columns = self.describe_statement(&statement)?;
-        let parameters = self.decode_parameters(bind, &statement.parameter_types)?;
+        let parameters = statement.with_value_types(|types| self.decode_parameters(bind, types))?;
         let formats = match &columns {
             Some(columns) => Formats::from_codes(bind.result_formats, columns.as_slice().len())?,
             None => Formats::All(Format::Text),
@@ -94,14 +96,12 @@ impl Session {
                 (Some(bytes), Format::Text)
                     if data_type.is_object_id() && data_type != Type::Oid =>
                 {
-                    let catalog = self.get_catalog()?;
-                    Value::Int(parse_object_name(decode_utf8(bytes)?, data_type, &catalog)?.into())
-                }
-                // A `regclass` or a similar name is resolved when the statement runs.
-                (Some(bytes), Format::Text)
-                    if data_type.is_object_id() && data_type != Type::Oid =>
-                {
-                    decode_utf8(bytes)?.into()
+                    let (name, catalog) = (decode_utf8(bytes)?, self.get_catalog()?);
+                    let oid = parse_object_name(name, data_type, &catalog)?;
+                    check_search_path(needs_search_path(name, oid), || {
+                        self.context.searches_user_schema()
+                    })?;
+                    Value::Int(oid.into())
                 }
                 (Some(bytes), Format::Text) => {
                     parse_text(decode_utf8(bytes)?, data_type, &time_context)?
@@ -229,8 +229,10 @@ impl Session {
             return Ok(SUSPENDED);
         }
         let (completion, rows) = (result?, destination.overflow.finish_spool()?);
+        let is_stopped = destination.remaining_count == 0 && self.has_effects_per_row(statement);
         if let Some(portal) = self.portals.find_portal(name) {
             portal.state = match (completion, &portal.columns) {
+                (_, Some(_)) if is_stopped => PortalState::Stopped,
                 (Completion::Command(tag), Some(_)) => {
                     PortalState::Open { command: tag.command, rows }
                 }
@@ -239,6 +241,17 @@ impl Session {
         }
         // Like PostgreSQL, suspend at the limit even if no row follows.
         Ok(if destination.remaining_count == 0 { SUSPENDED } else { completion })
+    }
+
+    fn has_effects_per_row(&self, statement: &PreparedStatement) -> bool {
+        if let Command::Utility(utility) = &statement.command
+            && let Statement::Session(SessionStatement::Execute { name, .. }) = &**utility
+        {
+            return self
+                .get_data_statement(name)
+                .is_ok_and(|target| self.has_effects_per_row(&target));
+        }
+        statement.plan.borrow().as_ref().is_some_and(|plan| plan.has_effects_per_row())
     }
 
     pub(super) fn handle_close(&mut self, target: Target<'_>) {

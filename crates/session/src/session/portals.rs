@@ -25,6 +25,8 @@ pub enum PortalState {
     Bound { statement: Rc<PreparedStatement>, parameters: Vec<Value> },
     /// The statement has run. `command` begins its tag, and `rows` have not been fetched.
     Open { command: &'static str, rows: Option<Box<SpoolReader>> },
+    /// The query has stopped at a row limit, because further rows would have side effects.
+    Stopped,
     /// The statement is running, or has failed.
     Running,
     /// The statement has run, and returns no rows.

@@ -94,6 +94,7 @@ impl Command {
 pub struct PreparedStatement {
     pub text: Box<str>,
     pub command: Command,
+    /// See [`Plan::get_described_types`].
     pub parameter_types: Vec<Type>,
     pub description_hash: u64,
     /// The last plan. It is current while the catalog does not change.
@@ -103,6 +104,12 @@ pub struct PreparedStatement {
 impl PreparedStatement {
     pub fn list_parameter_oids(&self) -> impl ExactSizeIterator<Item = u32> {
         self.parameter_types.iter().map(|data_type| data_type.get_oid())
+    }
+
+    /// Calls `decode` with the types of the parameters' values. The plan must be current.
+    pub fn with_value_types<T>(&self, decode: impl FnOnce(&[Type]) -> T) -> T {
+        let plan = self.plan.borrow().clone();
+        decode(plan.as_ref().map_or(&self.parameter_types, |plan| plan.get_parameter_types()))
     }
 
     /// Returns whether the statement is a query that neither writes nor locks rows.

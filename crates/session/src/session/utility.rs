@@ -16,6 +16,7 @@ use celldb_sql_types::{CastContext, SqlError, SqlResult, Type, Value, find_cast,
 
 use super::Session;
 use super::commit::{Completion, merge_modes};
+use super::execution::create_partial_fetch_error;
 use super::portals::{Lifetime, PortalState};
 use super::simple::check_no_parameters;
 use super::statements::Command;
@@ -93,8 +94,9 @@ impl Session {
             }
             SessionStatement::Execute { name, arguments } => {
                 let statement = self.get_data_statement(name)?;
-                let parameters =
-                    self.evaluate_arguments(name, arguments, &statement.parameter_types)?;
+                self.describe_statement(&statement)?;
+                let parameters = statement
+                    .with_value_types(|types| self.evaluate_arguments(name, arguments, types))?;
                 return self.run_prepared(&statement, &parameters, destination);
             }
             SessionStatement::Deallocate(Some(name)) => {
@@ -346,6 +348,9 @@ impl Session {
                 FEATURE_NOT_SUPPORTED,
                 "DECLARE CURSOR must not contain data-modifying statements in WITH"
             ));
+        }
+        if plan.has_effects_per_row() {
+            return Err(create_partial_fetch_error());
         }
         self.portals.check_new_name(name)?;
         let formats = Formats::All(if is_binary { Format::Binary } else { Format::Text });

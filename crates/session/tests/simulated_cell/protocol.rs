@@ -101,6 +101,26 @@ fn rejects_misuse_of_statements_and_portals() {
 }
 
 #[test]
+fn a_portal_has_side_effects_only_for_fetched_rows() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let messages = Messages::new()
+            .query("CREATE SEQUENCE numbers")
+            .query("BEGIN")
+            .parse("s", "SELECT nextval('numbers') FROM generate_series(1, 100)")
+            .bind("p", "s", 0, &[])
+            .execute("p", 2)
+            .query("SELECT last_value FROM numbers")
+            .execute("p", 1);
+        assert_eq!(
+            client.send(messages.sync()).await,
+            "CREATE SEQUENCE; idle; BEGIN; open; parsed; bound; (1); (2); suspended; \
+             <last_value>; (2); SELECT 1; open; ERROR 0A000; failed"
+        );
+    });
+}
+
+#[test]
 fn a_portal_returns_its_rows_in_parts() {
     run_scenario(async |cell| {
         let mut client = Client::connect(&cell, 0).await;

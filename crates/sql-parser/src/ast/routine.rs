@@ -16,6 +16,8 @@ pub struct CreateFunction {
     pub returns_set: bool,
     pub volatility: Volatility,
     pub is_strict: bool,
+    /// The schemas of `SET search_path`.
+    pub search_path: Option<Vec<String>>,
     pub language: Language,
     pub body: String,
 }

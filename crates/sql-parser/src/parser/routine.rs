@@ -43,6 +43,7 @@ impl Parser<'_> {
             returns_set: false,
             volatility: Volatility::Volatile,
             is_strict: false,
+            search_path: None,
             language: Language::Sql,
             body: String::new(),
         };
@@ -91,6 +92,10 @@ impl Parser<'_> {
                 function.volatility = volatility;
             } else if let Some(is_strict) = self.accept_choice(STRICTNESSES) {
                 function.is_strict = is_strict;
+            } else if self.accept_sequence(&["set", "search_path"]) {
+                self.refuse(&["from"], "SET search_path FROM CURRENT")?;
+                self.expect_choice(&[(&["="], ()), (&["to"], ())])?;
+                function.search_path = Some(self.parse_list(Self::parse_option_value)?);
             } else {
                 self.parse_ineffective_option()?;
             }
@@ -104,15 +109,12 @@ impl Parser<'_> {
         Ok(())
     }
 
-    /// Parses an option that changes nothing in a database with one role and one schema.
+    /// Parses an option that changes nothing in a database  with one role.
     fn parse_ineffective_option(&mut self) -> SqlResult<()> {
         if self.accept_any(&["security", "parallel", "cost", "rows", "not"]) {
             return self.parse_option_value().map(drop);
         }
-        if self.accept_sequence(&["set", "search_path"]) {
-            self.expect_choice(&[(&["="], ()), (&["to"], ()), (&["from"], ())])?;
-            return self.parse_list(Self::parse_option_value).map(drop);
-        }
+
         self.refuse_keywords(
             "a function with",
             &["begin", "set", "support", "transform", "window"],

@@ -7,6 +7,7 @@ pub(crate) mod keyword;
 mod like;
 pub(crate) mod quote;
 mod regex;
+mod regex_ambiguity;
 mod regex_syntax;
 pub(crate) mod template;
 

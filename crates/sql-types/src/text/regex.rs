@@ -12,6 +12,7 @@ use regex_automata::meta::{Config, Regex};
 use regex_automata::util::captures::Captures;
 use regex_automata::{Anchored, Input, MatchKind, Span};
 
+use super::regex_ambiguity::create_inverse_pattern;
 use super::regex_syntax::{Translation, create_syntax_error, translate};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
@@ -31,6 +32,8 @@ struct Pattern {
     ignores_case: bool,
     first_match: Regex,
     longest_match: Regex,
+    /// See [`create_inverse_pattern`].
+    inverse_match: Option<Regex>,
     has_greedy_part: bool,
     has_lazy_part: bool,
 }
@@ -53,14 +56,16 @@ impl Pattern {
     fn compile(source: &str, ignores_case: bool) -> SqlResult<Self> {
         let Translation { pattern, has_greedy_part, has_lazy_part } =
             translate(source, ignores_case)?;
-        let build = |match_kind| {
+        // The nesting limit bounds the stack that compilation uses.
+        let syntax = regex_automata::util::syntax::Config::new().nest_limit(50);
+        let tree = regex_automata::util::syntax::parse_with(&pattern, &syntax)
+            .map_err(|_| create_syntax_error(format_args!("\"{source}\"")))?;
+        let build = |match_kind, tree| {
             let config = Config::new()
                 .match_kind(match_kind)
                 .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
                 .hybrid_cache_capacity(MAX_AUTOMATON_BYTES);
-            // The nesting limit bounds the stack that compilation uses.
-            let syntax = regex_automata::util::syntax::Config::new().nest_limit(50);
-            Regex::builder().configure(config).syntax(syntax).build(&pattern).map_err(|error| {
+            Regex::builder().configure(config).build_from_hir(tree).map_err(|error| {
                 match error.size_limit() {
                     Some(_) => SqlError::unsupported("a regular expression of this size"),
                     None => create_syntax_error(format_args!("\"{source}\"")),
@@ -68,20 +73,29 @@ impl Pattern {
             })
         };
         let (first_match, longest_match) =
-            (build(MatchKind::LeftmostFirst)?, build(MatchKind::All)?);
+            (build(MatchKind::LeftmostFirst, &tree)?, build(MatchKind::All, &tree)?);
+        let inverse_tree = create_inverse_pattern(&tree);
+        let inverse_match =
+            inverse_tree.as_ref().map(|tree| build(MatchKind::LeftmostFirst, tree)).transpose()?;
         let source = source.to_owned();
         Ok(Self {
             source,
             ignores_case,
             first_match,
             longest_match,
+            inverse_match,
             has_greedy_part,
             has_lazy_part,
         })
     }
 
     /// Returns the first match that starts at or after the byte offset `start`.
-    fn find_match(&self, text: &str, start: usize) -> SqlResult<Option<(Span, Captures)>> {
+    fn find_match(
+        &self,
+        text: &str,
+        start: usize,
+        uses_groups: bool,
+    ) -> SqlResult<Option<(Span, Captures)>> {
         let mut captures = self.first_match.create_captures();
         self.first_match.search_captures(&Input::new(text).range(start..), &mut captures);
         let Some(span) = captures.get_group(0) else { return Ok(None) };
@@ -91,11 +105,20 @@ impl Pattern {
         } else {
             self.longest_match.search_half(&anchored).is_some_and(|end| end.offset() == span.end)
         };
-        if !is_same_match {
+        if !is_same_match || (uses_groups && !self.has_unique_groups(text, span, &captures)) {
             let feature = format_args!("extracting an ambiguous match of \"{}\"", self.source);
             return Err(SqlError::unsupported(feature));
         }
         Ok(Some((span, captures)))
+    }
+
+    fn has_unique_groups(&self, text: &str, span: Span, captures: &Captures) -> bool {
+        self.inverse_match.as_ref().is_none_or(|inverse_match| {
+            let mut inverse_captures = inverse_match.create_captures();
+            let input = Input::new(&text[..span.end]).range(span.start..).anchored(Anchored::Yes);
+            inverse_match.search_captures(&input, &mut inverse_captures);
+            captures.iter().eq(inverse_captures.iter())
+        })
     }
 }
 
@@ -104,7 +127,7 @@ impl Pattern {
 fn find_matches(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<(Span, Captures)>> {
     let pattern = Pattern::get_cached(pattern, flags.ignores_case)?;
     let (mut matches, mut start) = (Vec::new(), 0);
-    while let Some((span, captures)) = pattern.find_match(text, start)? {
+    while let Some((span, captures)) = pattern.find_match(text, start, flags.uses_groups)? {
         matches.push((span, captures));
         check_value_size(matches.len() * size_of::<(Span, Captures)>())?;
         count_steps(1 + (text.len() - start) / BYTES_PER_STEP)?;
@@ -120,6 +143,8 @@ fn find_matches(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<(Span,
 struct Flags {
     ignores_case: bool,
     is_global: bool,
+    /// The caller reads the groups of each match.
+    uses_groups: bool,
 }
 
 impl Flags {
@@ -160,7 +185,10 @@ fn extract_groups(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<Vec<
         let groups = captures.iter().skip(usize::from(captures.group_len() > 1));
         groups.map(|span| span.map_or(Value::Null, |span| text[span].into())).collect()
     };
-    Ok(find_matches(text, pattern, flags)?.into_iter().map(to_values).collect())
+    Ok(find_matches(text, pattern, Flags { uses_groups: true, ..flags })?
+        .into_iter()
+        .map(to_values)
+        .collect())
 }
 
 fn extract_first_group(text: &str, pattern: &str) -> SqlResult<Option<String>> {
@@ -175,7 +203,8 @@ fn replace_matches(
     flags: Flags,
 ) -> SqlResult<String> {
     let (mut output, mut position) = (String::new(), 0);
-    for (span, captures) in find_matches(text, pattern, flags)? {
+    let uses_groups = replacement.contains('\\');
+    for (span, captures) in find_matches(text, pattern, Flags { uses_groups, ..flags })? {
         count_steps(replacement.len())?;
         output += &text[position..span.start];
         position = span.end;

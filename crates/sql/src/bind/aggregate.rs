@@ -12,6 +12,7 @@ use super::expression::check_no_set_call;
 use super::grouping_sets::is_grouping_call;
 use super::limits::check_list_length;
 use super::{Binder, Clause, Locate};
+use crate::catalog::Oid;
 use crate::routine::{AggregateMode, Callee, Routine, SortDirection};
 use crate::tree::{
     Aggregate, AggregateFunction, Expr, ExprKind, Frame, FrameBound, SortKey, Window,
@@ -44,6 +45,7 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         check_call_clauses(call, &resolved)?;
         let original_types: Vec<_> = arguments.iter().map(|argument| argument.data_type).collect();
+        let nominal_oid = self.find_nominal_result(resolved.function.name, &arguments);
         let mut arguments = self.coerce_arguments(arguments, &resolved)?;
         let mut sort_keys = match (call.within_group.first(), arguments.last()) {
             (Some(key), Some(value)) => vec![create_sort_key(self.copy_expr(value)?, key)],
@@ -85,7 +87,20 @@ impl Binder<'_> {
             Aggregate { function, arguments, filter: None, window },
             result_type,
         )?;
-        self.adapt_row_offset(expr)
+        self.adapt_row_offset(Expr { nominal_oid, ..expr })
+    }
+
+    /// Returns the domain or the row type that the polymorphic function `name` passes on.
+    fn find_nominal_result(&mut self, name: &str, arguments: &[Expr]) -> Option<Oid> {
+        let (first, last) = (arguments.first()?.nominal_oid, arguments.last()?.nominal_oid);
+        self.has_nominal_array |= name == "array_agg" && first.is_some();
+        match name {
+            "lag" | "lead" if arguments.len() == 3 => first.filter(|_| first == last),
+            "lag" | "lead" | "first_value" | "last_value" | "nth_value" => first,
+            "mode" => last,
+            "percentile_disc" => last.filter(|_| !matches!(arguments[0].data_type, Type::Array(_))),
+            _ => None,
+        }
     }
 
     /// SQLite's `lag` cannot look ahead, and a null offset gives the default instead of null.

@@ -9,7 +9,7 @@ use celldb_sql_types::{
 use super::{Binder, Clause};
 use crate::catalog::{USER_SCHEMA, check_schema_exists};
 use crate::routine::enumeration::resolve_enum_function;
-use crate::routine::{Builtin, Callee, Routine, SESSION_FUNCTIONS, internal};
+use crate::routine::{Builtin, Callee, Routine, SESSION_FUNCTIONS, has_side_effect, internal};
 use crate::system_catalog;
 use crate::tree::Expr;
 
@@ -105,10 +105,7 @@ impl Binder<'_> {
         }
         check_schema_exists(&call.name)?;
         if name == "pg_typeof" && arguments.len() == 1 {
-            if call.arguments.iter().any(|argument| self.has_domain_type(argument)) {
-                return Err(SqlError::unsupported("pg_typeof of a value of a domain"));
-            }
-            return Ok(create_internal_call(&internal::TYPE_OF, arguments, Type::Regtype));
+            return self.bind_type_of(arguments);
         }
         if (name, arguments.len()) == ("_pg_expandarray", 1) {
             return self.bind_array_expansion(arguments.swap_remove(0));
@@ -133,6 +130,21 @@ impl Binder<'_> {
                 self.apply_resolution(resolution, arguments)
             }
         }
+    }
+
+    fn bind_type_of(&self, arguments: Vec<Expr>) -> SqlResult<Expr> {
+        let descriptor = arguments[0].get_type();
+        if self.may_be_nominal_array(descriptor) {
+            return Err(SqlError::unsupported(
+                "pg_typeof in a statement that builds an array of a domain or a row type",
+            ));
+        }
+        let callee =
+            Callee::from_builtin(&internal::TYPE_OF, get_types(&arguments), vec![Type::Regtype]);
+        Ok(Expr::from_call(
+            callee.with_options(Vec::from_iter(descriptor.nominal_oid.map(i64::from))),
+            arguments,
+        ))
     }
 
     /// Binds `information_schema._pg_expandarray`, with which JDBC lists the columns of keys.
@@ -191,6 +203,7 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         let (callee, arguments) = match resolution {
             Resolution::Local(callee) => {
+                self.findings.has_effects_per_row |= has_side_effect(callee.get_name());
                 let arguments = self.coerce_all(arguments, &callee.argument_types)?;
                 (callee, arguments)
             }

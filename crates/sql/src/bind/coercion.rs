@@ -8,7 +8,7 @@ use celldb_sql_types::{
 };
 
 use super::{Binder, Clause, check_not_row_identifier};
-use crate::catalog::Column;
+use crate::catalog::{Column, TypeDescriptor};
 use crate::environment::CompileContext;
 use crate::routine::internal::{self, is_object_name};
 use crate::routine::{Callee, Routine};
@@ -119,21 +119,22 @@ impl Binder<'_> {
             )
             .with_hint("You will need to rewrite or cast the expression."));
         }
+        self.parameters.infer_domain(&expr, column.get_type());
         self.cast(expr, column.data_type, column.type_modifier, CastContext::Assignment)
     }
 
-    /// Casts `exprs` to their common type. Returns that type, and their modifier if they agree.
+    /// Casts `exprs` to their common type.
     pub(super) fn unify(
         &mut self,
         exprs: &mut [&mut Expr],
         construct: &str,
-    ) -> SqlResult<(Type, i32)> {
+    ) -> SqlResult<TypeDescriptor> {
         let types: Vec<_> = exprs.iter().map(|expr| expr.data_type).collect();
         let common_type = select_common_type(&types, construct)?;
         for expr in exprs.iter_mut() {
             **expr = self.cast(expr.take(), common_type, NO_TYPMOD, CastContext::Implicit)?;
         }
-        Ok((common_type, select_common_modifier(exprs.iter().map(|expr| expr.type_modifier))))
+        Ok(TypeDescriptor::select_common(common_type, exprs.iter().map(|expr| expr.get_type())))
     }
 
     pub(super) fn cast(
@@ -153,7 +154,8 @@ impl Binder<'_> {
             || (source, operand.type_modifier) == (target, type_modifier);
         if source == target
             && keeps_modifier
-            && (!is_explicit || type_modifier == operand.type_modifier)
+            && (!is_explicit
+                || (type_modifier, None) == (operand.type_modifier, operand.nominal_oid))
         {
             return Ok(operand);
         }
@@ -184,6 +186,8 @@ impl Binder<'_> {
                 if target.is_object_id() && target != Type::Oid =>
             {
                 let oid = system_catalog::parse_object_name(name, target, self.catalog)?;
+                self.findings.usage.uses_search_path |=
+                    system_catalog::needs_search_path(name, oid);
                 if self.catalog.get_object(oid).is_some() {
                     self.findings.usage.object_ids.insert(oid);
                 }
@@ -256,12 +260,6 @@ fn compute_constant(expr: &Expr, context: &CompileContext) -> Option<SqlResult<V
         }
         _ => None,
     }
-}
-
-/// Returns the modifier of a result that may come from any of several expressions.
-pub(super) fn select_common_modifier(mut modifiers: impl Iterator<Item = i32>) -> i32 {
-    let first = modifiers.next().unwrap_or(NO_TYPMOD);
-    if modifiers.all(|modifier| modifier == first) { first } else { NO_TYPMOD }
 }
 
 /// Checks that values of `data_type` can be sorted and grouped.

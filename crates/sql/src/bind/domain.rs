@@ -1,31 +1,53 @@
 //! Binding of the constraints of a domain, as a call that returns the value or fails.
 
-use celldb_sql_parser::ast::{self, ExprKind as Syntax};
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{CastContext, SqlError, SqlResult, Type};
 
 use super::call::get_types;
 use super::scope::{NamedColumn, Namespace};
 use super::{Binder, Clause};
-use crate::catalog::Domain;
+use crate::catalog::{Domain, TypeDescriptor};
 use crate::routine::{Callee, internal};
 use crate::tree::Expr;
 
 impl Binder<'_> {
-    /// Returns whether `expr` is a column of a domain or a cast to one.
-    pub(super) fn has_domain_type(&mut self, expr: &ast::Expr) -> bool {
-        match &expr.kind {
-            Syntax::Cast { type_name, .. } => self.catalog.find_domain(type_name).is_some(),
-            Syntax::Column { table, name } => {
-                let origin =
-                    self.bind_column(table.as_ref(), name).ok().and_then(|column| column.origin);
-                origin.is_some_and(|(table_id, column_id)| {
-                    self.catalog
-                        .find_domain_by_column(table_id, |column| column.id == column_id)
-                        .is_some()
-                })
-            }
-            _ => false,
+    /// Casts `value` to the base type of `domain`, and checks it unless it has that domain already.
+    pub(super) fn cast_to_domain(
+        &mut self,
+        value: Expr,
+        domain: &Domain,
+        context: CastContext,
+    ) -> SqlResult<Expr> {
+        if value.nominal_oid == Some(domain.id) {
+            return Ok(value);
         }
+        self.parameters.infer_domain(&value, domain.get_type());
+        let value = self.cast(value, domain.data_type, domain.type_modifier, context)?;
+        self.check_domain_value(value, domain)
+    }
+
+    /// Returns whether a value of the type `descriptor` may be an array of a domain or a row type.
+    pub fn may_be_nominal_array(&self, descriptor: TypeDescriptor) -> bool {
+        self.has_nominal_array
+            && descriptor.nominal_oid.is_none()
+            && matches!(descriptor.data_type, Type::Array(_))
+    }
+
+    /// PostgreSQL checks the parameters of a domain before it runs the statement.
+    pub fn check_parameter_domains(&mut self) -> SqlResult<()> {
+        let catalog = self.catalog;
+        for parameter in self.parameters.list_domain_references() {
+            if let Some(domain) = catalog.find_type_domain(parameter.get_type()) {
+                let check = self.enter_scope(Clause::Values, |binder| {
+                    binder.cast_to_domain(
+                        Expr { nominal_oid: None, ..parameter },
+                        domain,
+                        CastContext::Assignment,
+                    )
+                })?;
+                self.findings.eager_calls.push(check);
+            }
+        }
+        Ok(())
     }
 
     /// `value` must have the base type. Each check computes it again.
@@ -33,7 +55,7 @@ impl Binder<'_> {
         if !domain.checks.is_empty() && value.is_volatile() {
             return Err(SqlError::unsupported("casting a volatile expression to a domain"));
         }
-        let (data_type, type_modifier) = (value.data_type, value.type_modifier);
+
         let mut arguments = vec![value];
         for check in &domain.checks {
             let column = NamedColumn {
@@ -56,9 +78,12 @@ impl Binder<'_> {
             self.count_subtree(size)?;
             arguments.push(self.copy_expr(&condition)?);
         }
-        let callee =
-            Callee::from_builtin(&internal::CHECK_DOMAIN, get_types(&arguments), vec![data_type]);
+        let callee = Callee::from_builtin(
+            &internal::CHECK_DOMAIN,
+            get_types(&arguments),
+            vec![domain.data_type],
+        );
         Ok(Expr::from_call(callee.with_options(vec![domain.id.into()]), arguments)
-            .with_type_modifier(type_modifier))
+            .with_type(domain.get_type()))
     }
 }

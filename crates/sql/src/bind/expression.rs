@@ -7,7 +7,9 @@ use celldb_sql_types::{
 
 use super::call::create_internal_call;
 use super::coercion::check_comparable;
+use super::scope::RangeKind;
 use super::{Binder, Clause, Locate};
+use crate::catalog::{TypeDescriptor, get_row_type_owner};
 use crate::routine::{Builtin, Callee, Routine, internal};
 use crate::tree::{Expr, ExprKind, Query};
 
@@ -176,21 +178,19 @@ impl Binder<'_> {
         let test_null = |operand| {
             Expr::from_condition(ExprKind::IsNull(Box::new(operand))).negate_if(is_negated)
         };
-        let expanded_row = self.expand_row_reference(operand)?.map(Syntax::Row);
-        match (test, expanded_row.as_ref().unwrap_or(&operand.kind)) {
-            (IsTest::Null, Syntax::Row(fields)) => {
-                let tests = self.bind_exprs(fields)?.into_iter().map(test_null).collect();
-                Ok(Expr::from_conjuncts(tests)
+        match test {
+            IsTest::Null if let Some(fields) = self.bind_row_fields(operand)? => {
+                Ok(Expr::from_conjuncts(fields.into_iter().map(test_null).collect())
                     .unwrap_or(Expr::from_constant(Value::Bool(true), Type::Bool)))
             }
-            (IsTest::Null, _) => match self.bind_expr(operand)? {
+            IsTest::Null => match self.bind_expr(operand)? {
                 Expr { data_type: Type::Record, .. } => {
                     Err(SqlError::unsupported("IS NULL on a record"))
                 }
                 operand => Ok(test_null(operand)),
             },
-            (IsTest::Unknown, _) => self.bind_condition(operand, "IS UNKNOWN").map(test_null),
-            (IsTest::True | IsTest::False, _) => {
+            IsTest::Unknown => self.bind_condition(operand, "IS UNKNOWN").map(test_null),
+            IsTest::True | IsTest::False => {
                 let value = test == IsTest::True;
                 let construct = if value { "IS TRUE" } else { "IS FALSE" };
                 let operand = Box::new(self.bind_condition(operand, construct)?);
@@ -262,8 +262,9 @@ impl Binder<'_> {
                     "cannot determine type of empty array"
                 ));
             }
-            None => self.unify(&mut elements.iter_mut().collect::<Vec<_>>(), "ARRAY")?.0,
+            None => self.unify(&mut elements.iter_mut().collect::<Vec<_>>(), "ARRAY")?.data_type,
         };
+        self.has_nominal_array |= elements.iter().any(|element| element.nominal_oid.is_some());
         let array_type = get_array_type(element_type)?;
         let constants = elements.iter().map(|element| element.as_constant().cloned()).collect();
         Ok(match constants {
@@ -273,6 +274,32 @@ impl Binder<'_> {
     }
 
     fn bind_row(&mut self, fields: &[ast::Expr]) -> SqlResult<Expr> {
+        Ok(create_internal_call(
+            &internal::ROW,
+            self.bind_constructor_fields(fields)?,
+            Type::Record,
+        ))
+    }
+
+    /// Binds the fields of `expr` if that is a row constructor, a row variable or a `FROM` item.
+    fn bind_row_fields(&mut self, expr: &ast::Expr) -> SqlResult<Option<Vec<Expr>>> {
+        let name = match &expr.kind {
+            Syntax::Row(fields) => return self.bind_constructor_fields(fields).map(Some),
+            Syntax::WholeRow(name) => name.clone(),
+            Syntax::Column { table: None, name } if self.find_visible_column(name)?.is_none() => {
+                ast::QualifiedName::new(name)
+            }
+            _ => return Ok(None),
+        };
+        if self.find_range(&name).is_none_or(|range| range.kind == RangeKind::ScalarFunction) {
+            return Ok(None);
+        }
+        Ok(Some(
+            self.use_whole_range(&name)?.columns.into_iter().map(|column| column.expr).collect(),
+        ))
+    }
+
+    fn bind_constructor_fields(&mut self, fields: &[ast::Expr]) -> SqlResult<Vec<Expr>> {
         let mut values = Vec::new();
         for field in fields {
             if let Syntax::WholeRow(table) = &field.kind {
@@ -283,7 +310,7 @@ impl Binder<'_> {
                 values.push(self.resolve_unknown(value)?);
             }
         }
-        Ok(create_internal_call(&internal::ROW, values, Type::Record))
+        Ok(values)
     }
 
     /// Binds the operand of a subscript, and returns it with the type of its elements.
@@ -381,13 +408,21 @@ impl Binder<'_> {
         let index = index.filter(|_| record.data_type == Type::Record);
         let index =
             index.ok_or_else(|| SqlError::unsupported("selecting a field of this expression"))?;
-        let callee =
-            Callee::from_builtin(&internal::FIELD, vec![Type::Record], vec![columns[index].1]);
-        Ok(Expr::from_call(callee.with_options(vec![index as i64]), vec![record]))
+        let callee = Callee::from_builtin(
+            &internal::FIELD,
+            vec![Type::Record],
+            vec![columns[index].1.data_type],
+        );
+        Ok(Expr::from_call(callee.with_options(vec![index as i64]), vec![record])
+            .with_type(columns[index].1))
     }
 
     /// Returns the names and types of the fields of `record`, or none if they are unknown.
-    pub(super) fn find_record_fields(&self, record: &Expr) -> Vec<(String, Type)> {
+    pub(super) fn find_record_fields(&self, record: &Expr) -> Vec<(String, TypeDescriptor)> {
+        if let Some(oid) = record.nominal_oid.filter(|_| record.data_type == Type::Record) {
+            let columns = self.catalog.get_row_columns(get_row_type_owner(oid)).into_iter();
+            return columns.map(|column| (column.name.clone(), column.get_type())).collect();
+        }
         let known_output = record.as_column().and_then(|column| {
             self.record_outputs
                 .iter()
@@ -400,7 +435,7 @@ impl Binder<'_> {
                 operands
                     .chunks(2)
                     .filter_map(|field| {
-                        Some((field[0].as_constant()?.as_str()?.to_owned(), field[1].data_type))
+                        Some((field[0].as_constant()?.as_str()?.to_owned(), field[1].get_type()))
                     })
                     .collect()
             }
@@ -413,16 +448,18 @@ impl Binder<'_> {
     fn bind_cast(&mut self, operand: &ast::Expr, type_name: &ast::TypeName) -> SqlResult<Expr> {
         let (target, type_modifier) = self.catalog.resolve_base_type(type_name)?;
         self.record_type(target);
+        self.findings.usage.uses_search_path |= self.catalog.needs_search_path(type_name);
         let operand = match (&operand.kind, target.get_element_type()) {
             (Syntax::Array(elements), element_type @ Some(_)) => {
                 self.bind_array(elements, element_type)?
             }
             _ => self.bind_expr(operand)?,
         };
-        let value = self.cast(operand, target, type_modifier, CastContext::Explicit)?;
-        let Some(domain) = self.catalog.find_domain(type_name) else { return Ok(value) };
+        let Some(domain) = self.catalog.find_domain(type_name) else {
+            return self.cast(operand, target, type_modifier, CastContext::Explicit);
+        };
         self.findings.usage.object_ids.insert(domain.id);
-        self.check_domain_value(value, domain)
+        self.cast_to_domain(operand, domain, CastContext::Explicit)
     }
 
     /// Every supported collation compares bytes, so only the operand's type is checked.
@@ -464,7 +501,7 @@ impl Binder<'_> {
         };
         // PostgreSQL gives the ELSE result the first say in the common type.
         let mut all_results: Vec<_> = std::iter::once(&mut otherwise).chain(&mut results).collect();
-        let (data_type, type_modifier) = self.unify(&mut all_results, "CASE")?;
+        let result_type = self.unify(&mut all_results, "CASE")?;
         check_no_set_call(all_results.into_iter().map(|result| &*result).chain(&tests), "CASE")?;
         let (operand, otherwise) = (operand.map(Box::new), Box::new(otherwise));
         let kind = ExprKind::Case {
@@ -472,16 +509,15 @@ impl Binder<'_> {
             branches: tests.into_iter().zip(results).collect(),
             otherwise,
         };
-        Ok(Expr { kind, data_type, type_modifier })
+        Ok(Expr::from_descriptor(kind, result_type))
     }
 
     fn bind_coalesce(&mut self, operands: &[ast::Expr]) -> SqlResult<Expr> {
         let bind_operand = |operand| self.bind_expr(operand).map(|operand| self.add_guard(operand));
         let mut operands = operands.iter().map(bind_operand).collect::<SqlResult<Vec<_>>>()?;
-        let (data_type, type_modifier) =
-            self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), "COALESCE")?;
+        let result_type = self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), "COALESCE")?;
         check_no_set_call(operands.iter(), "COALESCE")?;
-        Ok(Expr { kind: ExprKind::Coalesce(operands), data_type, type_modifier })
+        Ok(Expr::from_descriptor(ExprKind::Coalesce(operands), result_type))
     }
 
     fn bind_extreme(
@@ -491,10 +527,9 @@ impl Binder<'_> {
         operands: &[ast::Expr],
     ) -> SqlResult<Expr> {
         let mut operands = self.bind_exprs(operands)?;
-        let (data_type, type_modifier) =
-            self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
-        check_comparable(data_type)?;
-        Ok(create_internal_call(builtin, operands, data_type).with_type_modifier(type_modifier))
+        let result_type = self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
+        check_comparable(result_type.data_type)?;
+        Ok(create_internal_call(builtin, operands, result_type.data_type).with_type(result_type))
     }
 
     fn bind_value_function(
@@ -520,8 +555,8 @@ impl Binder<'_> {
 }
 
 pub(super) fn create_scalar_subquery(query: Query) -> Expr {
-    let (data_type, type_modifier) = (query.columns[0].data_type, query.columns[0].type_modifier);
-    Expr { kind: ExprKind::Subquery(Box::new(query)), data_type, type_modifier }
+    let result_type = query.columns[0].get_type();
+    Expr::from_descriptor(ExprKind::Subquery(Box::new(query)), result_type)
 }
 
 pub(super) fn get_array_type(element_type: Type) -> SqlResult<Type> {

@@ -13,7 +13,7 @@ use super::rewrite::create_function_item;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
 use super::{Binder, Clause, Locate, NameUse};
 use crate::ResultColumn;
-use crate::catalog::{Oid, Relation, Sequence, Table, ValueType, View};
+use crate::catalog::{Oid, Relation, Sequence, Table, ValueType, View, get_row_type_oid};
 use crate::routine::{Callee, Routine, internal};
 use crate::system_catalog::{self, SystemRelation};
 use crate::tree::{Expr, ExprKind, Field, FromItem, Join, Query, QueryBody, Select, SourceId};
@@ -28,7 +28,7 @@ pub(super) fn create_range(
     let columns = columns.iter().enumerate().map(|(index, column)| NamedColumn {
         name: column.name.clone(),
         expr: Expr::from_column(source, Field::Output(index), column.data_type, true)
-            .with_type_modifier(column.type_modifier),
+            .with_type(column.get_type()),
         origin: (column.table_oid != 0).then_some((column.table_oid, column.column_number)),
     });
     Range {
@@ -37,6 +37,7 @@ pub(super) fn create_range(
         kind,
         columns: columns.collect(),
         added_columns: Vec::new(),
+        row_type_oid: None,
         is_nullable: false,
     }
 }
@@ -192,7 +193,8 @@ impl Binder<'_> {
             column.name.clone_from(&view_column.name);
             (column.table_oid, column.column_number) = (view.id, number);
         }
-        Ok(self.create_subquery_item(&view.name, query))
+        let (item, range) = self.create_subquery_item(&view.name, query);
+        Ok((item, Range { row_type_oid: Some(get_row_type_oid(view.id)), ..range }))
     }
 
     fn create_subquery_item(&mut self, name: &str, query: Query) -> (FromItem, Range) {
@@ -259,12 +261,14 @@ impl Binder<'_> {
         has_ordinality: bool,
     ) -> SqlResult<(FromItem, Range)> {
         let function_name = &call.name.name;
+        let had_effects = self.findings.has_effects_per_row;
         let expr = if function_name == "unnest" && call.arguments.len() > 1 {
             self.bind_parallel_unnest(call)?
         } else {
             self.bind_call(call)?
         };
         check_no_set_call(expr.get_operands().into_iter(), "the arguments of a function in FROM")?;
+        let result_type = expr.get_type();
         let scalar_name = alias.map_or(function_name, |alias| &alias.name);
         let user_function = expr.get_callee().and_then(|callee| self.find_user_function(callee));
 
@@ -288,7 +292,7 @@ impl Binder<'_> {
         };
         let mut columns: Vec<_> =
             match (&self.get_result_fields(&callee)[..], &callee.result_types[..]) {
-                ([], [data_type]) => vec![ResultColumn::from_type(scalar_name, *data_type)],
+                ([], [_]) => vec![ResultColumn::from_type(scalar_name, result_type)],
                 ([], types) => types
                     .iter()
                     .map(|&data_type| ResultColumn::from_type(function_name, data_type))
@@ -299,7 +303,14 @@ impl Binder<'_> {
                     .collect(),
             };
         columns.extend(has_ordinality.then(|| ResultColumn::from_type("ordinality", Type::Int8)));
-        let kind = if columns.len() == 1 { RangeKind::ScalarFunction } else { RangeKind::Derived };
+        let row_type_oid = result_type
+            .nominal_oid
+            .filter(|_| result_type.data_type == Type::Record && !has_ordinality);
+        let kind = if columns.len() == 1 && row_type_oid.is_none() {
+            RangeKind::ScalarFunction
+        } else {
+            RangeKind::Derived
+        };
         let id = self.allocate_source_id();
         let runs_once = callee.volatility == Volatility::Volatile
             && user_function.is_some()
@@ -310,6 +321,7 @@ impl Binder<'_> {
             });
         let mut item = create_function_item(id, callee, arguments, false)?;
         if runs_once {
+            self.findings.has_effects_per_row = had_effects;
             // As the inner loop of a join, the call would run again for each outer row.
             let outputs = create_range("", id, kind, &columns)
                 .columns
@@ -320,7 +332,7 @@ impl Binder<'_> {
                 Select { outputs, from: vec![item], is_barrier: true, ..Select::default() };
             item = FromItem::Subquery { id, query: Box::new(Query::from_select(select)) };
         }
-        Ok((item, create_range(function_name, id, kind, &columns)))
+        Ok((item, Range { row_type_oid, ..create_range(function_name, id, kind, &columns) }))
     }
 
     /// Binds a call with a column definition list.
@@ -351,6 +363,7 @@ impl Binder<'_> {
         for (name, type_name) in names.iter().zip(type_names) {
             let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
             self.record_type(data_type);
+            self.findings.usage.uses_search_path |= self.catalog.needs_search_path(type_name);
             arguments.push(Expr::from_constant(Value::Text(name.clone()), Type::Text));
             columns
                 .push(ResultColumn { type_modifier, ..ResultColumn::from_type(name, data_type) });
@@ -498,10 +511,8 @@ impl Binder<'_> {
         mut left: NamedColumn,
         mut right: NamedColumn,
     ) -> SqlResult<NamedColumn> {
-        let [left_type, right_type] =
-            [&left.expr, &right.expr].map(|expr| (expr.data_type, expr.type_modifier));
-        let merged_type @ (data_type, type_modifier) =
-            self.unify(&mut [&mut left.expr, &mut right.expr], "JOIN/USING")?;
+        let [left_type, right_type] = [&left.expr, &right.expr].map(Expr::get_type);
+        let merged_type = self.unify(&mut [&mut left.expr, &mut right.expr], "JOIN/USING")?;
         Ok(match kind {
             // PostgreSQL prefers the side that needs no conversion, not even of its type modifier.
             JoinKind::Inner if left_type != merged_type && right_type == merged_type => right,
@@ -511,7 +522,7 @@ impl Binder<'_> {
                 let kind = ExprKind::Coalesce(vec![left.expr, right.expr]);
                 NamedColumn {
                     name: left.name,
-                    expr: Expr { kind, data_type, type_modifier },
+                    expr: Expr::from_descriptor(kind, merged_type),
                     origin: None,
                 }
             }

@@ -17,11 +17,11 @@ use crate::catalog::Table;
 use crate::routine::{Callee, internal};
 use crate::tree::{
     Action, Aggregate, AggregateFunction, Assignment, Comparison, Expr, ExprKind, Field, FromItem,
-    Grouping, InsertSource, Join, Query, Search, Select, SourceId, Step, StoredTable,
+    Grouping, InsertSource, Join, MERGE_CLAUSE_INDEX, Query, Search, Select, SourceId, Step,
+    StoredTable,
 };
 
 const ROWID_INDEX: usize = 0;
-const CLAUSE_NUMBER_INDEX: usize = 1;
 
 /// The values that a clause writes.
 enum Write {
@@ -75,7 +75,8 @@ impl Binder<'_> {
         let condition = self.bind_filter(Some(&merge.condition), Clause::JoinCondition)?;
 
         let (mut branches, mut writes) = (Vec::new(), Vec::new());
-        for (number, clause) in (0..).zip(&merge.clauses) {
+        for clause in &merge.clauses {
+            let number = writes.len() as i64;
             let (condition, write) = match clause.is_matched {
                 true => self.bind_merge_clause(table, clause)?,
                 false => self.restrict_scope(vec![source_names.clone()], |binder| {
@@ -117,7 +118,7 @@ impl Binder<'_> {
                     true,
                 );
                 let applies = create_equality(
-                    self.copy_expr(&outputs[CLAUSE_NUMBER_INDEX])?,
+                    self.copy_expr(&outputs[MERGE_CLAUSE_INDEX])?,
                     Expr::from_integer(*number),
                 );
                 outputs.push(create_case(
@@ -148,8 +149,7 @@ impl Binder<'_> {
         });
 
         let callee = Rc::new(callee);
-        // Steps that nothing reads run in reverse order.
-        for (number, write) in writes.into_iter().rev() {
+        for (number, write) in writes {
             let action = create_action(write, number, stored_id, &callee);
             let modification = self.finish_modification(table, action, Default::default())?;
             self.stored_tables.push(StoredTable {
@@ -196,7 +196,7 @@ impl Binder<'_> {
 /// Returns the write of the clause `number`, for the stored rows that `callee` reads as `id`.
 fn create_action(write: Write, number: i64, id: SourceId, callee: &Rc<Callee>) -> Action {
     let applies =
-        create_equality(get_stored_integer(id, CLAUSE_NUMBER_INDEX), Expr::from_integer(number));
+        create_equality(get_stored_integer(id, MERGE_CLAUSE_INDEX), Expr::from_integer(number));
     let is_target = create_equality(
         Expr::from_column(SourceId::TARGET, Field::Rowid, Type::Int8, false),
         get_stored_integer(id, ROWID_INDEX),
@@ -224,7 +224,7 @@ fn create_action(write: Write, number: i64, id: SourceId, callee: &Rc<Callee>) -
 /// Returns a query that has no rows, and fails if two stored rows change one row of the target.
 fn create_cardinality_check(id: SourceId, callee: Rc<Callee>) -> Query {
     let [rowid, clause_number] =
-        [ROWID_INDEX, CLAUSE_NUMBER_INDEX].map(|index| get_stored_integer(id, index));
+        [ROWID_INDEX, MERGE_CLAUSE_INDEX].map(|index| get_stored_integer(id, index));
     let function = AggregateFunction::Native { name: "count", is_distinct: false };
     let count = Aggregate { function, arguments: vec![clause_number], filter: None, window: None };
     let count = Expr::new(ExprKind::Aggregate(Box::new(count)), Type::Int8);

@@ -46,7 +46,7 @@ use scope::Scope;
 pub(crate) use table::check_copied_column;
 pub(crate) use variable::{Shape, Variable};
 
-use crate::catalog::{Catalog, ColumnId, Oid};
+use crate::catalog::{Catalog, ColumnId, Oid, TypeDescriptor};
 use crate::tree::{ColumnRef, Expr, SourceId, Statement, Step, StoredTable};
 
 pub(crate) struct Binder<'a> {
@@ -68,10 +68,14 @@ pub(crate) struct Binder<'a> {
     /// The outer-joined subqueries whose whole row is used, and which need an output that tells
     /// whether it exists.
     marked_sources: Vec<SourceId>,
+    /// The common tables whose queries have a join.
+    joined_table_ids: Vec<SourceId>,
     /// The outputs of subqueries that are records with known fields.
-    record_outputs: Vec<(ColumnRef, Vec<(String, Type)>)>,
+    record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
     /// The statement refers to `ctid`.
     has_row_identifier: bool,
+    /// The statement collects values of a domain or a row type in an array, which has no such type.
+    has_nominal_array: bool,
     pub findings: Findings,
 }
 
@@ -84,6 +88,10 @@ pub(crate) struct Findings {
     pub calls_user_function: bool,
     /// A function that the statement calls may write or lock rows.
     pub calls_writing_function: bool,
+    /// A function that the statement calls may take an advisory lock.
+    pub calls_locking_function: bool,
+    /// A call that may be made for each row may change a table, a sequence or the session.
+    pub has_effects_per_row: bool,
     /// Parameters cannot replace the literals, because expressions must be recognized as equal: for
     /// a partial or an expression index, or as the keys of grouping sets.
     pub needs_literals: bool,
@@ -113,7 +121,7 @@ pub(crate) struct Usage {
     /// Relations, enums, functions and extensions.
     pub object_ids: BTreeSet<Oid>,
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
-    /// The name of a user's relation has no schema.
+    /// The name of a user's relation, type or function has no schema.
     pub uses_search_path: bool,
     /// By character position. Recorded only if it is not `None`.
     pub names: Option<BTreeMap<u32, NameUse>>,
@@ -133,8 +141,10 @@ impl<'a> Binder<'a> {
             conditional_depth: 0,
             subquery_depth: 0,
             marked_sources: Vec::new(),
+            joined_table_ids: Vec::new(),
             record_outputs: Vec::new(),
             has_row_identifier: false,
+            has_nominal_array: false,
             findings: Findings::default(),
         }
     }
@@ -150,6 +160,8 @@ impl<'a> Binder<'a> {
             }
             None => Vec::new(),
         };
+        let merge_table_index =
+            matches!(statement, ast::Statement::Merge(_)).then_some(self.stored_tables.len());
         let main = match statement {
             ast::Statement::Query(query) => {
                 let query = self.bind_query_body(query, None)?;
@@ -164,12 +176,7 @@ impl<'a> Binder<'a> {
             .iter()
             .try_for_each(|column| check_not_row_identifier(column.data_type))?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
-        Ok(Statement {
-            common_tables,
-            stored_tables,
-            main,
-            counts_all_writes: matches!(statement, ast::Statement::Merge(_)),
-        })
+        Ok(Statement { common_tables, stored_tables, main, merge_table_index })
     }
 
     fn allocate_source_id(&mut self) -> SourceId {

@@ -5,6 +5,7 @@
 
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, sql_error};
 
+use crate::catalog::{Catalog, Object, Oid, TypeDescriptor};
 use crate::tree::{Expr, ExprKind};
 
 /// The declared type of a parameter that replaces a string literal.
@@ -20,6 +21,7 @@ pub(crate) struct Parameters {
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     data_type: Type,
+    domain_id: Option<Oid>,
     /// The references that were bound before the type was known, and have not been cast.
     untyped_count: usize,
     is_literal: bool,
@@ -29,7 +31,14 @@ impl Entry {
     fn new(declared_type: Type) -> Self {
         let is_literal = declared_type == UNTYPED_LITERAL;
         let data_type = if is_literal { Type::Unknown } else { declared_type };
-        Self { data_type, untyped_count: 0, is_literal }
+        Self { data_type, domain_id: None, untyped_count: 0, is_literal }
+    }
+
+    fn create_reference(&self, index: usize) -> Expr {
+        Expr {
+            nominal_oid: self.domain_id,
+            ..Expr::new(ExprKind::Parameter(index), self.data_type)
+        }
     }
 }
 
@@ -37,6 +46,18 @@ impl Parameters {
     /// `declared_types` may be too short, and [`Type::Unknown`] declares nothing.
     pub fn new(declared_types: &[Type]) -> Self {
         Self { is_allowed: true, entries: declared_types.iter().copied().map(Entry::new).collect() }
+    }
+
+    /// Recognizes the declared types that are domains. See [`Plan::get_described_types`](crate::Plan::get_described_types).
+    pub fn resolve_domains(mut self, catalog: &Catalog) -> Self {
+        for entry in &mut self.entries {
+            if let Type::Enum(id) = entry.data_type
+                && let Some(Object::Domain(domain)) = catalog.get_object(id)
+            {
+                (entry.data_type, entry.domain_id) = (domain.data_type, Some(id));
+            }
+        }
+        self
     }
 
     pub(super) fn bind_reference(&mut self, number: u16) -> SqlResult<Expr> {
@@ -50,7 +71,7 @@ impl Parameters {
         // `BETWEEN` binds its operand twice, and a literal is untyped both times.
         let data_type = if entry.is_literal { Type::Unknown } else { entry.data_type };
         entry.untyped_count += usize::from(data_type == Type::Unknown);
-        Ok(Expr::new(ExprKind::Parameter(index), data_type))
+        Ok(Expr { data_type, ..entry.create_reference(index) })
     }
 
     /// Casts an untyped reference to `data_type`.
@@ -67,6 +88,30 @@ impl Parameters {
         entry.data_type = data_type;
         entry.untyped_count = entry.untyped_count.saturating_sub(1);
         Ok(Expr::new(ExprKind::Parameter(index), data_type))
+    }
+
+    /// Gives `expr` the domain of `target`, if it is a parameter that has no type yet.
+    pub(super) fn infer_domain(&mut self, expr: &Expr, target: TypeDescriptor) {
+        if let ExprKind::Parameter(index) = expr.kind
+            && let Some(entry @ Entry { data_type: Type::Unknown, is_literal: false, .. }) =
+                self.entries.get_mut(index)
+        {
+            entry.domain_id = target.nominal_oid;
+        }
+    }
+
+    /// Returns a reference to each parameter of a domain.
+    pub(super) fn list_domain_references(&self) -> Vec<Expr> {
+        let entries =
+            self.entries.iter().enumerate().filter(|(_, entry)| entry.domain_id.is_some());
+        entries.map(|(index, entry)| entry.create_reference(index)).collect()
+    }
+
+    pub fn get_described_types(&self) -> Vec<Type> {
+        self.entries
+            .iter()
+            .map(|entry| entry.domain_id.map_or(entry.data_type, Type::Enum))
+            .collect()
     }
 
     /// Checks a reference in a position where an untyped literal becomes `text` but a parameter has

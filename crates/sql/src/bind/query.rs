@@ -6,12 +6,13 @@ use celldb_sql_types::{
 };
 
 use super::call::create_internal_call;
-use super::coercion::{check_comparable, select_common_modifier};
+use super::coercion::check_comparable;
 use super::common_table::Recursion;
 use super::from::create_range;
 use super::scope::RangeKind;
 use super::{Binder, Clause, Locate};
 use crate::ResultColumn;
+use crate::catalog::TypeDescriptor;
 use crate::routine::internal;
 use crate::tree::{Expr, Query, QueryBody, Select};
 
@@ -91,11 +92,8 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for index in 0..rows.first().map_or(0, Vec::len) {
             let mut values: Vec<_> = rows.iter_mut().map(|row| &mut row[index]).collect();
-            let (_, type_modifier) = self.unify(&mut values, "VALUES")?;
-            columns.push(ResultColumn {
-                type_modifier,
-                ..ResultColumn::new(&format!("column{}", index + 1), values[0])
-            });
+            let column_type = self.unify(&mut values, "VALUES")?;
+            columns.push(ResultColumn::from_type(&format!("column{}", index + 1), column_type));
         }
         Ok(Query { common_tables: Vec::new(), body: QueryBody::Values(rows), columns })
     }
@@ -150,13 +148,12 @@ impl Binder<'_> {
         }
         let (left, right) =
             (self.coerce_columns(left, &types)?, self.coerce_columns(right, &types)?);
-        let columns = left.columns.iter().zip(&right.columns).map(|(left, right)| ResultColumn {
-            type_modifier: select_common_modifier(
-                [left.type_modifier, right.type_modifier].into_iter(),
-            ),
-            table_oid: 0,
-            column_number: 0,
-            ..left.clone()
+        let columns = left.columns.iter().zip(&right.columns).map(|(left, right)| {
+            let types = [left.get_type(), right.get_type()].into_iter();
+            ResultColumn::from_type(
+                &left.name,
+                TypeDescriptor::select_common(left.data_type, types),
+            )
         });
         let columns = columns.collect();
         if is_all && operator != SetOperator::Union {
@@ -193,7 +190,8 @@ impl Binder<'_> {
             .zip(types)
             .filter(|(column, data_type)| column.data_type != **data_type)
         {
-            (column.data_type, column.type_modifier) = (data_type, NO_TYPMOD);
+            (column.data_type, column.type_modifier, column.nominal_oid) =
+                (data_type, NO_TYPMOD, None);
         }
         // A cast must follow the removal of duplicates, and must not repeat a volatile sort key.
         match &mut query.body {

@@ -11,6 +11,7 @@ use super::Binder;
 use super::call::{create_internal_call, create_record, get_types};
 use super::expression::{check_no_set_call, create_scalar_subquery, get_array_type};
 use super::limits::MAX_LIST_LENGTH;
+use crate::catalog::TypeDescriptor;
 use crate::routine::{Callee, Routine, internal};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
 use crate::tree::{
@@ -313,6 +314,7 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         let mut select = Select::from_subquery(self.allocate_source_id(), query);
         let element = create_element(select.outputs);
+        self.has_nominal_array |= element.nominal_oid.is_some();
         let array_type = get_array_type(element.data_type)?;
         let callee = Callee::from_resolved(
             Routine::Function,
@@ -376,7 +378,7 @@ impl Binder<'_> {
 }
 
 /// Returns the value that a set-returning call has in a select list.
-fn create_set_result(fields: &[(String, Type)], mut columns: Vec<Expr>) -> Expr {
+fn create_set_result(fields: &[(String, TypeDescriptor)], mut columns: Vec<Expr>) -> Expr {
     if columns.len() == 1 {
         return columns.swap_remove(0);
     }

@@ -6,7 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::call::create_record;
 use super::{Binder, NameUse, row_identifier};
-use crate::catalog::{ColumnId, Oid, Table, USER_SCHEMA};
+use crate::catalog::{ColumnId, Oid, Table, USER_SCHEMA, get_row_type_oid};
 use crate::tree::{Expr, ExprKind, Field, SourceId};
 
 /// The part of a statement that an expression is in, which decides what it may contain.
@@ -91,6 +91,8 @@ pub(super) struct Range {
     pub columns: Vec<NamedColumn>,
     /// The columns that the table has gained since the view was created. Only its whole row has them.
     pub added_columns: Vec<NamedColumn>,
+    /// `None` if the type of the whole row is `record`.
+    pub row_type_oid: Option<Oid>,
     /// The range is on the nullable side of an outer join.
     pub is_nullable: bool,
 }
@@ -130,6 +132,7 @@ impl Range {
             kind,
             columns: columns.collect(),
             added_columns: Vec::new(),
+            row_type_oid: Some(get_row_type_oid(table.id)),
             is_nullable: false,
         }
     }
@@ -304,7 +307,8 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn bind_whole_row(&mut self, name: &QualifiedName) -> SqlResult<Expr> {
+    /// Returns the range `name` with all columns of its whole row, and records their use.
+    pub(super) fn use_whole_range(&mut self, name: &QualifiedName) -> SqlResult<Range> {
         let mut range = self.resolve_range(name)?.clone();
         range.columns.append(&mut range.added_columns);
         self.count_nodes(range.columns.len())?;
@@ -312,19 +316,26 @@ impl Binder<'_> {
             .usage
             .table_columns
             .extend(range.columns.iter().filter_map(|column| column.origin));
+        Ok(range)
+    }
+
+    pub(super) fn bind_whole_row(&mut self, name: &QualifiedName) -> SqlResult<Expr> {
+        let range = self.use_whole_range(name)?;
         range.columns.iter().try_for_each(|column| {
             row_identifier::check_not_row_identifier(column.expr.data_type)
         })?;
         let fields = range.columns.iter().map(|column| (column.name.as_str(), column.expr.clone()));
+        let record = Expr { nominal_oid: range.row_type_oid, ..create_record(fields) };
         match range.kind {
             RangeKind::ScalarFunction => Ok(range.columns[0].expr.clone()),
-            RangeKind::Variable(index) => Ok(create_record(fields)
-                .replace_with_null_if(Expr::from_condition(ExprKind::Parameter(index)))),
-            _ if !range.is_nullable => Ok(create_record(fields)),
+            RangeKind::Variable(index) => {
+                Ok(record.replace_with_null_if(Expr::from_condition(ExprKind::Parameter(index))))
+            }
+            _ if !range.is_nullable => Ok(record),
             RangeKind::Table(_) => {
                 let is_missing =
                     Expr::from_condition(ExprKind::IsNull(Box::new(range.get_rowid())));
-                Ok(create_record(fields).replace_with_null_if(is_missing))
+                Ok(record.replace_with_null_if(is_missing))
             }
             RangeKind::Subquery | RangeKind::Derived => {
                 self.marked_sources.push(range.source);
@@ -334,7 +345,7 @@ impl Binder<'_> {
                     Type::Int8,
                     true,
                 );
-                Ok(create_record(fields)
+                Ok(record
                     .replace_with_null_if(Expr::from_condition(ExprKind::IsNull(Box::new(marker)))))
             }
         }

@@ -2,7 +2,7 @@
 //! parameters and which error is reported.
 
 use celldb_sql_parser::ast::{self, Distinct, ExprKind as Syntax, Literal, SelectItem};
-use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::aggregate::create_sort_key;
 use super::coercion::check_comparable;
@@ -10,7 +10,7 @@ use super::limits::check_list_length;
 use super::naming::get_column_name;
 use super::scope::{NamedColumn, RangeKind, find_column};
 use super::table::check_copied_column;
-use super::volatility::check_volatile_calls;
+
 use super::{Binder, Clause, Locate};
 
 use crate::ResultColumn;
@@ -34,7 +34,7 @@ impl Binder<'_> {
         select.filter = self.bind_filter(syntax.filter.as_ref(), Clause::Where)?;
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
-        check_volatile_calls(&select, having.as_ref())?;
+        self.check_volatile_calls(&select, having.as_ref())?;
         let keys =
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
@@ -133,15 +133,7 @@ impl Binder<'_> {
                 let column = self
                     .bind_column_at(table.as_ref(), name, syntax.position)
                     .locate(syntax.position)?;
-                let is_table_row = column.expr.data_type == Type::Record
-                    && self
-                        .find_range(&ast::QualifiedName::new(name))
-                        .is_some_and(|range| matches!(range.kind, RangeKind::Table(_)));
-                if is_table_row && self.scopes.len() == 1 {
-                    return Err(SqlError::unsupported(
-                        "a result column with the row type of a table",
-                    ));
-                }
+
                 (column.expr, column.origin)
             }
             _ => (self.bind_expr(syntax)?, None),

@@ -1,13 +1,17 @@
 //! Resolution of calls of the user's functions and of those of extensions.
 
 use celldb_sql_parser::ast;
-use celldb_sql_types::{SqlError, SqlResult, Type, resolve_function, select_overload, sql_error};
+use celldb_sql_types::{
+    CastContext, SqlError, SqlResult, Type, resolve_function, select_overload, sql_error,
+};
 
 use super::call::{check_plain_call, create_undefined_error, get_types};
 use super::expression::get_declared_columns;
 use super::{Binder, Clause};
-use crate::catalog::{Function, FunctionResult, Object, is_in_user_schema};
-use crate::routine::{Callee, extension, internal};
+use crate::catalog::{
+    Function, FunctionResult, Object, TypeDescriptor, ValueType, is_in_user_schema,
+};
+use crate::routine::{Callee, extension, has_side_effect, internal, is_advisory_function};
 use crate::tree::Expr;
 
 /// A function that accepts the arguments of a call.
@@ -73,6 +77,7 @@ impl<'a> Binder<'a> {
                 if signatures.iter().filter(|types| **types == signatures[index]).count() == 1 =>
             {
                 check_plain_call(call)?;
+                self.findings.usage.uses_search_path |= call.name.schema.is_none();
                 self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
             }
             None if built_in.is_some() => self.bind_built_in_call(call, arguments).map(Some),
@@ -91,15 +96,14 @@ impl<'a> Binder<'a> {
         candidate: Candidate<'a>,
         arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
-        let Candidate { function, input_indexes, types } = candidate;
+        let Candidate { function, input_indexes, .. } = candidate;
         if function.result == FunctionResult::Trigger {
             return Err(SqlError::unsupported(
                 "calling a trigger function other than as a trigger",
             ));
         }
         let mut values = vec![None; function.get_inputs().count()];
-        for (index, argument) in input_indexes.into_iter().zip(self.coerce_all(arguments, &types)?)
-        {
+        for (index, argument) in input_indexes.into_iter().zip(arguments) {
             values[index] = Some(argument);
         }
         let mut arguments = Vec::new();
@@ -114,15 +118,44 @@ impl<'a> Binder<'a> {
                 }
             };
             arguments.extend(
-                value.map(|value| self.coerce(value, input.value_type.get_type())).transpose()?,
+                value.map(|value| self.coerce_to_input(value, input.value_type)).transpose()?,
             );
         }
         self.findings.usage.object_ids.insert(function.id);
         self.findings.calls_user_function = true;
-        self.findings.calls_writing_function |= self.catalog.may_write_rows(function);
+        let writes_rows = self.catalog.may_write_rows(function);
+        self.findings.calls_writing_function |= writes_rows;
+        self.findings.calls_locking_function |=
+            self.catalog.may_reach_word(function, is_advisory_function);
+        self.findings.has_effects_per_row |=
+            writes_rows || self.catalog.may_reach_word(function, has_side_effect);
         let callee = self.create_user_callee(function, get_types(&arguments), function.returns_set);
         self.check_set_call_position(&callee)?;
-        Ok(Expr::from_call(callee, arguments))
+        let call = Expr::from_call(callee, arguments);
+        Ok(match function.get_result_type().map(|result| result.describe(self.catalog)) {
+            Some(result_type @ TypeDescriptor { nominal_oid: Some(_), .. }) => {
+                call.with_type(result_type)
+            }
+            _ => call,
+        })
+    }
+
+    fn coerce_to_input(&mut self, value: Expr, input_type: ValueType) -> SqlResult<Expr> {
+        let (catalog, target) = (self.catalog, input_type.describe(self.catalog));
+        if let Some(domain) = catalog.find_type_domain(target) {
+            return self.cast_to_domain(value, domain, CastContext::Assignment);
+        }
+        if let ValueType::Row(id) = input_type
+            && value.data_type == Type::Record
+            && value.nominal_oid != target.nominal_oid
+            && (value.nominal_oid.is_some()
+                || catalog.get_row_columns(id).iter().any(|column| column.nominal_oid.is_some()))
+        {
+            return Err(SqlError::unsupported(
+                "converting this argument to the row type of a table",
+            ));
+        }
+        self.coerce(value, target.data_type)
     }
 
     /// Returns a callee that gives one value, or rows if `is_table` is set.
@@ -151,23 +184,23 @@ impl<'a> Binder<'a> {
     }
 
     /// Returns the names and types of the fields of the rows of `callee`, if it declares any.
-    pub(super) fn get_result_fields(&self, callee: &Callee) -> Vec<(String, Type)> {
+    pub(super) fn get_result_fields(&self, callee: &Callee) -> Vec<(String, TypeDescriptor)> {
         if callee.get_name() == internal::NUMBER_ELEMENTS.name {
             return ["x", "n"]
                 .map(str::to_owned)
                 .into_iter()
-                .zip(callee.result_types.iter().copied())
+                .zip(callee.result_types.iter().map(|&data_type| data_type.into()))
                 .collect();
         }
         let Some(function) = self.find_user_function(callee) else {
             return get_declared_columns(callee)
                 .iter()
-                .map(|&(name, data_type)| (name.to_owned(), data_type))
+                .map(|&(name, data_type)| (name.to_owned(), data_type.into()))
                 .collect();
         };
         let columns =
             function.get_columns(self.catalog).into_iter().filter(|column| !column.name.is_empty());
-        columns.map(|column| (column.name, column.data_type)).collect()
+        columns.map(|column| (column.name.clone(), column.get_type())).collect()
     }
 
     fn bind_extension_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
@@ -192,6 +225,7 @@ impl<'a> Binder<'a> {
         let index = select_overload(function.signatures, &types)
             .ok_or_else(|| create_undefined_error(name, &types))?;
         self.findings.usage.object_ids.insert(id);
+        self.findings.usage.uses_search_path |= call.name.schema.is_none();
         let arguments = self.coerce_all(arguments, function.signatures[index])?;
         let callee = Callee::from_builtin(
             &function.builtin,

@@ -4,14 +4,15 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
+use celldb_sql_parser::ast;
 use celldb_sql_parser::ast::procedural::NamePriority;
-use celldb_sql_parser::ast::{self, ExprKind as Syntax, QualifiedName};
-use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::from::create_range;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, Scope, find_column};
 use super::{Binder, Clause};
 use crate::ResultColumn;
+use crate::catalog::{Catalog, Oid, TypeDescriptor, get_row_type_oid};
 use crate::tree::{Expr, ExprKind, Statement};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -28,35 +29,32 @@ pub(crate) struct Variable {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Shape {
-    Scalar {
-        data_type: Type,
-        type_modifier: i32,
-    },
-    /// One parameter says whether the row is null, and the fields follow it. A `record` takes the
-    /// columns of each row that is assigned to it.
+    Scalar(TypeDescriptor),
+    /// One parameter says whether the row is null, and the fields follow it. A `record` has no
+    /// `relation_id`, and takes the columns of each row that is assigned to it.
     Row {
         columns: Rc<[ResultColumn]>,
-        is_record: bool,
+        relation_id: Option<Oid>,
     },
 }
 
 impl Shape {
-    pub fn from_type(data_type: Type) -> Self {
-        Self::Scalar { data_type, type_modifier: NO_TYPMOD }
+    pub fn from_relation(id: Oid, catalog: &Catalog) -> Self {
+        Self::Row { columns: catalog.get_row_columns(id).into(), relation_id: Some(id) }
     }
 
     pub fn get_parameter_count(&self) -> usize {
         match self {
-            Self::Scalar { .. } => 1,
+            Self::Scalar(_) => 1,
             Self::Row { columns, .. } => 1 + columns.len(),
         }
     }
 }
 
-fn create_column(name: &str, index: usize, data_type: Type, type_modifier: i32) -> NamedColumn {
+fn create_column(name: &str, index: usize, descriptor: TypeDescriptor) -> NamedColumn {
     NamedColumn {
         name: name.to_owned(),
-        expr: Expr { kind: ExprKind::Parameter(index), data_type, type_modifier },
+        expr: Expr::from_descriptor(ExprKind::Parameter(index), descriptor),
         origin: None,
     }
 }
@@ -77,8 +75,8 @@ impl Binder<'_> {
         for Variable { name, qualifier, shape, first_index, .. } in variables.iter().rev() {
             let is_visible = visible_names.insert(name);
             match *shape {
-                Shape::Scalar { data_type, type_modifier } => {
-                    let column = create_column(name, *first_index, data_type, type_modifier);
+                Shape::Scalar(descriptor) => {
+                    let column = create_column(name, *first_index, descriptor);
                     if let Some(qualifier) = qualifier {
                         self.find_or_add_range(&mut namespace, qualifier, RangeKind::Derived)
                             .columns
@@ -86,16 +84,17 @@ impl Binder<'_> {
                     }
                     namespace.columns.extend(is_visible.then_some(column));
                 }
-                Shape::Row { ref columns, .. } if is_visible => {
-                    let fields = (first_index + 1..).zip(columns.iter()).map(|(index, field)| {
-                        create_column(&field.name, index, field.data_type, field.type_modifier)
-                    });
-                    self.find_or_add_range(
+                Shape::Row { ref columns, relation_id } if is_visible => {
+                    let fields = (first_index + 1..)
+                        .zip(columns.iter())
+                        .map(|(index, field)| create_column(&field.name, index, field.get_type()));
+                    let range = self.find_or_add_range(
                         &mut namespace,
                         name,
                         RangeKind::Variable(*first_index),
-                    )
-                    .columns = fields.collect();
+                    );
+                    range.columns = fields.collect();
+                    range.row_type_oid = relation_id.map(get_row_type_oid);
                 }
                 Shape::Row { .. } => {}
             }
@@ -144,25 +143,5 @@ impl Binder<'_> {
             }
             _ => Ok(column),
         }
-    }
-
-    /// Returns references to the fields of `expr` if that names a row variable or a `FROM` item.
-    pub(super) fn expand_row_reference(
-        &self,
-        expr: &ast::Expr,
-    ) -> SqlResult<Option<Vec<ast::Expr>>> {
-        let table = match &expr.kind {
-            Syntax::WholeRow(table) => table.clone(),
-            Syntax::Column { table: None, name } if self.find_visible_column(name)?.is_none() => {
-                QualifiedName::new(name)
-            }
-            _ => return Ok(None),
-        };
-        let create_field = |column: &NamedColumn| ast::Expr {
-            kind: Syntax::Column { table: Some(table.clone()), name: column.name.clone() },
-            position: expr.position,
-        };
-        let range = self.find_range(&table).filter(|range| range.kind != RangeKind::ScalarFunction);
-        Ok(range.map(|range| range.columns.iter().map(create_field).collect()))
     }
 }

@@ -2,25 +2,53 @@
 
 use celldb_sql_types::{SqlError, SqlResult};
 
+use super::Binder;
 use super::rewrite::is_volatile_call;
-use crate::tree::{Expr, FromItem, QueryBody, Select};
+use crate::tree::{Expr, FromItem, Query, QueryBody, Select};
 
-/// Checks `select` before it is rewritten. Its `HAVING` is still separate.
-pub(super) fn check_volatile_calls(select: &Select, having: Option<&Expr>) -> SqlResult<()> {
-    if has_join(select) {
-        check_join_filter(select.filter.as_ref())?;
+impl Binder<'_> {
+    /// Includes the joins of subqueries, common tables and unions, which SQLite may flatten.
+    pub(super) fn has_join(&self, query: &Query) -> bool {
+        match &query.body {
+            QueryBody::Select(select) => select.grouping.is_none() && self.is_join(&select.from),
+            QueryBody::SetOperation { operands, .. } => {
+                operands.iter().any(|operand| self.has_join(operand))
+            }
+            QueryBody::Values(_) => false,
+        }
     }
-    // A sort key that equals an output is that output, in PostgreSQL too.
-    let sort_keys = select
-        .order_by
-        .iter()
-        .map(|key| &key.expr)
-        .filter(|key| key.contains(&is_volatile_call) && !select.outputs.contains(key));
-    let mut aggregates = Vec::new();
-    for expr in select.outputs.iter().chain(having).chain(sort_keys) {
-        collect_volatile_aggregates(expr, &mut aggregates)?;
+
+    fn is_join(&self, items: &[FromItem]) -> bool {
+        match items {
+            [FromItem::Subquery { query, .. }] => self.has_join(query),
+            [FromItem::CommonTable { common_table_id, .. }] => {
+                self.joined_table_ids.contains(common_table_id)
+            }
+            items => matches!(items, [FromItem::Join(_)] | [_, _, ..]),
+        }
     }
-    Ok(())
+
+    /// Checks `select` before it is rewritten. Its `HAVING` is still separate.
+    pub(super) fn check_volatile_calls(
+        &self,
+        select: &Select,
+        having: Option<&Expr>,
+    ) -> SqlResult<()> {
+        if self.is_join(&select.from) {
+            check_join_filter(select.filter.as_ref())?;
+        }
+        // A sort key that equals an output is that output, in PostgreSQL too.
+        let sort_keys = select
+            .order_by
+            .iter()
+            .map(|key| &key.expr)
+            .filter(|key| key.contains(&is_volatile_call) && !select.outputs.contains(key));
+        let mut aggregates = Vec::new();
+        for expr in select.outputs.iter().chain(having).chain(sort_keys) {
+            collect_volatile_aggregates(expr, &mut aggregates)?;
+        }
+        Ok(())
+    }
 }
 
 /// SQLite tests a conjunct without columns in the outermost loop of a join.
@@ -32,16 +60,6 @@ pub(crate) fn check_join_filter(filter: Option<&Expr>) -> SqlResult<()> {
         return Err(SqlError::unsupported("a volatile WHERE condition without columns in a join"));
     }
     Ok(())
-}
-
-/// Includes the joins of subqueries, which SQLite may flatten.
-fn has_join(select: &Select) -> bool {
-    match &select.from[..] {
-        [FromItem::Subquery { query, .. }] => {
-            matches!(&query.body, QueryBody::Select(inner) if inner.grouping.is_none() && has_join(inner))
-        }
-        items => matches!(items, [FromItem::Join(_)] | [_, _, ..]),
-    }
 }
 
 /// Fails on a duplicate, because SQLite computes identical aggregate calls once.

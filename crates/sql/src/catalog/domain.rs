@@ -1,10 +1,12 @@
-//! Domains. A value of a domain has the base type, and only columns and casts know the domain.
+//! Domains. A value of a domain is represented by the base type.
 
 use celldb_sql_parser::ast::TypeName;
 use celldb_sql_types::{SqlResult, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Check, Column, Object, Oid, StoredExpr, Table, is_in_user_schema};
+use super::{
+    Catalog, Check, Column, Object, Oid, StoredExpr, Table, TypeDescriptor, is_in_user_schema,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Domain {
@@ -29,6 +31,15 @@ impl Domain {
             columns: vec![Column::new(1, Self::VALUE_NAME, self.data_type, self.type_modifier)],
             ..Table::default()
         }
+    }
+
+    pub(crate) fn get_type(&self) -> TypeDescriptor {
+        let Self { id, data_type, type_modifier, .. } = *self;
+        TypeDescriptor { data_type, type_modifier, nominal_oid: Some(id) }
+    }
+
+    pub(crate) fn has_constraints(&self) -> bool {
+        self.is_not_null || !self.checks.is_empty()
     }
 
     pub fn get_default_text(&self) -> Option<&str> {
@@ -58,17 +69,11 @@ impl Catalog {
     }
 
     pub fn get_column_domain(&self, column: &Column) -> Option<&Domain> {
-        self.get_object(column.domain_id?)?.as_domain()
+        self.find_type_domain(column.get_type())
     }
 
-    /// Returns the domain of the column of the table `table_id` for which `is_selected` holds.
-    pub(crate) fn find_domain_by_column(
-        &self,
-        table_id: Oid,
-        is_selected: impl Fn(&Column) -> bool,
-    ) -> Option<&Domain> {
-        let columns = &self.get_object(table_id)?.as_table()?.columns;
-        self.get_column_domain(columns.iter().find(|column| is_selected(column))?)
+    pub(crate) fn find_type_domain(&self, descriptor: TypeDescriptor) -> Option<&Domain> {
+        self.get_object(descriptor.nominal_oid?)?.as_domain()
     }
 
     pub(crate) fn find_domain_default(&self, column: &Column) -> Option<&StoredExpr> {

@@ -10,6 +10,7 @@ mod routine;
 mod storage;
 mod stored_text;
 mod table;
+mod type_descriptor;
 
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
@@ -27,6 +28,7 @@ use storage::Entry;
 pub use stored_text::{Reference, StoredExpr, StoredQuery};
 pub use table::{Check, Column, ColumnDefault, ForeignKey, Index, IndexKey, IndexKeyValue};
 pub use table::{Constraint, KeyConstraint, Table};
+pub(crate) use type_descriptor::{TypeDescriptor, get_row_type_oid, get_row_type_owner};
 
 /// Identifies an object, index or constraint within its database. Clients see it as the OID.
 pub type Oid = u32;
@@ -183,7 +185,8 @@ impl Catalog {
         resolve().map_err(|error: SqlError| error.with_position(type_name.name.position.0))
     }
 
-    /// Like [`Catalog::resolve_type`], but also accepts the row type of a table or a view.
+    /// Like [`Catalog::resolve_type`], but also accepts a domain, and the row type of a table or a
+    /// view.
     pub(crate) fn resolve_value_type(&self, type_name: &TypeName) -> SqlResult<(ValueType, i32)> {
         match (self.resolve_type(type_name), self.resolve_relation(&type_name.name)) {
             (Err(_), Ok(relation @ (Relation::Table(_) | Relation::View(_))))
@@ -191,10 +194,22 @@ impl Catalog {
             {
                 Ok((ValueType::Row(relation.get_id()), NO_TYPMOD))
             }
+            (Err(_), _) if let Some(domain) = self.find_domain(type_name) => {
+                Ok((ValueType::Domain(domain.id, domain.data_type), domain.type_modifier))
+            }
             (result, _) => {
                 result.map(|(data_type, modifier)| (ValueType::Scalar(data_type), modifier))
             }
         }
+    }
+
+    /// Returns whether `type_name` refers to a user's type without naming its schema.
+    pub(crate) fn needs_search_path(&self, type_name: &TypeName) -> bool {
+        let QualifiedName { schema, name, .. } = &type_name.name;
+        schema.is_none()
+            && Type::from_name(name).is_none()
+            && (self.find_enum_by_name(name).is_some()
+                || self.resolve_value_type(type_name).is_ok())
     }
 
     fn resolve_type_name(&self, name: &QualifiedName) -> SqlResult<Type> {
@@ -213,7 +228,7 @@ impl Catalog {
             }
             if self.get_domains().any(|domain| domain.name == name.name) {
                 return Err(SqlError::unsupported(
-                    "a domain other than as the type of a new column or of a cast in a query",
+                    "a domain in an array, in another domain, in a stored expression or in ALTER COLUMN",
                 ));
             }
             if let Some(Relation::Table(_) | Relation::View(_)) = self.find_relation(&name.name) {
@@ -302,4 +317,18 @@ pub(crate) fn check_schema_exists(name: &QualifiedName) -> SqlResult<()> {
         Some("pg_temp") => Err(SqlError::unsupported("the schema pg_temp")),
         Some(schema) => Err(sql_error!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist")),
     }
+}
+
+/// Names are resolved as if `search_path` had the schema `public`. This refuses a name that
+/// `uses_search_path` if it has not.
+pub fn check_search_path(
+    uses_search_path: bool,
+    searches_user_schema: impl FnOnce() -> bool,
+) -> SqlResult<()> {
+    if uses_search_path && !searches_user_schema() {
+        return Err(SqlError::unsupported(
+            "a name without a schema while search_path lacks public",
+        ));
+    }
+    Ok(())
 }

@@ -141,6 +141,9 @@ pub struct ViewColumn {
     #[serde(with = "super::storage::type_as_oid")]
     pub data_type: Type,
     pub type_modifier: i32,
+    /// The domain of which `data_type` is the base type.
+    #[serde(skip)]
+    pub domain_id: Option<Oid>,
     pub comment: Option<String>,
 }
 

@@ -9,7 +9,7 @@ use celldb_sql_parser::parse_body;
 use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, ColumnId, Object, Oid, StoredExpr};
+use super::{Catalog, ColumnId, Object, Oid, StoredExpr, TypeDescriptor};
 use crate::ResultColumn;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Function {
     pub volatility: Volatility,
     pub is_strict: bool,
     pub body: StoredBody,
+    /// The schemas of `SET search_path`.
+    #[serde(skip)]
+    pub search_path: Option<Vec<String>>,
     pub comment: Option<String>,
 }
 
@@ -39,6 +42,8 @@ pub enum ValueType {
     Scalar(#[serde(with = "super::storage::type_as_oid")] Type),
     /// The row type of a table or a view.
     Row(Oid),
+    /// A domain and its base type.
+    Domain(Oid, #[serde(with = "super::storage::type_as_oid")] Type),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +56,26 @@ pub enum FunctionResult {
 
 impl ValueType {
     pub fn get_type(self) -> Type {
-        if let Self::Scalar(data_type) = self { data_type } else { Type::Record }
+        match self {
+            Self::Scalar(data_type) | Self::Domain(_, data_type) => data_type,
+            Self::Row(_) => Type::Record,
+        }
     }
 
-    /// Returns the enum or the relation that defines the type.
+    pub(crate) fn describe(self, catalog: &Catalog) -> TypeDescriptor {
+        match self {
+            Self::Row(id) => TypeDescriptor::from_relation(id),
+            Self::Domain(id, _) if let Some(Object::Domain(domain)) = catalog.get_object(id) => {
+                domain.get_type()
+            }
+            _ => self.get_type().into(),
+        }
+    }
+
+    /// Returns the enum, the relation or the domain that defines the type.
     pub(crate) fn get_object_id(self) -> Option<Oid> {
         match self {
-            Self::Row(id) => Some(id),
+            Self::Row(id) | Self::Domain(id, _) => Some(id),
             Self::Scalar(data_type) => match data_type.get_element_type().unwrap_or(data_type) {
                 Type::Enum(id) => Some(id),
                 _ => None,
@@ -89,7 +107,7 @@ impl Function {
     }
 
     pub fn returns_row(&self) -> bool {
-        !matches!(self.get_result_type(), Some(ValueType::Scalar(_)))
+        matches!(self.get_result_type(), None | Some(ValueType::Row(_)))
     }
 
     /// Returns the columns of the result. That of a plain value has no name.
@@ -100,13 +118,13 @@ impl Function {
             } else {
                 output.name.clone()
             };
-            ResultColumn::from_type(&name, output.value_type.get_type())
+            ResultColumn::from_type(&name, output.value_type.describe(catalog))
         };
         match self.result {
-            FunctionResult::Value(ValueType::Scalar(data_type)) => {
-                vec![ResultColumn::from_type("", data_type)]
-            }
             FunctionResult::Value(ValueType::Row(id)) => catalog.get_row_columns(id),
+            FunctionResult::Value(value_type) => {
+                vec![ResultColumn::from_type("", value_type.describe(catalog))]
+            }
             FunctionResult::Outputs | FunctionResult::Trigger => {
                 (1..).zip(self.get_outputs()).map(describe).collect()
             }
@@ -219,35 +237,41 @@ impl Catalog {
 
     /// Returns the fields of the row type of the table or view `id`.
     pub(crate) fn get_row_columns(&self, id: Oid) -> Vec<ResultColumn> {
-        let describe = |name, data_type, type_modifier| ResultColumn {
-            type_modifier,
-            ..ResultColumn::from_type(name, data_type)
-        };
         match self.get_object(id) {
             Some(Object::Table(table)) => table
                 .columns
                 .iter()
-                .map(|column| describe(&column.name, column.data_type, column.type_modifier))
+                .map(|column| ResultColumn::from_type(&column.name, column.get_type()))
                 .collect(),
             Some(Object::View(view)) => view
                 .columns
                 .iter()
-                .map(|column| describe(&column.name, column.data_type, column.type_modifier))
+                .map(|column| ResultColumn::from_type(&column.name, column.get_type()))
                 .collect(),
             _ => Vec::new(),
         }
     }
 
-    /// Returns false only if `function` neither writes nor locks rows, judging by its words and
-    /// by those of the functions and views that it names.
+    /// Returns false only if `function` neither writes nor locks rows.
     pub(crate) fn may_write_rows(&self, function: &Function) -> bool {
-        const KEYWORDS: [&str; 5] = ["insert", "update", "delete", "share", "execute"];
+        self.may_reach_word(function, |word| {
+            ["insert", "update", "delete", "share", "execute"].contains(&word)
+        })
+    }
+
+    /// Returns whether `is_match` holds for a word in the body of a volatile function: `function`
+    /// itself, or one that it reaches through the functions and views that it names.
+    pub(crate) fn may_reach_word(
+        &self,
+        function: &Function,
+        is_match: impl Fn(&str) -> bool,
+    ) -> bool {
         let (mut visited_ids, mut pending_ids) = (BTreeSet::new(), vec![function.id]);
         while let Some(id) = pending_ids.pop() {
             match self.get_object(id).filter(|_| visited_ids.insert(id)) {
                 Some(Object::Function(Function { body, volatility, .. })) => {
                     if *volatility == Volatility::Volatile
-                        && KEYWORDS.iter().any(|word| body.has_word(word))
+                        && body.words.iter().any(|word| is_match(word))
                     {
                         return true;
                     }

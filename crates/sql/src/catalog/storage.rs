@@ -216,21 +216,61 @@ fn compute_hash(bytes: &[u8]) -> u128 {
     Sha256::digest(bytes)[..16].iter().fold(0, |hash, &byte| hash << 8 | u128::from(byte))
 }
 
-/// A property that version 1 of a table lacks. A list of them follows the table, unless it is empty.
+/// A property that the first encoding of an object lacks. A list of them follows the object, unless
+/// it is empty.
 #[derive(Serialize, Deserialize)]
 enum Addition {
     IndexOptions(Oid, IndexOptions),
+    /// The columns of a view are numbered from 1.
     ColumnDomain(ColumnId, Oid),
+    SearchPath(Vec<String>),
 }
 
 fn list_additions(object: &Object) -> Vec<Addition> {
-    let Object::Table(table) = object else { return Vec::new() };
-    let indexes = table.indexes.iter().filter(|index| index.options != IndexOptions::default());
-    let domains = table
-        .columns
-        .iter()
-        .filter_map(|column| Some(Addition::ColumnDomain(column.id, column.domain_id?)));
-    indexes.map(|index| Addition::IndexOptions(index.id, index.options)).chain(domains).collect()
+    let describe_domain = |id, domain_id: Option<Oid>| Some(Addition::ColumnDomain(id, domain_id?));
+    match object {
+        Object::Table(table) => {
+            let indexes =
+                table.indexes.iter().filter(|index| index.options != IndexOptions::default());
+            let domains = table
+                .columns
+                .iter()
+                .filter_map(|column| describe_domain(column.id, column.domain_id));
+            indexes
+                .map(|index| Addition::IndexOptions(index.id, index.options))
+                .chain(domains)
+                .collect()
+        }
+        Object::View(view) => (1..)
+            .zip(&view.columns)
+            .filter_map(|(id, column)| describe_domain(id, column.domain_id))
+            .collect(),
+        Object::Function(function) => {
+            Vec::from_iter(function.search_path.clone().map(Addition::SearchPath))
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Returns `None` if `object` has no such property.
+fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
+    match (object, addition) {
+        (Object::Table(table), Addition::IndexOptions(id, options)) => {
+            table.indexes.iter_mut().find(|index| index.id == id)?.options = options;
+        }
+        (Object::Table(table), Addition::ColumnDomain(id, domain_id)) => {
+            table.get_column_mut(id).ok()?.domain_id = Some(domain_id);
+        }
+        (Object::View(view), Addition::ColumnDomain(id, domain_id)) => {
+            view.columns.get_mut(usize::try_from(id).ok()?.checked_sub(1)?)?.domain_id =
+                Some(domain_id);
+        }
+        (Object::Function(function), Addition::SearchPath(schemas)) => {
+            function.search_path = Some(schemas);
+        }
+        _ => return None,
+    }
+    Some(())
 }
 
 fn encode_object(object: &Object) -> SqlResult<Vec<u8>> {
@@ -243,19 +283,11 @@ fn encode_object(object: &Object) -> SqlResult<Vec<u8>> {
 fn decode_object(bytes: &[u8], id: Oid) -> SqlResult<Object> {
     let (mut object, rest) =
         postcard::take_from_bytes(bytes).map_err(|error| create_decoding_error(error, id))?;
-    if let (Object::Table(table), [_, ..]) = (&mut object, rest) {
-        for addition in decode::<Vec<Addition>>(rest, id)? {
-            match addition {
-                Addition::IndexOptions(id, options) => table
-                    .indexes
-                    .iter_mut()
-                    .filter(|index| index.id == id)
-                    .for_each(|index| index.options = options),
-                Addition::ColumnDomain(id, domain_id) => {
-                    table.get_column_mut(id)?.domain_id = Some(domain_id)
-                }
-            }
-        }
+    let additions: Vec<Addition> = if rest.is_empty() { Vec::new() } else { decode(rest, id)? };
+    for addition in additions {
+        apply_addition(&mut object, addition).ok_or_else(|| {
+            sql_error!(DATA_CORRUPTED, "catalog row {id} has a property that its object lacks")
+        })?;
     }
     Ok(object)
 }

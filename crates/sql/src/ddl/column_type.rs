@@ -19,6 +19,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let old_table = self.get_table(table_id)?.clone();
         let old_column = old_table.get_column(column_id)?;
+        self.check_type_search(type_name)?;
         let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
         check_column_type(&old_column.name, data_type)?;
         let column = Column { data_type, type_modifier, domain_id: None, ..old_column.clone() };

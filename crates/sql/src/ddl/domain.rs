@@ -19,6 +19,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         check_creation_schema(name)?;
         self.check_user_type_name(&name.name)?;
+        self.check_type_search(&column.type_name)?;
         let (data_type, type_modifier) = self.catalog.resolve_type(&column.type_name)?;
         check_column_type(&name.name, data_type)?;
         let mut domain = Domain {

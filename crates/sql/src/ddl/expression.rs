@@ -4,10 +4,12 @@ use celldb_sql_parser::ast::{Expr, ExprKind, Literal};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, Volatility, sql_error};
 
 use super::SchemaEditor;
-use crate::catalog::{Column, ColumnDefault, StoredExpr, Table};
+use crate::catalog::{Column, ColumnDefault, StoredExpr, Table, check_search_path};
 use crate::deparse::Canonicalizer;
 
-use crate::schema_support::{bind_column_value, bind_table_condition, bind_table_expression};
+use crate::schema_support::{
+    bind_column_value, bind_table_condition, bind_table_expression, find_usage,
+};
 
 impl SchemaEditor<'_> {
     /// `literal_type` is the type of `expr` if that is a string literal.
@@ -17,7 +19,8 @@ impl SchemaEditor<'_> {
         table: &Table,
         literal_type: Type,
     ) -> SqlResult<StoredExpr> {
-        bind_table_expression(expr, table, &self.catalog)?;
+        let uses_search_path = find_usage(expr, table, &self.catalog)?.uses_search_path;
+        check_search_path(uses_search_path, || self.host.searches_user_schema())?;
         let environment = &self.create_environment();
         Canonicalizer { table, environment }.create_stored(expr, literal_type)
     }

@@ -42,11 +42,13 @@ impl SchemaEditor<'_> {
             volatility: definition.volatility,
             is_strict: definition.is_strict,
             body: (definition.language, definition.body.clone()).try_into()?,
+            search_path: definition.search_path.clone(),
             comment: None,
         };
         let is_same = |other: &&Function| {
             other.name == function.name && other.get_input_types() == function.get_input_types()
         };
+        self.check_overloads(&function)?;
         let old_function = self.catalog.get_functions().find(is_same);
         (function.id, function.comment) = match old_function {
             Some(old_function) if definition.is_replacing => {
@@ -72,7 +74,27 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
+    /// Calls are resolved by base types, which must therefore tell the overloads apart.
+    fn check_overloads(&self, function: &Function) -> SqlResult<()> {
+        let has_domain = |function: &Function| {
+            function.get_inputs().any(|input| matches!(input.value_type, ValueType::Domain(..)))
+        };
+        let is_conflicting = |other: &Function| {
+            other.name == function.name
+                && other.get_input_types() != function.get_input_types()
+                && (has_domain(function) || has_domain(other))
+                && other.get_inputs().count() == function.get_inputs().count()
+        };
+        if self.catalog.get_functions().any(is_conflicting) {
+            return Err(SqlError::unsupported(
+                "overloading a function that has a parameter of a domain",
+            ));
+        }
+        Ok(())
+    }
+
     fn resolve_function_type(&self, type_name: &TypeName) -> SqlResult<ValueType> {
+        self.check_type_search(type_name)?;
         match self.catalog.resolve_value_type(type_name)?.0 {
             ValueType::Scalar(data_type)
                 if matches!(
@@ -163,6 +185,7 @@ impl SchemaEditor<'_> {
         let types = input_types
             .map(|names| names.iter().map(resolve_type).collect::<SqlResult<Vec<_>>>())
             .transpose()?;
+        self.check_name_search(name)?;
         let mut functions = self.catalog.get_functions().filter(|function| {
             is_in_user_schema(name)
                 && function.name == name.name
@@ -184,6 +207,7 @@ impl SchemaEditor<'_> {
                 Ok(self.resolve_trigger(self.resolve_table(table)?, name)?.id)
             }
             CodeObject::Domain(name) => {
+                self.check_name_search(name)?;
                 let domain = self
                     .catalog
                     .get_domains()

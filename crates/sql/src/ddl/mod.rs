@@ -28,10 +28,14 @@ mod view;
 
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{CodeObject, Definition, ObjectKind, QualifiedName, Statement};
+use celldb_sql_parser::ast::{
+    CodeObject, Definition, ObjectKind, QualifiedName, Statement, TypeName,
+};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 
-use crate::catalog::{Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists};
+use crate::catalog::{
+    Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists, check_search_path,
+};
 use crate::environment::Environment;
 use crate::{CommandTag, Host, SqlConnection, system_catalog};
 
@@ -226,7 +230,18 @@ impl SchemaEditor<'_> {
                 name.name
             ));
         }
+        self.check_name_search(name)?;
         Ok(self.catalog.resolve_relation(name).ok())
+    }
+
+    fn check_name_search(&self, name: &QualifiedName) -> SqlResult<()> {
+        check_search_path(name.schema.is_none(), || self.host.searches_user_schema())
+    }
+
+    fn check_type_search(&self, type_name: &TypeName) -> SqlResult<()> {
+        check_search_path(self.catalog.needs_search_path(type_name), || {
+            self.host.searches_user_schema()
+        })
     }
 
     fn resolve_relation(&self, name: &QualifiedName) -> SqlResult<Relation<'_>> {

@@ -8,6 +8,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use super::SchemaEditor;
 use super::column::resolve_column;
 use crate::catalog::{Object, Oid, Sequence, SequenceOwner};
+use crate::execute::SequenceChange;
 
 impl SchemaEditor<'_> {
     pub(super) fn get_sequence(&self, id: Oid) -> SqlResult<&Sequence> {
@@ -109,6 +110,23 @@ impl SchemaEditor<'_> {
     fn update_sequence(&mut self, sequence: Sequence) -> SqlResult<()> {
         let (last_value, _) = self.host.get_sequence_state(&sequence)?;
         check_sequence(&sequence, last_value)?;
+        let old = self.get_sequence(sequence.id)?;
+        let get_rule = |sequence: &Sequence| {
+            (
+                sequence.increment,
+                sequence.minimum,
+                sequence.maximum,
+                sequence.cache_size,
+                sequence.is_cyclic,
+            )
+        };
+        if get_rule(old) != get_rule(&sequence) {
+            let is_reversed =
+                sequence.is_cyclic || old.increment.signum() != sequence.increment.signum();
+            let change =
+                if is_reversed { SequenceChange::Reversed } else { SequenceChange::Altered };
+            self.connection.record_sequence_change(&sequence, change);
+        }
         self.catalog.put_object(Object::Sequence(sequence));
         Ok(())
     }
@@ -122,6 +140,7 @@ impl SchemaEditor<'_> {
         check_sequence(&sequence, next_value)?;
         sequence.state_id = self.catalog.allocate_id()?;
         self.host.set_sequence(&sequence, next_value, false)?;
+        self.connection.record_sequence_change(&sequence, SequenceChange::Restarted);
         self.catalog.put_object(Object::Sequence(sequence));
         Ok(())
     }

@@ -4,12 +4,12 @@ use celldb_sql_parser::ast::{
     ConstraintDefinition, ConstraintKind, CreateTable, CreateTableAs, Insert, QualifiedName, Query,
     Statement, TableElement,
 };
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
 use super::column::append_column;
 use super::naming::find_duplicate;
-use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA};
+use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA, check_search_path};
 use crate::execute::run_with_truncate_triggers;
 use crate::schema_support::{QueryDescription, describe_query};
 
@@ -69,9 +69,13 @@ impl SchemaEditor<'_> {
         if !self.should_create_relation(name, *if_not_exists)? {
             return Ok(None);
         }
+        if description.has_nominal_array {
+            return Err(SqlError::unsupported("a column that is an array of a domain"));
+        }
         let mut table = self.create_empty_table(&name.name)?;
-        for column in description.columns {
+        for (column, column_id) in description.columns.into_iter().zip(1..) {
             append_column(&mut table, &column.name, column.data_type, column.type_modifier)?;
+            table.get_column_mut(column_id)?.domain_id = column.nominal_oid;
         }
         self.create_sqlite_table(&table)?;
         self.catalog.put_object(Object::Table(table));
@@ -99,6 +103,7 @@ impl SchemaEditor<'_> {
         column_names: &[String],
     ) -> SqlResult<QueryDescription> {
         let mut description = describe_query(query, &self.catalog)?;
+        check_search_path(description.uses_search_path, || self.host.searches_user_schema())?;
         if column_names.len() > description.columns.len() {
             return Err(sql_error!(SYNTAX_ERROR, "too many column names were specified"));
         }

@@ -39,8 +39,9 @@ impl SchemaEditor<'_> {
     /// Checks the values that a new column of a domain has in the existing rows.
     pub(super) fn validate_domain(&self, table: &Table, column: &Column) -> SqlResult<()> {
         let Some(domain) = self.catalog.get_column_domain(column) else { return Ok(()) };
+        // A cast checks only a value that does not have the domain, such as the result of `coalesce`.
         let outputs = format!(
-            "count({}::{USER_SCHEMA}.{})",
+            "count(coalesce({}, NULL)::{USER_SCHEMA}.{})",
             quote_identifier(&column.name),
             quote_identifier(&domain.name)
         );

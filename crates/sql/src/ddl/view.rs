@@ -13,9 +13,17 @@ impl SchemaEditor<'_> {
         let CreateView { name, is_replacing, column_names, query, text } = definition;
         let description = self.describe_named_query(query, column_names)?;
         let mut columns = Vec::new();
-        for crate::ResultColumn { name, data_type, type_modifier, .. } in description.columns {
+        for crate::ResultColumn { name, data_type, type_modifier, nominal_oid, .. } in
+            description.columns
+        {
             check_column_type(&name, data_type)?;
-            columns.push(ViewColumn { name, data_type, type_modifier, comment: None });
+            columns.push(ViewColumn {
+                name,
+                data_type,
+                type_modifier,
+                domain_id: nominal_oid,
+                comment: None,
+            });
         }
         let (id, comment) = match self.catalog.resolve_relation(name).ok().filter(|_| *is_replacing)
         {

@@ -14,6 +14,10 @@ fn format_value_type(value_type: ValueType, catalog: &Catalog) -> String {
     match value_type {
         ValueType::Scalar(Type::Bpchar) => Type::Bpchar.to_string(),
         ValueType::Scalar(data_type) => catalog.format_type(data_type, NO_TYPMOD),
+        ValueType::Domain(..) => catalog
+            .find_type_domain(value_type.describe(catalog))
+            .map(|domain| quote_identifier(&domain.name).into_owned())
+            .unwrap_or_default(),
         ValueType::Row(id) => catalog
             .find_relation_by_id(id)
             .map(|relation| quote_identifier(relation.get_name()).into_owned())
@@ -89,6 +93,10 @@ pub(crate) fn format_function(function: &Function, catalog: &Catalog) -> String 
     };
     let mut options = format!("{volatility}{}", if function.is_strict { " STRICT" } else { "" });
     options += if options.is_empty() { "" } else { "\n" };
+    if let Some(schemas) = &function.search_path {
+        let schemas: Vec<_> = schemas.iter().map(|schema| quote_literal(schema)).collect();
+        options += &format!(" SET search_path TO {}\n", schemas.join(", "));
+    }
     let (body, mut tag) = (&function.body.text, "$function".to_owned());
     while body.contains(&tag) {
         tag.push('x');

@@ -6,6 +6,7 @@
 mod evaluate;
 mod foreign_key;
 mod hash_grouping;
+mod merge;
 mod procedural;
 mod program;
 mod search;
@@ -25,6 +26,7 @@ pub(crate) use procedural::{
     CallHistory, ProceduralState, call_for_rows, call_for_value, check_sql_function,
 };
 pub(crate) use program::Program;
+pub(crate) use transaction_state::SequenceChange;
 pub use transaction_state::TransactionState;
 pub(crate) use trigger::run_with_truncate_triggers;
 

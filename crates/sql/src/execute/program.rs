@@ -2,13 +2,13 @@
 
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlError, SqlResult, Value};
 
 use super::Executor;
 use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
 use super::hash_grouping::HashGrouping;
+use super::merge::MergeClauses;
 use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
 use crate::RowSink;
@@ -28,8 +28,8 @@ pub(crate) struct Program {
     hash_grouping: Option<Box<HashGrouping>>,
     /// All steps read the state before the statement, so no write may precede the last read.
     defers_writes: bool,
-    /// See [`tree::Statement::counts_all_writes`].
-    counts_all_writes: bool,
+    /// Run after the main step, which checks their rows.
+    merge_clauses: Option<MergeClauses>,
     /// The statement inserts one row of a `COPY`, so a foreign key from the table to itself is
     /// checked with the deferred ones.
     pub is_copy: bool,
@@ -54,8 +54,12 @@ impl Program {
         eager_calls: Vec<Expr>,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
-        let tree::Statement { common_tables, stored_tables, main, counts_all_writes } = statement;
+        let tree::Statement { common_tables, mut stored_tables, main, merge_table_index } =
+            statement;
         let lowering = Lowering { catalog, common_tables: &common_tables };
+        let merge_clauses = merge_table_index
+            .map(|table_index| plan_merge_clauses(table_index, &mut stored_tables, lowering))
+            .transpose()?;
         let stored_table_count = stored_tables.len();
         let hash_grouping = match &main {
             tree::Step::Query(query) if stored_tables.is_empty() => {
@@ -77,21 +81,20 @@ impl Program {
         check_trigger_order(&steps, catalog)?;
         steps.push((Step::new(main, lowering)?, Destination::Client));
         steps.extend(final_steps.into_iter().rev());
-        let defers_writes = match &steps[..] {
-            [.., (Step::Write(write), _)]
-                if steps.iter().filter(|(step, _)| step.is_write()).count() == 1 =>
-            {
-                write.reads_tables_for_each_row()
-            }
-            _ => true,
-        };
+        let clause_writes = merge_clauses.iter().flat_map(|clauses| &clauses.writes);
+        let writes: Vec<_> =
+            steps.iter().filter_map(|(step, _)| step.as_write()).chain(clause_writes).collect();
+        let is_write_last = steps.last().is_some_and(|(step, _)| step.is_write())
+            || merge_clauses.as_ref().is_some_and(|clauses| !clauses.writes.is_empty());
+        let defers_writes =
+            !matches!(writes[..], [write] if is_write_last && !write.reads_tables_for_each_row());
         Ok(Self {
             eager_calls,
             steps,
             stored_table_count,
             hash_grouping,
             defers_writes,
-            counts_all_writes,
+            merge_clauses,
             is_copy: false,
         })
     }
@@ -106,7 +109,7 @@ impl Program {
     }
 
     pub fn writes_rows(&self) -> bool {
-        self.steps.iter().any(|(step, _)| step.is_write())
+        self.merge_clauses.is_some() || self.steps.iter().any(|(step, _)| step.is_write())
     }
 
     pub fn has_statement_triggers(&self, catalog: &Catalog) -> bool {
@@ -117,20 +120,10 @@ impl Program {
         self.steps.iter().flat_map(|(step, _)| step.get_trigger_sets())
     }
 
-    /// Returns the triggers of `MERGE` in the order in which its `BEFORE` statement triggers fire.
-    fn get_merge_trigger_sets(&self) -> Vec<&TriggerSet> {
-        use TriggerOperation::{Delete, Insert, Update};
-        let mut sets: Vec<_> = self.get_trigger_sets().filter(|set| !set.is_empty()).collect();
-        sets.sort_by_key(|set| {
-            [Insert, Update, Delete].map(|operation| operation != set.operation)
-        });
-        sets
-    }
-
     /// Returns the triggers that fire before the first step: those of the main statement.
     fn get_initial_trigger_sets(&self) -> Vec<&TriggerSet> {
-        if self.counts_all_writes {
-            return self.get_merge_trigger_sets();
+        if let Some(clauses) = &self.merge_clauses {
+            return clauses.get_trigger_sets();
         }
         let main_step = self
             .steps
@@ -203,10 +196,11 @@ impl Program {
         let mut row_count = 0;
         for (step, destination) in &self.steps {
             match *destination {
-                Destination::Client => row_count = step.run(state, sink)?,
-                // The steps of `MERGE` follow its main one.
-                Destination::StoredTable(_) if self.counts_all_writes && step.is_write() => {
-                    row_count += step.run(state, sink)?
+                Destination::Client => {
+                    row_count = step.run(state, sink)?;
+                    if let Some(clauses) = &self.merge_clauses {
+                        row_count = clauses.run(state)?;
+                    }
                 }
                 Destination::StoredTable(index) => {
                     let mut buffer = RowBuffer::default();
@@ -216,14 +210,22 @@ impl Program {
                 }
             }
         }
-        if self.counts_all_writes {
-            // Queuing an event again moves it to the end, which gives PostgreSQL's order.
-            for triggers in self.get_merge_trigger_sets().into_iter().rev() {
-                triggers.queue_events(environment, None, None, &mut state.events.triggers)?;
-            }
-        }
+        state.events.triggers.finish_writes();
         Ok(row_count)
     }
+}
+
+/// Removes the writes that follow the table `table_index` from `stored_tables`.
+fn plan_merge_clauses(
+    table_index: usize,
+    stored_tables: &mut Vec<tree::StoredTable>,
+    lowering: Lowering,
+) -> SqlResult<MergeClauses> {
+    let writes = stored_tables.drain(table_index + 1..).filter_map(|table| match table.step {
+        tree::Step::Modification(modification) => Some(WritePlan::new(*modification, lowering)),
+        tree::Step::Query(_) => None,
+    });
+    Ok(MergeClauses { table_index, writes: writes.collect::<SqlResult<_>>()? })
 }
 
 /// PostgreSQL starts the `referenced_steps` on demand, so its plan decides the order of their triggers.
@@ -260,8 +262,11 @@ impl Step {
     }
 
     fn get_trigger_sets(&self) -> impl Iterator<Item = &TriggerSet> {
-        let sets = if let Self::Write(write) = self { write.get_trigger_sets() } else { [None; 2] };
-        sets.into_iter().flatten()
+        self.as_write().into_iter().flat_map(WritePlan::get_trigger_sets).flatten()
+    }
+
+    fn as_write(&self) -> Option<&WritePlan> {
+        if let Self::Write(write) = self { Some(write) } else { None }
     }
 
     fn is_write(&self) -> bool {

@@ -28,7 +28,7 @@ pub(super) struct TableWriter {
     /// The checks that the write can violate, with their indexes in [`Table::checks`].
     pub checks: Vec<(usize, Expr)>,
     /// See [`TableRules::domain_checks`].
-    pub domain_checks: Vec<Expr>,
+    pub domain_checks: Vec<(usize, Expr)>,
     /// The unique indexes whose entries the write can change.
     pub unique_indexes: Vec<UniqueIndex>,
     /// The index of the column that is the rowid, if it is written.
@@ -180,7 +180,7 @@ impl TableWriter {
                 .domain_checks
                 .iter()
                 .filter(|(index, _)| written_columns.contains(index))
-                .map(|(_, check)| check.clone())
+                .cloned()
                 .collect(),
             unique_indexes: unique_indexes.collect::<SqlResult<_>>()?,
             rowid_column: rowid_column.filter(|index| written_columns.contains(index)),
@@ -215,6 +215,20 @@ impl TableWriter {
         Ok(())
     }
 
+    /// Checks the values of domains as a `BEFORE` trigger receives them, without generated columns.
+    pub fn check_assigned_domains(
+        &self,
+        executor: Executor,
+        table: &Table,
+        row: &[Value],
+    ) -> SqlResult<()> {
+        let mut checks =
+            self.domain_checks.iter().filter(|(index, _)| !table.columns[*index].is_generated());
+        checks.try_for_each(|(_, check)| {
+            executor.evaluate(check, &Inputs { target: row, ..Inputs::default() }).map(drop)
+        })
+    }
+
     /// Enforces `NOT NULL` and `CHECK`.
     pub fn check_row(&self, executor: Executor, table: &Table, row: &[Value]) -> SqlResult<()> {
         let describe = |error: SqlError| {
@@ -224,7 +238,7 @@ impl TableWriter {
             }
             error.with_detail(format!("Failing row contains ({}).", format_values(executor, row)))
         };
-        for check in &self.domain_checks {
+        for (_, check) in &self.domain_checks {
             executor.evaluate(check, &Inputs { target: row, ..Inputs::default() })?;
         }
         let is_violated =

@@ -3,7 +3,7 @@
 //! As in PostgreSQL, `BEFORE` triggers fire as each row is computed, `AFTER` triggers at the end of
 //! the statement, and deferred ones at commit. Triggers of one kind fire in the order of their names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{Deferral, TriggerOperation};
@@ -27,14 +27,28 @@ pub(super) struct TriggerSet {
     trigger_ids: Vec<Oid>,
 }
 
-/// Events in the order in which their triggers will fire.
-#[derive(Clone, Default)]
-pub(crate) struct TriggerQueue {
-    events: Vec<Rc<TriggerEvent>>,
-    /// The `AFTER` statement events, which follow `events`. One for each trigger and operation.
-    statement_events: Vec<Rc<TriggerEvent>>,
+/// PostgreSQL enforces foreign keys with `AFTER` triggers whose names start like this.
+const KEY_TRIGGER_NAME: &str = "RI_ConstraintTrigger";
+
+/// The events of one statement and its cascades.
+#[derive(Default)]
+pub(super) struct TriggerQueue {
+    /// In firing order, each with the number of events of foreign keys that precede it.
+    events: VecDeque<(u64, Rc<TriggerEvent>)>,
+    /// The number of events that foreign keys have queued so far.
+    pub key_event_count: u64,
+    /// The latest event of each `AFTER` statement trigger and operation, and whether it has been
+    /// added to `events`. An earlier one that has not fired yet is skipped.
+    statement_events: Vec<(Rc<TriggerEvent>, bool)>,
     /// The `BEFORE` statement triggers that have fired, which a cascade must not fire again.
     fired_triggers: Vec<(Oid, TriggerOperation)>,
+    budget: MemoryBudget,
+}
+
+/// The events of a transaction's deferred triggers, in firing order.
+#[derive(Clone, Default)]
+pub(crate) struct DeferredTriggers {
+    events: Vec<Rc<TriggerEvent>>,
     budget: MemoryBudget,
 }
 
@@ -203,49 +217,86 @@ impl TriggerSet {
         Ok(())
     }
 
-    /// Queues the `AFTER` triggers of a row, or those of the statement if both rows are `None`.
-    pub fn queue_events(
+    /// Queues the `AFTER` triggers of a row. Its foreign keys have just queued their events, and
+    /// `earlier_key_count` was [`TriggerQueue::key_event_count`] before that.
+    pub fn queue_row_events(
         &self,
         environment: &Environment,
-        old_row: Option<&[Value]>,
-        new_row: Option<&[Value]>,
+        [old_row, new_row]: [Option<&[Value]>; 2],
+        earlier_key_count: u64,
         queue: &mut TriggerQueue,
     ) -> SqlResult<()> {
-        for trigger in self.get_triggers(environment.catalog, false, old_row.or(new_row).is_some())
-        {
+        for trigger in self.get_triggers(environment.catalog, false, true) {
             let event = self.create_event(trigger, old_row, new_row);
             if test_trigger_condition(trigger, &event, environment)? {
-                queue.push(Rc::new(event))?;
+                let precedes_keys = *trigger.name < *KEY_TRIGGER_NAME;
+                let key_event_count =
+                    if precedes_keys { earlier_key_count } else { queue.key_event_count };
+                charge_event(&mut queue.budget, &event)?;
+                queue.events.push_back((key_event_count, Rc::new(event)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues the `AFTER` statement triggers, in place of their earlier events.
+    pub fn queue_statement_events(
+        &self,
+        environment: &Environment,
+        queue: &mut TriggerQueue,
+    ) -> SqlResult<()> {
+        for trigger in self.get_triggers(environment.catalog, false, false) {
+            let event = self.create_event(trigger, None, None);
+            if test_trigger_condition(trigger, &event, environment)? {
+                queue.statement_events.retain(|(queued, _)| {
+                    (queued.trigger_id, queued.operation) != (trigger.id, self.operation)
+                });
+                queue.statement_events.push((Rc::new(event), false));
             }
         }
         Ok(())
     }
 }
 
+fn charge_event(budget: &mut MemoryBudget, event: &TriggerEvent) -> SqlResult<()> {
+    event.old_row.iter().chain(&event.new_row).try_for_each(|row| budget.charge(row))
+}
+
 impl TriggerQueue {
-    fn push(&mut self, event: Rc<TriggerEvent>) -> SqlResult<()> {
-        if event.old_row.is_none() && event.new_row.is_none() {
-            self.statement_events.retain(|queued| {
-                (queued.trigger_id, queued.operation) != (event.trigger_id, event.operation)
-            });
-            self.statement_events.push(event);
-            return Ok(());
+    /// Ends the writes of a statement or of a cascade. Its statement events follow its row events.
+    pub(super) fn finish_writes(&mut self) {
+        for (event, is_queued) in &mut self.statement_events {
+            if !std::mem::replace(is_queued, true) {
+                self.events.push_back((self.key_event_count, Rc::clone(event)));
+            }
         }
-        event.old_row.iter().chain(&event.new_row).try_for_each(|row| self.budget.charge(row))?;
-        self.events.push(event);
-        Ok(())
     }
 
-    /// Fires the triggers of a statement, and keeps the deferred ones for the commit.
-    pub(super) fn fire_or_defer(self, executor: Executor, is_copy: bool) -> SqlResult<()> {
+    fn is_replaced(&self, event: &Rc<TriggerEvent>) -> bool {
+        event.old_row.is_none()
+            && event.new_row.is_none()
+            && !self.statement_events.iter().any(|(latest, _)| Rc::ptr_eq(latest, event))
+    }
+
+    /// Fires the triggers that follow the first `key_event_count` events of foreign keys, and keeps
+    /// the deferred ones for the commit.
+    pub(super) fn fire_or_defer(
+        &mut self,
+        executor: Executor,
+        key_event_count: u64,
+        is_copy: bool,
+    ) -> SqlResult<()> {
         let Executor { connection, environment } = executor;
-        for (count, event) in (1..).zip(self.events.into_iter().chain(self.statement_events)) {
-            check_interrupt(executor, count)?;
-            let Some(trigger) = find_trigger(environment.catalog, event.trigger_id) else {
-                continue;
-            };
+        while let Some((_, event)) =
+            self.events.pop_front_if(|(count, _)| *count <= key_event_count)
+        {
+            check_interrupt(executor, self.events.len() as u64 + 1)?;
+            let trigger = find_trigger(environment.catalog, event.trigger_id);
+            let Some(trigger) = trigger.filter(|_| !self.is_replaced(&event)) else { continue };
             if connection.is_trigger_deferred(trigger) {
-                connection.transaction_state.borrow_mut().deferred_triggers.push(event)?;
+                let deferred = &mut connection.transaction_state.borrow_mut().deferred_triggers;
+                charge_event(&mut deferred.budget, &event)?;
+                deferred.events.push(event);
                 continue;
             }
             let (_, access) = fire_trigger(trigger, &event, environment)?;
@@ -322,8 +373,9 @@ pub(crate) fn run_with_truncate_triggers(
             &ColumnSet::new(),
         );
         triggers.fire_before_statement(environment, &mut queue)?;
-        triggers.queue_events(environment, None, None, &mut queue)?;
+        triggers.queue_statement_events(environment, &mut queue)?;
     }
     truncate()?;
-    queue.fire_or_defer(Executor { connection: environment.connection, environment }, false)
+    queue.finish_writes();
+    queue.fire_or_defer(Executor { connection: environment.connection, environment }, 0, false)
 }

@@ -6,11 +6,11 @@ use std::fmt;
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, CopyTarget, Deferral, Definition, QualifiedName, Statement};
-use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::bind::{Binder, Parameters, TableUse};
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Oid, TypeDescriptor};
 use crate::ddl;
 use crate::execute::Program;
 use crate::tree::Expr;
@@ -21,6 +21,8 @@ pub struct ResultColumn {
     pub name: String,
     pub data_type: Type,
     pub type_modifier: i32,
+    /// The OID of the column's domain, or of the relation's row type that its records have.
+    pub nominal_oid: Option<u32>,
     /// The table or view that the column comes from, or 0.
     pub table_oid: u32,
     pub column_number: i16,
@@ -28,17 +30,31 @@ pub struct ResultColumn {
 
 impl ResultColumn {
     pub(crate) fn new(name: &str, expr: &Expr) -> Self {
-        Self { type_modifier: expr.type_modifier, ..Self::from_type(name, expr.data_type) }
+        Self::from_type(name, expr.get_type())
     }
 
-    pub(crate) fn from_type(name: &str, data_type: Type) -> Self {
+    pub(crate) fn from_type(name: &str, descriptor: impl Into<TypeDescriptor>) -> Self {
+        let TypeDescriptor { data_type, type_modifier, nominal_oid } = descriptor.into();
         Self {
             name: name.to_owned(),
             data_type,
-            type_modifier: NO_TYPMOD,
+            type_modifier,
+            nominal_oid,
             table_oid: 0,
             column_number: 0,
         }
+    }
+
+    pub(crate) fn get_type(&self) -> TypeDescriptor {
+        let Self { data_type, type_modifier, nominal_oid, .. } = *self;
+        TypeDescriptor { data_type, type_modifier, nominal_oid }
+    }
+
+    /// Returns the OID that a `RowDescription` has. For a domain it is that of the base type.
+    pub fn get_type_oid(&self) -> u32 {
+        self.nominal_oid
+            .filter(|_| self.data_type == Type::Record)
+            .unwrap_or(self.data_type.get_oid())
     }
 }
 
@@ -68,11 +84,14 @@ pub struct Plan {
     kind: PlanKind,
     command: &'static str,
     parameter_types: Vec<Type>,
+    described_types: Vec<Type>,
     columns: Vec<ResultColumn>,
     tables: TableUse,
     returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
+    calls_locking_function: bool,
+    has_effects_per_row: bool,
     needs_literals: bool,
     uses_search_path: bool,
 }
@@ -121,11 +140,14 @@ impl Plan {
             kind,
             command,
             parameter_types: declared_types.to_vec(),
+            described_types: declared_types.to_vec(),
             columns: Vec::new(),
             tables: TableUse::default(),
             returns_rows: false,
             writes_rows,
             locks_rows: false,
+            calls_locking_function: false,
+            has_effects_per_row: false,
             needs_literals: false,
             uses_search_path: get_object_names(&statement).iter().any(|name| name.schema.is_none()),
         };
@@ -161,8 +183,10 @@ impl Plan {
                 return Err(SqlError::internal("the session must execute this statement itself"));
             }
         };
-        let mut binder = Binder::new(catalog, Parameters::new(declared_types));
+        let mut binder =
+            Binder::new(catalog, Parameters::new(declared_types).resolve_domains(catalog));
         let bound = binder.bind_statement(&statement)?;
+        binder.check_parameter_domains()?;
         let Binder { parameters, findings, .. } = binder;
         let (parameter_types, columns) =
             (parameters.get_types()?, bound.main.get_columns().to_vec());
@@ -173,10 +197,13 @@ impl Plan {
         let writes_rows = program.writes_rows() || findings.calls_writing_function;
         Ok(Self {
             parameter_types,
+            described_types: parameters.get_described_types(),
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
             tables: findings.tables,
             locks_rows: findings.locks_rows,
+            calls_locking_function: findings.calls_locking_function,
+            has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),
             uses_search_path: findings.usage.uses_search_path,
             needs_literals: findings.needs_literals,
             ..create(PlanKind::Program(program), command, writes_rows)
@@ -187,7 +214,7 @@ impl Plan {
     pub fn recompile(&self, catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
         match &self.source {
             PlanSource::Statement(statement) => {
-                Self::new(Rc::clone(statement), &self.parameter_types, catalog).map(Rc::new)
+                Self::new(Rc::clone(statement), &self.described_types, catalog).map(Rc::new)
             }
             PlanSource::RowInsert(copy) => compile_row_insert(copy, catalog),
             PlanSource::RowInsertCompletion => compile_row_insert_completion(catalog),
@@ -203,8 +230,15 @@ impl Plan {
         self.command
     }
 
+    /// Returns the types of the parameters' values.
     pub fn get_parameter_types(&self) -> &[Type] {
         &self.parameter_types
+    }
+
+    /// Returns the types that a client sees, and that declare the same parameters again. A domain
+    /// is the [`Type::Enum`] with its OID, as [`Type::from_oid`] gives for any user-defined type.
+    pub fn get_described_types(&self) -> &[Type] {
+        &self.described_types
     }
 
     pub fn get_columns(&self) -> &[ResultColumn] {
@@ -224,6 +258,17 @@ impl Plan {
     /// Returns whether the statement has `FOR UPDATE` or one of its weaker forms.
     pub fn locks_rows(&self) -> bool {
         self.locks_rows
+    }
+
+    /// Returns whether a function of the user's may take an advisory lock.
+    pub fn calls_locking_function(&self) -> bool {
+        self.calls_locking_function
+    }
+
+    /// Returns whether the statement is a query whose functions may have side effects for each row,
+    /// so that it must compute no row that the client does not fetch.
+    pub fn has_effects_per_row(&self) -> bool {
+        self.has_effects_per_row
     }
 
     /// Returns whether the statement neither writes nor locks rows. It may advance sequences.

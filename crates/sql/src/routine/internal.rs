@@ -66,8 +66,11 @@ pub static SLICE: Builtin = define_strict("slice", Immutable, get_slice);
 pub static ROW: Builtin = define_scalar("row", Immutable, create_row);
 /// Arguments: the name and the value of each field.
 pub static RECORD: Builtin = define_scalar("record", Immutable, create_record);
+/// Option: the OID of the argument's domain or row type, if it has one.
 pub static TYPE_OF: Builtin = define_scalar("pg_typeof", Stable, |callee, _, _| {
-    Ok(Value::Int(callee.argument_types[0].get_oid().into()))
+    Ok(Value::Int(
+        callee.options.first().copied().unwrap_or(callee.argument_types[0].get_oid().into()),
+    ))
 });
 /// The binder replaces every call with a constant.
 pub static GROUPING: Builtin =
@@ -205,7 +208,12 @@ pub fn convert_value(
             convert_value(names, Type::TEXT_ARRAY, target, environment)
         }
         (Value::Text(name), _, None) if is_object_name(target) => {
-            let oid = system_catalog::parse_object_name(&name, target, environment.catalog)?;
+            let oid = system_catalog::resolve_object_name(
+                &name,
+                target,
+                environment.catalog,
+                environment.host,
+            )?;
             Ok(Value::Int(oid.into()))
         }
         (oid @ Value::Int(_), ..) if is_string(source) => Ok(oid),

@@ -20,7 +20,7 @@ use celldb_sql_types::{
 pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
 pub(crate) use descriptor::find_callee;
 pub(crate) use range_frame::{RangeBound, RangeFrame};
-pub(crate) use session::SESSION_FUNCTIONS;
+pub(crate) use session::{SESSION_FUNCTIONS, has_side_effect, is_advisory_function};
 
 use crate::environment::Environment;
 use crate::system_catalog::{CatalogFunction, SystemRelation};

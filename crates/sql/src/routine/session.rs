@@ -53,8 +53,8 @@ pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
     }),
     define("current_user", NO_ARGUMENTS, Name, Stable, get_user_name),
     define("session_user", NO_ARGUMENTS, Name, Stable, get_user_name),
-    define("current_schema", NO_ARGUMENTS, Name, Stable, |_, _, _| {
-        Ok(Value::Text(USER_SCHEMA.to_owned()))
+    define("current_schema", NO_ARGUMENTS, Name, Stable, |_, _, environment| {
+        Ok(if environment.host.searches_user_schema() { USER_SCHEMA.into() } else { Value::Null })
     }),
     define("current_schemas", &[&[Bool]], Name.get_array_type().unwrap(), Stable, get_schemas),
     define("version", NO_ARGUMENTS, Text, Stable, get_version),
@@ -92,6 +92,15 @@ pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
     }),
 ];
 
+pub(crate) fn is_advisory_function(name: &str) -> bool {
+    name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_")
+}
+
+/// Returns whether the built-in function `name` changes a sequence or the session.
+pub(crate) fn has_side_effect(name: &str) -> bool {
+    ["nextval", "setval", "set_config"].contains(&name) || is_advisory_function(name)
+}
+
 const VOID: Value = Value::Text(String::new());
 
 fn find_sequence<'a>(
@@ -115,6 +124,7 @@ fn advance_sequence(
     environment: &Environment,
 ) -> SqlResult<Value> {
     let sequence = find_sequence(callee, arguments, environment)?;
+    environment.connection.check_sequence_use(sequence, false)?;
     environment.host.advance_sequence(sequence).map(Value::Int)
 }
 
@@ -157,6 +167,7 @@ fn set_sequence(
             "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
         ));
     }
+    environment.connection.check_sequence_use(sequence, true)?;
     environment.host.set_sequence(sequence, value, is_called)?;
     Ok(Value::Int(value))
 }
@@ -199,9 +210,11 @@ fn get_user_name(_: &Callee, _: &[Value], environment: &Environment) -> SqlResul
     Ok(Value::Text(environment.host.get_user_name()))
 }
 
-fn get_schemas(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn get_schemas(_: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
     let implicit_schema = (arguments == [Value::Bool(true)]).then_some("pg_catalog");
-    let schemas = implicit_schema.into_iter().chain([USER_SCHEMA]);
+    let schemas = implicit_schema
+        .into_iter()
+        .chain(environment.host.searches_user_schema().then_some(USER_SCHEMA));
     Ok(Value::Array(schemas.map(|name| Value::Text(name.to_owned())).collect()))
 }
 

@@ -26,7 +26,12 @@ pub(super) fn get_columns(class: Class<'_>, catalog: &Catalog) -> SqlResult<Vec<
         Class::User(Relation::Index(table, index)) => get_index_columns(table, index, catalog)?,
         Class::User(Relation::View(view)) => {
             let columns = view.columns.iter().zip(1..);
-            columns.map(|(c, id)| Column::new(id, &c.name, c.data_type, c.type_modifier)).collect()
+            columns
+                .map(|(c, id)| Column {
+                    domain_id: c.domain_id,
+                    ..Column::new(id, &c.name, c.data_type, c.type_modifier)
+                })
+                .collect()
         }
         Class::User(Relation::Sequence(_)) => {
             let columns = number_columns(Sequence::COLUMNS).into_iter();

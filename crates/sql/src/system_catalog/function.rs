@@ -8,7 +8,7 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, sql_error};
 
 use super::database::UTF8_ENCODING;
 use super::definition::IntoValue;
-use super::object_name::{format_type, parse_object_name};
+use super::object_name::{format_type, resolve_object_name};
 use super::relations::{Class, Description, get_descriptions};
 use super::{OWNER_OID, Schema};
 use crate::Host;
@@ -87,10 +87,14 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("pg_type_is_visible", &[OidType], Bool, is_type_visible),
     define("pg_collation_is_visible", &[OidType], Bool, |_, _, _| Ok(Value::Bool(true))),
     define("pg_relation_is_publishable", &[Regclass], Bool, |_, _, _| Ok(Value::Bool(false))),
-    define("to_regclass", &[Text], Regclass, |catalog, _, name| find_oid(catalog, name, Regclass)),
-    define("to_regtype", &[Text], Regtype, |catalog, _, name| find_oid(catalog, name, Regtype)),
-    define("to_regnamespace", &[Text], Regnamespace, |catalog, _, name| {
-        find_oid(catalog, name, Regnamespace)
+    define("to_regclass", &[Text], Regclass, |catalog, host, name| {
+        find_oid(catalog, host, name, Regclass)
+    }),
+    define("to_regtype", &[Text], Regtype, |catalog, host, name| {
+        find_oid(catalog, host, name, Regtype)
+    }),
+    define("to_regnamespace", &[Text], Regnamespace, |catalog, host, name| {
+        find_oid(catalog, host, name, Regnamespace)
     }),
     // The only role owns everything.
     define("has_table_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
@@ -175,7 +179,7 @@ fn check_privilege(
     if let [Value::Text(role), _, _] = arguments {
         check_role(host, role)?;
     }
-    parse_object_name(get_text(arguments, arguments.len() - 2)?, kind, catalog)
+    resolve_object_name(get_text(arguments, arguments.len() - 2)?, kind, catalog, host)
         .map(|_| Value::Bool(true))
 }
 
@@ -250,9 +254,13 @@ fn get_index_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) ->
     }))
 }
 
-fn get_view_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+fn get_view_definition(
+    catalog: &Catalog,
+    host: &dyn Host,
+    arguments: &[Value],
+) -> SqlResult<Value> {
     let oid = match arguments {
-        [Value::Text(name), ..] => parse_object_name(name, Regclass, catalog)?,
+        [Value::Text(name), ..] => resolve_object_name(name, Regclass, catalog, host)?,
         _ => get_oid(arguments),
     };
     let view = catalog.get_object(oid).and_then(Object::as_view);
@@ -284,9 +292,13 @@ fn describe_function<T: IntoValue>(
         .into_value())
 }
 
-fn get_serial_sequence(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+fn get_serial_sequence(
+    catalog: &Catalog,
+    host: &dyn Host,
+    arguments: &[Value],
+) -> SqlResult<Value> {
     let (table_name, column_name) = (get_text(arguments, 0)?, get_text(arguments, 1)?);
-    let table_id = parse_object_name(table_name, Regclass, catalog)?;
+    let table_id = resolve_object_name(table_name, Regclass, catalog, host)?;
     let Some(Object::Table(table)) = catalog.get_object(table_id) else { return Ok(Value::Null) };
     let column = table.find_column(column_name).ok_or_else(|| {
         let table_name = &table.name;
@@ -370,8 +382,13 @@ fn is_type_visible(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlR
 }
 
 /// Returns null instead of an error if there is no object with the given name.
-fn find_oid(catalog: &Catalog, arguments: &[Value], data_type: Type) -> SqlResult<Value> {
-    match parse_object_name(get_text(arguments, 0)?, data_type, catalog) {
+fn find_oid(
+    catalog: &Catalog,
+    host: &dyn Host,
+    arguments: &[Value],
+    data_type: Type,
+) -> SqlResult<Value> {
+    match resolve_object_name(get_text(arguments, 0)?, data_type, catalog, host) {
         Err(error)
             if matches!(
                 error.state,

@@ -22,7 +22,8 @@ use celldb_sql_types::{SqlError, SqlResult};
 pub(crate) use definition::SystemRelation;
 pub(crate) use function::{CatalogFunction, find_functions};
 pub(crate) use object_name::format_object_name;
-pub use object_name::parse_object_name;
+pub(crate) use object_name::resolve_object_name;
+pub use object_name::{needs_search_path, parse_object_name};
 
 use crate::catalog::{Oid, USER_SCHEMA};
 

@@ -2,12 +2,13 @@
 
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_parser::{parse_relation_name, parse_type_name, quote_identifier};
-use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
 use super::relations::Class;
 use super::types::get_type_functions;
 use super::{Schema, find_relation};
-use crate::catalog::{Catalog, Object, Oid, check_schema_exists};
+use crate::Host;
+use crate::catalog::{Catalog, Object, Oid, check_schema_exists, check_search_path};
 
 /// Returns the OID of the object of the kind `data_type` that is called `text`.
 pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
@@ -25,6 +26,22 @@ pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlR
         error.position = None;
         error
     })
+}
+
+/// Returns whether `text`, which names the object `oid`, omits the schema `public`.
+pub fn needs_search_path(text: &str, oid: Oid) -> bool {
+    oid >= FIRST_USER_OID && text.parse::<Oid>().is_err() && !text.contains('.')
+}
+
+/// Like [`parse_object_name`], for a name that a running statement computes.
+pub(crate) fn resolve_object_name(
+    text: &str,
+    data_type: Type,
+    catalog: &Catalog,
+    host: &dyn Host,
+) -> SqlResult<Oid> {
+    let oid = parse_object_name(text, data_type, catalog)?;
+    check_search_path(needs_search_path(text, oid), || host.searches_user_schema()).map(|()| oid)
 }
 
 fn parse_type_oid(text: &str, catalog: &Catalog) -> SqlResult<Oid> {

@@ -81,7 +81,7 @@ impl<'a> Class<'a> {
     /// Returns the OID of the row type of a user's table or view.
     pub fn get_row_type_oid(self) -> Option<Oid> {
         matches!(self, Self::User(Relation::Table(_) | Relation::View(_)))
-            .then(|| self.get_oid() + 1)
+            .then(|| crate::catalog::get_row_type_oid(self.get_oid()))
     }
 
     fn as_table(self) -> Option<&'a Table> {

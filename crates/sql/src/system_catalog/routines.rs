@@ -7,6 +7,7 @@ use super::definition::{define_relation, format_vector};
 use super::{OWNER_OID, Schema, SystemRelation};
 use crate::catalog::{
     Catalog, Function, FunctionResult, Oid, Parameter, Trigger, USER_SCHEMA, ValueType,
+    get_row_type_oid,
 };
 use crate::deparse::format_trigger_action;
 use crate::routine::extension::find_extension;
@@ -26,7 +27,8 @@ fn get_language_oid(language: Language) -> Oid {
 fn get_type_oid(value_type: ValueType) -> Oid {
     match value_type {
         ValueType::Scalar(data_type) => data_type.get_oid(),
-        ValueType::Row(id) => id + 1,
+        ValueType::Row(id) => get_row_type_oid(id),
+        ValueType::Domain(id, _) => id,
     }
 }
 

@@ -6,7 +6,7 @@ use celldb_sql_parser::ast::{FrameExclusion, FrameUnit};
 use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility};
 
 use super::{Query, SourceId};
-use crate::catalog::{ColumnId, Table};
+use crate::catalog::{ColumnId, Oid, Table, TypeDescriptor};
 use crate::routine::Callee;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -14,6 +14,8 @@ pub(crate) struct Expr {
     pub kind: ExprKind,
     pub data_type: Type,
     pub type_modifier: i32,
+    /// See [`TypeDescriptor::nominal_oid`].
+    pub nominal_oid: Option<Oid>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -236,7 +238,11 @@ macro_rules! list_operands {
 
 impl Expr {
     pub fn new(kind: ExprKind, data_type: Type) -> Self {
-        Self { kind, data_type, type_modifier: NO_TYPMOD }
+        Self { kind, data_type, type_modifier: NO_TYPMOD, nominal_oid: None }
+    }
+
+    pub fn from_descriptor(kind: ExprKind, descriptor: TypeDescriptor) -> Self {
+        Self::new(kind, descriptor.data_type).with_type(descriptor)
     }
 
     pub fn from_constant(value: Value, data_type: Type) -> Self {
@@ -264,7 +270,7 @@ impl Expr {
         let column = &table.columns[index];
         let field = Field::Table { index, id: column.id };
         Self::from_column(source, field, column.data_type, !column.is_not_null)
-            .with_type_modifier(column.type_modifier)
+            .with_type(column.get_type())
     }
 
     pub fn from_comparison(operator: Comparison, left: Expr, right: Expr) -> Self {
@@ -284,6 +290,16 @@ impl Expr {
         Self { type_modifier, ..self }
     }
 
+    pub fn with_type(self, descriptor: TypeDescriptor) -> Self {
+        let TypeDescriptor { data_type, type_modifier, nominal_oid } = descriptor;
+        Self { data_type, type_modifier, nominal_oid, ..self }
+    }
+
+    pub fn get_type(&self) -> TypeDescriptor {
+        let Self { data_type, type_modifier, nominal_oid, .. } = *self;
+        TypeDescriptor { data_type, type_modifier, nominal_oid }
+    }
+
     pub fn negate_if(self, is_negated: bool) -> Self {
         if is_negated { Self::from_condition(ExprKind::Not(Box::new(self))) } else { self }
     }
@@ -291,7 +307,9 @@ impl Expr {
     pub fn replace_with_null_if(self, condition: Expr) -> Self {
         let data_type = self.data_type;
         let branches = vec![(condition, Self::from_constant(Value::Null, data_type))];
-        Self::new(ExprKind::Case { operand: None, branches, otherwise: Box::new(self) }, data_type)
+        let nominal_oid = self.nominal_oid;
+        let kind = ExprKind::Case { operand: None, branches, otherwise: Box::new(self) };
+        Self { nominal_oid, ..Self::new(kind, data_type) }
     }
 
     /// Moves the expression out, and leaves a null constant.

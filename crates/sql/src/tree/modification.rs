@@ -88,9 +88,12 @@ pub(crate) struct Statement {
     /// In order of appearance.
     pub stored_tables: Vec<StoredTable>,
     pub main: Step,
-    /// The row count is that of all writes together, as for `MERGE`.
-    pub counts_all_writes: bool,
+    /// For `MERGE`, the index in `stored_tables` of the joined rows. Each later table is the write of
+    /// the clause whose number, from 0, a row has in the column [`MERGE_CLAUSE_INDEX`].
+    pub merge_table_index: Option<usize>,
 }
+
+pub(crate) const MERGE_CLAUSE_INDEX: usize = 1;
 
 /// A top-level `WITH` statement that must run exactly once although several steps may read its
 /// rows, because it modifies data or is volatile.

@@ -122,7 +122,7 @@ impl Query {
                 _ => true,
             };
             Expr::from_column(source, Field::Output(index), column.data_type, is_nullable)
-                .with_type_modifier(column.type_modifier)
+                .with_type(column.get_type())
         };
         self.columns.iter().enumerate().map(get_reference).collect()
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use celldb_sql::catalog::{Catalog, CatalogCache, Sequence};
 use celldb_sql::{
-    AdvisoryRequest, Host, KeyId, LockMode, Plan, RowId, SqlConnection, WaitPolicy, compile,
-    execute,
+    AdvisoryRequest, Host, KeyId, LockMark, LockMode, Plan, RowId, SqlConnection, WaitPolicy,
+    compile, execute,
 };
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, Value, format_text, sql_error};
@@ -123,6 +123,10 @@ impl Host for TestHost {
         1
     }
 
+    fn searches_user_schema(&self) -> bool {
+        true
+    }
+
     fn get_setting(&self, name: &str) -> Option<String> {
         self.settings.borrow().get(name).cloned()
     }
@@ -173,6 +177,16 @@ impl Host for TestHost {
 
     fn lock_key(&self, key: KeyId) -> SqlResult<()> {
         self.key_locks.borrow_mut().push(key);
+        Ok(())
+    }
+
+    fn create_lock_mark(&self) -> LockMark {
+        LockMark::default()
+    }
+
+    fn release_later_locks(&self, _: LockMark) {}
+
+    fn refresh_snapshot(&self) -> SqlResult<()> {
         Ok(())
     }
 

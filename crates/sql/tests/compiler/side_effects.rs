@@ -7,16 +7,28 @@ fn assert_unsupported(database: &mut Database, statement: &str) {
 }
 
 #[test]
-fn refuses_to_replace_domain_with_base_type() {
+fn refuses_to_replace_array_of_domain_with_base_type() {
     let mut database = Database::new(
         "CREATE DOMAIN positive AS int CHECK (VALUE > 0);
          CREATE TABLE item (id int, amount positive)",
     );
-    database.run("DO 'DECLARE x item.id%TYPE := -1; BEGIN END'").unwrap();
-    database.run("SELECT pg_typeof(id), pg_typeof(amount + 1) FROM item").unwrap();
-    assert_unsupported(&mut database, "DO 'DECLARE x item.amount%TYPE := -1; BEGIN END'");
-    assert_unsupported(&mut database, "SELECT pg_typeof(amount) FROM item");
-    assert_unsupported(&mut database, "SELECT pg_typeof(1::positive)");
+    database.run("SELECT pg_typeof(array_agg(id)) FROM item").unwrap();
+    assert_unsupported(&mut database, "SELECT pg_typeof(array_agg(amount)) FROM item");
+    assert_unsupported(&mut database, "CREATE TABLE copy AS SELECT ARRAY[amount] FROM item");
+}
+
+#[test]
+fn refuses_loop_whose_query_would_have_side_effects_early() {
+    let mut database = Database::new("CREATE SEQUENCE numbers");
+    let format_loop = |output: &str| {
+        format!(
+            "DO $$ DECLARE n numeric; BEGIN
+                 FOR n IN SELECT {output} FROM generate_series(1, 2) LOOP EXIT; END LOOP;
+             END $$"
+        )
+    };
+    database.run(&format_loop("random()")).unwrap();
+    assert_unsupported(&mut database, &format_loop("nextval('numbers')"));
 }
 
 #[test]
@@ -93,6 +105,8 @@ fn refuses_to_skip_volatile_calls() {
         "SELECT FROM item a, item b WHERE random() < 0.5",
         "SELECT FROM (SELECT a.id FROM item a JOIN item b USING (id)) c WHERE random() < 0.5",
         "DELETE FROM item USING item b WHERE random() < 0.5",
+        "WITH c AS (SELECT a.id FROM item a, item b) SELECT FROM c WHERE random() < 0.5",
+        "SELECT FROM (SELECT FROM item UNION ALL SELECT FROM item a, item b) c WHERE random() < 0.5",
     ] {
         assert_unsupported(&mut database, statement);
     }

@@ -45,7 +45,7 @@ struct KeyEvent {
 
 #[derive(Default)]
 pub(super) struct KeyEvents {
-    /// The `AFTER` triggers, which fire when the queue is empty.
+    /// The `AFTER` triggers, which fire between the events of `queue`.
     pub triggers: TriggerQueue,
     queue: VecDeque<KeyEvent>,
     budget: MemoryBudget,
@@ -55,6 +55,7 @@ impl KeyEvents {
     fn push(&mut self, event: KeyEvent) -> SqlResult<()> {
         self.budget.charge(&event.key)?;
         self.queue.push_back(event);
+        self.triggers.key_event_count += 1;
         Ok(())
     }
 }
@@ -168,7 +169,9 @@ pub(super) fn process_events(
 ) -> SqlResult<()> {
     let connection = executor.connection;
     let mut event_count = 0;
-    while let Some(event) = events.queue.pop_front() {
+    loop {
+        events.triggers.fire_or_defer(executor, event_count, is_copy)?;
+        let Some(event) = events.queue.pop_front() else { return Ok(()) };
         event_count += 1;
         check_interrupt(executor, event_count)?;
         let reference = Reference::find(executor, &event)
@@ -217,7 +220,6 @@ pub(super) fn process_events(
             }
         }
     }
-    events.triggers.fire_or_defer(executor, is_copy)
 }
 
 /// Checks that the key of `event` exists in the referenced table, or that no row refers to it.

@@ -3,14 +3,19 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
-use celldb_sql_types::{SqlResult, Type, Value, count_steps, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, sql_error};
 
 use super::statement::{Outcome, RowLimit};
 use super::{Interpreter, ResultKind};
+use crate::catalog::get_row_type_owner;
 use crate::routine::internal::into_field_values;
 
 /// An instruction costs about as much as this many of the steps that `count_steps` counts.
 const STEPS_PER_INSTRUCTION: usize = 16;
+
+/// In a function, PostgreSQL computes this many rows of a `FOR` query before the first iteration,
+/// and the others between later ones. In `DO` it computes one. Here all rows come first.
+const PREFETCHED_ROW_COUNT: usize = 10;
 
 /// Where execution goes after an instruction.
 #[derive(Clone, Copy)]
@@ -160,7 +165,7 @@ impl Interpreter<'_> {
             true => RowLimit::Fetch(1 + usize::from(is_strict)),
             false => RowLimit::Keep(1),
         };
-        let Outcome { columns, mut rows, mut row_count, is_query } =
+        let Outcome { columns, mut rows, mut row_count, is_query, .. } =
             self.run_command(command, row_limit)?;
         match (targets.is_empty(), columns.is_empty()) {
             (true, false) if is_static => {
@@ -235,8 +240,16 @@ impl Interpreter<'_> {
                 })?
             }
             LoopKind::Rows { targets, command } => {
-                let Outcome { columns, rows, .. } =
+                let Outcome { columns, rows, has_effects_per_row, .. } =
                     self.run_command(command, RowLimit::Keep(usize::MAX))?;
+                let max_row_count = if self.cache_key.is_some() { PREFETCHED_ROW_COUNT } else { 1 };
+                if has_effects_per_row && rows.len() > max_row_count {
+                    return Err(SqlError::unsupported(format!(
+                        "FOR over {} rows of a query whose functions have side effects",
+                        rows.len()
+                    ))
+                    .with_hint("Call the function in the body of the loop."));
+                }
                 if rows.is_empty() {
                     self.assign_row(targets, &columns, Vec::new())?;
                 }
@@ -255,7 +268,9 @@ impl Interpreter<'_> {
                 iterate(self, &mut |interpreter| {
                     Ok(elements
                         .next()
-                        .map(|element| interpreter.assign_target(target, element, element_type))
+                        .map(|element| {
+                            interpreter.assign_target(target, element, element_type.into())
+                        })
                         .transpose()?
                         .is_some())
                 })?
@@ -292,7 +307,8 @@ impl Interpreter<'_> {
     }
 
     fn evaluate_array(&mut self, array: &Embedded) -> SqlResult<(Vec<Value>, Type)> {
-        match self.evaluate(array)? {
+        let (array, array_type) = self.evaluate(array)?;
+        match (array, array_type.data_type) {
             (Value::Array(elements), Type::Array(element)) => Ok((elements, element.get_type())),
             (Value::Null, _) => {
                 Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))
@@ -335,7 +351,7 @@ impl Interpreter<'_> {
                 .map(|&index| self.frame.get_value(index).clone())
                 .collect(),
             (ResultKind::Value, Some(value)) => {
-                vec![self.evaluate_as(value, self.result_columns[0].data_type)?]
+                vec![self.evaluate_as(value, self.result_columns[0].get_type())?]
             }
             (ResultKind::Row, Some(value)) => match self.evaluate_row(value)? {
                 Some(row) => row,
@@ -361,11 +377,20 @@ impl Interpreter<'_> {
                 .map(|fields| self.check_result_columns(columns).map(|()| fields.to_vec()))
                 .transpose();
         }
-        match self.evaluate(value)?.0 {
+        let (value, source) = self.evaluate(value)?;
+        match value {
             Value::Null => Ok(None),
-            Value::Record(fields) if fields.len() == self.result_columns.len() => self
-                .convert_row(into_field_values(Value::Record(fields)), &[], &self.result_columns)
-                .map(Some),
+            Value::Record(fields) if fields.len() == self.result_columns.len() => {
+                let sources = source
+                    .nominal_oid
+                    .map(|oid| self.get_catalog().get_row_columns(get_row_type_owner(oid)));
+                self.convert_row(
+                    into_field_values(Value::Record(fields)),
+                    &sources.unwrap_or_default(),
+                    &self.result_columns,
+                )
+                .map(Some)
+            }
             _ => Err(sql_error!(
                 DATATYPE_MISMATCH,
                 "the returned value does not match the function's row type"

@@ -31,7 +31,7 @@ fn create_no_handler_error(instruction: &str) -> SqlError {
 impl Interpreter<'_> {
     pub(super) fn run_with_handlers<'b>(&mut self, block: &'b Block) -> SqlResult<Flow<'b>> {
         let undo_log = &self.get_state().undo_log;
-        let mark = undo_log.create_mark(self.caller.connection);
+        let mark = undo_log.create_mark(self.caller.connection, self.caller.host);
         let result = self.run_instructions(&block.instructions);
         let handler = result
             .as_ref()
@@ -149,7 +149,7 @@ impl Interpreter<'_> {
                 (Diagnostic::Table, Some(error)) => error.table.clone(),
                 (Diagnostic::Column, Some(error)) => error.column.clone(),
             };
-            self.assign_target(target, Value::Text(text.unwrap_or_default()), Type::Text)?;
+            self.assign_target(target, Value::Text(text.unwrap_or_default()), Type::Text.into())?;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use celldb_sql_types::{
 use super::Interpreter;
 use crate::ResultColumn;
 use crate::bind::{Shape, Variable};
-use crate::catalog::ValueType;
+use crate::catalog::{Oid, TypeDescriptor, ValueType, get_row_type_oid, get_row_type_owner};
 use crate::routine::internal::{convert_value, into_field_values};
 
 type Columns = Rc<[ResultColumn]>;
@@ -49,8 +49,13 @@ impl Frame {
         self.variables.len() - 1
     }
 
-    pub fn declare_value(&mut self, name: &str, data_type: Type, value: Value) -> usize {
-        let index = self.declare(name, Shape::from_type(data_type));
+    pub fn declare_value(
+        &mut self,
+        name: &str,
+        descriptor: impl Into<TypeDescriptor>,
+        value: Value,
+    ) -> usize {
+        let index = self.declare(name, Shape::Scalar(descriptor.into()));
         self.set_value(index, value);
         index
     }
@@ -123,11 +128,13 @@ impl Frame {
             Some((index, _)) if self.variables[index].is_constant => {
                 Err(sql_error!(ERROR_IN_ASSIGNMENT, "variable \"{name}\" is declared CONSTANT"))
             }
-            found => {
-                found.ok_or_else(|| sql_error!(SYNTAX_ERROR, "\"{name}\" is not a known variable"))
-            }
+            found => found.ok_or_else(|| create_unknown_variable_error(name)),
         }
     }
+}
+
+fn create_unknown_variable_error(name: &str) -> SqlError {
+    sql_error!(SYNTAX_ERROR, "\"{name}\" is not a known variable")
 }
 
 impl Interpreter<'_> {
@@ -135,7 +142,7 @@ impl Interpreter<'_> {
         let Declaration { name, declared_type, is_constant, is_not_null, default } = declaration;
         // The default cannot see its own variable.
         let value = default.as_ref().map(|default| self.evaluate(default)).transpose()?;
-        let (value, value_type) = value.unwrap_or((Value::Null, Type::Unknown));
+        let (value, value_type) = value.unwrap_or((Value::Null, Type::Unknown.into()));
         let index = self.frame.declare(name, self.resolve_shape(declared_type, value_type)?);
         self.frame.variables[index].is_not_null = *is_not_null;
         self.assign_variable(index, value, value_type)?;
@@ -143,74 +150,84 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    fn resolve_shape(&self, declared_type: &DeclaredType, default_type: Type) -> SqlResult<Shape> {
+    fn resolve_shape(
+        &self,
+        declared_type: &DeclaredType,
+        default_type: TypeDescriptor,
+    ) -> SqlResult<Shape> {
         let catalog = self.get_catalog();
-        let get_columns = |name: &QualifiedName| {
-            Ok::<_, SqlError>(catalog.get_row_columns(catalog.resolve_relation(name)?.get_id()))
-        };
         Ok(match declared_type {
-            DeclaredType::Inferred => Shape::from_type(default_type),
-            DeclaredType::Named(type_name) => match catalog.resolve_value_type(type_name)? {
-                (ValueType::Scalar(Type::Record), _) => {
-                    Shape::Row { columns: Rc::default(), is_record: true }
+            DeclaredType::Inferred => Shape::Scalar(default_type.data_type.into()),
+            DeclaredType::Named(type_name) => {
+                self.check_search_path(catalog.needs_search_path(type_name))?;
+                match catalog.resolve_value_type(type_name)? {
+                    (ValueType::Scalar(Type::Record), _) => {
+                        Shape::Row { columns: Rc::default(), relation_id: None }
+                    }
+                    (ValueType::Row(id), _) => Shape::from_relation(id, catalog),
+                    (value_type, type_modifier) => Shape::Scalar(TypeDescriptor {
+                        type_modifier,
+                        ..value_type.describe(catalog)
+                    }),
                 }
-                (ValueType::Scalar(data_type), type_modifier) => {
-                    Shape::Scalar { data_type, type_modifier }
-                }
-                (ValueType::Row(id), _) => {
-                    Shape::Row { columns: catalog.get_row_columns(id).into(), is_record: false }
-                }
-            },
+            }
             DeclaredType::Row(table) => {
-                Shape::Row { columns: get_columns(table)?.into(), is_record: false }
+                Shape::from_relation(self.resolve_relation_id(table)?, catalog)
             }
             DeclaredType::Copied { table: Some(table), name } => {
-                let domain = catalog
-                    .find_domain_by_column(catalog.resolve_relation(table)?.get_id(), |column| {
-                        column.name == *name
-                    });
-                if domain.is_some_and(|domain| domain.is_not_null || !domain.checks.is_empty()) {
-                    return Err(SqlError::unsupported(
-                        "%TYPE of a column whose domain has constraints",
-                    ));
-                }
-                let column = get_columns(table)?.into_iter().find(|column| column.name == *name);
-                let ResultColumn { data_type, type_modifier, .. } = column.ok_or_else(|| {
-                    sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
-                })?;
-                Shape::Scalar { data_type, type_modifier }
+                let columns = catalog.get_row_columns(self.resolve_relation_id(table)?);
+                let column =
+                    columns.iter().find(|column| column.name == *name).ok_or_else(|| {
+                        sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
+                    })?;
+                Shape::Scalar(column.get_type())
             }
             DeclaredType::Copied { table: None, name } => {
-                let (index, _) =
-                    self.frame.resolve_target(&Target { variable: name.clone(), field: None })?;
+                let index = self
+                    .frame
+                    .find_variable(name)
+                    .ok_or_else(|| create_unknown_variable_error(name))?;
                 self.frame.variables[index].shape.clone()
             }
         })
     }
 
-    /// Applies the assignment cast from `source`, or else converts `value` through its text.
+    fn resolve_relation_id(&self, name: &QualifiedName) -> SqlResult<Oid> {
+        self.check_search_path(name.schema.is_none())?;
+        Ok(self.get_catalog().resolve_relation(name)?.get_id())
+    }
+
+    /// Applies the assignment cast from `source`, or else converts `value` through its text. Then
+    /// checks the domain of `target`.
     pub(super) fn convert(
         &self,
         value: Value,
-        source: Type,
-        target: Type,
-        type_modifier: i32,
+        source: TypeDescriptor,
+        target: TypeDescriptor,
     ) -> SqlResult<Value> {
         let environment = &self.create_environment();
-        let has_cast = source != Type::Unknown
-            && find_cast(source, target)
+        let has_cast = source.data_type != Type::Unknown
+            && find_cast(source.data_type, target.data_type)
                 .is_some_and(|cast| cast.context <= CastContext::Assignment);
         let value = match value {
-            Value::Null => return Ok(Value::Null),
-            value if has_cast => convert_value(value, source, target, environment)?,
-            value => convert_value(
-                Value::Text(self.format_value(&value)),
-                Type::Text,
-                target,
-                environment,
-            )?,
+            Value::Null => Value::Null,
+            value => {
+                let (value, value_type) = if has_cast {
+                    (value, source.data_type)
+                } else {
+                    (Value::Text(self.format_value(&value)), Type::Text)
+                };
+                let value = convert_value(value, value_type, target.data_type, environment)?;
+                apply_typmod(value, target.data_type, target.type_modifier, false)?
+            }
         };
-        apply_typmod(value, target, type_modifier, false)
+        if source.nominal_oid != target.nominal_oid
+            && let Some(domain) = environment.catalog.find_type_domain(target)
+            && domain.has_constraints()
+        {
+            self.check_domain(&value, domain)?;
+        }
+        Ok(value)
     }
 
     pub(super) fn format_value(&self, value: &Value) -> String {
@@ -224,10 +241,14 @@ impl Interpreter<'_> {
         sources: &[ResultColumn],
         targets: &[ResultColumn],
     ) -> SqlResult<Vec<Value>> {
+        // A query without rows leaves nulls even in the fields of a `NOT NULL` domain.
+        if row.is_empty() {
+            return Ok(vec![Value::Null; targets.len()]);
+        }
         let values = row.into_iter().chain(std::iter::repeat(Value::Null));
         let convert = |(index, (value, target)): (usize, (Value, &ResultColumn))| {
-            let source = sources.get(index).map_or(Type::Unknown, |source| source.data_type);
-            self.convert(value, source, target.data_type, target.type_modifier)
+            let source = sources.get(index).map_or(Type::Unknown.into(), ResultColumn::get_type);
+            self.convert(value, source, target.get_type())
         };
         values.zip(targets).enumerate().map(convert).collect()
     }
@@ -236,7 +257,7 @@ impl Interpreter<'_> {
         &mut self,
         index: usize,
         value: Value,
-        source: Type,
+        source: TypeDescriptor,
     ) -> SqlResult<()> {
         let Variable { name, shape, is_not_null, .. } = &self.frame.variables[index];
         match (shape.clone(), value) {
@@ -246,14 +267,22 @@ impl Interpreter<'_> {
                     "variable \"{name}\" declared NOT NULL cannot be null"
                 ));
             }
-            (Shape::Scalar { data_type, type_modifier }, value) => {
-                let value = self.convert(value, source, data_type, type_modifier)?;
+            (Shape::Scalar(target), value) => {
+                let value = self.convert(value, source, target)?;
                 self.frame.set_value(index, value);
             }
             (Shape::Row { columns, .. }, Value::Null) => self.frame.set_row(index, &columns, None),
-            (Shape::Row { columns, is_record: false }, record @ Value::Record(_)) => {
-                let fields = self.convert_row(into_field_values(record), &[], &columns)?;
+            (Shape::Row { columns, relation_id: Some(id) }, record @ Value::Record(_)) => {
+                let sources =
+                    if source.nominal_oid == Some(get_row_type_oid(id)) { &*columns } else { &[] };
+                let fields = self.convert_row(into_field_values(record), sources, &columns)?;
                 self.frame.set_row(index, &columns, Some(fields));
+            }
+            (Shape::Row { relation_id: None, .. }, record @ Value::Record(_))
+                if let Some(oid) = source.nominal_oid =>
+            {
+                let columns = self.get_catalog().get_row_columns(get_row_type_owner(oid)).into();
+                self.frame.set_row(index, &columns, Some(into_field_values(record)));
             }
             (Shape::Row { .. }, _) => {
                 return Err(SqlError::unsupported(format!(
@@ -268,7 +297,7 @@ impl Interpreter<'_> {
         &mut self,
         target: &Target,
         value: Value,
-        source: Type,
+        source: TypeDescriptor,
     ) -> SqlResult<()> {
         let (index, Some(field)) = self.frame.resolve_target(target)? else {
             return self.assign_variable(self.frame.resolve_target(target)?.0, value, source);
@@ -284,7 +313,7 @@ impl Interpreter<'_> {
                     )
                 },
             )?;
-        let value = self.convert(value, source, column.data_type, column.type_modifier)?;
+        let value = self.convert(value, source, column.get_type())?;
         self.frame.set_value(index, Value::Bool(false));
         self.frame.values[self.frame.variables[index].first_index + 1 + field_index] = value;
         Ok(())
@@ -299,17 +328,17 @@ impl Interpreter<'_> {
     ) -> SqlResult<()> {
         if let [target] = targets
             && let (index, None) = self.frame.resolve_target(target)?
-            && let Shape::Row { columns: declared_columns, is_record } =
+            && let Shape::Row { columns: declared_columns, relation_id } =
                 self.frame.variables[index].shape.clone()
         {
-            let new_columns = if is_record { columns } else { &declared_columns };
+            let new_columns = if relation_id.is_none() { columns } else { &declared_columns };
             let fields = self.convert_row(row, columns, new_columns)?;
             self.frame.set_row(index, new_columns, Some(fields));
             return Ok(());
         }
-        let mut values = row.into_iter().zip(columns.iter().map(|column| column.data_type));
+        let mut values = row.into_iter().zip(columns.iter().map(ResultColumn::get_type));
         targets.iter().try_for_each(|target| {
-            let (value, source) = values.next().unwrap_or((Value::Null, Type::Unknown));
+            let (value, source) = values.next().unwrap_or((Value::Null, Type::Unknown.into()));
             self.assign_target(target, value, source)
         })
     }

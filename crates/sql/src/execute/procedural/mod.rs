@@ -30,7 +30,10 @@ pub(super) use self::undo::RowOperation;
 use self::undo::UndoLog;
 use crate::ResultColumn;
 use crate::bind::Shape;
-use crate::catalog::{Catalog, Function, FunctionResult, Oid, ValueType};
+use crate::catalog::{
+    Catalog, Function, FunctionResult, Oid, TypeDescriptor, USER_SCHEMA, ValueType,
+    check_search_path,
+};
 use crate::environment::Environment;
 use crate::routine::{Callee, has_null};
 use crate::row_buffer::RowBuffer;
@@ -48,6 +51,8 @@ pub(crate) struct ProceduralState {
     /// What the innermost running call has read and written so far.
     access: RefCell<Access>,
     undo_log: UndoLog,
+    /// Whether the innermost `SET search_path` of a running function has the schema `public`.
+    searches_user_schema: Cell<Option<bool>>,
     /// Deferred triggers are running for a commit, which has already fixed its writes.
     pub(super) is_committing: Cell<bool>,
 }
@@ -143,7 +148,9 @@ impl<'a> Interpreter<'a> {
             is_volatile: function.volatility == Volatility::Volatile,
             result_kind: match function.result {
                 FunctionResult::Value(ValueType::Scalar(Type::Void)) => ResultKind::Nothing,
-                FunctionResult::Value(ValueType::Scalar(_)) => ResultKind::Value,
+                FunctionResult::Value(ValueType::Scalar(_) | ValueType::Domain(..)) => {
+                    ResultKind::Value
+                }
                 FunctionResult::Value(ValueType::Row(_)) | FunctionResult::Trigger => {
                     ResultKind::Row
                 }
@@ -160,33 +167,34 @@ impl<'a> Interpreter<'a> {
 
     /// The inputs come first, so that `$1` is the first parameter of every statement.
     fn declare_parameters(&mut self, function: &Function, arguments: &[Value]) -> SqlResult<()> {
+        let catalog = self.caller.catalog;
         self.frame.qualifier = Some(function.name.as_str().into());
         for (input, argument) in function.get_inputs().zip(arguments) {
             let name = if matches!(input.value_type, ValueType::Row(_)) { "" } else { &input.name };
-            self.frame.declare_value(name, input.value_type.get_type(), argument.clone());
+            self.frame.declare_value(name, input.value_type.describe(catalog), argument.clone());
         }
         self.frame.input_count = arguments.len();
         let mut inputs = arguments.iter().enumerate();
         for parameter in &function.parameters {
             let input = if parameter.mode.is_input() { inputs.next() } else { None };
             let index = match (parameter.value_type, input) {
-                (ValueType::Scalar(_), Some((index, _))) => index,
-                (ValueType::Scalar(_), None) if self.is_sql => continue,
-                (ValueType::Scalar(data_type), None) => {
-                    self.frame.declare_value(&parameter.name, data_type, Value::Null)
-                }
                 (ValueType::Row(id), input) => {
-                    let columns = self.caller.catalog.get_row_columns(id).into();
-                    let index = self
-                        .frame
-                        .declare(&parameter.name, Shape::Row { columns, is_record: false });
+                    let index =
+                        self.frame.declare(&parameter.name, Shape::from_relation(id, catalog));
                     self.assign_variable(
                         index,
                         input.map_or(Value::Null, |(_, value)| value.clone()),
-                        Type::Record,
+                        TypeDescriptor::from_relation(id),
                     )?;
                     index
                 }
+                (_, Some((index, _))) => index,
+                (_, None) if self.is_sql => continue,
+                (value_type, None) => self.frame.declare_value(
+                    &parameter.name,
+                    value_type.describe(catalog),
+                    Value::Null,
+                ),
             };
             self.output_indexes.extend(parameter.mode.is_output().then_some(index));
         }
@@ -199,6 +207,25 @@ impl<'a> Interpreter<'a> {
 
     fn get_state(&self) -> &'a ProceduralState {
         &self.caller.connection.procedural
+    }
+
+    fn check_search_path(&self, uses_search_path: bool) -> SqlResult<()> {
+        let function_setting = self.get_state().searches_user_schema.get();
+        check_search_path(uses_search_path, || {
+            function_setting.unwrap_or_else(|| self.caller.host.searches_user_schema())
+        })
+    }
+
+    fn run_function(self, function: &Function) -> SqlResult<Vec<Vec<Value>>> {
+        let setting = &self.get_state().searches_user_schema;
+        let own_value = function
+            .search_path
+            .as_ref()
+            .map(|schemas| schemas.iter().any(|schema| schema == USER_SCHEMA));
+        let outer_value = setting.replace(own_value.or(setting.get()));
+        let result = self.run_body(&function.body.tree);
+        setting.set(outer_value);
+        result
     }
 
     /// Returns the rows of the result. A null row is no row.
@@ -238,7 +265,7 @@ fn call_function<'a>(
         return Ok((function, Vec::new()));
     }
     let (rows, access) = environment.connection.procedural.enter_call(|| {
-        Interpreter::for_function(environment, function, arguments)?.run_body(&function.body.tree)
+        Interpreter::for_function(environment, function, arguments)?.run_function(function)
     })?;
     environment.check_call(function, &access)?;
     Ok((function, rows))

@@ -5,16 +5,16 @@ use std::rc::Rc;
 
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_parser::ast::{self, Statement};
-use celldb_sql_parser::parse_statements;
+use celldb_sql_parser::{parse_query, parse_statements, quote_identifier};
 use celldb_sql_types::{
-    BYTES_PER_STEP, CastContext, NO_TYPMOD, SqlError, SqlResult, Type, Value, count_steps,
-    find_cast, sql_error,
+    BYTES_PER_STEP, CastContext, SqlError, SqlResult, Type, Value, count_steps, find_cast,
+    sql_error,
 };
 use rustc_hash::FxHashMap;
 
 use super::{BodyKey, Interpreter, ResultKind};
 use crate::bind::{Binder, Parameters, Shape, TableUse, Variable};
-use crate::catalog::CatalogCache;
+use crate::catalog::{CatalogCache, Domain, TypeDescriptor, USER_SCHEMA};
 use crate::environment::Environment;
 use crate::execute::evaluate::Inputs;
 use crate::execute::{Executor, Program};
@@ -24,11 +24,14 @@ use crate::{ResultColumn, RowSink};
 
 const MAX_CACHED_STATEMENTS: usize = 256;
 
-/// The statements compiled for one catalog, by their body and their id within it.
+/// A body or a domain, and the id of a statement within it.
+type StatementKey = (Option<BodyKey>, usize);
+
+/// The statements compiled for one catalog.
 #[derive(Default)]
 pub(super) struct StatementCache {
     catalog_hash: u128,
-    entries: FxHashMap<(Option<BodyKey>, usize), Rc<Compiled>>,
+    entries: FxHashMap<StatementKey, Rc<Compiled>>,
 }
 
 struct Compiled {
@@ -39,6 +42,8 @@ struct Compiled {
     expression: Option<Expr>,
     columns: Rc<[ResultColumn]>,
     tables: TableUse,
+    uses_search_path: bool,
+    has_effects_per_row: bool,
 }
 
 /// The result of a statement.
@@ -48,6 +53,8 @@ pub(super) struct Outcome {
     pub rows: Vec<Vec<Value>>,
     pub row_count: u64,
     pub is_query: bool,
+    /// See [`Plan::has_effects_per_row`](crate::Plan::has_effects_per_row).
+    pub has_effects_per_row: bool,
 }
 
 /// How many rows of a statement are needed.
@@ -140,27 +147,57 @@ impl Interpreter<'_> {
             columns: bound.main.get_columns().into(),
             program: Program::new(bound, Vec::new(), catalog)?,
             tables: binder.findings.tables,
+            uses_search_path: binder.findings.usage.uses_search_path,
+            has_effects_per_row: binder.findings.has_effects_per_row,
         })
     }
 
     fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Rc<Compiled>> {
-        let (catalog, variables) = (self.get_catalog(), &self.frame.variables);
+        let variables = &self.frame.variables;
+        self.find_or_insert((self.cache_key, embedded.id), variables, || {
+            let get_type = |input: &Variable| {
+                if let Shape::Scalar(descriptor) = input.shape {
+                    descriptor.data_type
+                } else {
+                    Type::Record
+                }
+            };
+            let input_types: Vec<_> =
+                variables[..self.frame.input_count].iter().map(get_type).collect();
+            self.compile(&embedded.statement, &input_types, variables)
+        })
+    }
+
+    /// Fails unless `value`, which has the base type, satisfies the constraints of `domain`.
+    pub(super) fn check_domain(&self, value: &Value, domain: &Domain) -> SqlResult<()> {
+        let compiled = self.find_or_insert((Some((domain.id, 0)), 0), &[], || {
+            let query = parse_query(&format!(
+                "SELECT $1::{USER_SCHEMA}.{}",
+                quote_identifier(&domain.name)
+            ))?;
+            self.compile(&Statement::Query(Box::new(query)), &[domain.data_type], &[])
+        })?;
+        self.run_compiled(&compiled, std::slice::from_ref(value), RowLimit::Keep(0)).map(drop)
+    }
+
+    fn find_or_insert(
+        &self,
+        key: StatementKey,
+        variables: &[Variable],
+        compile: impl FnOnce() -> SqlResult<Compiled>,
+    ) -> SqlResult<Rc<Compiled>> {
+        let catalog = self.get_catalog();
         let is_shared = self.cache_key.is_some() && !catalog.is_edited();
         let cache: &RefCell<_> =
             if is_shared { &self.get_state().statements } else { &self.own_statements };
-        let key = (self.cache_key, embedded.id);
+
         let cached = Some(cache.borrow())
             .filter(|cache| cache.catalog_hash == catalog.get_hash())
             .and_then(|cache| cache.entries.get(&key).cloned());
         if let Some(compiled) = cached.filter(|compiled| compiled.variables == *variables) {
             return Ok(compiled);
         }
-        let get_type = |input: &Variable| {
-            if let Shape::Scalar { data_type, .. } = input.shape { data_type } else { Type::Record }
-        };
-        let input_types: Vec<_> =
-            variables[..self.frame.input_count].iter().map(get_type).collect();
-        let compiled = Rc::new(self.compile(&embedded.statement, &input_types, variables)?);
+        let compiled = Rc::new(compile()?);
         let cache = &mut *cache.borrow_mut();
         if cache.catalog_hash != catalog.get_hash() || cache.entries.len() >= MAX_CACHED_STATEMENTS
         {
@@ -178,9 +215,15 @@ impl Interpreter<'_> {
         row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
         let Compiled { program, expression, columns, tables, .. } = compiled;
+        self.check_search_path(compiled.uses_search_path)?;
         let state = self.get_state();
         if program.writes_rows() && state.is_committing.get() {
             return Err(SqlError::unsupported("writing rows in a deferred trigger"));
+        }
+        if self.is_volatile
+            && !(tables.scanned.is_empty() && tables.scanned_by_arguments.is_empty())
+        {
+            self.caller.host.refresh_snapshot()?;
         }
         state.access.borrow_mut().add_reads(tables);
         let environment = &self.create_environment().with_tables(tables);
@@ -200,6 +243,7 @@ impl Interpreter<'_> {
             rows: sink.rows.into_rows(),
             row_count,
             is_query: !program.writes_rows(),
+            has_effects_per_row: compiled.has_effects_per_row && !program.writes_rows(),
         })
     }
 
@@ -229,8 +273,12 @@ impl Interpreter<'_> {
                 "query string argument of EXECUTE is null"
             ));
         };
-        let (values, types): (Vec<_>, Vec<_>) =
-            arguments.iter().map(|argument| self.evaluate(argument)).collect::<SqlResult<_>>()?;
+        let (values, types): (Vec<_>, Vec<_>) = arguments
+            .iter()
+            .map(|argument| {
+                self.evaluate(argument).map(|(value, descriptor)| (value, descriptor.data_type))
+            })
+            .collect::<SqlResult<_>>()?;
         let mut outcome = Outcome::default();
         for parsed in parse_statements(&text).map_err(remove_position)? {
             outcome = match &parsed.statement {
@@ -261,6 +309,7 @@ impl Interpreter<'_> {
         let catalog =
             self.new_catalog.clone().unwrap_or_else(|| Rc::new(self.caller.catalog.clone()));
         let plan = crate::compile(statement, &[], &catalog).map_err(remove_position)?;
+        self.check_search_path(plan.uses_search_path())?;
         let tag = self
             .get_state()
             .undo_log
@@ -280,7 +329,7 @@ impl Interpreter<'_> {
     }
 
     /// Returns the value and the type of an expression.
-    pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, Type)> {
+    pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, TypeDescriptor)> {
         let Outcome { columns, mut rows, row_count, .. } =
             self.run_embedded(expression, RowLimit::Fetch(2))?;
         let [column] = &*columns else {
@@ -289,12 +338,16 @@ impl Interpreter<'_> {
         if row_count > 1 {
             return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
         }
-        Ok((rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null), column.data_type))
+        Ok((rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null), column.get_type()))
     }
 
-    pub(super) fn evaluate_as(&mut self, expression: &Embedded, target: Type) -> SqlResult<Value> {
+    pub(super) fn evaluate_as(
+        &mut self,
+        expression: &Embedded,
+        target: impl Into<TypeDescriptor>,
+    ) -> SqlResult<Value> {
         let (value, source) = self.evaluate(expression)?;
-        self.convert(value, source, target, NO_TYPMOD)
+        self.convert(value, source, target.into())
     }
 
     pub(super) fn test(&mut self, condition: &Embedded) -> SqlResult<bool> {
@@ -317,7 +370,7 @@ impl Interpreter<'_> {
         let is_accepted = |(actual, expected): (&ResultColumn, &ResultColumn)| match self.is_sql {
             true => find_cast(actual.data_type, expected.data_type)
                 .is_some_and(|cast| cast.context <= CastContext::Assignment),
-            false => actual.data_type == expected.data_type,
+            false => actual.get_type().get_oid() == expected.get_type().get_oid(),
         };
         match (columns, self.is_sql) {
             _ if columns.len() == self.result_columns.len()

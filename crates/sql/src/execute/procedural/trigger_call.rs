@@ -22,11 +22,12 @@ pub(crate) struct TriggerEvent {
 }
 
 impl Interpreter<'_> {
-    fn declare_rows(&mut self, columns: &Rc<[ResultColumn]>, event: &TriggerEvent) {
+    fn declare_rows(&mut self, table_id: Oid, columns: &Rc<[ResultColumn]>, event: &TriggerEvent) {
         for (name, row) in [("old", &event.old_row), ("new", &event.new_row)] {
-            let index = self
-                .frame
-                .declare(name, Shape::Row { columns: Rc::clone(columns), is_record: false });
+            let index = self.frame.declare(
+                name,
+                Shape::Row { columns: Rc::clone(columns), relation_id: Some(table_id) },
+            );
             self.frame.set_row(index, columns, row.clone());
         }
     }
@@ -45,7 +46,11 @@ pub(in crate::execute) fn test_trigger_condition(
     };
     let mut interpreter =
         Interpreter::new(environment, &condition.tree, Some((trigger.id, trigger.table_id)));
-    interpreter.declare_rows(&environment.catalog.get_row_columns(trigger.table_id).into(), event);
+    interpreter.declare_rows(
+        trigger.table_id,
+        &environment.catalog.get_row_columns(trigger.table_id).into(),
+        event,
+    );
     Ok(environment.connection.procedural.enter_call(|| interpreter.test(query))?.0)
 }
 
@@ -73,9 +78,9 @@ pub(in crate::execute) fn fire_trigger(
                 *value = Value::Null;
             }
         }
-        interpreter.declare_rows(&columns, &event);
+        interpreter.declare_rows(table.id, &columns, &event);
     } else {
-        interpreter.declare_rows(&columns, event);
+        interpreter.declare_rows(table.id, &columns, event);
     }
     let arguments = || trigger.arguments.iter().map(|argument| argument.as_str().into()).collect();
     let variables: [(_, _, &dyn Fn() -> Value); _] = [
@@ -97,8 +102,5 @@ pub(in crate::execute) fn fire_trigger(
     {
         interpreter.frame.declare_value(name, data_type, get_value());
     }
-    environment
-        .connection
-        .procedural
-        .enter_call(|| Ok(interpreter.run_body(&function.body.tree)?.pop()))
+    environment.connection.procedural.enter_call(|| Ok(interpreter.run_function(function)?.pop()))
 }

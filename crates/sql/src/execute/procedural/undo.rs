@@ -12,7 +12,7 @@ use crate::catalog::Oid;
 use crate::environment::Environment;
 use crate::row_buffer::MemoryBudget;
 use crate::row_image::{RowImage, delete_row, get_image_size, read_row, restore_row, update_row};
-use crate::{Host, RowId, SqlConnection, TransactionState};
+use crate::{Host, LockMark, RowId, SqlConnection, TransactionState};
 
 /// A write of one row. An update or a delete has the rowid.
 #[derive(Clone, Copy)]
@@ -50,6 +50,7 @@ pub(super) struct Mark {
     setting_change_count: usize,
     schema_change_count: u64,
     state: TransactionState,
+    locks: LockMark,
 }
 
 impl ProceduralState {
@@ -114,13 +115,14 @@ impl ProceduralState {
 }
 
 impl UndoLog {
-    pub fn create_mark(&self, connection: &SqlConnection) -> Mark {
+    pub fn create_mark(&self, connection: &SqlConnection, host: &dyn Host) -> Mark {
         self.depth.update(|depth| depth + 1);
         Mark {
             entry_count: self.entries.borrow().0.len(),
             setting_change_count: self.setting_changes.borrow().len(),
             schema_change_count: self.schema_change_count.get(),
             state: connection.get_transaction_state(),
+            locks: host.create_lock_mark(),
         }
     }
 
@@ -133,7 +135,7 @@ impl UndoLog {
         }
     }
 
-    /// Ends the block of `mark`, and undoes its writes.
+    /// Ends the block of `mark`, undoes its writes and releases its locks.
     pub fn roll_back(&self, mark: Mark, environment: &Environment) -> SqlResult<()> {
         let Environment { connection, catalog, host, .. } = *environment;
         let entries = self.entries.borrow_mut().0.split_off(mark.entry_count);
@@ -141,6 +143,7 @@ impl UndoLog {
             self.setting_changes.borrow_mut().split_off(mark.setting_change_count);
         let has_changed_schema = self.schema_change_count.get() != mark.schema_change_count;
         connection.restore_transaction_state(&mark.state);
+        let lock_mark = mark.locks;
         self.release(mark);
         if has_changed_schema {
             return Err(SqlError::unsupported(
@@ -168,7 +171,9 @@ impl UndoLog {
                 .rev()
                 .try_for_each(undo)
                 .map_err(|error| connection.convert_error(error))
-        })
+        })?;
+        host.release_later_locks(lock_mark);
+        Ok(())
     }
 
     /// Runs a statement that may change the schema, and notes whether it has written anything.

@@ -224,6 +224,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
         {
             return Ok(());
         }
+        if !insert.triggers.is_empty() {
+            writer.check_assigned_domains(executor, self.table, &row)?;
+        }
         if !self.fire_before_triggers(&insert.triggers, None, Some(&mut row))? {
             return Ok(());
         }
@@ -232,8 +235,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let rowid = match (self.find_conflict(insert, &row, own_rows)?, &insert.conflict_update) {
             (None, _) => {
                 writer.lock_new_keys(executor, &row, None)?;
-                insert.keys.record(executor, None, Some(&row), self.state.events)?;
-                self.queue_after_triggers(&insert.triggers, None, Some(&row))?;
+                self.queue_row_events(&insert.keys, &insert.triggers, None, Some(&row))?;
                 self.finish_row(writer, Change::Insert { row }, inputs)?
             }
             (Some(_), None) => None,

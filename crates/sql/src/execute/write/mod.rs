@@ -123,6 +123,17 @@ impl WritePlan {
             || matches!(&self.action, WriteAction::Insert(insert) if insert.reads_tables_for_each_row())
     }
 
+    /// Returns whether it matters if another write to the same table runs before or after this one,
+    /// given that the other also returns true.
+    pub fn is_order_sensitive(&self) -> bool {
+        match &self.action {
+            WriteAction::Modify { operation: RowOperation::Update(update), .. } => {
+                update.is_order_sensitive()
+            }
+            _ => true,
+        }
+    }
+
     pub fn get_source_query(&self) -> Option<&SqliteQuery> {
         match &self.action {
             WriteAction::Insert(insert) => insert.get_source_query(),
@@ -175,12 +186,8 @@ impl WritePlan {
             }
         }
         for triggers in trigger_sets.rev() {
-            triggers.queue_events(
-                executor.environment,
-                None,
-                None,
-                &mut run.state.events.triggers,
-            )?;
+            triggers
+                .queue_statement_events(executor.environment, &mut run.state.events.triggers)?;
         }
         Ok(run.changed_count)
     }
@@ -364,8 +371,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
                 if !self.fire_before_triggers(triggers, Some(target), None)? {
                     return Ok(());
                 }
-                self.queue_after_triggers(triggers, Some(target), None)?;
-                keys.record(self.executor, Some(target), None, self.state.events)?;
+                self.queue_row_events(keys, triggers, Some(target), None)?;
                 self.finish_row(writer, Change::Delete { rowid: row.rowid }, inputs).map(drop)
             }
         }
@@ -388,17 +394,22 @@ impl<'p> WriteRun<'_, 'p, '_> {
             )?)
     }
 
-    fn queue_after_triggers(
+    /// Queues the work of foreign keys and `AFTER` triggers for a changed row.
+    fn queue_row_events(
         &mut self,
+        keys: &KeyWatcher,
         triggers: &TriggerSet,
         old_row: Option<&[Value]>,
         new_row: Option<&[Value]>,
     ) -> SqlResult<()> {
-        triggers.queue_events(
+        let events = &mut *self.state.events;
+        let earlier_key_count = events.triggers.key_event_count;
+        keys.record(self.executor, old_row, new_row, events)?;
+        triggers.queue_row_events(
             self.executor.environment,
-            old_row,
-            new_row,
-            &mut self.state.events.triggers,
+            [old_row, new_row],
+            earlier_key_count,
+            &mut events.triggers,
         )
     }
 

@@ -87,6 +87,14 @@ impl RowUpdate {
         })
     }
 
+    /// Returns whether the update can change a unique key, or calls a volatile function.
+    pub fn is_order_sensitive(&self) -> bool {
+        let is_volatile =
+            |value: &RowExpr| matches!(value, RowExpr::Direct(expr) if expr.is_volatile());
+        !self.writer.unique_indexes.is_empty()
+            || self.assignments.iter().any(|(_, value)| is_volatile(value))
+    }
+
     pub fn reads_tables(&self) -> bool {
         self.assignments.iter().any(|(_, value)| value.reads_tables())
     }
@@ -185,6 +193,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
             row[*index] = executor.compute(value, inputs)?;
         }
         if !update.triggers.is_empty() {
+            writer.check_assigned_domains(executor, self.table, &row)?;
             self.lock_row(rowid, LockMode::NoKeyUpdate)?;
             if !self.fire_before_triggers(&update.triggers, Some(old_row), Some(&mut row))? {
                 return Ok(None);
@@ -202,8 +211,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         }
         writer.check_row(executor, self.table, &row)?;
         writer.lock_new_keys(executor, &row, Some(old_row))?;
-        update.keys.record(executor, Some(old_row), Some(&row), self.state.events)?;
-        self.queue_after_triggers(&update.triggers, Some(old_row), Some(&row))?;
+        self.queue_row_events(&update.keys, &update.triggers, Some(old_row), Some(&row))?;
         self.finish_row(writer, Change::Update { rowid, row }, inputs)
     }
 }

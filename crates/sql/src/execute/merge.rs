@@ -1,0 +1,65 @@
+//! Runs the clauses of `MERGE` on the joined rows that its first step has stored.
+
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::TriggerOperation::{Delete, Insert, Update};
+use celldb_sql_types::SqlResult;
+
+use super::trigger::TriggerSet;
+use super::write::{StatementState, WritePlan};
+use crate::tree::MERGE_CLAUSE_INDEX;
+
+#[derive(Debug)]
+pub(super) struct MergeClauses {
+    /// See [`Statement::merge_table_index`](crate::tree::Statement::merge_table_index).
+    pub table_index: usize,
+    pub writes: Vec<WritePlan>,
+}
+
+impl MergeClauses {
+    /// Returns the triggers in the order in which the `BEFORE` statement triggers fire.
+    pub fn get_trigger_sets(&self) -> Vec<&TriggerSet> {
+        let sets = self.writes.iter().flat_map(WritePlan::get_trigger_sets).flatten();
+        let mut sets: Vec<_> = sets.filter(|set| !set.is_empty()).collect();
+        sets.sort_by_key(|set| {
+            [Insert, Update, Delete].map(|operation| operation != set.operation)
+        });
+        sets
+    }
+
+    /// Returns the number of changed rows.
+    pub fn run<'p>(&'p self, state: &mut StatementState<'p, '_>) -> SqlResult<u64> {
+        let trigger_sets = self.get_trigger_sets();
+        let sensitive_count = self.writes.iter().filter(|write| write.is_order_sensitive()).count();
+        let row_count = if sensitive_count > 1 || !trigger_sets.is_empty() {
+            self.run_in_row_order(state)?
+        } else {
+            self.writes
+                .iter()
+                .map(|write| write.run(state, &mut Vec::new()))
+                .sum::<SqlResult<_>>()?
+        };
+        // Queuing an event again moves it to the end, which gives PostgreSQL's order.
+        for triggers in trigger_sets.into_iter().rev() {
+            triggers
+                .queue_statement_events(state.executor.environment, &mut state.events.triggers)?;
+        }
+        Ok(row_count)
+    }
+
+    /// Passes each run of adjacent rows with the same clause to the write of that clause.
+    fn run_in_row_order<'p>(&'p self, state: &mut StatementState<'p, '_>) -> SqlResult<u64> {
+        let environment = state.executor.environment;
+        let rows = Rc::clone(&environment.stored_rows.borrow()[self.table_index]);
+        let mut row_count = 0;
+        for run in
+            rows.chunk_by(|left, right| left[MERGE_CLAUSE_INDEX] == right[MERGE_CLAUSE_INDEX])
+        {
+            let Some(number) = run[0][MERGE_CLAUSE_INDEX].as_int() else { continue };
+            environment.host.check_interrupt()?;
+            environment.stored_rows.borrow_mut()[self.table_index] = Rc::new(run.to_vec());
+            row_count += self.writes[number as usize].run(state, &mut Vec::new())?;
+        }
+        Ok(row_count)
+    }
+}
