@@ -71,6 +71,7 @@ pub(crate) fn compare_sequences<T>(
 }
 
 /// Hashes `value` so that values that compare as equal have equal hashes.
+#[inline]
 pub fn hash_value(value: &Value, data_type: Type, hasher: &mut impl Hasher) {
     // Adding zero turns -0.0 into 0.0.
     let normalize_float = |float: f64| (!float.is_nan()).then(|| (float + 0.0).to_bits());

@@ -1,6 +1,6 @@
 //! The table of a hash join, which maps the hash of a key to the rowids of the rows that may have it.
 //!
-//! It holds no keys and no rows, so it takes 20 to 24 bytes per row, and the join repeats its
+//! It holds no keys and no rows, so it takes 21 to 26 bytes per row, and the join repeats its
 //! condition on each row that it finds.
 
 use std::cell::Cell;
@@ -28,6 +28,9 @@ pub(crate) struct HashTable {
     entries: Vec<Entry>,
     /// The first entry of each chain. It is empty until [`HashTable::link_entries`].
     first_indexes: Vec<u32>,
+    /// A Bloom filter of one or two bytes per row. It stays in the processor's cache during a scan,
+    /// which evicts the chains.
+    filter: Vec<u64>,
 }
 
 /// The position of a search for one hash.
@@ -55,8 +58,11 @@ impl HashTable {
     pub fn link_entries(&mut self) -> SqlResult<()> {
         let chain_count = self.entries.len().next_power_of_two();
         self.first_indexes = vec![END_OF_CHAIN; chain_count];
+        self.filter = vec![0; chain_count.div_ceil(8)];
         for (index, entry) in self.entries.iter_mut().enumerate().rev() {
             count_steps(1)?;
+            let (word_index, mask) = find_filter_bits(entry.hash, self.filter.len());
+            self.filter[word_index] |= mask;
             let first_index = &mut self.first_indexes[entry.hash as usize & (chain_count - 1)];
             entry.next_index = std::mem::replace(first_index, index as u32);
         }
@@ -64,8 +70,13 @@ impl HashTable {
     }
 
     pub fn start_probe(&self, hash: u32) -> Probe {
-        let chain_index = hash as usize & self.first_indexes.len().saturating_sub(1);
-        let next_index = self.first_indexes.get(chain_index).copied().unwrap_or(END_OF_CHAIN);
+        let (word_index, mask) = find_filter_bits(hash, self.filter.len());
+        let next_index = match self.filter.get(word_index) {
+            Some(word) if word & mask == mask => {
+                self.first_indexes[hash as usize & (self.first_indexes.len() - 1)]
+            }
+            _ => END_OF_CHAIN,
+        };
         Probe { hash, next_index }
     }
 
@@ -79,6 +90,12 @@ impl HashTable {
         }
         Ok(None)
     }
+}
+
+/// Returns the index of a word, and the three bits in it that stand for `hash`.
+fn find_filter_bits(hash: u32, word_count: usize) -> (usize, u64) {
+    let mask = [0, 6, 12].into_iter().fold(0, |mask, shift| mask | 1 << (hash >> shift & 63));
+    (((u64::from(hash) * word_count as u64) >> 32) as usize, mask)
 }
 
 impl Drop for HashTable {

@@ -35,6 +35,7 @@ impl Collation {
     }
 
     /// Compares two stored values. A collation cannot fail, so malformed text has some position.
+    #[inline]
     pub fn compare(self, left: &[u8], right: &[u8]) -> Ordering {
         let to_str = |bytes| std::str::from_utf8(bytes).unwrap_or_default();
         match self {

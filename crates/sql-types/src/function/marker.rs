@@ -16,6 +16,7 @@ pub trait Parameter {
     fn from_value(value: &Value) -> Option<Self::Native<'_>>;
 
     /// Removes this parameter's argument from `arguments`. `None` means that the result is null.
+    #[inline]
     fn take_argument<'a>(arguments: &mut &'a [Value]) -> SqlResult<Option<Self::Native<'a>>> {
         let value = arguments.split_off_first();
         let value = value.ok_or_else(|| SqlError::internal("too few function arguments"))?;

@@ -54,6 +54,7 @@ pub struct Function {
 
 impl Function {
     /// Calls a scalar function.
+    #[inline]
     pub fn call(&self, arguments: &[Value], context: &dyn Context) -> SqlResult<Value> {
         match self.implementation {
             Implementation::Scalar(function) => function(arguments, context),

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use super::Number::{Finite, Infinity, NaN, NegativeInfinity};
-use super::coefficient::Coefficient;
+use super::coefficient::{Coefficient, POWERS_OF_TEN};
 use super::decimal::{DIGITS_PER_GROUP, Decimal, Rounding};
 use super::{MAX_INTEGER_DIGITS, MAX_SCALE, Numeric, create_overflow_error};
 use crate::codec::binary::{Reader, create_format_error};
@@ -22,25 +22,64 @@ const GROUP_BASE: u16 = 10_000;
 impl Numeric {
     #[inline]
     pub fn parse(input: &str) -> SqlResult<Self> {
-        parse_short_decimal(input)
-            .map_or_else(|| Self::parse_any(input), |decimal| Ok(Self(Finite(decimal))))
+        Self::parse_short(input.as_bytes()).map_or_else(|| Self::parse_any(input), Ok)
+    }
+
+    /// Parses an optional minus sign and up to 38 digits with an optional decimal point, in one pass.
+    #[inline]
+    pub fn parse_short(text: &[u8]) -> Option<Self> {
+        let (sign, digits) = text.strip_prefix(b"-").map_or((1, text), |digits| (-1, digits));
+        if !(1..POWERS_OF_TEN.len()).contains(&digits.len()) || digits == b"." {
+            return None;
+        }
+        let (mut magnitude, mut scale) = (0, None);
+        for (index, &byte) in digits.iter().enumerate() {
+            match byte {
+                b'0'..=b'9' => magnitude = magnitude * 10 + i128::from(byte - b'0'),
+                b'.' if scale.is_none() => scale = Some((digits.len() - 1 - index) as u8),
+                _ => return None,
+            }
+        }
+        Some(Self::from_scaled(sign * magnitude, scale.unwrap_or(0)))
     }
 
     fn parse_any(input: &str) -> SqlResult<Self> {
         let trimmed = trim_spaces(input);
         let (is_negative, text) = split_sign(trimmed);
-        let magnitude = match parse_short_decimal(text) {
-            Some(decimal) => Self(Finite(decimal)),
-            None if trimmed.eq_ignore_ascii_case("nan") => Self(NaN),
-            None if text.eq_ignore_ascii_case("infinity") || text.eq_ignore_ascii_case("inf") => {
-                Self(Infinity)
-            }
-            None => {
-                let create_error = || SqlError::invalid_input(Type::Numeric, input);
-                DecimalLiteral::split(text).ok_or_else(create_error)?.evaluate()?
-            }
+        let magnitude = if trimmed.eq_ignore_ascii_case("nan") {
+            Self(NaN)
+        } else if text.eq_ignore_ascii_case("infinity") || text.eq_ignore_ascii_case("inf") {
+            Self(Infinity)
+        } else {
+            let create_error = || SqlError::invalid_input(Type::Numeric, input);
+            DecimalLiteral::split(text).ok_or_else(create_error)?.evaluate()?
         };
         Ok(if is_negative { magnitude.negate() } else { magnitude })
+    }
+
+    /// Writes the text format to the end of `buffer` and returns it, unless the number is too long.
+    #[inline]
+    pub fn format_short<'a>(&self, buffer: &'a mut [u8; 32]) -> Option<&'a [u8]> {
+        let (coefficient, scale) = self.as_decimal()?.as_short()?;
+        let (mut magnitude, mut start) = (coefficient.unsigned_abs(), buffer.len());
+        let mut prepend = |byte| {
+            start -= 1;
+            buffer[start] = byte;
+        };
+        for position in 0.. {
+            if position == scale && scale > 0 {
+                prepend(b'.');
+            }
+            prepend(b'0' + (magnitude % 10) as u8);
+            magnitude /= 10;
+            if magnitude == 0 && position >= scale {
+                break;
+            }
+        }
+        if coefficient < 0 {
+            prepend(b'-');
+        }
+        Some(&buffer[start..])
     }
 
     /// Returns the text format, with one allocation.
@@ -135,23 +174,6 @@ impl fmt::Display for Numeric {
     }
 }
 
-/// Parses up to 19 digits with an optional decimal point in one pass.
-#[inline]
-fn parse_short_decimal(text: &str) -> Option<Decimal> {
-    if !(1..=19).contains(&text.len()) || text == "." {
-        return None;
-    }
-    let (mut coefficient, mut scale) = (0u64, None);
-    for (index, byte) in text.bytes().enumerate() {
-        match byte {
-            b'0'..=b'9' => coefficient = coefficient * 10 + u64::from(byte - b'0'),
-            b'.' if scale.is_none() => scale = Some((text.len() - 1 - index) as i32),
-            _ => return None,
-        }
-    }
-    Some(Decimal { coefficient: Coefficient::Small(coefficient.into()), scale: scale.unwrap_or(0) })
-}
-
 /// The parts of an unsigned number in scientific notation.
 struct DecimalLiteral<'a> {
     integer: &'a str,
@@ -190,8 +212,12 @@ impl<'a> DecimalLiteral<'a> {
 }
 
 /// Compares two numbers in the text format without parsing them.
+#[inline]
 pub(crate) fn compare_formatted(left: &[u8], right: &[u8]) -> Ordering {
     const NEGATIVE: u8 = 1;
+    if let ([b'0'..=b'9', ..], [b'0'..=b'9', ..]) = (left, right) {
+        return compare_magnitudes(left, right);
+    }
     let get_rank = |text: &[u8]| match text {
         [b'-', b'I', ..] => 0,
         [b'-', ..] => NEGATIVE,
@@ -207,6 +233,7 @@ pub(crate) fn compare_formatted(left: &[u8], right: &[u8]) -> Ordering {
 
 /// The integer part has no leading zeros, so a longer one is larger. With equal lengths the digits
 /// are aligned, and the remaining fractional digits of one side matter unless they are all zero.
+#[inline]
 fn compare_magnitudes(left: &[u8], right: &[u8]) -> Ordering {
     let get_integer_length = |text: &[u8]| text.iter().take_while(|byte| **byte != b'.').count();
     let length = left.len().min(right.len());

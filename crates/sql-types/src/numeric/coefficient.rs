@@ -15,7 +15,7 @@ pub(super) enum Coefficient {
 
 use Coefficient::{Large, Small};
 
-const POWERS_OF_TEN: [i128; 39] = {
+pub(super) const POWERS_OF_TEN: [i128; 39] = {
     let mut powers = [1; 39];
     let mut exponent = 1;
     while exponent < powers.len() {
@@ -32,6 +32,7 @@ impl From<BigInt> for Coefficient {
 }
 
 impl Coefficient {
+    #[inline]
     pub fn get_power_of_ten(exponent: u32) -> Self {
         match POWERS_OF_TEN.get(exponent as usize) {
             Some(power) => Small(*power),
@@ -51,6 +52,7 @@ impl Coefficient {
         }
     }
 
+    #[inline]
     pub fn get_sign(&self) -> Ordering {
         match self {
             Small(value) => value.cmp(&0),
@@ -58,6 +60,7 @@ impl Coefficient {
         }
     }
 
+    #[inline]
     pub fn abs(&self) -> Self {
         if self.get_sign().is_lt() { -self } else { self.clone() }
     }
@@ -85,6 +88,7 @@ impl Coefficient {
     }
 
     /// Multiplies by `10^exponent`, truncating toward zero if `exponent` is negative.
+    #[inline]
     pub fn shift(&self, exponent: i32) -> Self {
         match exponent {
             0 => self.clone(),
@@ -94,10 +98,26 @@ impl Coefficient {
     }
 
     /// Divides by a non-zero `divisor`, rounding half away from zero.
+    #[inline]
     pub fn divide_rounded(&self, divisor: &Self) -> Self {
+        if let (&Small(dividend), &Small(divisor)) = (self, divisor)
+            && let Some(adjusted) = dividend.checked_add(dividend.signum() * (divisor / 2).abs())
+            && let Some(quotient) = adjusted.checked_div(divisor)
+        {
+            return Small(quotient);
+        }
         let doubled_quotient = &(self + self) / divisor;
         &(&doubled_quotient + &Small(doubled_quotient.get_sign() as i128)) / &Small(2)
     }
+}
+
+#[cold]
+fn compute_large(
+    left: &Coefficient,
+    right: &Coefficient,
+    operator: fn(&BigInt, &BigInt) -> BigInt,
+) -> Coefficient {
+    operator(&left.to_big(), &right.to_big()).into()
 }
 
 macro_rules! implement_operators {
@@ -105,13 +125,14 @@ macro_rules! implement_operators {
         impl $trait for &Coefficient {
             type Output = Coefficient;
 
+            #[inline]
             fn $method(self, other: Self) -> Coefficient {
                 if let (Small(left), Small(right)) = (self, other)
                     && let Some(result) = left.$checked_method(*right)
                 {
                     return Small(result);
                 }
-                self.to_big().as_ref().$method(other.to_big().as_ref()).into()
+                compute_large(self, other, |left, right| left.$method(right))
             }
         }
     )+};

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::coefficient::Coefficient;
+use super::coefficient::{Coefficient, POWERS_OF_TEN};
 
 /// Division and the transcendental functions compute at least this many significant digits.
 pub(super) const MIN_SIGNIFICANT_DIGITS: i32 = 16;
@@ -10,6 +10,9 @@ pub(super) const MIN_SIGNIFICANT_DIGITS: i32 = 16;
 pub(super) const MAX_RESULT_SCALE: i32 = 1000;
 /// PostgreSQL stores base-10000 digits, which shows in result scales and in the binary format.
 pub(super) const DIGITS_PER_GROUP: i32 = 4;
+
+/// Any number with this many digits fits in an `i64`.
+const MAX_SHORT_DIGITS: usize = 18;
 
 /// The number `coefficient * 10^-scale`. The scale is not negative, and is the number of
 /// fractional digits that the text format shows.
@@ -35,12 +38,33 @@ impl From<i128> for Decimal {
 
 impl Decimal {
     /// Returns `coefficient * 10^-scale` for a `scale` of either sign.
+    #[inline]
     pub fn new(coefficient: Coefficient, scale: i32) -> Self {
         if scale < 0 {
             Self { coefficient: coefficient.shift(-scale), scale: 0 }
         } else {
             Self { coefficient, scale }
         }
+    }
+
+    /// Returns the coefficient and the scale if both are small enough that no sum or product of two
+    /// such numbers overflows an `i128`.
+    #[inline]
+    pub fn as_short(&self) -> Option<(i64, u8)> {
+        let Coefficient::Small(coefficient) = self.coefficient else { return None };
+        let is_short = self.scale as usize <= MAX_SHORT_DIGITS;
+        Some((coefficient.try_into().ok().filter(|_| is_short)?, self.scale as u8))
+    }
+
+    /// Like [`Decimal::align`], for the numbers that [`Decimal::as_short`] accepts.
+    #[inline]
+    pub fn align_short(&self, other: &Self) -> Option<(i128, i128, u8)> {
+        let (left, right) = (self.as_short()?, other.as_short()?);
+        let common_scale = left.1.max(right.1);
+        let rescale = |(coefficient, scale): (i64, u8)| {
+            i128::from(coefficient) * POWERS_OF_TEN[usize::from(common_scale - scale)]
+        };
+        Some((rescale(left), rescale(right), common_scale))
     }
 
     pub fn get_sign(&self) -> Ordering {
@@ -66,6 +90,7 @@ impl Decimal {
     }
 
     /// Returns both coefficients at the larger of the two scales, and that scale.
+    #[inline]
     pub fn align(&self, other: &Self) -> (Coefficient, Coefficient, i32) {
         let scale = self.scale.max(other.scale);
         let rescale = |number: &Self| number.coefficient.shift(scale - number.scale);
@@ -73,6 +98,9 @@ impl Decimal {
     }
 
     pub fn compare(&self, other: &Self) -> Ordering {
+        if let Some((left, right, _)) = self.align_short(other) {
+            return left.cmp(&right);
+        }
         let (left, right, _) = self.align(other);
         left.cmp(&right)
     }

@@ -50,6 +50,7 @@ impl From<i64> for Numeric {
 
 impl Numeric {
     /// Returns `coefficient * 10^-scale`.
+    #[inline]
     pub fn from_scaled(coefficient: i128, scale: u8) -> Self {
         Self(Finite(Decimal { coefficient: Coefficient::Small(coefficient), scale: scale.into() }))
     }
@@ -65,6 +66,7 @@ impl Numeric {
         Ok(Self::parse(&format!("{value:.precision$e}"))?.trim_scale())
     }
 
+    #[inline]
     fn from_decimal(decimal: Decimal) -> SqlResult<Self> {
         let is_large = matches!(decimal.coefficient, Coefficient::Large(_));
         if decimal.scale > MAX_SCALE || is_large && decimal.get_exponent() >= MAX_INTEGER_DIGITS {
@@ -73,6 +75,12 @@ impl Numeric {
         Ok(Self(Finite(decimal)))
     }
 
+    #[inline]
+    fn align_short(&self, other: &Self) -> Option<(i128, i128, u8)> {
+        self.as_decimal()?.align_short(other.as_decimal()?)
+    }
+
+    #[inline]
     fn as_decimal(&self) -> Option<&Decimal> {
         match &self.0 {
             Finite(decimal) => Some(decimal),
@@ -85,7 +93,8 @@ impl Numeric {
         self.as_decimal().map(|decimal| decimal.scale)
     }
 
-    pub(crate) fn get_heap_size(&self) -> usize {
+    #[inline]
+    pub fn get_heap_size(&self) -> usize {
         match self.as_decimal().map(|decimal| &decimal.coefficient) {
             Some(Coefficient::Large(value)) => value.bits() as usize / 8,
             _ => 0,
@@ -178,6 +187,9 @@ impl Numeric {
     }
 
     pub fn add(&self, other: &Self) -> SqlResult<Self> {
+        if let Some((left, right, scale)) = self.align_short(other) {
+            return Ok(Self::from_scaled(left + right, scale));
+        }
         match (&self.0, &other.0) {
             (Finite(left), Finite(right)) => Self::from_decimal(left.add(right)),
             _ => Ok(Self::from_sign_class(self.to_sign_class() + other.to_sign_class())),
@@ -186,6 +198,7 @@ impl Numeric {
 
     /// Adds `other` if that needs no rescaling and no allocation, as in the sum of a money column.
     /// Returns whether it did.
+    #[inline]
     pub(crate) fn try_add_in_place(&mut self, other: &Self) -> bool {
         if let (Finite(left), Finite(right)) = (&mut self.0, &other.0)
             && left.scale == right.scale
@@ -198,6 +211,9 @@ impl Numeric {
     }
 
     pub fn subtract(&self, other: &Self) -> SqlResult<Self> {
+        if let Some((left, right, scale)) = self.align_short(other) {
+            return Ok(Self::from_scaled(left - right, scale));
+        }
         self.add(&other.negate())
     }
 
@@ -205,6 +221,10 @@ impl Numeric {
         let (Finite(left), Finite(right)) = (&self.0, &other.0) else {
             return Ok(Self::from_sign_class(self.to_sign_class() * other.to_sign_class()));
         };
+        if let (Some(left), Some(right)) = (left.as_short(), right.as_short()) {
+            let product = i128::from(left.0) * i128::from(right.0);
+            return Ok(Self::from_scaled(product, left.1 + right.1));
+        }
         let product = left.multiply(right);
         Self::from_decimal(product.round(product.scale.min(MAX_SCALE), Rounding::HalfAwayFromZero))
     }

@@ -254,6 +254,9 @@ impl Writer<'_> {
     }
 
     pub(super) fn write_call(&mut self, callee: &Callee, arguments: &[Expr]) -> SqlResult<()> {
+        if self.try_write_nested_call(callee, arguments)? {
+            return Ok(());
+        }
         // SQLite computes a deterministic call on constants once for each execution.
         let function =
             if callee.volatility == Volatility::Volatile { "call_volatile" } else { "call" };

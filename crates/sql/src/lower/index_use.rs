@@ -1,7 +1,7 @@
 //! Analysis of conditions, for the rewrites that are useful only where SQLite has no index.
 
 use super::Writer;
-use crate::catalog::{Index, IndexKey};
+use crate::catalog::{Index, IndexKey, Table};
 use crate::tree::{ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, SourceId};
 
 impl Writer<'_> {
@@ -54,6 +54,11 @@ impl Writer<'_> {
             })
         })
     }
+}
+
+/// Includes partial indexes.
+pub(super) fn has_expression_index(table: &Table) -> bool {
+    table.indexes.iter().any(|index| index.get_expressions().next().is_some())
 }
 
 pub(super) fn is_column(expr: &Expr) -> bool {

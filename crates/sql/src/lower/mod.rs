@@ -12,6 +12,7 @@ mod extremes;
 mod from;
 mod hash_join;
 mod index_use;
+mod nested_call;
 mod optional_filter;
 mod query;
 mod selectivity;

@@ -122,6 +122,7 @@ impl AggregateState {
         Ok(Self { callee, rows })
     }
 
+    #[inline]
     pub fn add_row(&mut self, arguments: &[Value], environment: &Environment) -> SqlResult<()> {
         match &mut self.rows {
             RowState::Plain(accumulator) => accumulator.add_row(arguments, environment),

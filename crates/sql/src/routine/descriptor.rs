@@ -19,10 +19,26 @@ use crate::system_catalog;
 /// Statements use a few hundred distinct descriptors, but type modifiers make them unbounded.
 const MAX_CACHED_CALLEES: usize = 4096;
 
-type CalleeCache = HashMap<Box<[u8]>, Rc<Callee>, rustc_hash::FxBuildHasher>;
+/// Separates the steps in the descriptor of a [`NestedCall`].
+pub(crate) const STEP_SEPARATOR: &str = ";";
+/// Precedes the OID of its type in a step that takes an argument. Any other step names a callee.
+pub(crate) const ARGUMENT_STEP: &str = "$";
+
+/// The steps of nested calls, in prefix order.
+pub(crate) type NestedCall = Vec<CallStep>;
+
+pub(crate) enum CallStep {
+    /// The next argument from SQLite.
+    Argument(Type),
+    /// A call of at most two arguments, whose steps follow.
+    Call(Callee),
+}
+
+type Cache<T> = HashMap<Box<[u8]>, Rc<T>, rustc_hash::FxBuildHasher>;
 
 thread_local! {
-    static CALLEES: RefCell<CalleeCache> = RefCell::default();
+    static CALLEES: RefCell<Cache<Callee>> = RefCell::default();
+    static NESTED_CALLS: RefCell<Cache<NestedCall>> = RefCell::default();
 }
 
 impl Routine {
@@ -65,20 +81,34 @@ fn write_numbers(
 
 /// Returns the callee that `descriptor` names.
 pub(crate) fn find_callee(descriptor: &[u8]) -> SqlResult<Rc<Callee>> {
-    CALLEES.with_borrow_mut(|callees| {
-        if let Some(callee) = callees.get(descriptor) {
-            return Ok(Rc::clone(callee));
-        }
-        let text = String::from_utf8_lossy(descriptor);
-        let callee = parse_descriptor(&text).map(Rc::new);
-        let callee =
-            callee.ok_or_else(|| SqlError::internal(format!("unknown routine \"{text}\"")))?;
-        if callees.len() >= MAX_CACHED_CALLEES {
-            callees.clear();
-        }
-        callees.insert(descriptor.into(), Rc::clone(&callee));
-        Ok(callee)
-    })
+    CALLEES.with_borrow_mut(|cache| find_cached(cache, descriptor, parse_descriptor))
+}
+
+pub(crate) fn find_nested_call(descriptor: &[u8]) -> SqlResult<Rc<NestedCall>> {
+    let parse_step = |step: &str| match step.strip_prefix(ARGUMENT_STEP) {
+        Some(oid) => Type::from_oid(oid.parse().ok()?).map(CallStep::Argument),
+        None => parse_descriptor(step).map(CallStep::Call),
+    };
+    let parse_steps = |text: &str| text.split(STEP_SEPARATOR).map(parse_step).collect();
+    NESTED_CALLS.with_borrow_mut(|cache| find_cached(cache, descriptor, parse_steps))
+}
+
+fn find_cached<T>(
+    cache: &mut Cache<T>,
+    descriptor: &[u8],
+    parse: impl FnOnce(&str) -> Option<T>,
+) -> SqlResult<Rc<T>> {
+    if let Some(parsed) = cache.get(descriptor) {
+        return Ok(Rc::clone(parsed));
+    }
+    let text = String::from_utf8_lossy(descriptor);
+    let parsed = parse(&text).map(Rc::new);
+    let parsed = parsed.ok_or_else(|| SqlError::internal(format!("unknown routine \"{text}\"")))?;
+    if cache.len() >= MAX_CACHED_CALLEES {
+        cache.clear();
+    }
+    cache.insert(descriptor.into(), Rc::clone(&parsed));
+    Ok(parsed)
 }
 
 fn parse_descriptor(descriptor: &str) -> Option<Callee> {

@@ -18,7 +18,9 @@ use celldb_sql_types::{
 };
 
 pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
-pub(crate) use descriptor::find_callee;
+pub(crate) use descriptor::{
+    ARGUMENT_STEP, CallStep, STEP_SEPARATOR, find_callee, find_nested_call,
+};
 pub(crate) use range_frame::{RangeBound, RangeFrame};
 pub(crate) use session::{SESSION_FUNCTIONS, has_side_effect, is_advisory_function};
 
@@ -139,6 +141,7 @@ impl Callee {
         }
     }
 
+    #[inline]
     pub fn call(&self, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
         match self.routine {
             Routine::Function(function) | Routine::Operator(function) => {

@@ -7,8 +7,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{ptr, slice};
 
 use celldb_sql_types::{
-    BYTES_PER_STEP, SqlError, SqlResult, StoredValue, Type, Value, check_value_size, count_steps,
-    decode_storage, encode_storage, sql_error,
+    BYTES_PER_STEP, Numeric, SqlError, SqlResult, StoredValue, Type, Value, check_value_size,
+    count_steps, decode_storage, encode_storage, sql_error,
 };
 use rusqlite::ffi;
 
@@ -47,6 +47,7 @@ impl CallbackState {
 
     /// Runs the body of a callback, and returns whether it succeeded. A panic must not unwind
     /// into SQLite, so it becomes an error of the statement.
+    #[inline]
     pub fn run(&self, body: impl FnOnce(&Environment) -> SqlResult<()>) -> bool {
         // SQLite finalizes aggregates when a statement is reset early. Their results are unused.
         let Some(environment) = self.get_environment() else { return false };
@@ -74,6 +75,7 @@ impl CallbackState {
 ///
 /// # Safety
 /// `value` must be valid and unchanged for `'a`.
+#[inline]
 pub(super) unsafe fn read_bytes<'a>(value: *mut ffi::sqlite3_value) -> &'a [u8] {
     // SAFETY: SQLite returns a buffer of the reported length, or null if it is empty.
     unsafe {
@@ -104,6 +106,54 @@ pub(super) unsafe fn read_value(
     decode_storage(unsafe { read_stored_value(value) }?, data_type, environment)
 }
 
+/// Like [`read_value`], for code that runs for each row. It builds the common types in `target`,
+/// because moving a [`Value`] that has just been written stalls the processor, and it reuses a string.
+///
+/// # Safety
+/// `value` must be valid.
+#[inline(always)]
+pub(super) unsafe fn read_value_into(
+    value: *mut ffi::sqlite3_value,
+    data_type: Type,
+    environment: &Environment,
+    target: &mut Value,
+) -> SqlResult<()> {
+    // SAFETY: The caller guarantees `value`, and its bytes do not outlive this call.
+    unsafe {
+        match (ffi::sqlite3_value_type(value), data_type, target) {
+            (ffi::SQLITE_NULL, _, target) => *target = Value::Null,
+            (ffi::SQLITE_INTEGER, Type::Int2 | Type::Int4 | Type::Int8, target) => {
+                *target = Value::Int(ffi::sqlite3_value_int64(value))
+            }
+            (ffi::SQLITE_TEXT, Type::Numeric, target)
+                if let Some(number) = Numeric::parse_short(read_bytes(value)) =>
+            {
+                *target = Value::Null;
+                std::mem::forget(std::mem::replace(target, Value::Numeric(number)));
+            }
+            (ffi::SQLITE_TEXT, Type::Text | Type::Varchar | Type::Bpchar, Value::Text(buffer)) => {
+                read_text(value)?.clone_into(buffer)
+            }
+            (_, _, target) => *target = read_value(value, data_type, environment)?,
+        }
+    }
+    Ok(())
+}
+
+/// # Safety
+/// `value` must be valid and unchanged for `'a`.
+#[inline]
+unsafe fn read_text<'a>(value: *mut ffi::sqlite3_value) -> SqlResult<&'a str> {
+    // SAFETY: The caller guarantees `value`.
+    let bytes = unsafe { read_bytes(value) };
+    count_steps(bytes.len() / BYTES_PER_STEP)?;
+    if bytes.is_ascii() {
+        // SAFETY: ASCII is valid UTF-8.
+        return Ok(unsafe { str::from_utf8_unchecked(bytes) });
+    }
+    str::from_utf8(bytes).map_err(|error| sql_error!(DATA_CORRUPTED, "stored text has an {error}"))
+}
+
 /// # Safety
 /// `value` must be valid and unchanged for `'a`.
 #[inline]
@@ -111,28 +161,58 @@ pub(super) unsafe fn read_stored_value<'a>(
     value: *mut ffi::sqlite3_value,
 ) -> SqlResult<StoredValue<'a>> {
     // SAFETY: The caller guarantees `value`.
-    let stored = unsafe {
+    Ok(unsafe {
         match ffi::sqlite3_value_type(value) {
             ffi::SQLITE_INTEGER => StoredValue::Integer(ffi::sqlite3_value_int64(value)),
             ffi::SQLITE_FLOAT => StoredValue::Real(ffi::sqlite3_value_double(value)),
-            ffi::SQLITE_BLOB => StoredValue::Blob(Cow::Borrowed(read_bytes(value))),
-            ffi::SQLITE_TEXT => {
-                let text = std::str::from_utf8(read_bytes(value))
-                    .map_err(|error| sql_error!(DATA_CORRUPTED, "stored text has an {error}"))?;
-                StoredValue::Text(Cow::Borrowed(text))
+            ffi::SQLITE_BLOB => {
+                let bytes = read_bytes(value);
+                count_steps(bytes.len() / BYTES_PER_STEP)?;
+                StoredValue::Blob(Cow::Borrowed(bytes))
             }
+            ffi::SQLITE_TEXT => StoredValue::Text(Cow::Borrowed(read_text(value)?)),
             _ => StoredValue::Null,
         }
-    };
-    count_steps(get_length(&stored) / BYTES_PER_STEP)?;
-    Ok(stored)
+    })
 }
 
 /// Encodes `value` as the result of a callback.
 ///
 /// # Safety
 /// `context` must be the context of the running callback.
+#[inline]
 pub(super) unsafe fn set_result(
+    context: *mut ffi::sqlite3_context,
+    value: &Value,
+    data_type: Type,
+    environment: &Environment,
+) -> SqlResult<()> {
+    // SAFETY: The caller guarantees `context`.
+    unsafe {
+        match value {
+            Value::Null => ffi::sqlite3_result_null(context),
+            Value::Int(integer) => ffi::sqlite3_result_int64(context, *integer),
+            Value::Numeric(number) if let Some(text) = number.format_short(&mut [0; _]) => {
+                set_text_result(context, text)
+            }
+            _ => return set_encoded_result(context, value, data_type, environment),
+        }
+    }
+    Ok(())
+}
+
+/// # Safety
+/// `context` must be the context of the running callback, and `text` must be UTF-8.
+unsafe fn set_text_result(context: *mut ffi::sqlite3_context, text: &[u8]) {
+    let (data, length, encoding) =
+        (text.as_ptr().cast(), text.len() as u64, ffi::SQLITE_UTF8 as u8);
+    // SAFETY: The caller guarantees `context`, and SQLite copies a transient buffer.
+    unsafe { ffi::sqlite3_result_text64(context, data, length, ffi::SQLITE_TRANSIENT(), encoding) }
+}
+
+/// # Safety
+/// `context` must be the context of the running callback.
+unsafe fn set_encoded_result(
     context: *mut ffi::sqlite3_context,
     value: &Value,
     data_type: Type,
@@ -147,13 +227,7 @@ pub(super) unsafe fn set_result(
             StoredValue::Null => ffi::sqlite3_result_null(context),
             StoredValue::Integer(integer) => ffi::sqlite3_result_int64(context, integer),
             StoredValue::Real(real) => ffi::sqlite3_result_double(context, real),
-            StoredValue::Text(text) => ffi::sqlite3_result_text64(
-                context,
-                text.as_ptr().cast(),
-                text.len() as u64,
-                ffi::SQLITE_TRANSIENT(),
-                ffi::SQLITE_UTF8 as u8,
-            ),
+            StoredValue::Text(text) => set_text_result(context, text.as_bytes()),
             StoredValue::Blob(blob) => ffi::sqlite3_result_blob64(
                 context,
                 blob.as_ptr().cast(),

@@ -3,14 +3,12 @@
 use std::ffi::c_int;
 use std::ptr::{self, NonNull};
 
-use celldb_sql_types::{
-    SqlError, SqlResult, StoredValue, Type, Value, decode_storage, encode_storage, sql_error,
-};
+use celldb_sql_types::{SqlError, SqlResult, StoredValue, Type, Value, encode_storage, sql_error};
 use rusqlite::ffi;
 use rustc_hash::FxHashMap;
 
 use super::SqlConnection;
-use super::callback::read_stored_value;
+use super::callback::{read_value, read_value_into};
 use crate::Host;
 use crate::environment::Environment;
 
@@ -163,32 +161,25 @@ impl<'a> Cursor<'a> {
     pub fn read_row(&self, types: &[Type], row: &mut Vec<Value>) -> SqlResult<()> {
         row.resize(types.len(), Value::Null);
         for (index, (target, &data_type)) in row.iter_mut().zip(types).enumerate() {
-            match (target, self.read_stored(index)?, data_type) {
-                // The string of the previous row is reused.
-                (
-                    Value::Text(buffer),
-                    StoredValue::Text(text),
-                    Type::Text | Type::Varchar | Type::Bpchar,
-                ) => {
-                    text.as_ref().clone_into(buffer);
-                }
-                (target, stored, _) => {
-                    *target = decode_storage(stored, data_type, self.environment)?
-                }
-            }
+            // SAFETY: The value is valid until `advance`.
+            unsafe {
+                read_value_into(self.get_column(index), data_type, self.environment, target)
+            }?;
         }
         Ok(())
     }
 
     /// Returns the column `index` of the current row.
     pub fn read(&self, index: usize, data_type: Type) -> SqlResult<Value> {
-        decode_storage(self.read_stored(index)?, data_type, self.environment)
+        // SAFETY: The value is valid until `advance`.
+        unsafe { read_value(self.get_column(index), data_type, self.environment) }
     }
 
-    fn read_stored(&self, index: usize) -> SqlResult<StoredValue<'_>> {
+    /// An `index` out of range gives a null value.
+    fn get_column(&self, index: usize) -> *mut ffi::sqlite3_value {
         // SAFETY: `handle` is valid, and only this thread uses the connection, so the unprotected
-        // value can be read until `advance`. An `index` out of range gives a null value.
-        unsafe { read_stored_value(ffi::sqlite3_column_value(self.handle, index as c_int)) }
+        // value can be read.
+        unsafe { ffi::sqlite3_column_value(self.handle, index as c_int) }
     }
 }
 

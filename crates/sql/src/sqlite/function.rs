@@ -1,18 +1,20 @@
 //! The dispatching functions and the collations.
 //!
-//! `call`, `call_volatile` and `aggregate` each take a descriptor and then the callee's arguments.
+//! `call`, `call_volatile`, `call_nested` and `aggregate` each take a descriptor and then the callee's arguments.
 
 use std::ffi::{CStr, c_int, c_void};
 use std::rc::Rc;
 use std::{ptr, slice};
 
-use celldb_sql_types::{Collation, SqlError, SqlResult, Value};
+use celldb_sql_types::{BYTES_PER_STEP, Collation, SqlError, SqlResult, Type, Value, count_steps};
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
 use super::SqlConnection;
-use super::callback::{CallbackState, read_bytes, read_value, set_result};
+use super::callback::{CallbackState, read_bytes, read_value, read_value_into, set_result};
 use crate::environment::Environment;
-use crate::routine::{AggregateState, Callee, collect_arguments, find_callee};
+use crate::routine::{
+    AggregateState, CallStep, Callee, collect_arguments, find_callee, find_nested_call,
+};
 
 const ANY_ARGUMENT_COUNT: c_int = -1;
 const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
@@ -27,6 +29,7 @@ pub(super) fn register(connection: &SqlConnection) -> SqlResult<()> {
     let state = Rc::as_ptr(&connection.callback_state).cast_mut().cast();
     register_function(connection, c"call", true, Some(call_scalar), None, None)?;
     register_function(connection, c"call_volatile", false, Some(call_scalar), None, None)?;
+    register_function(connection, c"call_nested", true, Some(call_nested), None, None)?;
     // SAFETY: `state` outlives the SQLite connection.
     connection.check_result(unsafe {
         ffi::sqlite3_create_window_function(
@@ -92,27 +95,44 @@ impl Arguments<'_> {
         Self(if count > 0 { unsafe { slice::from_raw_parts(values, count as usize) } } else { &[] })
     }
 
-    fn find_callee(&self) -> SqlResult<Rc<Callee>> {
+    fn get_descriptor(&self) -> SqlResult<&[u8]> {
         let descriptor = self.0.first().ok_or_else(|| SqlError::internal("missing descriptor"))?;
         // SAFETY: The value is valid during the callback.
-        find_callee(unsafe { read_bytes(*descriptor) })
+        Ok(unsafe { read_bytes(*descriptor) })
+    }
+
+    fn find_callee(&self) -> SqlResult<Rc<Callee>> {
+        find_callee(self.get_descriptor()?)
     }
 
     /// Calls `consume` with the decoded arguments. The common counts need no allocation.
-    fn decode<T>(
+    #[inline]
+    fn decode(
         &self,
-        callee: &Callee,
+        types: &[Type],
         environment: &Environment,
-        consume: impl FnOnce(&[Value]) -> SqlResult<T>,
-    ) -> SqlResult<T> {
-        let types = &callee.argument_types;
-        // SAFETY: The value is valid during the callback.
-        let read =
-            |index: usize| unsafe { read_value(self.0[index + 1], types[index], environment) };
-        match types.len() {
-            1 => consume(&[read(0)?]),
-            2 => consume(&[read(0)?, read(1)?]),
-            count => consume(&collect_arguments((0..count).map(read))?),
+        consume: impl FnOnce(&[Value]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let values = &self.0[1..=types.len()];
+        // SAFETY: The values are valid during the callback.
+        unsafe {
+            match *types {
+                [only_type] => {
+                    let mut arguments = [Value::Null];
+                    read_value_into(values[0], only_type, environment, &mut arguments[0])?;
+                    consume(&arguments)
+                }
+                [left_type, right_type] => {
+                    let mut arguments = [Value::Null, Value::Null];
+                    read_value_into(values[0], left_type, environment, &mut arguments[0])?;
+                    read_value_into(values[1], right_type, environment, &mut arguments[1])?;
+                    consume(&arguments)
+                }
+                _ => {
+                    let read = |(&value, &data_type)| read_value(value, data_type, environment);
+                    consume(&collect_arguments(values.iter().zip(types).map(read))?)
+                }
+            }
         }
     }
 }
@@ -121,6 +141,7 @@ impl Arguments<'_> {
 ///
 /// # Safety
 /// `context` must be the context of the running callback.
+#[inline]
 pub(super) unsafe fn run_callback(
     context: *mut sqlite3_context,
     body: impl FnOnce(&Environment) -> SqlResult<()>,
@@ -143,10 +164,64 @@ unsafe extern "C" fn call_scalar(
         let arguments = Arguments::new(count, values);
         run_callback(context, |environment| {
             let callee = arguments.find_callee()?;
-            let call = |values: &[Value]| callee.call(values, environment);
-            let result = arguments.decode(&callee, environment, call)?;
-            set_result(context, &result, callee.get_result_type(), environment)
+            arguments.decode(&callee.argument_types, environment, |values| {
+                match &callee.call(values, environment) {
+                    Ok(result) => {
+                        set_result(context, result, callee.get_result_type(), environment)
+                    }
+                    Err(error) => Err(error.clone()),
+                }
+            })
         });
+    }
+}
+
+unsafe extern "C" fn call_nested(
+    context: *mut sqlite3_context,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context and arguments.
+    unsafe {
+        let arguments = Arguments::new(count, values);
+        run_callback(context, |environment| {
+            let steps = find_nested_call(arguments.get_descriptor()?)?;
+            let (values, mut result) = (&mut arguments.0[1..].iter(), Value::Null);
+            let data_type = evaluate_step(&mut steps.iter(), values, environment, &mut result)?;
+            set_result(context, &result, data_type, environment)
+        });
+    }
+}
+
+/// Stores the value of the next of `steps` in `target`, and returns its type.
+///
+/// # Safety
+/// `values` must be valid.
+unsafe fn evaluate_step(
+    steps: &mut slice::Iter<CallStep>,
+    values: &mut slice::Iter<*mut sqlite3_value>,
+    environment: &Environment,
+    target: &mut Value,
+) -> SqlResult<Type> {
+    // SAFETY: The caller guarantees `values`.
+    unsafe {
+        match steps.next() {
+            Some(&CallStep::Argument(data_type)) if let Some(&value) = values.next() => {
+                read_value_into(value, data_type, environment, target).map(|()| data_type)
+            }
+            Some(CallStep::Call(callee)) => {
+                let arguments = &mut [Value::Null, Value::Null][..callee.argument_types.len()];
+                for argument in &mut *arguments {
+                    evaluate_step(steps, values, environment, argument)?;
+                }
+                *target = callee.call(arguments, environment)?;
+                if let Value::Numeric(number) = target {
+                    count_steps(number.get_heap_size() / BYTES_PER_STEP)?;
+                }
+                Ok(callee.get_result_type())
+            }
+            _ => Err(SqlError::internal("a nested call lacks an argument")),
+        }
     }
 }
 
@@ -179,7 +254,9 @@ unsafe extern "C" fn add_row(
                 None => slot.insert(Box::new(AggregateState::new(arguments.find_callee()?)?)),
             };
             let callee = Rc::clone(&state.callee);
-            arguments.decode(&callee, environment, |values| state.add_row(values, environment))
+            arguments.decode(&callee.argument_types, environment, |values| {
+                state.add_row(values, environment)
+            })
         });
     }
 }

@@ -8,6 +8,7 @@ mod hash_joins;
 mod index_use;
 mod limits;
 mod locks;
+mod nested_calls;
 mod plan_cache;
 mod schema;
 mod side_effects;

@@ -149,19 +149,21 @@ impl Grouping {
     ) -> SqlResult<Option<Vec<Group>>> {
         let (environment, types) = (executor.environment, &self.input.column_types);
         let mut cursor = executor.open_query(&self.input, inputs)?;
-        let mut buckets = FxHashMap::<u64, Vec<Group>>::default();
+        let mut groups = FxHashMap::<u64, Group>::default();
         let mut row = Vec::new();
         while cursor.advance()? {
             cursor.read_row(types, &mut row)?;
             let key = &row[..self.key_count];
-            let bucket = buckets.entry(compute_hash(key, types)).or_default();
-            let is_match = |group: &Group| self.compare_keys(&group.key, key, environment).is_eq();
-            let group = match bucket.iter().position(is_match) {
-                Some(index) => &mut bucket[index],
-                None => {
-                    *table_bytes += self.columns.len() * STATE_BYTES;
-                    *table_bytes += row.iter().map(Value::get_size).sum::<usize>();
-                    bucket.push_mut(self.create_group(&row)?)
+            let mut hash = compute_hash(key, types);
+            let group = loop {
+                match groups.get_mut(&hash) {
+                    Some(group) if self.has_key(group, key, environment) => break group,
+                    Some(_) => hash = hash.wrapping_add(1),
+                    None => {
+                        *table_bytes += self.columns.len() * STATE_BYTES;
+                        *table_bytes += row.iter().map(Value::get_size).sum::<usize>();
+                        break groups.entry(hash).or_insert(self.create_group(&row)?);
+                    }
                 }
             };
             for (state, column) in group.states.iter_mut().zip(&self.columns[self.key_count..]) {
@@ -175,7 +177,7 @@ impl Grouping {
                 return Ok(None);
             }
         }
-        Ok(Some(buckets.into_values().flatten().collect()))
+        Ok(Some(groups.into_values().collect()))
     }
 
     fn create_group(&self, row: &[Value]) -> SqlResult<Group> {
@@ -192,6 +194,17 @@ impl Grouping {
         };
         let states = self.columns[self.key_count..].iter().map(create_state);
         Ok(Group { key: row[..self.key_count].to_vec(), states: states.collect::<SqlResult<_>>()? })
+    }
+
+    #[inline]
+    fn has_key(&self, group: &Group, key: &[Value], environment: &Environment) -> bool {
+        let is_identical = |pair| match pair {
+            (&Value::Int(left), &Value::Int(right)) => left == right,
+            (Value::Text(left), Value::Text(right)) => left == right,
+            _ => false,
+        };
+        group.key.iter().zip(key).all(is_identical)
+            || self.compare_keys(&group.key, key, environment).is_eq()
     }
 
     fn compare_keys(&self, left: &[Value], right: &[Value], environment: &Environment) -> Ordering {
