@@ -35,24 +35,14 @@ impl Writer<'_> {
     ) -> SqlResult<()> {
         match item {
             FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
-            FromItem::CommonTable { id, common_table_id }
-                if self.needs_temporary_index(select, *id, *common_table_id) =>
-            {
-                self.write_materialized(*id, |writer| {
-                    write!(writer, "SELECT * FROM w{}", common_table_id.0)
-                })
-            }
             FromItem::CommonTable { id, common_table_id } => {
                 write!(self, "w{} AS s{}", common_table_id.0, id.0)
             }
             FromItem::Subquery { id, query } => {
                 let is_barrier =
                     matches!(&query.body, QueryBody::Select(select) if select.is_barrier);
-                self.record_unindexed_outputs(*id, query);
                 // Flattening would evaluate a volatile output once for each reference to it.
-                if !is_barrier && query.is_volatile()
-                    || self.needs_temporary_index(select, *id, *id)
-                {
+                if !is_barrier && query.is_volatile() {
                     return self.write_materialized(*id, |writer| {
                         writer.write_query_as(query, Role::Joined)
                     });

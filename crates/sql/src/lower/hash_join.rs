@@ -48,7 +48,7 @@ impl<'a: 'q, 'q> Writer<'a> {
         let mut conditions = condition.get_conjuncts();
         let mut filters = select.filter.iter().flat_map(Expr::get_conjuncts).filter(uses_table);
         match join.kind {
-            JoinKind::Inner if list_inner_tables(select).contains(&id) => {
+            JoinKind::Inner if list_inner_sources(select).contains(&id) => {
                 conditions.extend(filters)
             }
             // Any other filter can make it an inner join, which SQLite may reverse.
@@ -77,8 +77,11 @@ impl<'a: 'q, 'q> Writer<'a> {
         let conditions = select.filter.as_ref()?.get_conjuncts();
         let sources = list_sources(&select.from);
         let is_outer = |column: ColumnRef| !sources.contains(&column.source);
-        let mut tables = list_inner_tables(select).into_iter();
+        let mut tables = list_inner_sources(select).into_iter();
         let hash_join = tables.find_map(|id| self.find_keys(id, &conditions, &is_outer))?;
+        if select.from.iter().any(|item| get_nesting_depth(item, hash_join.source) > Some(1)) {
+            return None;
+        }
         let correlations =
             conditions.iter().copied().filter(|condition| self.uses_source(condition, &is_outer));
         let limited_order = select.limit.as_ref().and(select.order_by.first()).map(|key| &key.expr);
@@ -180,20 +183,27 @@ fn is_order_irrelevant(hash_join: &HashJoin, select: &Select) -> bool {
         || !hash_join.keys.iter().chain(&hash_join.probes).any(|key| is_column(key))
 }
 
-/// Returns the tables of `select` whose rows no outer join replaces with nulls.
-fn list_inner_tables(select: &Select) -> Vec<SourceId> {
-    fn list_tables(item: &FromItem) -> Vec<SourceId> {
+/// Returns the sources of `select` whose rows no outer join replaces with nulls.
+pub(super) fn list_inner_sources(select: &Select) -> Vec<SourceId> {
+    fn list_item(item: &FromItem) -> Vec<SourceId> {
         match item {
-            FromItem::Table { id, .. } => vec![*id],
             FromItem::Join(join) => match join.kind {
-                JoinKind::Inner => [list_tables(&join.left), list_tables(&join.right)].concat(),
-                JoinKind::Left => list_tables(&join.left),
+                JoinKind::Inner => [list_item(&join.left), list_item(&join.right)].concat(),
+                JoinKind::Left => list_item(&join.left),
                 JoinKind::Right | JoinKind::Full => Vec::new(),
             },
-            _ => Vec::new(),
+            leaf => leaf.get_id().into_iter().collect(),
         }
     }
-    select.from.iter().flat_map(list_tables).collect()
+    select.from.iter().flat_map(list_item).collect()
+}
+
+/// Returns the number of parenthesized joins around `source`. SQLite passes a rowid through only one.
+fn get_nesting_depth(item: &FromItem, source: SourceId) -> Option<usize> {
+    let FromItem::Join(join) = item else { return (item.get_id() == Some(source)).then_some(0) };
+    let right_depth = usize::from(matches!(join.right, FromItem::Join(_)));
+    get_nesting_depth(&join.left, source)
+        .or_else(|| Some(get_nesting_depth(&join.right, source)? + right_depth))
 }
 
 /// Only SQLite's collation knows the types of the fields of a record.

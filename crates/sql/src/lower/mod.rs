@@ -9,6 +9,7 @@
 mod condition;
 mod expression;
 mod extremes;
+mod flattening;
 mod from;
 mod hash_join;
 mod index_use;
@@ -16,6 +17,7 @@ mod nested_call;
 mod optional_filter;
 mod query;
 mod selectivity;
+mod stored_join;
 mod subquery;
 mod window;
 
@@ -28,7 +30,7 @@ use self::optional_filter::OptionalFilter;
 use self::query::Role;
 use crate::catalog::{Catalog, Table};
 use crate::sqlite::StatementText;
-use crate::tree::{ColumnRef, CommonTable, Expr, Query, SourceId};
+use crate::tree::{ColumnRef, CommonTable, Expr, Query, Select, SourceId};
 
 const MAX_TEXT_BYTES: usize = 128 << 20;
 
@@ -99,8 +101,15 @@ struct Writer<'a> {
     /// The table of each source that has been in scope most recently.
     tables: FxHashMap<SourceId, &'a Table>,
 
-    /// For subqueries and common tables over one table. See [`subquery`].
-    unindexed_outputs: FxHashMap<SourceId, Vec<bool>>,
+    /// For each common table. See [`Writer::find_unindexed_outputs`].
+    unindexed_outputs: FxHashMap<SourceId, Option<Vec<bool>>>,
+    /// The common tables that may be merged into a query that reads them. See [`flattening`].
+    views: FxHashMap<SourceId, Select>,
+    /// The common tables whose definitions are being written.
+    open_common_tables: Vec<SourceId>,
+    /// See [`stored_join`].
+    added_source_count: u32,
+    full_join_count: usize,
     text: String,
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
@@ -123,6 +132,10 @@ impl<'a> Writer<'a> {
             parameter_bindings,
             optional_filters: Vec::new(),
             unindexed_outputs: FxHashMap::default(),
+            views: FxHashMap::default(),
+            open_common_tables: Vec::new(),
+            added_source_count: 0,
+            full_join_count: 0,
         }
     }
 

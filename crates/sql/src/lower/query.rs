@@ -4,6 +4,7 @@ use celldb_sql_parser::ast::SetOperator;
 use celldb_sql_types::SqlResult;
 
 use super::Writer;
+use super::flattening::as_view;
 use crate::tree::{
     CommonTable, Expr, ExprKind, FromItem, Grouping, Query, QueryBody, Select, SortKey,
 };
@@ -39,9 +40,17 @@ impl Writer<'_> {
                 Some(false) => "NOT MATERIALIZED ",
                 None => "",
             };
-            writer.record_unindexed_outputs(*id, query);
+            let flags = writer.find_unindexed_outputs(query);
+            writer.unindexed_outputs.insert(*id, flags);
             write!(writer, "w{} AS {hint}", id.0)?;
-            writer.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ") ")
+            writer.open_common_tables.push(*id);
+            writer.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ") ")?;
+            writer.open_common_tables.pop();
+            match as_view(query).filter(|_| *is_materialized != Some(true)) {
+                Some(view) => writer.views.insert(*id, view.clone()),
+                None => writer.views.remove(id),
+            };
+            Ok(())
         })
     }
 
@@ -84,14 +93,27 @@ impl Writer<'_> {
         self.write_between(" FROM (", |writer| writer.write_query(operand), ")")
     }
 
-    fn write_select(&mut self, select: &Select, role: Role) -> SqlResult<()> {
-        if let Some(separated) = self.separate_extremes(select) {
-            return self.write_select(&separated, role);
-        }
+    pub(super) fn register_tables(&mut self, select: &Select) -> SqlResult<()> {
         for item in select.from.iter().flat_map(FromItem::get_leaves) {
-            if let FromItem::Table { id, table_id } = *item {
-                self.tables.insert(id, self.catalog.get_table(table_id)?);
-            }
+            match *item {
+                FromItem::Table { id, table_id } => {
+                    self.tables.insert(id, self.catalog.get_table(table_id)?)
+                }
+                // The subqueries of one select list reuse their ids.
+                _ => item.get_id().and_then(|id| self.tables.remove(&id)),
+            };
+        }
+        Ok(())
+    }
+
+    fn write_select(&mut self, select: &Select, role: Role) -> SqlResult<()> {
+        self.register_tables(select)?;
+        let rewritten = (self.separate_extremes(select))
+            .or_else(|| self.flatten_correlated_views(select))
+            .or_else(|| self.store_correlated_source(select))
+            .or_else(|| self.store_join_operands(select));
+        if let Some(rewritten) = rewritten {
+            return self.write_select(&rewritten, role);
         }
         self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
         self.write_outputs(select, role)?;
@@ -182,7 +204,7 @@ impl Writer<'_> {
 }
 
 /// Returns whether `condition` is not true when `expr` is null.
-fn rejects_null(condition: &Expr, expr: &Expr) -> bool {
+pub(super) fn rejects_null(condition: &Expr, expr: &Expr) -> bool {
     let is_expr = |operand: &Expr| operand.skip_relabeling() == expr.skip_relabeling();
     match &condition.kind {
         ExprKind::Compare { left, right, .. } => is_expr(left) || is_expr(right),

@@ -3,8 +3,8 @@
 use celldb_sql_types::SqlResult;
 
 use super::Writer;
-use super::index_use::{get_equal_operands, is_column, list_sources, may_fail};
-use crate::tree::{ColumnRef, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId};
+use super::index_use::{get_equal_operands, is_column, list_sources};
+use crate::tree::{Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId};
 
 impl Writer<'_> {
     /// Writes the `WHERE` clause of `select`.
@@ -84,48 +84,25 @@ impl Writer<'_> {
         Some((select, *id))
     }
 
-    /// Takes note of the outputs of `query`, the source `id`, by which no index finds its rows.
-    pub(super) fn record_unindexed_outputs(&mut self, id: SourceId, query: &Query) {
-        let Some((select, source)) = self.open_table_scan(query) else { return };
-        // Materializing would also compute the outputs that nothing reads.
-        if select.outputs.iter().any(may_fail) {
-            return;
+    /// Returns for each output of `query` whether no index finds rows by it, if that is known.
+    pub(super) fn find_unindexed_outputs(&mut self, query: &Query) -> Option<Vec<bool>> {
+        if let QueryBody::SetOperation { is_all: true, operands, .. } = &query.body {
+            return operands.iter().try_fold(vec![true; query.columns.len()], |flags, operand| {
+                let pairs = flags.into_iter().zip(self.find_unindexed_outputs(operand)?);
+                Some(pairs.map(|(left, right)| left && right).collect())
+            });
         }
+        if let QueryBody::Select(select) = &query.body
+            && let ([FromItem::Subquery { id, query }], None) = (&select.from[..], &select.grouping)
+        {
+            let flags = self.find_unindexed_outputs(query)?;
+            return Some(select.outputs.iter().map(|it| is_unindexed(it, *id, &flags)).collect());
+        }
+        let (select, source) = self.open_table_scan(query)?;
         let conditions: Vec<_> = select.filter.iter().flat_map(Expr::get_conjuncts).collect();
         let is_unindexed =
             |output| !self.may_use_index(output, &conditions, &|other| other == source);
-        let flags = select.outputs.iter().map(is_unindexed).collect();
-        self.unindexed_outputs.insert(id, flags);
-    }
-
-    /// Returns whether the correlated `select` searches the source `id` only by unindexed outputs of
-    /// `definition_id`. SQLite builds a temporary index on that source if it is materialized, and
-    /// would otherwise scan its table for each outer row.
-    pub(super) fn needs_temporary_index(
-        &self,
-        select: &Select,
-        id: SourceId,
-        definition_id: SourceId,
-    ) -> bool {
-        let (Some(flags), Some(filter), [_]) = (
-            self.unindexed_outputs.get(&definition_id),
-            &select.filter,
-            &list_sources(&select.from)[..],
-        ) else {
-            return false;
-        };
-        let is_indexed = |column: ColumnRef| {
-            column.source == id
-                && !matches!(column.field, Field::Output(index) if flags.get(index) == Some(&true))
-        };
-        let is_outer = |expr: &Expr| self.uses_source(expr, &|column| column.source != id);
-        let is_correlation = |condition: &Expr| {
-            get_equal_operands(condition).is_some_and(|(left, right)| {
-                is_outer(left) != is_outer(right)
-                    && is_column(if is_outer(left) { right } else { left })
-            })
-        };
-        !filter.references(is_indexed) && filter.get_conjuncts().into_iter().any(is_correlation)
+        Some(select.outputs.iter().map(is_unindexed).collect())
     }
 
     /// After a miss, SQLite scans all rows of a subquery with several columns for nulls, unless it is
@@ -151,4 +128,11 @@ impl Writer<'_> {
         self.write_list("((", operands, Self::write_key)?;
         self.write_between(") IN (", |writer| writer.write_query(query), "))")
     }
+}
+
+/// Returns whether `expr` reads only those outputs of `source` whose element in `flags` is true.
+pub(super) fn is_unindexed(expr: &Expr, source: SourceId, flags: &[bool]) -> bool {
+    !expr.references(|column| {
+        column.source == source && !matches!(column.field, Field::Output(index) if flags[index])
+    })
 }

@@ -6,6 +6,7 @@
 mod expression;
 mod modification;
 mod query;
+mod substitution;
 
 pub(crate) use expression::*;
 pub(crate) use modification::*;

@@ -21,7 +21,10 @@ pub struct Database {
 
 impl Database {
     pub fn new(schema: &str) -> Self {
-        let sqlite = rusqlite::Connection::open_in_memory().unwrap();
+        Self::from_sqlite(rusqlite::Connection::open_in_memory().unwrap(), schema)
+    }
+
+    pub fn from_sqlite(sqlite: rusqlite::Connection, schema: &str) -> Self {
         let connection = SqlConnection::new(sqlite).unwrap();
         let mut database = Self { connection, catalog: Rc::default(), host: TestHost::default() };
         database.run(schema).unwrap();

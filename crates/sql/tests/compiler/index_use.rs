@@ -345,9 +345,8 @@ fn avoids_a_scan_for_each_row_around_a_subquery() {
         let query = format!(
             "WITH notes AS (SELECT note FROM refunds) SELECT FROM payments WHERE NOT EXISTS (SELECT FROM {source} WHERE note = key)"
         );
-        let steps =
-            list_steps(&database, database.compile(&query).unwrap().get_sqlite_queries()[0]);
-        assert!(steps.iter().any(|step| step.contains("AUTOMATIC")), "{steps:#?}");
+        let plan = database.compile(&query).unwrap();
+        assert!(plan.get_sqlite_queries()[0].contains("probe_hash_table"), "{query}");
     }
 }
 

@@ -12,3 +12,4 @@ mod nested_calls;
 mod plan_cache;
 mod schema;
 mod side_effects;
+mod subquery_joins;

@@ -1,0 +1,113 @@
+//! Joins and correlations with views: the rows of nested loops, in time proportional to the tables.
+
+use std::cell::Cell;
+
+use crate::database::Database;
+
+const VIEWS: [&str; 9] = [
+    "SELECT * FROM b",
+    "SELECT id, i + 0 AS i, n * 1 AS n, upper(t) AS t FROM b",
+    "SELECT id, 1200 / (1200 / i) AS i, n, t FROM b WHERE i BETWEEN 1 AND 1200",
+    "SELECT b.*, c.name FROM b JOIN c ON c.id = b.id % 3",
+    "SELECT b.*, c.name FROM b LEFT JOIN c ON c.id = b.id % 5",
+    "SELECT * FROM (SELECT b.* FROM b, c WHERE c.id = b.id % 3) s WHERE id > 1",
+    "SELECT min(id) AS id, i, max(n) AS n, max(t) AS t FROM b GROUP BY i",
+    "SELECT * FROM b UNION ALL SELECT -id, -i, n, t FROM b",
+    "SELECT * FROM (SELECT id, i, n, upper(t) AS t FROM b) s ORDER BY id DESC",
+];
+
+const CONDITIONS: [&str; 3] = ["x.i = y.i", "y.n = x.n AND x.id < y.id", "lower(x.t) = lower(y.t)"];
+
+const QUERIES: [&str; 9] = [
+    "SELECT x.id, y.id FROM u x JOIN v y ON ?",
+    "SELECT x.id, y.id FROM u x LEFT JOIN v y ON ? AND y.id > 2",
+    "SELECT x.id, y.id FROM u x RIGHT JOIN v y ON ?",
+    "SELECT x.id, y.id FROM u x FULL JOIN v y ON ?",
+    "SELECT x.id, y.id FROM u x FULL JOIN v y ON ? WHERE y.id > 3",
+    "SELECT c.id, y.id FROM a x JOIN c ON c.id = x.id % 3 RIGHT JOIN v y ON ? WHERE c IS NULL",
+    "SELECT x.id + y.id, z.id FROM u x FULL JOIN v y ON ? FULL JOIN u z ON z.id = coalesce(x.id, y.id)",
+    "SELECT id, NOT EXISTS (SELECT FROM v y WHERE ?) FROM a x",
+    "SELECT id, (SELECT sum(y.id) FROM v y WHERE ?) FROM a x",
+];
+
+thread_local! {
+    /// The number of SQLite's instructions, in hundreds.
+    static PROGRESS_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+fn count_instructions(database: &mut Database, query: &str) -> usize {
+    PROGRESS_COUNT.set(0);
+    database.run(query).unwrap();
+    PROGRESS_COUNT.get()
+}
+
+/// The keys have nulls, duplicates and equal values of different scales.
+fn create_database(row_count: usize, view: &str) -> Database {
+    let mut sqlite = rusqlite::Connection::open_in_memory().unwrap();
+    let count_progress = || {
+        PROGRESS_COUNT.set(PROGRESS_COUNT.get() + 1);
+        false
+    };
+    sqlite.progress_handler(100, Some(count_progress)).unwrap();
+    Database::from_sqlite(
+        sqlite,
+        &format!(
+            "CREATE TABLE a (id integer, i integer, n numeric, t text);
+         INSERT INTO a SELECT id, nullif(id / 2, 3), round(nullif(id / 3, 2), id % 3), 't' || id / 2
+         FROM generate_series(1, {row_count}) id;
+         CREATE TABLE b (LIKE a);
+         INSERT INTO b SELECT id, i - 2, round(n + 1, 1), upper(t) FROM a WHERE id % 4 > 0;
+         CREATE TABLE c (id integer PRIMARY KEY, name text);
+         INSERT INTO c VALUES (0, 'zero'), (1, 'one'), (2, NULL);
+         CREATE VIEW u AS SELECT * FROM a WHERE id <> 5;
+         CREATE VIEW v AS {view}"
+        ),
+    )
+}
+
+fn list_cases() -> impl Iterator<Item = (&'static str, &'static str)> {
+    QUERIES.into_iter().flat_map(|query| CONDITIONS.map(|condition| (query, condition)))
+}
+
+#[test]
+fn returns_the_rows_of_nested_loops() {
+    for view in VIEWS {
+        let mut database = create_database(30, view);
+        for (template, condition) in list_cases() {
+            let [rewritten, nested] = [condition.to_owned(), format!("({condition}) IS TRUE")]
+                .map(|condition| format!("{} ORDER BY 1, 2", template.replace('?', &condition)));
+            let expected_rows = database.run(&nested).unwrap();
+            assert_eq!(database.run(&rewritten).unwrap(), expected_rows, "{rewritten}; {view}");
+        }
+    }
+}
+
+#[test]
+fn work_is_proportional_to_the_tables() {
+    for view in VIEWS {
+        let mut databases = [200, 800].map(|row_count| create_database(row_count, view));
+        for (template, condition) in list_cases() {
+            let query = template.replace('?', condition);
+            let [small, large] = databases.each_mut().map(|it| count_instructions(it, &query));
+            assert!(large < small * 6, "{small} and {large}: {query}; {view}");
+        }
+    }
+}
+
+#[test]
+fn aggregate_receives_the_order_of_a_correlated_view() {
+    for view in ["SELECT * FROM a", "SELECT a.* FROM a JOIN c ON c.id = a.id % 3"] {
+        let mut database = create_database(5, &format!("{view} ORDER BY 1 DESC"));
+        let query = "SELECT (SELECT array_agg(id) FROM v WHERE v.i = c.id) FROM c ORDER BY id";
+        assert_eq!(database.run(query).unwrap(), ["{1}", "{3,2}", "{5,4}"], "{view}");
+    }
+}
+
+/// Both subqueries have the same source ids, for a table in one and for a view in the other.
+#[test]
+fn sibling_subqueries_are_planned_separately() {
+    let mut database = create_database(5, VIEWS[6]);
+    let query = "SELECT (SELECT count(*) FROM c, c d, b WHERE b.i = a.i),
+                        (SELECT count(*) FROM c, v WHERE v.i = a.i) FROM a WHERE id = 1";
+    assert_eq!(database.run(query).unwrap(), ["9,3"]);
+}
