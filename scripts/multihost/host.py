@@ -68,7 +68,10 @@ class Host:
                 stderr=log,
                 start_new_session=True,
             )
-        self.get_node_file(node, ".pid").write_text(str(process.pid))
+        # Another thread may be reading the file, and must not find it empty.
+        new_path = self.get_node_file(node, ".pid.new")
+        new_path.write_text(str(process.pid))
+        new_path.replace(self.get_node_file(node, ".pid"))
 
     def kill_nodes(self) -> None:
         pids = [pid for pid in map(self.find_pid, self.nodes) if pid]
