@@ -5,6 +5,7 @@ mod call;
 mod coercion;
 mod common_table;
 mod comparison;
+mod distinct_on;
 mod domain;
 mod expression;
 mod from;

@@ -7,10 +7,10 @@ use celldb_sql_types::{
     Collation, SqlError, SqlResult, Type, Value, Volatility, resolve_function, sql_error,
 };
 
-use super::Binder;
 use super::call::{create_internal_call, create_record, get_types};
 use super::expression::{check_no_set_call, create_scalar_subquery, get_array_type};
 use super::limits::MAX_LIST_LENGTH;
+use super::{Binder, distinct_on};
 use crate::catalog::TypeDescriptor;
 use crate::routine::{Callee, Routine, internal};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
@@ -158,15 +158,19 @@ impl Binder<'_> {
         split.join()
     }
 
-    /// Numbers the rows that have equal `keys` in sorted order, and keeps the first of each.
+    /// Keeps the first in sorted order of the rows that have equal `keys`.
     fn rewrite_distinct_on(&mut self, mut select: Select, keys: Vec<Expr>) -> Select {
         let output_count = select.outputs.len();
+        let is_groupable = distinct_on::is_groupable(&select);
         select.outputs.extend(keys);
-        let mut numbered = self.split(select, |_| false).join();
-        let keys = numbered.outputs.split_off(output_count);
-        let order_by =
-            numbered.order_by.iter().filter(|key| !keys.contains(&key.expr)).cloned().collect();
-        self.filter_by_position(numbered, create_window_call("row_number", keys, order_by), 1)
+        let mut outer = self.split(select, |_| false).join();
+        let keys = outer.outputs.split_off(output_count);
+        let order_by: Vec<_> =
+            outer.order_by.extract_if(.., |key| !keys.contains(&key.expr)).collect();
+        if is_groupable {
+            return distinct_on::group_by_keys(outer, keys, order_by);
+        }
+        self.filter_by_position(outer, create_window_call("row_number", keys, order_by), 1)
     }
 
     /// Implements `FETCH FIRST ... WITH TIES`: keeps the rows whose rank is within the limit.

@@ -10,7 +10,7 @@ use celldb_sql_types::{
 };
 
 use super::range_frame::{RangeFrame, RangeRows};
-use super::{Callee, Routine, is_null};
+use super::{Callee, Routine, internal, is_null};
 use crate::environment::Environment;
 use crate::row_buffer::RowBuffer;
 
@@ -92,6 +92,14 @@ enum RowState {
     Sliding(SlidingAccumulator),
     Range(RangeRows),
     Sorted(SortedRows),
+    First(FirstRow),
+}
+
+/// The state of [`internal::FIRST`].
+struct FirstRow {
+    directions: Vec<SortDirection>,
+    /// The argument and the sort keys. Of rows with equal keys, the earliest stays.
+    row: Vec<Value>,
 }
 
 struct SortedRows {
@@ -114,6 +122,11 @@ impl AggregateState {
             AggregateMode::Plain => RowState::Plain(get_factory()?()),
             AggregateMode::Sliding => RowState::Sliding(SlidingAccumulator::new(get_factory()?)),
             AggregateMode::Range(frame) => RowState::Range(RangeRows::new(frame)),
+            AggregateMode::Sorted { directions, .. }
+                if callee.get_name() == internal::FIRST.name =>
+            {
+                RowState::First(FirstRow { directions, row: Vec::new() })
+            }
             AggregateMode::Sorted { is_distinct, directions } => {
                 let (create_accumulator, buffer) = (get_factory()?, RowBuffer::default());
                 RowState::Sorted(SortedRows { create_accumulator, is_distinct, directions, buffer })
@@ -129,7 +142,18 @@ impl AggregateState {
             RowState::Sliding(accumulator) => accumulator.add_row(arguments.to_vec(), environment),
             RowState::Range(rows) => rows.buffer.push(arguments.to_vec()),
             RowState::Sorted(rows) => rows.buffer.push(arguments.to_vec()),
+            RowState::First(first) => {
+                first.add_row(arguments, &self.callee.argument_types, environment);
+                Ok(())
+            }
         }
+    }
+
+    /// Returns the size of the row that [`internal::FIRST`] holds, and 0 for other aggregates.
+    #[inline]
+    pub fn get_row_size(&self) -> usize {
+        let RowState::First(first) = &self.rows else { return 0 };
+        first.row.iter().map(Value::get_size).sum()
     }
 
     pub fn remove_oldest_row(&mut self) -> SqlResult<()> {
@@ -147,6 +171,18 @@ impl AggregateState {
             RowState::Sliding(accumulator) => accumulator.get_result(environment),
             RowState::Range(rows) => rows.get_result(&self.callee, environment),
             RowState::Sorted(rows) => rows.get_result(&self.callee.argument_types, environment),
+            RowState::First(first) => Ok(first.row.first().cloned().unwrap_or(Value::Null)),
+        }
+    }
+}
+
+impl FirstRow {
+    fn add_row(&mut self, row: &[Value], types: &[Type], environment: &Environment) {
+        let mut orderings = (1..).zip(&self.directions).map(|(index, &direction)| {
+            compare_keys(&row[index], &self.row[index], types[index], direction, environment)
+        });
+        if self.row.is_empty() || orderings.find(|it| it.is_ne()) == Some(Ordering::Less) {
+            row.clone_into(&mut self.row);
         }
     }
 }

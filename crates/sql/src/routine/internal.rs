@@ -75,6 +75,9 @@ pub static TYPE_OF: Builtin = define_scalar("pg_typeof", Stable, |callee, _, _| 
 /// The binder replaces every call with a constant.
 pub static GROUPING: Builtin =
     define_scalar("grouping", Immutable, |callee, _, _| Err(callee.create_misuse_error()));
+/// An aggregate with sort keys, which returns its argument in the first row.
+pub static FIRST: Builtin =
+    define_scalar("first", Immutable, |callee, _, _| Err(callee.create_misuse_error()));
 /// Argument: the bits of a `float8`.
 pub static FLOAT_FROM_BITS: Builtin =
     define_strict("float_from_bits", Immutable, |callee, arguments, _| {
@@ -147,6 +150,7 @@ pub(super) static ALL: &[&Builtin] = &[
     &RECORD,
     &FIELD,
     &TYPE_OF,
+    &FIRST,
     &FLOAT_FROM_BITS,
     &LIMIT,
     &OFFSET,

@@ -246,7 +246,11 @@ impl State {
         environment: &Environment,
     ) -> SqlResult<usize> {
         match (self, arguments) {
-            (Self::Aggregate(aggregate), _) => aggregate.add_row(arguments, environment)?,
+            (Self::Aggregate(aggregate), _) => {
+                let previous_size = aggregate.get_row_size();
+                aggregate.add_row(arguments, environment)?;
+                return Ok(aggregate.get_row_size().saturating_sub(previous_size));
+            }
             (Self::Count(count), _) => *count += i64::from(!has_null(arguments)),
             (Self::Extreme { value, side }, [input])
                 if !input.is_null()

@@ -158,7 +158,8 @@ fn select_fold(call: &Aggregate, result_type: Type) -> Option<Fold> {
         }
         // With `DISTINCT` or `ORDER BY`, a call has options and keeps its rows.
         AggregateFunction::Custom(callee)
-            if callee.options.is_empty() && FIXED_SIZE_AGGREGATES.contains(&callee.get_name()) =>
+            if callee.options.is_empty() && FIXED_SIZE_AGGREGATES.contains(&callee.get_name())
+                || callee.get_name() == internal::FIRST.name =>
         {
             Some(Fold::Aggregate(Rc::clone(callee)))
         }
