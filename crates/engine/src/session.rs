@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
-use celldb_sql::SettingDescription;
 use celldb_sql::catalog::Sequence;
+use celldb_sql::{RaiseLevel, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone};
 use rustc_hash::FxHashMap;
 
@@ -33,8 +33,8 @@ pub trait SessionContext {
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
     fn send_notice(&self, notice: SqlError);
-    /// Sends `message` to the client with severity INFO, whatever `client_min_messages` is.
-    fn send_info(&self, message: SqlError);
+    /// Sends the `message` of `RAISE` to the client with the severity `level`.
+    fn send_raised(&self, level: RaiseLevel, message: SqlError);
 }
 
 /// A cloneable handle. It runs one transaction at a time.

@@ -238,9 +238,9 @@ impl SessionContext for TestContext {
         Err(SqlError::unsupported(name))
     }
 
-    fn send_notice(&self, notice: SqlError) {
-        self.notices.borrow_mut().push(notice.message.clone());
-    }
+    fn send_notice(&self, _notice: SqlError) {}
 
-    fn send_info(&self, _message: SqlError) {}
+    fn send_raised(&self, _level: celldb_sql::RaiseLevel, message: SqlError) {
+        self.notices.borrow_mut().push(message.message.clone());
+    }
 }

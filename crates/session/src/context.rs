@@ -1,12 +1,12 @@
 //! The part of a session that SQL functions can reach while a statement runs.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::SessionState;
-use celldb_sql::SettingDescription;
+use celldb_sql::{RaiseLevel, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::settings::Settings;
@@ -16,6 +16,8 @@ const MAX_NOTICE_COUNT: usize = 1000;
 
 pub struct Context {
     pub settings: RefCell<Settings>,
+    /// Set when `set_config` changes `TimeZone`.
+    pub has_new_time_zone: Cell<bool>,
     user: String,
     database_name: String,
     process_id: i32,
@@ -27,6 +29,7 @@ impl Context {
     pub fn new(state: &SessionState) -> SqlResult<Self> {
         Ok(Self {
             settings: RefCell::new(Settings::new(&state.user, &state.startup_settings)?),
+            has_new_time_zone: Cell::new(false),
             user: state.user.clone(),
             database_name: state.database_name.clone(),
             process_id: state.process_id,
@@ -85,12 +88,24 @@ impl SessionContext for Context {
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
         let name = name.to_ascii_lowercase();
         let mut settings = self.settings.borrow_mut();
+        let old_zone = (name == "timezone").then(|| settings.find_value(&name));
         settings.set_value(&name, value, is_local)?;
-        Ok(settings.find_value(&name).unwrap_or_default())
+        let new_value = settings.find_value(&name);
+        if old_zone.is_some_and(|old_zone| old_zone != new_value) {
+            self.has_new_time_zone.set(true);
+        }
+        Ok(new_value.unwrap_or_default())
     }
 
-    fn send_info(&self, message: SqlError) {
-        self.add_notice(Severity::Info, message);
+    fn send_raised(&self, level: RaiseLevel, message: SqlError) {
+        match level {
+            RaiseLevel::Info => self.add_notice(Severity::Info, message),
+            RaiseLevel::Notice => self.add_notice(Severity::Notice, message),
+            RaiseLevel::Warning | RaiseLevel::Exception => {
+                self.add_notice(Severity::Warning, message)
+            }
+            RaiseLevel::Log => {}
+        }
     }
 
     fn send_notice(&self, notice: SqlError) {

@@ -1,6 +1,7 @@
 //! The interfaces through which a statement reaches anything outside its snapshot.
 
 pub use celldb_sql_parser::ast::WaitPolicy;
+pub use celldb_sql_parser::ast::procedural::RaiseLevel;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, Value};
 
 use crate::catalog::Sequence;
@@ -105,8 +106,8 @@ pub trait Host {
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
     /// Sends `notice` to the client with severity NOTICE.
     fn send_notice(&self, notice: SqlError);
-    /// Sends `message` to the client with severity INFO, whatever `client_min_messages` is.
-    fn send_info(&self, message: SqlError);
+    /// Sends the `message` of `RAISE` to the client with the severity `level`.
+    fn send_raised(&self, level: RaiseLevel, message: SqlError);
 
     /// Implements `txid_current`. An id is higher than every id that the database has returned
     /// before.
@@ -121,6 +122,9 @@ pub trait Host {
     fn get_session_sequence_value(&self, sequence: Option<&Sequence>) -> Option<i64>;
     /// Returns the last value of `sequence` in any session, and whether that value has been used.
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)>;
+
+    /// Fails with 25006 if the transaction is read-only.
+    fn check_writable(&self, command: &str) -> SqlResult<()>;
 
     /// Returns whether the statement must call [`Host::lock_row`] and [`Host::lock_key`].
     fn needs_locks(&self) -> bool;

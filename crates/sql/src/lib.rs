@@ -25,7 +25,7 @@ mod tree;
 
 pub use execute::{TransactionState, execute};
 pub use host::{
-    AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMark, LockMode, RowId, RowSink,
+    AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, RowSink,
     SettingDescription, WaitPolicy,
 };
 pub use normalize::is_data_statement;

@@ -6,12 +6,13 @@ use std::time::{Duration, SystemTime};
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
-    AdvisoryRequest, Host, KeyId, LockMark, LockMode, RowId, SettingDescription, WaitPolicy,
+    AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SettingDescription,
+    WaitPolicy,
 };
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
 
-use super::inputs::{CALL_SIZE, Call, Inputs, Notice, Reply};
+use super::inputs::{CALL_SIZE, Call, Inputs, Reply};
 use super::row_changes::InsertedRows;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::{LockScope, create_advisory_lock};
@@ -52,6 +53,8 @@ pub(super) struct StatementHost<'a> {
     pub is_stale: Cell<bool>,
     /// The last wait that ended with a newer version than the snapshot.
     pub last_wait: Cell<Option<Wait>>,
+    /// The zone that `set_config` has selected during this run.
+    pub new_time_zone: RefCell<Option<TimeZone>>,
 }
 
 pub(super) fn read_clock() -> Timestamp {
@@ -209,7 +212,10 @@ impl Host for StatementHost<'_> {
     }
 
     fn get_time_zone(&self) -> TimeZone {
-        self.inputs.borrow().time_zone.clone()
+        self.new_time_zone
+            .borrow()
+            .clone()
+            .unwrap_or_else(|| self.inputs.borrow().time_zone.clone())
     }
 
     fn get_database_name(&self) -> String {
@@ -255,18 +261,22 @@ impl Host for StatementHost<'_> {
         let reply = self.make_call(call, || {
             context.set_setting(name, value, is_local).map(Some).map(Reply::from_text)
         })?;
-        Ok(reply.into_text().unwrap_or_default())
+        let new_value = reply.into_text().unwrap_or_default();
+        if name.eq_ignore_ascii_case("timezone") {
+            self.new_time_zone.replace(Some(TimeZone::parse_setting(&new_value)?));
+        }
+        Ok(new_value)
     }
 
-    fn send_info(&self, message: SqlError) {
+    fn send_raised(&self, level: RaiseLevel, message: SqlError) {
         if self.mode == RunMode::Original {
-            self.inputs.borrow_mut().add_notice(Notice::Info(message));
+            self.inputs.borrow_mut().add_notice((Some(level), message));
         }
     }
 
     fn send_notice(&self, notice: SqlError) {
         if self.mode == RunMode::Original {
-            self.inputs.borrow_mut().add_notice(Notice::Other(notice));
+            self.inputs.borrow_mut().add_notice((None, notice));
         }
     }
 
@@ -317,6 +327,15 @@ impl Host for StatementHost<'_> {
             Ok(Reply { flag: value.is_some(), ..Reply::from_integer(value.unwrap_or(0)) })
         });
         reply.ok().filter(|reply| reply.flag).map(|reply| reply.integer)
+    }
+
+    fn check_writable(&self, command: &str) -> SqlResult<()> {
+        // The transaction may have become read-only since the original run.
+        if self.mode == RunMode::Original {
+            self.transaction.check_writable(command)
+        } else {
+            Ok(())
+        }
     }
 
     fn needs_locks(&self) -> bool {

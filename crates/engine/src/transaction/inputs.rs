@@ -1,6 +1,6 @@
 //! What a statement obtains from outside its snapshot, recorded so that a replay obtains the same.
 
-use celldb_sql::{AdvisoryRequest, RowId};
+use celldb_sql::{AdvisoryRequest, RaiseLevel, RowId};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 use rustc_hash::FxHashSet;
 
@@ -53,10 +53,8 @@ impl Reply {
 /// The approximate memory of one recorded call.
 pub(super) const CALL_SIZE: usize = size_of::<(Call, SqlResult<Reply>)>() + 32;
 
-pub(super) enum Notice {
-    Info(SqlError),
-    Other(SqlError),
-}
+/// A message for the client, with its level if it comes from `RAISE`.
+type Notice = (Option<RaiseLevel>, SqlError);
 
 pub(super) struct Inputs {
     pub statement_time: Timestamp,
@@ -107,8 +105,8 @@ impl Inputs {
     pub fn send_notices(&mut self, context: &dyn SessionContext) {
         for notice in std::mem::take(&mut self.notices) {
             match notice {
-                Notice::Info(message) => context.send_info(message),
-                Notice::Other(notice) => context.send_notice(notice),
+                (Some(level), message) => context.send_raised(level, message),
+                (None, notice) => context.send_notice(notice),
             }
         }
     }

@@ -101,12 +101,10 @@ impl Transaction {
 
     fn acquire_statement_locks(&mut self, plan: &Plan) -> SqlResult<()> {
         let locks = &self.context.locks;
-        if !plan.is_read_only() {
-            self.context.check_writable(if plan.writes_rows() {
-                plan.get_command()
-            } else {
-                "SELECT FOR UPDATE"
-            })?;
+        if plan.always_writes() {
+            self.context.check_writable(plan.get_command())?;
+        } else if plan.locks_rows() {
+            self.context.check_writable("SELECT FOR UPDATE")?;
         }
         if plan.is_ddl() || self.context.options.is_exclusive {
             locks.lock_database_exclusively(true)?;

@@ -92,6 +92,7 @@ impl Workspace {
             vfs: &self.connection.vfs,
             is_stale: Cell::new(false),
             last_wait: Cell::new(None),
+            new_time_zone: RefCell::default(),
         };
         host.prepare_staging();
         let result = run_preemptible(&transaction.session.interrupt, || function(&host));

@@ -183,6 +183,8 @@ impl Session {
         // A failed commit ends the block too. The restart point stays, so that it can run again.
         self.commit_transaction(completion, next, chained_modes)
             .inspect_err(|_| self.block.status = Status::Implicit)?;
+        // Deferred triggers have run after the command tag was written.
+        self.context.write_notices(&mut self.output.buffer);
         self.context.settings.borrow_mut().commit();
         self.portals.commit();
         self.block.finish();

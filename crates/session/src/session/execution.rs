@@ -6,7 +6,7 @@ use std::rc::Rc;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::EmptyMessage;
 use celldb_sql::catalog::{Catalog, check_search_path};
-use celldb_sql::{CommandTag, Plan, RowSink};
+use celldb_sql::{CommandTag, Plan, ResultColumn, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_error};
 
@@ -199,9 +199,11 @@ impl Session {
         let columns = plan.returns_rows().then(|| plan.get_columns());
         let mut sink =
             destination.open_sink(&mut self.output, columns, self.context.get_time_zone());
-        transaction
-            .execute(plan, parameters, &mut sink)
-            .inspect(|_| sink.write_pending_description())
+        let result = transaction.execute(plan, parameters, &mut sink);
+        if self.context.has_new_time_zone.take() && result.is_ok() {
+            check_no_zoned_column(plan.get_columns())?;
+        }
+        result.inspect(|_| sink.write_pending_description())
     }
 
     pub(super) fn check_search_path(&self, plan: &Plan) -> SqlResult<()> {
@@ -261,4 +263,20 @@ impl Session {
 
 pub(super) fn create_partial_fetch_error() -> SqlError {
     SqlError::unsupported("fetching in several parts a query whose functions have side effects")
+}
+
+/// Rows are formatted in the time zone that the session had at the start of their statement.
+fn check_no_zoned_column(columns: &[ResultColumn]) -> SqlResult<()> {
+    let is_zoned = |ResultColumn { data_type, .. }: &ResultColumn| {
+        matches!(
+            data_type.get_element_type().unwrap_or(*data_type),
+            Type::Timestamptz | Type::Record
+        )
+    };
+    if columns.iter().any(is_zoned) {
+        return Err(SqlError::unsupported(
+            "returning a timestamptz or a record from a statement that changes TimeZone",
+        ));
+    }
+    Ok(())
 }

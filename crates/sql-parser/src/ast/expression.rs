@@ -20,6 +20,7 @@ impl Expr {
             | Is { operand, .. }
             | QuantifiedQuery { left: operand, .. }
             | Field { operand, .. }
+            | AllFields(operand)
             | Cast { operand, .. }
             | Collate(operand) => vec![operand],
             Binary { left, right, .. }
@@ -89,6 +90,8 @@ pub enum ExprKind {
     },
     /// `table.*` outside a select list.
     WholeRow(QualifiedName),
+    /// `(operand).*`.
+    AllFields(Box<Expr>),
     /// `DEFAULT`, valid only in `INSERT ... VALUES` and `UPDATE ... SET`.
     Default,
     /// A prefix operator. A minus sign before a number is part of the literal instead.

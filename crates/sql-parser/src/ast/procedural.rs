@@ -56,8 +56,9 @@ pub enum DeclaredType {
 /// `WHEN conditions THEN instructions`, after `EXCEPTION`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Handler {
-    /// Codes of errors or of their classes. Empty for `OTHERS`.
+    /// Codes of errors or of their classes.
     pub states: Vec<SqlState>,
+    pub catches_others: bool,
     pub instructions: Vec<Instruction>,
 }
 
@@ -105,6 +106,11 @@ pub enum Instruction {
     Block(Block),
     Assign {
         target: Target,
+        value: Embedded,
+    },
+    AssignElement {
+        target: Target,
+        subscripts: Vec<Embedded>,
         value: Embedded,
     },
     /// `IF` or `CASE`. Without `otherwise`, a branch must match.

@@ -60,9 +60,11 @@ impl Parser<'_> {
     fn parse_indirection(&mut self, mut operand: Expr) -> SqlResult<Expr> {
         while self.is_at_any(&["[", "."]) {
             self.increase_height()?;
-            self.refuse(&[".", "*"], "expanding a row value with .*")?;
+
             let position = operand.position;
-            let kind = if self.accept(".") {
+            let kind = if self.accept_sequence(&[".", "*"]) {
+                ExprKind::AllFields(Box::new(operand))
+            } else if self.accept(".") {
                 ExprKind::Field { operand: Box::new(operand), name: self.parse_label()? }
             } else {
                 self.parse_subscript(Box::new(operand))?

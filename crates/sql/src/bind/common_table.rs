@@ -119,6 +119,9 @@ impl Binder<'_> {
                 Step::Query(query) if !should_store(&step) || self.is_self_referencing(index) => {
                     let is_materialized =
                         if query.is_volatile() { Some(true) } else { table.is_materialized };
+                    if self.has_effects_per_row(&query) {
+                        self.effectful_table_ids.push(id);
+                    }
                     if self.has_join(&query) {
                         self.joined_table_ids.push(id);
                     }

@@ -133,10 +133,10 @@ impl Binder<'_> {
         right: &ast::Expr,
     ) -> SqlResult<Vec<(Expr, Expr)>> {
         let (left, right) = if are_rows(left, right) {
-            let left = self.bind_exprs(get_fields(left))?;
+            let left = self.bind_fields(get_fields(left))?;
             let right = match &right.kind {
                 Syntax::Subquery(query) => self.bind_row_subquery(query, left.len())?,
-                _ => self.bind_exprs(get_fields(right))?,
+                _ => self.bind_fields(get_fields(right))?,
             };
             (left, right)
         } else {
@@ -376,7 +376,11 @@ impl Binder<'_> {
         query: &ast::Query,
     ) -> SqlResult<Expr> {
         let query = self.bind_subquery(query)?;
-        let mut operands = self.bind_exprs(get_fields(left))?;
+        let mut operands = if is_row(left) {
+            self.bind_fields(get_fields(left))?
+        } else {
+            vec![self.bind_expr(left)?]
+        };
         if operands.len() != query.columns.len() {
             let amount = if query.columns.len() > operands.len() { "many" } else { "few" };
             return Err(sql_error!(SYNTAX_ERROR, "subquery has too {amount} columns"));

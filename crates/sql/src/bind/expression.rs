@@ -7,9 +7,7 @@ use celldb_sql_types::{
 
 use super::call::create_internal_call;
 use super::coercion::check_comparable;
-use super::scope::RangeKind;
 use super::{Binder, Clause, Locate};
-use crate::catalog::{TypeDescriptor, get_row_type_owner};
 use crate::routine::{Builtin, Callee, Routine, internal};
 use crate::tree::{Expr, ExprKind, Query};
 
@@ -53,6 +51,9 @@ impl Binder<'_> {
         match syntax {
             Syntax::Literal(literal) => self.bind_literal(literal),
             Syntax::Parameter(number) => self.parameters.bind_reference(*number),
+            Syntax::AllFields(_) => {
+                Err(SqlError::unsupported("expanding a row value with .* in this position"))
+            }
             Syntax::Column { table, name } => {
                 self.bind_column_at(table.as_ref(), name, position).map(|column| column.expr)
             }
@@ -184,8 +185,13 @@ impl Binder<'_> {
                     .unwrap_or(Expr::from_constant(Value::Bool(true), Type::Bool)))
             }
             IsTest::Null => match self.bind_expr(operand)? {
-                Expr { data_type: Type::Record, .. } => {
-                    Err(SqlError::unsupported("IS NULL on a record"))
+                record @ Expr { data_type: Type::Record, .. } => {
+                    let test = if is_negated {
+                        &internal::HAS_NO_NULL_FIELD
+                    } else {
+                        &internal::HAS_ONLY_NULL_FIELDS
+                    };
+                    Ok(create_internal_call(test, vec![record], Type::Bool))
                 }
                 operand => Ok(test_null(operand)),
             },
@@ -273,46 +279,6 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_row(&mut self, fields: &[ast::Expr]) -> SqlResult<Expr> {
-        Ok(create_internal_call(
-            &internal::ROW,
-            self.bind_constructor_fields(fields)?,
-            Type::Record,
-        ))
-    }
-
-    /// Binds the fields of `expr` if that is a row constructor, a row variable or a `FROM` item.
-    fn bind_row_fields(&mut self, expr: &ast::Expr) -> SqlResult<Option<Vec<Expr>>> {
-        let name = match &expr.kind {
-            Syntax::Row(fields) => return self.bind_constructor_fields(fields).map(Some),
-            Syntax::WholeRow(name) => name.clone(),
-            Syntax::Column { table: None, name } if self.find_visible_column(name)?.is_none() => {
-                ast::QualifiedName::new(name)
-            }
-            _ => return Ok(None),
-        };
-        if self.find_range(&name).is_none_or(|range| range.kind == RangeKind::ScalarFunction) {
-            return Ok(None);
-        }
-        Ok(Some(
-            self.use_whole_range(&name)?.columns.into_iter().map(|column| column.expr).collect(),
-        ))
-    }
-
-    fn bind_constructor_fields(&mut self, fields: &[ast::Expr]) -> SqlResult<Vec<Expr>> {
-        let mut values = Vec::new();
-        for field in fields {
-            if let Syntax::WholeRow(table) = &field.kind {
-                let columns = self.expand_star(Some(table), field.position)?;
-                values.extend(columns.into_iter().map(|column| column.expr));
-            } else {
-                let value = self.bind_expr(field)?;
-                values.push(self.resolve_unknown(value)?);
-            }
-        }
-        Ok(values)
-    }
-
     /// Binds the operand of a subscript, and returns it with the type of its elements.
     fn check_subscripted(array: Expr, operand: &ast::Expr) -> SqlResult<(Expr, Type)> {
         let data_type = array.data_type;
@@ -382,6 +348,9 @@ impl Binder<'_> {
         lower: Option<&ast::Expr>,
         upper: Option<&ast::Expr>,
     ) -> SqlResult<Expr> {
+        if matches!(&operand.kind, Syntax::Column { name, .. } if name == "tg_argv") {
+            return Err(SqlError::unsupported("a slice of TG_ARGV"));
+        }
         let (array, _) = Self::check_subscripted(self.bind_expr(operand)?, operand)?;
         let array_type = array.data_type;
         let mut bind_bound = |bound: Option<_>, default: i32| match bound {
@@ -390,59 +359,6 @@ impl Binder<'_> {
         };
         let arguments = vec![array, bind_bound(lower, 1)?, bind_bound(upper, i32::MAX)?];
         Ok(create_internal_call(&internal::SLICE, arguments, array_type))
-    }
-
-    fn bind_field(&mut self, operand: &ast::Expr, name: &str) -> SqlResult<Expr> {
-        match &operand.kind {
-            Syntax::WholeRow(table) => return Ok(self.bind_column(Some(table), name)?.expr),
-            Syntax::Column { table: None, name: table }
-                if self.find_visible_column(table)?.is_none() =>
-            {
-                return Ok(self.bind_column(Some(&ast::QualifiedName::new(table)), name)?.expr);
-            }
-            _ => {}
-        }
-        let record = self.bind_expr(operand)?;
-        let columns = self.find_record_fields(&record);
-        let index = columns.iter().position(|(column_name, _)| column_name == name);
-        let index = index.filter(|_| record.data_type == Type::Record);
-        let index =
-            index.ok_or_else(|| SqlError::unsupported("selecting a field of this expression"))?;
-        let callee = Callee::from_builtin(
-            &internal::FIELD,
-            vec![Type::Record],
-            vec![columns[index].1.data_type],
-        );
-        Ok(Expr::from_call(callee.with_options(vec![index as i64]), vec![record])
-            .with_type(columns[index].1))
-    }
-
-    /// Returns the names and types of the fields of `record`, or none if they are unknown.
-    pub(super) fn find_record_fields(&self, record: &Expr) -> Vec<(String, TypeDescriptor)> {
-        if let Some(oid) = record.nominal_oid.filter(|_| record.data_type == Type::Record) {
-            let columns = self.catalog.get_row_columns(get_row_type_owner(oid)).into_iter();
-            return columns.map(|column| (column.name.clone(), column.get_type())).collect();
-        }
-        let known_output = record.as_column().and_then(|column| {
-            self.record_outputs
-                .iter()
-                .rfind(|(output, _)| (output.source, output.field) == (column.source, column.field))
-        });
-        match (known_output, record.get_callee()) {
-            (Some((_, fields)), _) => fields.clone(),
-            (None, Some(callee)) if callee.get_name() == internal::RECORD.name => {
-                let operands = record.get_operands();
-                operands
-                    .chunks(2)
-                    .filter_map(|field| {
-                        Some((field[0].as_constant()?.as_str()?.to_owned(), field[1].get_type()))
-                    })
-                    .collect()
-            }
-            (None, callee) => {
-                callee.map(|callee| self.get_result_fields(callee)).unwrap_or_default()
-            }
-        }
     }
 
     fn bind_cast(&mut self, operand: &ast::Expr, type_name: &ast::TypeName) -> SqlResult<Expr> {

@@ -85,13 +85,11 @@ impl Binder<'_> {
             let bind_row = |row: &Vec<ast::Expr>| {
                 let mut values = Vec::with_capacity(row.len());
                 for value in row {
-                    match value.kind {
-                        ast::ExprKind::WholeRow(ref table) => values.extend(
-                            self.expand_star(Some(table), value.position)?
-                                .into_iter()
-                                .map(|column| Some(column.expr)),
-                        ),
-                        _ => values.push(self.bind_value_or_default(value)?),
+                    match self.expand_fields(value)? {
+                        Some(columns) => {
+                            values.extend(columns.into_iter().map(|column| Some(column.expr)))
+                        }
+                        None => values.push(self.bind_value_or_default(value)?),
                     }
                 }
                 builder.check_value_count(values.len(), insert)?;

@@ -21,6 +21,7 @@ mod naming;
 mod parameters;
 mod query;
 mod range_frame;
+mod record;
 mod rewrite;
 mod row_identifier;
 mod scope;
@@ -71,6 +72,8 @@ pub(crate) struct Binder<'a> {
     marked_sources: Vec<SourceId>,
     /// The common tables whose queries have a join.
     joined_table_ids: Vec<SourceId>,
+    /// The common tables of several rows, each of which may have side effects.
+    effectful_table_ids: Vec<SourceId>,
     /// The outputs of subqueries that are records with known fields.
     record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
     /// The statement refers to `ctid`.
@@ -143,6 +146,7 @@ impl<'a> Binder<'a> {
             subquery_depth: 0,
             marked_sources: Vec::new(),
             joined_table_ids: Vec::new(),
+            effectful_table_ids: Vec::new(),
             record_outputs: Vec::new(),
             has_row_identifier: false,
             has_nominal_array: false,

@@ -21,7 +21,7 @@ pub(crate) struct Parameters {
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     data_type: Type,
-    domain_id: Option<Oid>,
+    nominal_oid: Option<Oid>,
     /// The references that were bound before the type was known, and have not been cast.
     untyped_count: usize,
     is_literal: bool,
@@ -31,12 +31,12 @@ impl Entry {
     fn new(declared_type: Type) -> Self {
         let is_literal = declared_type == UNTYPED_LITERAL;
         let data_type = if is_literal { Type::Unknown } else { declared_type };
-        Self { data_type, domain_id: None, untyped_count: 0, is_literal }
+        Self { data_type, nominal_oid: None, untyped_count: 0, is_literal }
     }
 
     fn create_reference(&self, index: usize) -> Expr {
         Expr {
-            nominal_oid: self.domain_id,
+            nominal_oid: self.nominal_oid,
             ..Expr::new(ExprKind::Parameter(index), self.data_type)
         }
     }
@@ -54,10 +54,17 @@ impl Parameters {
             if let Type::Enum(id) = entry.data_type
                 && let Some(Object::Domain(domain)) = catalog.get_object(id)
             {
-                (entry.data_type, entry.domain_id) = (domain.data_type, Some(id));
+                (entry.data_type, entry.nominal_oid) = (domain.data_type, Some(id));
             }
         }
         self
+    }
+
+    /// Gives the parameter `index` the domain or the row type of the variable that it stands for.
+    pub(super) fn set_nominal_oid(&mut self, index: usize, nominal_oid: Option<Oid>) {
+        if let Some(entry) = self.entries.get_mut(index) {
+            entry.nominal_oid = nominal_oid;
+        }
     }
 
     pub(super) fn bind_reference(&mut self, number: u16) -> SqlResult<Expr> {
@@ -96,21 +103,21 @@ impl Parameters {
             && let Some(entry @ Entry { data_type: Type::Unknown, is_literal: false, .. }) =
                 self.entries.get_mut(index)
         {
-            entry.domain_id = target.nominal_oid;
+            entry.nominal_oid = target.nominal_oid;
         }
     }
 
     /// Returns a reference to each parameter of a domain.
     pub(super) fn list_domain_references(&self) -> Vec<Expr> {
         let entries =
-            self.entries.iter().enumerate().filter(|(_, entry)| entry.domain_id.is_some());
+            self.entries.iter().enumerate().filter(|(_, entry)| entry.nominal_oid.is_some());
         entries.map(|(index, entry)| entry.create_reference(index)).collect()
     }
 
     pub fn get_described_types(&self) -> Vec<Type> {
         self.entries
             .iter()
-            .map(|entry| entry.domain_id.map_or(entry.data_type, Type::Enum))
+            .map(|entry| entry.nominal_oid.map_or(entry.data_type, Type::Enum))
             .collect()
     }
 

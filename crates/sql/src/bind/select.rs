@@ -47,6 +47,10 @@ impl Binder<'_> {
             Grouping { keys, having },
             &syntax.grouping_sets,
         )?;
+        self.check_limited_effects(
+            &select,
+            query.order_by.is_empty() && syntax.distinct == Distinct::All,
+        )?;
         let merges_rows =
             has_grouping_clause || select.grouping.is_some() || syntax.distinct != Distinct::All;
         let locks = self.bind_locking(&query.locking, &mut select, merges_rows)?;
@@ -112,9 +116,10 @@ impl Binder<'_> {
                 SelectItem::Star { table, position } => {
                     outputs.extend(self.expand_star(table.as_ref(), *position).locate(*position)?);
                 }
-                SelectItem::Expr { expr, alias } => {
-                    outputs.push(self.bind_output(expr, alias.as_deref())?)
-                }
+                SelectItem::Expr { expr, alias } => match self.expand_fields(expr)? {
+                    Some(columns) => outputs.extend(columns),
+                    None => outputs.push(self.bind_output(expr, alias.as_deref())?),
+                },
             }
             check_list_length(outputs.len(), "a target list")?;
         }

@@ -11,7 +11,7 @@ use super::{Binder, Clause};
 use crate::catalog::{
     Function, FunctionResult, Object, TypeDescriptor, ValueType, is_in_user_schema,
 };
-use crate::routine::{Callee, extension, has_side_effect, internal, is_advisory_function};
+use crate::routine::{Callee, extension, internal, is_advisory_function};
 use crate::tree::Expr;
 
 /// A function that accepts the arguments of a call.
@@ -123,12 +123,10 @@ impl<'a> Binder<'a> {
         }
         self.findings.usage.object_ids.insert(function.id);
         self.findings.calls_user_function = true;
-        let writes_rows = self.catalog.may_write_rows(function);
-        self.findings.calls_writing_function |= writes_rows;
+        self.findings.calls_writing_function |= self.catalog.may_write_rows(function);
         self.findings.calls_locking_function |=
             self.catalog.may_reach_word(function, is_advisory_function);
-        self.findings.has_effects_per_row |=
-            writes_rows || self.catalog.may_reach_word(function, has_side_effect);
+        self.findings.has_effects_per_row |= self.may_have_side_effects(function);
         let callee = self.create_user_callee(function, get_types(&arguments), function.returns_set);
         self.check_set_call_position(&callee)?;
         let call = Expr::from_call(callee, arguments);

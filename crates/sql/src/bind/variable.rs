@@ -76,6 +76,7 @@ impl Binder<'_> {
             let is_visible = visible_names.insert(name);
             match *shape {
                 Shape::Scalar(descriptor) => {
+                    self.parameters.set_nominal_oid(*first_index, descriptor.nominal_oid);
                     let column = create_column(name, *first_index, descriptor);
                     if let Some(qualifier) = qualifier {
                         self.find_or_add_range(&mut namespace, qualifier, RangeKind::Derived)

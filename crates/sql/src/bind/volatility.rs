@@ -1,9 +1,11 @@
-//! Rejects queries in which SQLite would call a volatile function less often than PostgreSQL.
+//! Rejects queries in which SQLite would call a volatile function more or less often than PostgreSQL.
 
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{SqlError, SqlResult, Value};
 
 use super::Binder;
 use super::rewrite::is_volatile_call;
+use crate::catalog::Function;
+use crate::routine::has_side_effect;
 use crate::tree::{Expr, FromItem, Query, QueryBody, Select};
 
 impl Binder<'_> {
@@ -26,6 +28,66 @@ impl Binder<'_> {
             }
             items => matches!(items, [FromItem::Join(_)] | [_, _, ..]),
         }
+    }
+
+    fn is_effectful_call(&self, expr: &Expr) -> bool {
+        expr.get_callee().is_some_and(|callee| match self.find_user_function(callee) {
+            Some(function) => self.may_have_side_effects(function),
+            None => has_side_effect(callee.get_name()),
+        })
+    }
+
+    pub(super) fn may_have_side_effects(&self, function: &Function) -> bool {
+        self.catalog.may_write_rows(function)
+            || self.catalog.may_reach_word(function, has_side_effect)
+    }
+
+    /// Returns whether PostgreSQL could skip side effects of `query` by reading only its first rows.
+    pub(super) fn has_effects_per_row(&self, query: &Query) -> bool {
+        let mut is_found = false;
+        if self.findings.has_effects_per_row && query.may_return_many_rows() {
+            query.visit(&mut |node| is_found |= self.is_effectful_call(node));
+        }
+        is_found
+    }
+
+    /// SQLite computes no outputs for the rows that `OFFSET` skips, and all rows of a volatile
+    /// subquery. `is_unsorted` says that `select` has neither `ORDER BY` nor `DISTINCT`.
+    pub(super) fn check_limited_effects(
+        &self,
+        select: &Select,
+        is_unsorted: bool,
+    ) -> SqlResult<()> {
+        if !self.findings.has_effects_per_row {
+            return Ok(());
+        }
+        let skips_rows = select
+            .offset
+            .as_ref()
+            .is_some_and(|offset| offset.as_constant() != Some(&Value::Int(0)));
+        if skips_rows
+            && select
+                .outputs
+                .iter()
+                .any(|output| output.contains(&|node| self.is_effectful_call(node)))
+        {
+            return Err(SqlError::unsupported("OFFSET in a query whose outputs have side effects"));
+        }
+        let has_effects = |item: &FromItem| match item {
+            FromItem::Subquery { query, .. } => self.has_effects_per_row(query),
+            FromItem::CommonTable { common_table_id, .. } => {
+                self.effectful_table_ids.contains(common_table_id)
+            }
+            _ => false,
+        };
+        let may_stop_early = select.limit.is_some() && is_unsorted && select.grouping.is_none();
+        if may_stop_early && select.from.iter().flat_map(FromItem::get_leaves).any(has_effects) {
+            return Err(SqlError::unsupported(
+                "LIMIT around a subquery whose functions have side effects",
+            )
+            .with_hint("Write LIMIT inside the subquery."));
+        }
+        Ok(())
     }
 
     /// Checks `select` before it is rewritten. Its `HAVING` is still separate.

@@ -83,6 +83,8 @@ pub fn execute(
             });
         }
         PlanKind::SetConstraints { constraint_ids, is_deferred } => {
+            // This plan also ends a `COPY`.
+            connection.transaction_state.borrow_mut().copy_access = Default::default();
             foreign_key::set_constraints(executor, constraint_ids.as_deref(), *is_deferred)?;
             trigger::fire_deferred_triggers(executor, false)?;
             None

@@ -149,6 +149,9 @@ impl Program {
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
         let mut events = KeyEvents::default();
+        if self.is_copy {
+            executor.environment.call_history.is_copy.set(true);
+        }
         let row_count = self.run_steps(executor, parameters, sink, &mut events)?;
         process_events(executor, events, self.is_copy)?;
         Ok(row_count)

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::foreign_key::ConstraintTiming;
+use super::procedural::Access;
 use super::trigger::DeferredTriggers;
 use crate::SqlConnection;
 use crate::catalog::{Oid, Sequence};
@@ -16,6 +17,8 @@ pub struct TransactionState {
     pub(crate) deferred_triggers: DeferredTriggers,
     /// The enum and the rank of each label from `ALTER TYPE ... ADD VALUE`.
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,
+    /// What the `BEFORE` and the `AFTER` triggers of the running `COPY` have used.
+    pub(super) copy_access: [Access; 2],
     /// By [`Sequence::state_id`].
     sequence_changes: BTreeMap<Oid, SequenceChange>,
 }

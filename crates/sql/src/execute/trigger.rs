@@ -69,6 +69,34 @@ fn check_disjoint(
     })
 }
 
+/// `COPY` runs one statement for each row, so its `AFTER` triggers fire before the later rows are
+/// inserted and their `BEFORE` triggers fire. This fails if `trigger` could notice that.
+fn check_copy_access(
+    trigger: &Trigger,
+    access: &Access,
+    environment: &Environment,
+) -> SqlResult<()> {
+    if !environment.call_history.is_copy.get() {
+        return Ok(());
+    }
+    let [before, after] = &mut environment.connection.transaction_state.borrow_mut().copy_access;
+    before.written.insert(trigger.table_id);
+    if trigger.is_before {
+        before.extend(access)
+    } else {
+        after.extend(access)
+    }
+    if before.written.is_disjoint(&after.read)
+        && before.written.is_disjoint(&after.written)
+        && before.read.is_disjoint(&after.written)
+    {
+        return Ok(());
+    }
+    Err(SqlError::unsupported(
+        "COPY with an AFTER trigger that uses the same table as the COPY or as a BEFORE trigger,",
+    ))
+}
+
 impl TriggerSet {
     /// `assigned_columns` are those that an update lists.
     pub fn new(
@@ -186,6 +214,7 @@ impl TriggerSet {
             }
             let (returned_row, access) = fire_trigger(trigger, &event, environment)?;
             self.check_access(trigger, &access, environment, unwritten_ids)?;
+            check_copy_access(trigger, &access, environment)?;
             let Some(returned_row) = returned_row else { return Ok(false) };
             if let Some(row) = &mut new_row {
                 **row = returned_row;
@@ -284,7 +313,6 @@ impl TriggerQueue {
         &mut self,
         executor: Executor,
         key_event_count: u64,
-        is_copy: bool,
     ) -> SqlResult<()> {
         let Executor { connection, environment } = executor;
         while let Some((_, event)) =
@@ -300,13 +328,7 @@ impl TriggerQueue {
                 continue;
             }
             let (_, access) = fire_trigger(trigger, &event, environment)?;
-            // `COPY` runs one statement for each row, so the table still lacks the later rows.
-            if is_copy && access.read.contains(&trigger.table_id) {
-                return Err(SqlError::unsupported(format!(
-                    "COPY with the AFTER trigger {}, which reads its own table,",
-                    trigger.name
-                )));
-            }
+            check_copy_access(trigger, &access, environment)?;
         }
         Ok(())
     }
@@ -377,5 +399,5 @@ pub(crate) fn run_with_truncate_triggers(
     }
     truncate()?;
     queue.finish_writes();
-    queue.fire_or_defer(Executor { connection: environment.connection, environment }, 0, false)
+    queue.fire_or_defer(Executor { connection: environment.connection, environment }, 0)
 }

@@ -255,6 +255,15 @@ impl Plan {
         self.writes_rows
     }
 
+    /// Returns whether the statement itself writes, as opposed to a function or a block that it runs.
+    pub fn always_writes(&self) -> bool {
+        match &self.kind {
+            PlanKind::Program(program) => program.writes_rows(),
+            PlanKind::Definition(definition) if matches!(**definition, Definition::Do(_)) => false,
+            _ => self.writes_rows,
+        }
+    }
+
     /// Returns whether the statement has `FOR UPDATE` or one of its weaker forms.
     pub fn locks_rows(&self) -> bool {
         self.locks_rows

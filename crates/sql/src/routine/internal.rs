@@ -40,6 +40,26 @@ pub static CHECK_MERGE_COUNT: Builtin =
         }
         _ => Ok(Value::Bool(true)),
     });
+/// `IS NULL` of a record.
+pub static HAS_ONLY_NULL_FIELDS: Builtin = define_scalar(
+    "has_only_null_fields",
+    Immutable,
+    |_, arguments, _| {
+        Ok(Value::Bool(
+            !matches!(arguments, [Value::Record(fields)] if fields.iter().any(|(_, value)| !is_null(value))),
+        ))
+    },
+);
+/// `IS NOT NULL` of a record.
+pub static HAS_NO_NULL_FIELD: Builtin = define_scalar(
+    "has_no_null_field",
+    Immutable,
+    |_, arguments, _| {
+        Ok(Value::Bool(
+            matches!(arguments, [Value::Record(fields)] if !fields.iter().any(|(_, value)| is_null(value))),
+        ))
+    },
+);
 pub static NULLIF: Builtin = define_scalar("nullif", Immutable, nullif);
 pub static GREATEST: Builtin =
     define_scalar("greatest", Immutable, |callee, values, environment| {
@@ -138,6 +158,8 @@ pub(super) static ALL: &[&Builtin] = &[
     &CAST,
     &CHECK_DOMAIN,
     &CHECK_MERGE_COUNT,
+    &HAS_ONLY_NULL_FIELDS,
+    &HAS_NO_NULL_FIELD,
     &NULLIF,
     &GREATEST,
     &LEAST,

@@ -74,6 +74,9 @@ pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
     },
     define("txid_current", NO_ARGUMENTS, Int8, Stable, get_transaction_id),
     define("pg_current_xact_id", NO_ARGUMENTS, Xid8, Stable, get_transaction_id),
+    define("pg_trigger_depth", NO_ARGUMENTS, Int4, Stable, |_, _, environment| {
+        Ok(Value::Int(environment.connection.procedural.get_trigger_depth().into()))
+    }),
     define("pg_is_in_recovery", NO_ARGUMENTS, Bool, Stable, |_, _, _| Ok(Value::Bool(false))),
     define("pg_sleep", &[&[Float8]], Void, Volatile, sleep),
     define_advisory("pg_advisory_lock", Void),

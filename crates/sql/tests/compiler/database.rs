@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use celldb_sql::catalog::{Catalog, CatalogCache, Sequence};
 use celldb_sql::{
-    AdvisoryRequest, Host, KeyId, LockMark, LockMode, Plan, RowId, SqlConnection, WaitPolicy,
-    compile, execute,
+    AdvisoryRequest, Host, KeyId, LockMark, LockMode, Plan, RaiseLevel, RowId, SqlConnection,
+    WaitPolicy, compile, execute,
 };
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, Value, format_text, sql_error};
@@ -142,8 +142,14 @@ impl Host for TestHost {
 
     fn send_notice(&self, _notice: SqlError) {}
 
-    fn send_info(&self, message: SqlError) {
-        self.info_messages.borrow_mut().push(message.message.clone());
+    fn send_raised(&self, level: RaiseLevel, message: SqlError) {
+        if level == RaiseLevel::Info {
+            self.info_messages.borrow_mut().push(message.message.clone());
+        }
+    }
+
+    fn check_writable(&self, _command: &str) -> SqlResult<()> {
+        Ok(())
     }
 
     fn advance_sequence(&self, _sequence: &Sequence) -> SqlResult<i64> {

@@ -118,3 +118,34 @@ fn refuses_to_skip_volatile_calls() {
         database.run(statement).unwrap();
     }
 }
+
+#[test]
+fn refuses_limits_that_would_change_the_number_of_side_effects() {
+    let mut database = Database::new("CREATE TABLE item (id int); CREATE SEQUENCE numbers");
+    for statement in [
+        "SELECT nextval('numbers') FROM item OFFSET 1",
+        "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered LIMIT 1",
+        "WITH numbered AS (SELECT nextval('numbers') FROM item) SELECT * FROM numbered LIMIT 1",
+    ] {
+        assert_unsupported(&mut database, statement);
+    }
+    for statement in [
+        "SELECT nextval('numbers') FROM item LIMIT 1 OFFSET 0",
+        "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered ORDER BY 1 LIMIT 1",
+        "SELECT * FROM (SELECT random() FROM item) sample LIMIT 1 OFFSET 1",
+    ] {
+        database.run(statement).unwrap();
+    }
+}
+
+#[test]
+fn refuses_to_show_the_bounds_of_trigger_arguments() {
+    let format_function = |expression: &str| {
+        format!(
+            "CREATE OR REPLACE FUNCTION read_arguments() RETURNS trigger LANGUAGE plpgsql AS
+                 $$ BEGIN PERFORM {expression}; RETURN NULL; END $$"
+        )
+    };
+    let mut database = Database::new(&format_function("TG_ARGV[0] = ANY (TG_ARGV)"));
+    assert_unsupported(&mut database, &format_function("array_lower(TG_ARGV, 1)"));
+}

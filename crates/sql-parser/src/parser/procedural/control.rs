@@ -1,6 +1,6 @@
 //! PL/pgSQL's instructions.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::BodyParser;
 use crate::ast::procedural::{
@@ -33,8 +33,7 @@ impl BodyParser<'_, '_> {
             && !self.sql.is_at_any(&["if", "return", "select", "perform", "while"])
         {
             let target = self.parse_target()?;
-            self.sql.expect_choice(&[(&[":="], ()), (&["="], ())])?;
-            return Ok(Instruction::Assign { target, value: self.parse_expression(&[";"])? });
+            return self.parse_assignment(target);
         }
         self.sql.refuse_keywords("PL/pgSQL's", &["open", "fetch", "move", "close"])?;
         match self.sql.peek_symbol(0) {
@@ -53,6 +52,23 @@ impl BodyParser<'_, '_> {
             }
             _ => self.parse_run(),
         }
+    }
+
+    fn parse_assignment(&mut self, target: Target) -> SqlResult<Instruction> {
+        let mut subscripts = Vec::new();
+        while self.sql.accept("[") {
+            subscripts.push(self.parse_expression(&["]", ":"])?);
+            self.sql.refuse(&[":"], "assignment to a slice")?;
+            self.sql.expect("]")?;
+        }
+        self.sql.refuse(&["."], "assignment to this part of a variable")?;
+        self.sql.expect_choice(&[(&[":="], ()), (&["="], ())])?;
+        let value = self.parse_expression(&[";"])?;
+        Ok(if subscripts.is_empty() {
+            Instruction::Assign { target, value }
+        } else {
+            Instruction::AssignElement { target, subscripts, value }
+        })
     }
 
     /// Parses `condition THEN instructions`, of which `parse_condition` reads the first part.
@@ -124,7 +140,9 @@ impl BodyParser<'_, '_> {
             LoopKind::Endless
         };
         self.sql.expect("loop")?;
+        self.constructs.push((label.clone(), true));
         let instructions = self.parse_instructions()?;
+        self.constructs.pop();
         self.sql.expect_sequence(&["end", "loop"])?;
         self.sql.parse_optional_identifier()?;
         Ok(Instruction::Loop { label, kind: Box::new(kind), instructions })
@@ -148,6 +166,13 @@ impl BodyParser<'_, '_> {
     fn parse_exit(&mut self) -> SqlResult<Instruction> {
         let is_continue = self.sql.expect_choice(&[(&["exit"], false), (&["continue"], true)])?;
         let label = self.sql.parse_optional_identifier()?;
+        let target = self
+            .constructs
+            .iter()
+            .rfind(|(name, is_loop)| if label.is_some() { *name == label } else { *is_loop });
+        if !target.is_some_and(|&(_, is_loop)| is_loop || !is_continue) {
+            return Err(sql_error!(SYNTAX_ERROR, "EXIT or CONTINUE refers to no enclosing loop"));
+        }
         let condition =
             self.sql.accept("when").then(|| self.parse_expression(&[";"])).transpose()?;
         Ok(Instruction::Exit { is_continue, label, condition })

@@ -16,12 +16,13 @@ impl<'a> BodyParser<'_, 'a> {
         let mut depth = 0usize;
         let is_terminator = |&distance: &usize| {
             let symbol = self.sql.peek_symbol(distance);
+            let is_end = symbol == ";" || (depth == 0 && terminators.contains(&symbol));
             match symbol {
                 "(" | "[" | "case" => depth += 1,
                 ")" | "]" | "end" => depth = depth.saturating_sub(1),
                 _ => {}
             }
-            symbol == ";" || (depth == 0 && terminators.contains(&symbol))
+            is_end
         };
         let remaining_count = self.sql.tokens.len() - self.sql.index;
         (0..remaining_count).find(is_terminator).unwrap_or(remaining_count)

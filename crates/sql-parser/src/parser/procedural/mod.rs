@@ -4,13 +4,14 @@ mod control;
 mod diagnostics;
 mod embedded;
 
-use celldb_sql_types::{SqlResult, SqlState, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 
 use super::Parser;
 use crate::ast::procedural::{
     Block, Body, Command, Declaration, DeclaredType, Embedded, Handler, Instruction, NamePriority,
     Target,
 };
+use crate::lexer::TokenKind;
 
 /// Bounds the names that each embedded statement can see.
 const MAX_DECLARATION_COUNT: usize = 1000;
@@ -19,6 +20,8 @@ struct BodyParser<'p, 'a> {
     sql: &'p mut Parser<'a>,
     embedded_count: usize,
     declaration_count: usize,
+    /// The enclosing blocks and loops, innermost last: the label of each, and whether it is a loop.
+    constructs: Vec<(Option<String>, bool)>,
     /// See [`Body::assigned_fields`].
     assigned_fields: Option<Vec<String>>,
 }
@@ -38,7 +41,25 @@ impl Parser<'_> {
         })
     }
 
+    /// `TG_ARGV` starts at index 0, unlike every other array, so its bounds must stay invisible.
+    fn check_trigger_arguments(&self) -> SqlResult<()> {
+        const FUNCTIONS: [&str; 6] =
+            ["any", "all", "unnest", "array_length", "cardinality", "array_to_string"];
+        for index in (2..self.tokens.len()).filter(|&index| self.peek_symbol(index) == "tg_argv") {
+            let [function, before, after] =
+                [index - 2, index - 1, index + 1].map(|index| self.peek_symbol(index));
+            if !(matches!(after, "[" | "is")
+                || matches!(before, "array" | "-" | "?|" | "?&")
+                || (before == "(" && FUNCTIONS.contains(&function)))
+            {
+                return Err(SqlError::unsupported("this use of TG_ARGV without a subscript"));
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn parse_procedural_body(&mut self) -> SqlResult<Body> {
+        self.check_trigger_arguments()?;
         let name_priority = self.parse_clause(&["#", "variable_conflict"], |parser| {
             parser.expect_choice(&[
                 (&["error"], NamePriority::Ambiguous),
@@ -50,6 +71,7 @@ impl Parser<'_> {
             sql: self,
             embedded_count: 0,
             declaration_count: 0,
+            constructs: Vec::new(),
             assigned_fields: Some(Vec::new()),
         };
         let label = parser.parse_label()?;
@@ -76,11 +98,21 @@ impl BodyParser<'_, '_> {
         if self.sql.accept("declare") {
             while !self.sql.is_at("begin") {
                 if !self.sql.accept("declare") {
-                    declarations.push(self.parse_declaration()?);
+                    let declaration = self.parse_declaration()?;
+                    if declarations.iter().any(|other: &Declaration| other.name == declaration.name)
+                    {
+                        return Err(sql_error!(
+                            SYNTAX_ERROR,
+                            "duplicate declaration of \"{}\"",
+                            declaration.name
+                        ));
+                    }
+                    declarations.push(declaration);
                 }
             }
         }
         self.sql.expect("begin")?;
+        self.constructs.push((label.clone(), false));
         let instructions = self.parse_instructions()?;
         let mut handlers = Vec::new();
         if self.sql.accept("exception") {
@@ -88,6 +120,7 @@ impl BodyParser<'_, '_> {
                 handlers.push(self.parse_handler()?);
             }
         }
+        self.constructs.pop();
         self.sql.expect("end")?;
         self.sql.parse_optional_identifier()?;
         Ok(Block { label, declarations, instructions, handlers })
@@ -141,14 +174,13 @@ impl BodyParser<'_, '_> {
             conditions.push(self.parse_condition_name()?);
         }
         self.sql.expect("then")?;
-        if conditions.iter().any(|condition| condition == "others") {
-            conditions.clear();
-        }
+        let catches_others =
+            conditions.extract_if(.., |condition| condition == "others").count() > 0;
         let states = conditions
             .iter()
             .map(|condition| SqlState::from_condition(condition))
             .collect::<SqlResult<_>>()?;
-        Ok(Handler { states, instructions: self.parse_instructions()? })
+        Ok(Handler { states, catches_others, instructions: self.parse_instructions()? })
     }
 
     fn parse_condition_name(&mut self) -> SqlResult<String> {
@@ -160,10 +192,15 @@ impl BodyParser<'_, '_> {
     }
 
     fn parse_target(&mut self) -> SqlResult<Target> {
+        if matches!(self.sql.peek(0), Some(TokenKind::Parameter(_))) {
+            return Err(self
+                .sql
+                .create_unsupported_error("assignment to a parameter by its number"));
+        }
         let variable = self.sql.parse_label()?;
         let target =
             Target { variable, field: self.sql.parse_clause(&["."], Parser::parse_label)? };
-        self.sql.refuse(&["["], "assignment to an element of a variable")?;
+
         self.record_assignment(&target);
         Ok(target)
     }

@@ -59,9 +59,10 @@ impl<'a> Reference<'a> {
         parameters: &[Value],
         events: &mut KeyEvents,
     ) -> SqlResult<()> {
-        self.get_program(purpose)?
-            .run_steps(self.executor, parameters, &mut Vec::new(), events)
-            .map(drop)
+        let program = self.get_program(purpose)?;
+        self.executor.connection.procedural.enter_trigger(|| {
+            program.run_steps(self.executor, parameters, &mut Vec::new(), events).map(drop)
+        })
     }
 
     fn get_program(self, purpose: Purpose) -> SqlResult<Rc<Program>> {

@@ -170,7 +170,7 @@ pub(super) fn process_events(
     let connection = executor.connection;
     let mut event_count = 0;
     loop {
-        events.triggers.fire_or_defer(executor, event_count, is_copy)?;
+        events.triggers.fire_or_defer(executor, event_count)?;
         let Some(event) = events.queue.pop_front() else { return Ok(()) };
         event_count += 1;
         check_interrupt(executor, event_count)?;

@@ -13,14 +13,14 @@ use crate::catalog::{Catalog, Function, Oid};
 use crate::environment::Environment;
 
 /// The tables that a call has read and written, those of nested calls included.
-#[derive(Default)]
-pub(in crate::execute) struct Access {
+#[derive(Clone, Default)]
+pub(crate) struct Access {
     pub read: BTreeSet<Oid>,
     pub written: BTreeSet<Oid>,
 }
 
 impl Access {
-    pub(super) fn extend(&mut self, other: &Self) {
+    pub(in crate::execute) fn extend(&mut self, other: &Self) {
         self.read.extend(&other.read);
         self.written.extend(&other.written);
     }
@@ -37,6 +37,8 @@ pub(crate) struct CallHistory {
     /// A table that one of them has written, and that the arguments of a later one may scan.
     changed_argument_table: Cell<Option<Oid>>,
     written_tables: RefCell<BTreeSet<Oid>>,
+    /// Whether the statement inserts one row of a `COPY`.
+    pub(in crate::execute) is_copy: Cell<bool>,
     /// Whether the statement itself has written a row.
     pub(in crate::execute) has_written_row: Cell<bool>,
 }

@@ -1,14 +1,13 @@
 //! Runs blocks and instructions.
 
-use std::rc::Rc;
-
 use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, sql_error};
 
 use super::statement::{Outcome, RowLimit};
 use super::{Interpreter, ResultKind};
-use crate::catalog::get_row_type_owner;
-use crate::routine::internal::into_field_values;
+
+use crate::routine::Callee;
+use crate::routine::internal::{self, into_field_values};
 
 /// An instruction costs about as much as this many of the steps that `count_steps` counts.
 const STEPS_PER_INSTRUCTION: usize = 16;
@@ -28,7 +27,7 @@ pub(super) enum Flow<'b> {
 impl Interpreter<'_> {
     pub(super) fn run_block<'b>(&mut self, block: &'b Block) -> SqlResult<Flow<'b>> {
         let flow = self.run_in_scope(|interpreter| {
-            interpreter.frame.qualifier = block.label.as_deref().map(Rc::from);
+            interpreter.frame.qualifier = block.label.as_deref().map(Into::into);
             block
                 .declarations
                 .iter()
@@ -96,6 +95,9 @@ impl Interpreter<'_> {
                 return self.run_return(value.as_ref()).map(|()| Flow::Return);
             }
             Instruction::Assign { target, value } => self.run_assignment(target, value),
+            Instruction::AssignElement { target, subscripts, value } => {
+                self.run_element_assignment(target, subscripts, value)
+            }
             Instruction::ReturnNext(value) => {
                 self.check_returns_set().and_then(|()| self.add_result(value.as_ref()))
             }
@@ -121,22 +123,36 @@ impl Interpreter<'_> {
     }
 
     fn run_assignment(&mut self, target: &Target, value: &Embedded) -> SqlResult<()> {
-        if let Some((columns, Some(fields))) =
-            self.find_row_variable(value).and_then(|index| self.frame.get_row(index))
-            && target.field.is_none()
-            && self
-                .frame
-                .find_variable(&target.variable)
-                .is_some_and(|index| self.frame.get_row(index).is_some())
-        {
-            return self.assign_row(
-                std::slice::from_ref(target),
-                &Rc::clone(columns),
-                fields.to_vec(),
-            );
+        let result = self.evaluate_with_fields(value)?;
+        self.assign_result(target, result)
+    }
+
+    fn run_element_assignment(
+        &mut self,
+        target: &Target,
+        subscripts: &[Embedded],
+        value: &Embedded,
+    ) -> SqlResult<()> {
+        let (container, descriptor) = self.read_target(target)?;
+        let data_type = descriptor.data_type;
+        let (builtin, element_type) = match (data_type.get_element_type(), subscripts) {
+            (Some(element_type), [_]) => (&internal::ASSIGN_ELEMENT, element_type),
+            (None, _) if data_type == Type::Jsonb => (&internal::ASSIGN_JSON_ELEMENT, data_type),
+            _ => return Err(SqlError::unsupported(format!("this subscript of type {data_type}"))),
+        };
+        let (mut arguments, mut types) =
+            (vec![container, Value::Null], vec![data_type, element_type]);
+        for subscript in subscripts {
+            let (key, source) = self.evaluate(subscript)?;
+            let is_name = data_type == Type::Jsonb && !source.data_type.is_integer();
+            let key_type = if is_name { Type::Text } else { Type::Int4 };
+            arguments.push(self.convert(key, source, key_type.into())?);
+            types.push(key_type);
         }
-        let (value, source) = self.evaluate(value)?;
-        self.assign_target(target, value, source)
+        arguments[1] = self.evaluate_as(value, element_type)?;
+        let changed = Callee::from_builtin(builtin, types, vec![data_type])
+            .call(&arguments, &self.create_environment())?;
+        self.assign_target(target, changed, data_type.into())
     }
 
     fn run_branch<'b>(
@@ -231,6 +247,7 @@ impl Interpreter<'_> {
             }
             LoopKind::Integers { variable, is_reverse, first, last, step } => {
                 let mut integers = self.evaluate_range(first, last, step.as_ref(), *is_reverse)?;
+                self.frame.qualifier = label.map(Into::into);
                 let index = self.frame.declare_value(variable, Type::Int4, Value::Null);
                 iterate(self, &mut |interpreter| {
                     Ok(integers
@@ -377,16 +394,16 @@ impl Interpreter<'_> {
                 .map(|fields| self.check_result_columns(columns).map(|()| fields.to_vec()))
                 .transpose();
         }
-        let (value, source) = self.evaluate(value)?;
+        let (value, _, sources) = self.evaluate_with_fields(value)?;
         match value {
             Value::Null => Ok(None),
             Value::Record(fields) if fields.len() == self.result_columns.len() => {
-                let sources = source
-                    .nominal_oid
-                    .map(|oid| self.get_catalog().get_row_columns(get_row_type_owner(oid)));
+                if !sources.is_empty() {
+                    self.check_result_columns(&sources)?;
+                }
                 self.convert_row(
                     into_field_values(Value::Record(fields)),
-                    &sources.unwrap_or_default(),
+                    &sources,
                     &self.result_columns,
                 )
                 .map(Some)

@@ -8,17 +8,17 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, check_value_s
 use super::Interpreter;
 use super::control::Flow;
 
-/// Errors of these classes end the statement whatever the handlers say: it must be retried or
+/// The server's errors of these classes end the statement whatever the handlers say: it must be retried or
 /// stopped, or it uses a feature that PostgreSQL would have run without an error.
 const UNCATCHABLE_CLASSES: [&str; 8] = ["08", "0A", "40", "53", "54", "57", "58", "XX"];
 
 fn is_caught(error: &SqlError, handler: &Handler) -> bool {
-    let state = error.state;
-    let is_named = match &handler.states[..] {
-        [] => state != SqlState::ASSERT_FAILURE,
-        states => states.iter().any(|&named_state| state.is_covered_by(named_state)),
-    };
-    is_named && !UNCATCHABLE_CLASSES.iter().any(|class| state.as_str().starts_with(class))
+    (handler.catches_others && error.state != SqlState::ASSERT_FAILURE)
+        || handler.states.iter().any(|&named_state| error.state.is_covered_by(named_state))
+}
+
+fn has_class(error: &SqlError, classes: &[&str]) -> bool {
+    classes.iter().any(|class| error.state.as_str().starts_with(class))
 }
 
 fn create_no_handler_error(instruction: &str) -> SqlError {
@@ -36,6 +36,7 @@ impl Interpreter<'_> {
         let handler = result
             .as_ref()
             .err()
+            .filter(|error| self.is_catchable(error))
             .and_then(|error| block.handlers.iter().find(|handler| is_caught(error, handler)));
         let (Some(handler), Err(error)) = (handler, &result) else {
             undo_log.release(mark);
@@ -84,19 +85,35 @@ impl Interpreter<'_> {
             }
         }
         error.state = match (level, &condition) {
-            (RaiseLevel::Warning, _) => SqlState::WARNING,
             (_, Some(condition)) => SqlState::from_condition(condition)?,
+            (RaiseLevel::Warning, None) => SqlState::WARNING,
             (RaiseLevel::Exception, None) => SqlState::RAISE_EXCEPTION,
             (_, None) => SqlState::SUCCESSFUL_COMPLETION,
         };
         error.message = message.or(condition).unwrap_or_else(|| error.state.to_string());
         match level {
-            RaiseLevel::Exception => return Err(check_raised_state(error)),
-            RaiseLevel::Notice | RaiseLevel::Warning => self.caller.host.send_notice(error),
-            RaiseLevel::Info => self.caller.host.send_info(error),
+            RaiseLevel::Exception => return Err(self.prepare_raised_error(error)),
             RaiseLevel::Log => {}
+            level => self.caller.host.send_raised(*level, error),
         }
         Ok(())
+    }
+
+    /// The session and the gateway act on the errors of some classes, so only the server raises them.
+    fn prepare_raised_error(&self, error: SqlError) -> SqlError {
+        if has_class(&error, &["00", "08", "40", "57", "58", "XX"]) {
+            return SqlError::unsupported(format!("raising SQLSTATE {}", error.state))
+                .with_detail(&error.message);
+        }
+        if has_class(&error, &UNCATCHABLE_CLASSES) {
+            self.get_state().raised_error.replace(Some(error.clone()));
+        }
+        error
+    }
+
+    fn is_catchable(&self, error: &SqlError) -> bool {
+        !has_class(error, &UNCATCHABLE_CLASSES)
+            || self.get_state().raised_error.borrow().as_ref() == Some(error)
     }
 
     fn evaluate_text(&mut self, expression: &Embedded) -> SqlResult<Option<String>> {
@@ -152,18 +169,5 @@ impl Interpreter<'_> {
             self.assign_target(target, Value::Text(text.unwrap_or_default()), Type::Text.into())?;
         }
         Ok(())
-    }
-}
-
-/// The session and the gateway act on the errors of these classes, so only the server raises them.
-fn check_raised_state(error: SqlError) -> SqlError {
-    let is_reserved = ["00", "08", "40", "57", "58", "XX"]
-        .iter()
-        .any(|class| error.state.as_str().starts_with(class));
-    if is_reserved {
-        SqlError::unsupported(format!("raising SQLSTATE {}", error.state))
-            .with_detail(&error.message)
-    } else {
-        error
     }
 }

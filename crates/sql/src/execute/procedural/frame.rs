@@ -11,7 +11,7 @@ use celldb_sql_types::{
 use super::Interpreter;
 use crate::ResultColumn;
 use crate::bind::{Shape, Variable};
-use crate::catalog::{Oid, TypeDescriptor, ValueType, get_row_type_oid, get_row_type_owner};
+use crate::catalog::{Oid, TypeDescriptor, ValueType, get_row_type_oid};
 use crate::routine::internal::{convert_value, into_field_values};
 
 type Columns = Rc<[ResultColumn]>;
@@ -23,7 +23,7 @@ pub(super) struct Frame {
     /// The parameters of every statement.
     pub values: Vec<Value>,
     /// The number of variables that `$n` can refer to.
-    pub input_count: usize,
+    pub numbered_count: usize,
     /// Qualifies the variables that are declared next.
     pub qualifier: Option<Rc<str>>,
     /// The index in `variables` of `FOUND`.
@@ -141,11 +141,16 @@ impl Interpreter<'_> {
     pub(super) fn declare_variable(&mut self, declaration: &Declaration) -> SqlResult<()> {
         let Declaration { name, declared_type, is_constant, is_not_null, default } = declaration;
         // The default cannot see its own variable.
-        let value = default.as_ref().map(|default| self.evaluate(default)).transpose()?;
-        let (value, value_type) = value.unwrap_or((Value::Null, Type::Unknown.into()));
+        let result =
+            default.as_ref().map(|default| self.evaluate_with_fields(default)).transpose()?;
+        let (value, value_type, fields) =
+            result.unwrap_or((Value::Null, Type::Unknown.into(), Rc::default()));
         let index = self.frame.declare(name, self.resolve_shape(declared_type, value_type)?);
         self.frame.variables[index].is_not_null = *is_not_null;
-        self.assign_variable(index, value, value_type)?;
+        self.assign_result(
+            &Target { variable: name.clone(), field: None },
+            (value, value_type, fields),
+        )?;
         self.frame.variables[index].is_constant = *is_constant;
         Ok(())
     }
@@ -271,6 +276,9 @@ impl Interpreter<'_> {
                 let value = self.convert(value, source, target)?;
                 self.frame.set_value(index, value);
             }
+            (Shape::Row { relation_id: None, .. }, Value::Null) => {
+                self.frame.set_row(index, &Rc::default(), None)
+            }
             (Shape::Row { columns, .. }, Value::Null) => self.frame.set_row(index, &columns, None),
             (Shape::Row { columns, relation_id: Some(id) }, record @ Value::Record(_)) => {
                 let sources =
@@ -278,12 +286,7 @@ impl Interpreter<'_> {
                 let fields = self.convert_row(into_field_values(record), sources, &columns)?;
                 self.frame.set_row(index, &columns, Some(fields));
             }
-            (Shape::Row { relation_id: None, .. }, record @ Value::Record(_))
-                if let Some(oid) = source.nominal_oid =>
-            {
-                let columns = self.get_catalog().get_row_columns(get_row_type_owner(oid)).into();
-                self.frame.set_row(index, &columns, Some(into_field_values(record)));
-            }
+
             (Shape::Row { .. }, _) => {
                 return Err(SqlError::unsupported(format!(
                     "assigning this expression to the row \"{name}\""
@@ -317,6 +320,39 @@ impl Interpreter<'_> {
         self.frame.set_value(index, Value::Bool(false));
         self.frame.values[self.frame.variables[index].first_index + 1 + field_index] = value;
         Ok(())
+    }
+
+    /// Assigns the result of [`Interpreter::evaluate_with_fields`].
+    pub(super) fn assign_result(
+        &mut self,
+        target: &Target,
+        (value, source, fields): (Value, TypeDescriptor, Columns),
+    ) -> SqlResult<()> {
+        let is_row = matches!(self.frame.resolve_target(target)?, (index, None) if self.frame.get_row(index).is_some());
+        match value {
+            Value::Record(_) if is_row && !fields.is_empty() => {
+                self.assign_row(std::slice::from_ref(target), &fields, into_field_values(value))
+            }
+            value => self.assign_target(target, value, source),
+        }
+    }
+
+    /// Returns the value and the type of the scalar variable or the field `target`.
+    pub(super) fn read_target(&self, target: &Target) -> SqlResult<(Value, TypeDescriptor)> {
+        let (index, field) = self.frame.resolve_target(target)?;
+        let Variable { shape, first_index, .. } = &self.frame.variables[index];
+        let found = match (shape, field) {
+            (Shape::Scalar(descriptor), None) => Some((*first_index, *descriptor)),
+            (Shape::Row { columns, .. }, Some(field)) => (first_index + 1..)
+                .zip(columns.iter())
+                .find(|(_, column)| column.name == field)
+                .map(|(index, column)| (index, column.get_type())),
+            _ => None,
+        };
+        let (index, descriptor) = found.ok_or_else(|| {
+            SqlError::unsupported(format!("this subscript of \"{}\"", target.variable))
+        })?;
+        Ok((self.frame.values[index].clone(), descriptor))
     }
 
     /// Assigns a row to one row variable, or its values to a list of targets.

@@ -31,7 +31,7 @@ use self::undo::UndoLog;
 use crate::ResultColumn;
 use crate::bind::Shape;
 use crate::catalog::{
-    Catalog, Function, FunctionResult, Oid, TypeDescriptor, USER_SCHEMA, ValueType,
+    Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, USER_SCHEMA, ValueType,
     check_search_path,
 };
 use crate::environment::Environment;
@@ -51,6 +51,10 @@ pub(crate) struct ProceduralState {
     /// What the innermost running call has read and written so far.
     access: RefCell<Access>,
     undo_log: UndoLog,
+    /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
+    raised_error: RefCell<Option<SqlError>>,
+    /// The value of `pg_trigger_depth`.
+    trigger_depth: Cell<u32>,
     /// Whether the innermost `SET search_path` of a running function has the schema `public`.
     searches_user_schema: Cell<Option<bool>>,
     /// Deferred triggers are running for a commit, which has already fixed its writes.
@@ -60,6 +64,18 @@ pub(crate) struct ProceduralState {
 impl ProceduralState {
     pub(super) fn is_running(&self) -> bool {
         self.stack_base.get().is_some()
+    }
+
+    pub(crate) fn get_trigger_depth(&self) -> u32 {
+        self.trigger_depth.get()
+    }
+
+    /// Runs a trigger, or a referential action, which is one in PostgreSQL.
+    pub(super) fn enter_trigger<T>(&self, run: impl FnOnce() -> T) -> T {
+        self.trigger_depth.update(|depth| depth + 1);
+        let result = run();
+        self.trigger_depth.update(|depth| depth - 1);
+        result
     }
 
     /// Runs `call`, and also returns what it has read and written.
@@ -165,38 +181,27 @@ impl<'a> Interpreter<'a> {
         Ok(interpreter)
     }
 
-    /// The inputs come first, so that `$1` is the first parameter of every statement.
+    /// Declares first the parameters that have a number: the inputs in the language `sql`, and all in
+    /// PL/pgSQL. A row is also a variable with fields, which follows them.
     fn declare_parameters(&mut self, function: &Function, arguments: &[Value]) -> SqlResult<()> {
-        let catalog = self.caller.catalog;
+        let (catalog, is_sql) = (self.caller.catalog, self.is_sql);
+        let parameters =
+            function.parameters.iter().filter(|parameter| !is_sql || parameter.mode.is_input());
         self.frame.qualifier = Some(function.name.as_str().into());
-        for (input, argument) in function.get_inputs().zip(arguments) {
-            let name = if matches!(input.value_type, ValueType::Row(_)) { "" } else { &input.name };
-            self.frame.declare_value(name, input.value_type.describe(catalog), argument.clone());
+        let mut arguments = arguments.iter().cloned();
+        for Parameter { name, mode, value_type, .. } in parameters.clone() {
+            let name = if matches!(value_type, ValueType::Row(_)) { "" } else { name };
+            let value = mode.is_input().then(|| arguments.next()).flatten().unwrap_or(Value::Null);
+            let index = self.frame.declare_value(name, value_type.describe(catalog), value);
+            self.output_indexes.extend(mode.is_output().then_some(index));
         }
-        self.frame.input_count = arguments.len();
-        let mut inputs = arguments.iter().enumerate();
-        for parameter in &function.parameters {
-            let input = if parameter.mode.is_input() { inputs.next() } else { None };
-            let index = match (parameter.value_type, input) {
-                (ValueType::Row(id), input) => {
-                    let index =
-                        self.frame.declare(&parameter.name, Shape::from_relation(id, catalog));
-                    self.assign_variable(
-                        index,
-                        input.map_or(Value::Null, |(_, value)| value.clone()),
-                        TypeDescriptor::from_relation(id),
-                    )?;
-                    index
-                }
-                (_, Some((index, _))) => index,
-                (_, None) if self.is_sql => continue,
-                (value_type, None) => self.frame.declare_value(
-                    &parameter.name,
-                    value_type.describe(catalog),
-                    Value::Null,
-                ),
-            };
-            self.output_indexes.extend(parameter.mode.is_output().then_some(index));
+        self.frame.numbered_count = self.frame.variables.len();
+        for (numbered_index, Parameter { name, value_type, .. }) in parameters.enumerate() {
+            if let ValueType::Row(id) = *value_type {
+                let index = self.frame.declare(name, Shape::from_relation(id, catalog));
+                let value = self.frame.get_value(numbered_index).clone();
+                self.assign_variable(index, value, TypeDescriptor::from_relation(id))?;
+            }
         }
         Ok(())
     }

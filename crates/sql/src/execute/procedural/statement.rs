@@ -7,8 +7,8 @@ use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_parser::ast::{self, Statement};
 use celldb_sql_parser::{parse_query, parse_statements, quote_identifier};
 use celldb_sql_types::{
-    BYTES_PER_STEP, CastContext, SqlError, SqlResult, Type, Value, count_steps, find_cast,
-    sql_error,
+    BYTES_PER_STEP, CastContext, NO_TYPMOD, SqlError, SqlResult, Type, Value, count_steps,
+    find_cast, sql_error,
 };
 use rustc_hash::FxHashMap;
 
@@ -44,6 +44,9 @@ struct Compiled {
     tables: TableUse,
     uses_search_path: bool,
     has_effects_per_row: bool,
+    locks_rows: bool,
+    /// The fields of the only output, if that is a record and they are known.
+    fields: Rc<[ResultColumn]>,
 }
 
 /// The result of a statement.
@@ -53,6 +56,7 @@ pub(super) struct Outcome {
     pub rows: Vec<Vec<Value>>,
     pub row_count: u64,
     pub is_query: bool,
+    fields: Rc<[ResultColumn]>,
     /// See [`Plan::has_effects_per_row`](crate::Plan::has_effects_per_row).
     pub has_effects_per_row: bool,
 }
@@ -106,6 +110,20 @@ fn find_expression(statement: &tree::Statement) -> Option<Expr> {
     (is_bare && !needs_sqlite).then(|| output.clone())
 }
 
+fn find_output_fields(binder: &Binder, statement: &tree::Statement) -> Rc<[ResultColumn]> {
+    let Step::Query(tree::Query { body: QueryBody::Select(select), .. }) = &statement.main else {
+        return Rc::default();
+    };
+    let [output @ Expr { data_type: Type::Record, .. }] = &select.outputs[..] else {
+        return Rc::default();
+    };
+    binder
+        .find_record_fields(output)
+        .iter()
+        .map(|(name, descriptor)| ResultColumn::from_type(name, *descriptor))
+        .collect()
+}
+
 fn create_utility_error() -> SqlError {
     SqlError::unsupported("a statement other than SELECT, INSERT, UPDATE or DELETE in a function")
 }
@@ -144,6 +162,8 @@ impl Interpreter<'_> {
         Ok(Compiled {
             variables: variables.to_vec(),
             expression: find_expression(&bound),
+            fields: find_output_fields(&binder, &bound),
+            locks_rows: binder.findings.locks_rows,
             columns: bound.main.get_columns().into(),
             program: Program::new(bound, Vec::new(), catalog)?,
             tables: binder.findings.tables,
@@ -163,7 +183,7 @@ impl Interpreter<'_> {
                 }
             };
             let input_types: Vec<_> =
-                variables[..self.frame.input_count].iter().map(get_type).collect();
+                variables[..self.frame.numbered_count].iter().map(get_type).collect();
             self.compile(&embedded.statement, &input_types, variables)
         })
     }
@@ -217,6 +237,9 @@ impl Interpreter<'_> {
         let Compiled { program, expression, columns, tables, .. } = compiled;
         self.check_search_path(compiled.uses_search_path)?;
         let state = self.get_state();
+        if program.writes_rows() || compiled.locks_rows {
+            self.caller.host.check_writable("a statement that writes or locks rows")?;
+        }
         if program.writes_rows() && state.is_committing.get() {
             return Err(SqlError::unsupported("writing rows in a deferred trigger"));
         }
@@ -243,6 +266,7 @@ impl Interpreter<'_> {
             rows: sink.rows.into_rows(),
             row_count,
             is_query: !program.writes_rows(),
+            fields: Rc::clone(&compiled.fields),
             has_effects_per_row: compiled.has_effects_per_row && !program.writes_rows(),
         })
     }
@@ -310,6 +334,9 @@ impl Interpreter<'_> {
             self.new_catalog.clone().unwrap_or_else(|| Rc::new(self.caller.catalog.clone()));
         let plan = crate::compile(statement, &[], &catalog).map_err(remove_position)?;
         self.check_search_path(plan.uses_search_path())?;
+        if plan.always_writes() {
+            host.check_writable(plan.get_command())?;
+        }
         let tag = self
             .get_state()
             .undo_log
@@ -330,7 +357,15 @@ impl Interpreter<'_> {
 
     /// Returns the value and the type of an expression.
     pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, TypeDescriptor)> {
-        let Outcome { columns, mut rows, row_count, .. } =
+        self.evaluate_with_fields(expression).map(|(value, descriptor, _)| (value, descriptor))
+    }
+
+    /// Also returns the fields of a record, or none if they are unknown.
+    pub(super) fn evaluate_with_fields(
+        &mut self,
+        expression: &Embedded,
+    ) -> SqlResult<(Value, TypeDescriptor, Rc<[ResultColumn]>)> {
+        let Outcome { columns, mut rows, row_count, fields, .. } =
             self.run_embedded(expression, RowLimit::Fetch(2))?;
         let [column] = &*columns else {
             return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", columns.len()));
@@ -338,7 +373,11 @@ impl Interpreter<'_> {
         if row_count > 1 {
             return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
         }
-        Ok((rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null), column.get_type()))
+        Ok((
+            rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null),
+            column.get_type(),
+            fields,
+        ))
     }
 
     pub(super) fn evaluate_as(
@@ -370,7 +409,10 @@ impl Interpreter<'_> {
         let is_accepted = |(actual, expected): (&ResultColumn, &ResultColumn)| match self.is_sql {
             true => find_cast(actual.data_type, expected.data_type)
                 .is_some_and(|cast| cast.context <= CastContext::Assignment),
-            false => actual.get_type().get_oid() == expected.get_type().get_oid(),
+            false => {
+                actual.get_type().get_oid() == expected.get_type().get_oid()
+                    && [NO_TYPMOD, actual.type_modifier].contains(&expected.type_modifier)
+            }
         };
         match (columns, self.is_sql) {
             _ if columns.len() == self.result_columns.len()

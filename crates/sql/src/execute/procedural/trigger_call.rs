@@ -102,5 +102,6 @@ pub(in crate::execute) fn fire_trigger(
     {
         interpreter.frame.declare_value(name, data_type, get_value());
     }
-    environment.connection.procedural.enter_call(|| Ok(interpreter.run_function(function)?.pop()))
+    let state = &environment.connection.procedural;
+    state.enter_trigger(|| state.enter_call(|| Ok(interpreter.run_function(function)?.pop())))
 }

@@ -1,0 +1,71 @@
+-- Parameters, records, labels, handlers and read-only transactions in PL/pgSQL.
+CREATE TABLE account (id int PRIMARY KEY, balance numeric(12, 2), tags text[], details jsonb);
+INSERT INTO account VALUES (1, 100), (2, 50);
+CREATE FUNCTION find_account(key int) RETURNS account LANGUAGE sql STABLE AS 'SELECT * FROM account WHERE id = key';
+
+-- kind: parameters
+CREATE FUNCTION number_all(OUT result text, first int, INOUT second int) LANGUAGE plpgsql AS $$ BEGIN result := concat($1, '-', $2, '-', $3); END $$;
+SELECT * FROM number_all(5, 6);
+CREATE FUNCTION number_inputs(OUT result int, first int) LANGUAGE sql AS 'SELECT $1';
+SELECT number_inputs(5);
+CREATE FUNCTION describe_account(entry account) RETURNS text LANGUAGE sql AS $$ SELECT entry.id || ':' || $1.balance $$;
+SELECT describe_account(account) FROM account ORDER BY 1;
+
+-- kind: records
+SELECT (find_account(1)).*;
+SELECT find_account(1) IS NULL, find_account(1) IS NOT NULL, find_account(9) IS NULL;
+SELECT ROW(a.*) = ROW(b.*), a = b, ROW(a.*) IS DISTINCT FROM ROW(b.*) FROM account a JOIN account b USING (id) ORDER BY id;
+-- error: XX000
+DO $$ DECLARE entry record; BEGIN ASSERT entry IS NULL AND NOT entry IS NOT NULL; entry := ROW(1, 'a'); ASSERT entry.f2 = 'a'; END $$;
+CREATE FUNCTION build_account() RETURNS account LANGUAGE plpgsql AS $$ BEGIN RETURN ROW(1, 1.239, NULL::text[], NULL::jsonb); END $$;
+-- error: 42804
+SELECT * FROM build_account();
+CREATE FUNCTION list_accounts() RETURNS SETOF account LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT id, balance / 3, tags, details FROM account; END $$;
+-- error: 42804
+SELECT * FROM list_accounts();
+
+-- kind: elements
+CREATE FUNCTION tag_account() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE amounts numeric(4, 1)[]; BEGIN
+    FOR i IN 1..2 LOOP amounts[i] := i / 3.0; END LOOP; NEW.tags[1] := amounts; NEW.details['fees']['count'] := to_jsonb(cardinality(amounts)); RETURN NEW; END $$;
+CREATE TRIGGER tag_account BEFORE UPDATE ON account FOR EACH ROW EXECUTE FUNCTION tag_account();
+UPDATE account SET balance = 1 WHERE id = 1;
+SELECT * FROM account ORDER BY id;
+DROP TRIGGER tag_account ON account;
+
+-- kind: control
+DO $$ BEGIN <<outer_loop>> FOR i IN 1..1 LOOP FOR i IN 5..5 LOOP ASSERT outer_loop.i = 1; END LOOP; END LOOP; END $$;
+-- error: 42601
+DO $$ BEGIN EXIT; END $$;
+-- error: 42601
+DO $$ BEGIN LOOP EXIT missing; END LOOP; END $$;
+-- error: 42601
+DO $$ <<main>> BEGIN CONTINUE main; END $$;
+-- error: 42601
+DO $$ DECLARE total int; total int; BEGIN END $$;
+DO $$ BEGIN ASSERT false; EXCEPTION WHEN OTHERS OR assert_failure THEN NULL; END $$;
+DO $$ BEGIN RAISE configuration_limit_exceeded; EXCEPTION WHEN OTHERS THEN NULL; END $$;
+DO $$ BEGIN PERFORM set_config('TimeZone', 'Asia/Tokyo', true); ASSERT '2024-01-01 20:00Z'::timestamptz::date = '2024-01-02'; END $$;
+
+-- kind: read_only
+CREATE FUNCTION clear_accounts(should_clear boolean) RETURNS int LANGUAGE plpgsql AS $$ BEGIN IF should_clear THEN DELETE FROM account; END IF; RETURN 1; END $$;
+BEGIN READ ONLY;
+SELECT clear_accounts(false);
+DO 'BEGIN PERFORM 1; END';
+SAVEPOINT attempt;
+-- error: 25006
+DO 'BEGIN CREATE TABLE other (id int); END';
+ROLLBACK TO attempt;
+-- error: 25006
+DO 'BEGIN PERFORM FROM account FOR UPDATE; END';
+ROLLBACK TO attempt;
+-- error: 25006
+SELECT clear_accounts(true);
+ROLLBACK;
+
+-- kind: trigger_depth
+CREATE TABLE entry (account_id int REFERENCES account ON UPDATE CASCADE, depth int);
+CREATE FUNCTION set_depth() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.depth := pg_trigger_depth(); RETURN NEW; END';
+CREATE TRIGGER set_depth BEFORE INSERT OR UPDATE ON entry FOR EACH ROW EXECUTE FUNCTION set_depth();
+INSERT INTO entry VALUES (2) RETURNING depth, pg_trigger_depth();
+UPDATE account SET id = 3 WHERE id = 2;
+SELECT * FROM entry;
