@@ -13,3 +13,7 @@ The promise is a rise of at most 10%. On one machine, five pairs of 3 s runs gav
 - **The promise is established for a fault and a path if the interval's upper bound is at most 1.10.**
 - The ratio of the pooled p99s is reported beside it, because a median would hide a rise in a minority of the phases.
 - There are two runs, and both are reported. A pilot of one round came first. It changed the machines and the rate, and the divisor, which had been a fault's own 20 baselines.
+
+## The method of the second run, fixed before it
+
+It has 25 rounds, and the routers limit each cell's traffic. **The statistic is the geometric mean, over the rounds, of a fault phase's p99 divided by the geometric mean of the baselines before and after it,** with the same bootstrap and the same bound of 1.10. The first run's statistics are reported beside it.

@@ -1,8 +1,8 @@
 """Compares a cell's p99 during each fault of the first cell with its p99 in the baseline phases.
 
-The main statistic is the ratio of the medians of the phases' p99s. The p99 of the pooled requests
-would also show a rise in a few phases, but one pause of a machine can decide it. The method is
-explained in journal/cell-isolation.md.
+The main statistic compares each phase with the baselines on both sides of it, which cancels the
+drift of the machines' speed. Ratios of the median and of the pooled p99 are given beside it. The
+method is explained in journal/cell-isolation.md.
 """
 
 import itertools
@@ -18,7 +18,6 @@ from .scenarios import BASELINE, CELL_FAULTS
 
 RESAMPLE_COUNT = 1000
 PATHS = {"direct": "sale", "router": "routed_sale"}
-RATIO_COLUMNS = ["Path", "Fault", "Medians", "Ratio of medians", "Pooled", "Ratio of pooled"]
 
 Sample = TypeVar("Sample")
 Latencies = list[list[int]]
@@ -46,24 +45,39 @@ def compute_pooled_p99_ms(phases: list[Latencies]) -> float:
     return max(map(find_p99_us, zip(*phases, strict=True))) / 1000
 
 
-def compare_phases(
-    baselines: list[Sample], faults: list[Sample], statistic: Callable[[list[Sample]], float]
-) -> tuple[str, str]:
-    """Returns both statistics, and their ratio with a percentile bootstrap over whole rounds."""
-    size = len(baselines) // len(faults)
-
-    def compute_ratio(round_indexes: Sequence[int]) -> float:
-        sample = [it for index in round_indexes for it in baselines[index * size :][:size]]
-        return statistic([faults[index] for index in round_indexes]) / statistic(sample)
-
-    generator, indexes = random.Random(0), range(len(faults))
-    samples = (generator.choices(indexes, k=len(indexes)) for _ in range(RESAMPLE_COUNT))
+def format_estimate(compute_ratio: Callable[[Sequence[int]], float], round_count: int) -> str:
+    """Returns the ratio of all rounds, and a 95% percentile bootstrap over the rounds' indexes."""
+    generator, indexes = random.Random(0), range(round_count)
+    samples = (generator.choices(indexes, k=round_count) for _ in range(RESAMPLE_COUNT))
     low, *_, high = statistics.quantiles(map(compute_ratio, samples), n=40, method="inclusive")
-    ratio = f"{compute_ratio(indexes):.3f} ({low:.3f}-{high:.3f})"
-    return f"{statistic(baselines):.2f}, {statistic(faults):.2f}", ratio
+    return f"{compute_ratio(indexes):.3f} ({low:.3f}-{high:.3f})"
+
+
+def compare_with_neighbors(baseline_p99s: list[float], fault_p99s: dict[int, float]) -> str:
+    """Estimates the geometric mean of the ratios. A fault's key is its baseline's index."""
+    ratios = [
+        p99 / statistics.geometric_mean(baseline_p99s[index : index + 2])
+        for index, p99 in fault_p99s.items()
+    ]
+    return format_estimate(
+        lambda indexes: statistics.geometric_mean(ratios[it] for it in indexes), len(ratios)
+    )
+
+
+def compare_with_all_baselines(
+    baselines: list[Sample], faults: list[Sample], statistic: Callable[[list[Sample]], float]
+) -> str:
+    size = len(CELL_FAULTS)
+
+    def compute_ratio(indexes: Sequence[int]) -> float:
+        sample = [it for index in indexes for it in baselines[index * size : (index + 1) * size]]
+        return statistic([faults[index] for index in indexes]) / statistic(sample)
+
+    return format_estimate(compute_ratio, len(faults))
 
 
 def describe_ratios(results: Results, cell: str) -> Iterator[dict[str, str]]:
+    order = [phase.name for phase, _ in results.run.phases if phase.name in CELL_FAULTS]
     for path, key in PATHS.items():
         seconds = results.merge_timelines(cell, key)
         p99s, latencies = {}, {}
@@ -73,9 +87,20 @@ def describe_ratios(results: Results, cell: str) -> Iterator[dict[str, str]]:
             p99s[name] = [phase.get_p99_ms() for phase in phases]
             latencies[name] = [list_latencies(phase) for phase in phases]
         for fault in CELL_FAULTS:
-            medians = compare_phases(p99s[BASELINE], p99s[fault], statistics.median)
-            pooled = compare_phases(latencies[BASELINE], latencies[fault], compute_pooled_p99_ms)
-            yield dict(zip(RATIO_COLUMNS, [path, fault, *medians, *pooled], strict=True))
+            indexes = [index for index, name in enumerate(order) if name == fault]
+            fault_p99s = dict(zip(indexes, p99s[fault], strict=True))
+            yield {
+                "Path": path,
+                "Fault": fault,
+                "Median p99, ms": f"{statistics.median(p99s[fault]):.1f}",
+                "Paired ratio": compare_with_neighbors(p99s[BASELINE], fault_p99s),
+                "Ratio of medians": compare_with_all_baselines(
+                    p99s[BASELINE], p99s[fault], statistics.median
+                ),
+                "Ratio of pooled p99s": compare_with_all_baselines(
+                    latencies[BASELINE], latencies[fault], compute_pooled_p99_ms
+                ),
+            }
 
 
 def describe_fault(results: Results, name: str) -> dict[str, str]:

@@ -151,7 +151,7 @@ def format_isolation(results: Results) -> list[str]:
     faulty_cell, *other_cells = results.layout.cells
     sections = [f"## The faults of {faulty_cell}", format_table(describe_faults(results))]
     for cell in other_cells:
-        title = f"## p99 of {cell}: ms in the baselines and the faults; ratio with 95% interval"
+        title = f"## The p99 of {cell}, and its ratios to the baseline with 95% intervals"
         sections += [title, format_table(describe_ratios(results, cell))]
     return sections
 
