@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
-use celldb_event_loop::Schedule;
+use celldb_event_loop::{BATCH_PERIOD, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::LogMessage;
 use celldb_protocol::transfer::TransferMessage;
@@ -75,7 +75,8 @@ impl Driver {
         let (mut owner, pacer) = (self.client.borrow_owner(), &self.client.pacer);
         if owner.list_writers().any(|(_, writer)| writer.needs_flush()) {
             // An early round would take time from a saturated node's backlog, and shorten nothing.
-            if !schedule.try_start_batch(pacer.is_batching() || self.sessions.is_saturated()) {
+            let is_batching = pacer.is_batching() || self.sessions.is_saturated();
+            if !schedule.try_start_batch(is_batching.then_some(BATCH_PERIOD)) {
                 return;
             }
             owner.flush(&mut self.client.borrow_outbox());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crate::PreciseTimer;
 
 /// The interval of rounds and of group commits, while a node batches them.
-const BATCH_PERIOD: Duration = Duration::from_millis(2);
+pub const BATCH_PERIOD: Duration = Duration::from_millis(2);
 /// The usual bound on the time between a reading of the wall clock and one of [`Instant`].
 const MAX_CLOCK_JITTER: Duration = Duration::from_micros(100);
 /// A tick that is later than this is logged.
@@ -68,12 +68,13 @@ impl Schedule {
         Ok(Some(self.tick_count))
     }
 
-    /// Returns whether a batch may start now: once per period, or always unless `is_batching`.
+    /// Returns whether a batch may start now: once per `period`, or always if that is `None`.
     /// After a refusal, [`Self::wait_for_deadline`] returns when the next period begins.
-    pub fn try_start_batch(&mut self, is_batching: bool) -> bool {
-        self.is_batch_waiting = is_batching && Instant::now() < self.next_batch_at;
+    pub fn try_start_batch(&mut self, period: Option<Duration>) -> bool {
+        self.is_batch_waiting = period.is_some() && Instant::now() < self.next_batch_at;
         if !self.is_batch_waiting {
-            self.next_batch_at = self.get_next_time(BATCH_PERIOD, BATCH_PERIOD / 8);
+            let period = period.unwrap_or(BATCH_PERIOD);
+            self.next_batch_at = self.get_next_time(period, period / 8);
         }
         !self.is_batch_waiting
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use celldb_event_loop::{ConcurrencyMeter, Schedule};
+use celldb_event_loop::{BATCH_PERIOD, ConcurrencyMeter, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map_service::MapMessage;
@@ -19,6 +19,9 @@ use crate::worker::Worker;
 
 /// How long after the rounds of the compute nodes a batched group commit starts.
 const FLUSH_OFFSET: Duration = Duration::from_micros(500);
+/// The interval of batched group commits while a log node is down. A commit may then need every
+/// remaining replica, so a round that has missed its group commit must not wait for a whole period.
+const DEGRADED_FLUSH_PERIOD: Duration = Duration::from_micros(500);
 /// Group commits are spaced out from this many groups with requests per heartbeat
 /// interval. See `journal/batching.md`.
 const MIN_ACTIVE_GROUP_COUNT: usize = 24;
@@ -41,7 +44,7 @@ pub(crate) struct Driver {
     maintenance_worker: Worker<MaintenanceJob>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
     active_groups: ConcurrencyMeter,
-    is_batching: bool,
+    flush_period: Option<Duration>,
 }
 
 impl Driver {
@@ -70,7 +73,7 @@ impl Driver {
             })?,
             job_results,
             active_groups: ConcurrencyMeter::default(),
-            is_batching: false,
+            flush_period: None,
         })
     }
 
@@ -107,7 +110,7 @@ impl Driver {
             }
             self.process_output(due_tick.is_some());
             if self.server.needs_flush()
-                && schedule.try_start_batch(self.is_batching)
+                && schedule.try_start_batch(self.flush_period)
                 && let Some(job) = self.server.start_flush()
             {
                 self.flush_worker.submit_job(job);
@@ -117,7 +120,10 @@ impl Driver {
 
     fn tick(&mut self, tick_count: u64) -> anyhow::Result<()> {
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
-            self.is_batching = self.active_groups.take_count() >= MIN_ACTIVE_GROUP_COUNT;
+            let period =
+                if self.server.has_silent_peer() { DEGRADED_FLUSH_PERIOD } else { BATCH_PERIOD };
+            self.flush_period =
+                (self.active_groups.take_count() >= MIN_ACTIVE_GROUP_COUNT).then_some(period);
             self.free_space.update_server(&mut self.server)?;
         }
         self.server.tick();

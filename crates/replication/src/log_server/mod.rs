@@ -139,6 +139,13 @@ impl LogServer {
         self.map.as_ref()
     }
 
+    /// Returns whether the heartbeats of some log node have timed out.
+    pub fn has_silent_peer(&self) -> bool {
+        let health = self.map_owner.owner.get_health();
+        let mut peers = self.map.iter().flat_map(|map| map.list_nodes(Role::Log));
+        peers.any(|peer| health.get_heartbeat(peer).is_none())
+    }
+
     pub fn build_status(&self) -> LogNodeStatus {
         LogNodeStatus {
             map_version: self.get_map_version(),
