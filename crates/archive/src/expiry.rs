@@ -95,7 +95,7 @@ async fn expire_bases(
 ) -> anyhow::Result<Lsn> {
     let mut first_kept = None;
     for name in archive.list_base_names(database).await? {
-        let base = archive.read_base(&name).await?;
+        let Some(base) = archive.find_base(&name).await? else { continue };
         if first_kept.is_some() && !base.is_usable(cutoff_lsn, Some(cutoff)) {
             break;
         }
@@ -167,7 +167,7 @@ mod tests {
         expire_objects(archive, build_time(cutoff)).await.unwrap();
         let mut start_lsns = Vec::new();
         for name in archive.list_base_names(DatabaseId(1)).await.unwrap() {
-            start_lsns.push(archive.read_base(&name).await.unwrap().start_lsn.0);
+            start_lsns.push(archive.find_base(&name).await.unwrap().unwrap().start_lsn.0);
         }
         assert_eq!(archive.list_keys("pages/1").await.unwrap().len(), start_lsns.len());
         let segments = archive.list_segments(GROUP).await.unwrap();

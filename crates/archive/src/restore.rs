@@ -61,7 +61,8 @@ pub async fn rebuild_database(
     let segments = source.archive.list_segments(source.database.group).await?;
     let point = resolve_target(target, &segments, source.group_state, source.tolerance)?;
     let (base_name, base) = source.choose_base(target, point.lsn).await?;
-    let segments = select_segments(&segments, base.start_lsn, point.lsn)?;
+    let last_lsn = point.lsn.max(base.get_min_lsn());
+    let segments = select_segments(&segments, base.start_lsn, last_lsn)?;
 
     let object_count = base.page_count.div_ceil(CHUNK_PAGE_COUNT) as usize + segments.len();
     let mut read_count = 0;
@@ -73,7 +74,8 @@ pub async fn rebuild_database(
     let mut replay = Replay {
         database: source.id,
         position: base.start_lsn,
-        last_lsn: point.lsn,
+        base_lsn: base.get_min_lsn(),
+        last_lsn,
         partial: None,
         whole_lsn: base.start_lsn,
     };
@@ -174,17 +176,19 @@ fn select_segments(
 }
 
 impl Source {
-    /// Returns the newest base that has nothing from after `target`.
+    /// Returns the newest base that has nothing from after `target`, which has resolved to `lsn`. A
+    /// base from before a target time may be newer than `lsn`, which the round before that time saw.
     async fn choose_base(
         &self,
         target: RestoreTarget,
         lsn: Lsn,
     ) -> anyhow::Result<(BaseName, Base)> {
         let time = if let RestoreTarget::Time(time) = target { Some(time) } else { None };
+        let max_lsn = if time.is_some() { self.group_state.last_lsn } else { lsn };
         let mut oldest_base = None;
         for name in self.archive.list_base_names(self.id).await?.into_iter().rev() {
-            let base = self.archive.read_base(&name).await?;
-            if base.is_usable(lsn, time) {
+            let Some(base) = self.archive.find_base(&name).await? else { continue };
+            if base.is_usable(max_lsn, time) {
                 return Ok((name, base));
             }
             oldest_base = Some(base);
@@ -196,11 +200,12 @@ impl Source {
             }
             None => format!("database {name:?} has no base yet"),
         })?;
-        bail!(
-            "the archive of database {name:?} starts at {}, LSN {}",
-            base.time,
-            base.start_lsn.max(base.max_page_lsn)
-        )
+        let (start_time, start_lsn) = (base.time, base.get_min_lsn());
+        ensure!(
+            start_lsn <= self.group_state.last_lsn || time.is_some_and(|time| time < start_time),
+            "the first base of database {name:?} needs the log up to LSN {start_lsn}, which is not archived yet"
+        );
+        bail!("the archive of database {name:?} starts at {start_time}, LSN {start_lsn}")
     }
 
     async fn load_base(
@@ -239,6 +244,8 @@ struct Replay {
     position: Lsn,
     /// The end of the last whole commit that has been read.
     whole_lsn: Lsn,
+    /// The base has pages of the commit that starts here, so that commit is read to its end.
+    base_lsn: Lsn,
     /// The last record to read. The deletion of the database lowers it.
     last_lsn: Lsn,
     /// The first LSN and the payload so far of a commit that has several records.
@@ -254,7 +261,12 @@ impl Replay {
         let (first_lsn, mut payload) = self.partial.take().unwrap_or((record.lsn, Vec::new()));
         payload.extend_from_slice(&record.payload);
         match record.kind {
-            RecordKind::Partial => self.partial = Some((first_lsn, payload)),
+            RecordKind::Partial => {
+                self.partial = Some((first_lsn, payload));
+                if first_lsn <= self.base_lsn {
+                    self.last_lsn = self.last_lsn.max(record.lsn.next());
+                }
+            }
             RecordKind::Marker => self.whole_lsn = record.lsn,
             RecordKind::Final => {
                 let commit = Commit::decode(&payload)?;

@@ -126,9 +126,14 @@ impl ArchivedDatabase {
 }
 
 impl Base {
+    /// Returns the first LSN of the newest commit that the base may hold.
+    pub fn get_min_lsn(&self) -> Lsn {
+        self.start_lsn.max(self.max_page_lsn)
+    }
+
     /// Returns whether the base has nothing from after `lsn`, or from after `time`.
     pub fn is_usable(&self, lsn: Lsn, time: Option<Timestamp>) -> bool {
-        self.start_lsn.max(self.max_page_lsn) <= lsn && time.is_none_or(|time| self.time <= time)
+        self.get_min_lsn() <= lsn && time.is_none_or(|time| self.time <= time)
     }
 }
 

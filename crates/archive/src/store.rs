@@ -91,17 +91,7 @@ impl Archive {
 
     /// Returns an empty state for a new history.
     pub async fn read_state(&self) -> anyhow::Result<ArchiveState> {
-        match self.read_object("state").await {
-            Err(error)
-                if matches!(
-                    error.downcast_ref(),
-                    Some(StoreError(object_store::Error::NotFound { .. }))
-                ) =>
-            {
-                Ok(ArchiveState::default())
-            }
-            result => result,
-        }
+        Ok(self.find_object("state").await?.unwrap_or_default())
     }
 
     /// Returns when the state was last written, by the store's clock, or `None` for a new history.
@@ -135,8 +125,9 @@ impl Archive {
         Ok(names.into_iter().map(|name| BaseName { database, name }).collect())
     }
 
-    pub async fn read_base(&self, name: &BaseName) -> anyhow::Result<Base> {
-        self.read_object(&name.get_manifest_key()).await
+    /// Returns `None` if the base has expired since it was listed.
+    pub async fn find_base(&self, name: &BaseName) -> anyhow::Result<Option<Base>> {
+        self.find_object(&name.get_manifest_key()).await
     }
 
     /// Deletes the bases of `database` that precede `first_kept`, or all, including unfinished ones.
@@ -191,6 +182,16 @@ impl Archive {
             .try_collect()
             .await
             .map_err(StoreError)?)
+    }
+
+    async fn find_object<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<Option<T>> {
+        let is_missing = |error: &anyhow::Error| {
+            matches!(error.downcast_ref(), Some(StoreError(object_store::Error::NotFound { .. })))
+        };
+        match self.read_object(key).await {
+            Err(error) if is_missing(&error) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn get_path(&self, key: &str) -> Path {

@@ -167,6 +167,32 @@ async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
 }
 
 #[tokio::test]
+async fn restores_time_between_first_base_and_next_round() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[0].settings.archive_interval_ms = 4000;
+    })
+    .await;
+    let client = create_source(&region).await;
+    let archive_path = region.directory.path().join("archive");
+    // Each commit has several records, and the base follows its round by a few commits.
+    let mut entry_count = 0;
+    wait_until("the first base is archived", async || {
+        add_entries(&client, 300).await;
+        entry_count += 300;
+        list_files(&archive_path).iter().any(|path| path.parent().unwrap().ends_with("bases/1"))
+    })
+    .await;
+    // The archive rounds its times up to milliseconds.
+    let time_option = format!("--time {}", Timestamp::now() + Duration::from_millis(1));
+    tokio::time::sleep(Duration::from_millis(2)).await;
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, entry_count + 1).await;
+    let restored_count = restore(&region, &time_option).await.unwrap();
+    assert!(restored_count <= entry_count && restored_count % 300 == 0, "{restored_count}");
+}
+
+#[tokio::test]
 async fn restores_consistent_states_from_base_taken_under_load() {
     let region = TestRegion::start_with(1, enable_archive).await;
     let client = create_source(&region).await;
