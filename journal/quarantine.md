@@ -24,6 +24,9 @@ The event loop stores the running database and a counter in two atomics at each 
 - A crashed thread waits in its signal handler until the report has committed and the other nodes have the map. Otherwise the closed sockets start a takeover within milliseconds, and the third owner runs the statement before it learns of the quarantine.
 - That wait was first limited to 2 s for the commit and 0.3 s for the delivery, to keep the neighbours' pause short while a zone is dark. At a load average of 130 the test then lost its third node once, most likely to one of those limits. They are now 5 s and 2 s, and the node keeps sending heartbeats while it reports, so that a stall starts no takeover first either.
 - The test still lost its third node with four regions on two cores, and the logs gave the cause. With `RUST_BACKTRACE` set, the panic hook resolved the backtrace before it aborted, which took longer than the stall timeout there. The second node fell silent with nothing to report yet: the third took the group over 1.7 s before the report began. The hook now starts the report first and prints afterwards.
+- It lost its third node again with a leak, on two cores at a load average of 200. The heartbeat thread and the watchdog each counted 3 s in their own ticks, of 100 ms and 50 ms. With both delayed by 200 ms per tick, the node fell silent in half the time that the report needed: the third node took over 2.3 s before the second one's report began. The watchdog now decides both, the report first.
+- A third loss had nothing to do with load. When the first node failed within a second of all three nodes' start, the other two were still waiting for predecessors that might be starting. That wait ended for both at once, they took over 34 ms apart, and both ran the request. Their delays now count from the end of that second.
+- A leak that takes more than 3 s is a stall as well. The later report of memory exhaustion replaces that cause, and never the other way round.
 - One report is not enough, because any bug strikes while some database runs. Three are too many, because the smallest cell has three compute nodes.
 - A stall must have used CPU. A thread that is stopped, swapped out or waiting for a disk is also inside some request.
 - The kernel's out-of-memory kill looks like any other kill, so the report comes before it. Growth of the resident size counts for the database that runs at the sample, without the page cache. Scaling all counts down in proportion when memory shrinks would make each count converge on the database's share of the CPU, and so point at the busiest tenant; a decrease therefore counts in full for everybody.

@@ -12,23 +12,14 @@ use celldb_transport::{Channel, Event, Network, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::watchdog::is_reporting_crash;
+use crate::watchdog;
 
-/// An event loop that makes no progress for this long is stalled, and its node falls silent.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_QUEUED_HEARTBEAT_COUNT: usize = 1024;
-
-#[derive(Default)]
-struct Flags {
-    /// Set by the event loop, and cleared by the heartbeat thread at every heartbeat.
-    has_progressed: AtomicBool,
-    /// Whether some gateway has recently reported that it hears this node.
-    is_reachable: AtomicBool,
-}
 
 /// The event loop's side of the heartbeat thread.
 pub(crate) struct HeartbeatThread {
-    flags: Arc<Flags>,
+    /// Whether some gateway has recently reported that it hears this node.
+    is_reachable: Arc<AtomicBool>,
     own_heartbeat: watch::Sender<OwnerHeartbeat>,
     log_heartbeats: mpsc::Receiver<(NodeId, LogHeartbeat)>,
 }
@@ -39,31 +30,31 @@ impl HeartbeatThread {
         node: NodeId,
         failure_timeout: Duration,
     ) -> std::io::Result<Self> {
-        let flags = Arc::new(Flags::default());
+        let is_reachable = Arc::new(AtomicBool::new(false));
         let (own_heartbeat, own_receiver) = watch::channel(OwnerHeartbeat::default());
         let (log_sender, log_heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEAT_COUNT);
         let exchange = Exchange {
             node,
-            flags: flags.clone(),
+            is_reachable: is_reachable.clone(),
             own_heartbeat: own_receiver,
             log_heartbeats: log_sender,
             gateway_timeout: 2 * failure_timeout,
         };
         let network = network.clone();
         spawn_event_loop("heartbeat", async move || exchange.run(&network).await)?;
-        Ok(Self { flags, own_heartbeat, log_heartbeats })
+        Ok(Self { is_reachable, own_heartbeat, log_heartbeats })
     }
 
     /// Shows that the event loop runs. A heartbeat that differs from the last is sent at once.
     pub fn publish(&self, heartbeat: OwnerHeartbeat) {
-        self.flags.has_progressed.store(true, Ordering::Relaxed);
+        watchdog::record_progress();
         if *self.own_heartbeat.borrow() != heartbeat {
             self.own_heartbeat.send_replace(heartbeat);
         }
     }
 
     pub fn is_reachable(&self) -> bool {
-        self.flags.is_reachable.load(Ordering::Relaxed)
+        self.is_reachable.load(Ordering::Relaxed)
     }
 
     /// Returns the heartbeats received since the last call, or `None` if the thread has stopped.
@@ -75,7 +66,7 @@ impl HeartbeatThread {
 
 struct Exchange {
     node: NodeId,
-    flags: Arc<Flags>,
+    is_reachable: Arc<AtomicBool>,
     own_heartbeat: watch::Receiver<OwnerHeartbeat>,
     log_heartbeats: mpsc::Sender<(NodeId, LogHeartbeat)>,
     gateway_timeout: Duration,
@@ -88,15 +79,13 @@ impl Exchange {
             [network.list_peers(Role::Log), network.list_peers(Role::Gateway)].concat();
         let mut ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        // Both are counted in intervals, so that time spent paused does not count.
-        let (mut stall_duration, mut gateway_silence) = (Duration::ZERO, self.gateway_timeout);
+        // Counted in intervals, so that time spent paused does not count.
+        let mut gateway_silence = self.gateway_timeout;
         loop {
             tokio::select! {
                 _ = ticker.tick() => {
-                    let has_progressed = self.flags.has_progressed.swap(false, Ordering::Relaxed);
-                    stall_duration = if has_progressed { Duration::ZERO } else { stall_duration + HEARTBEAT_INTERVAL };
                     gateway_silence += HEARTBEAT_INTERVAL;
-                    self.flags.is_reachable.store(gateway_silence <= self.gateway_timeout, Ordering::Relaxed);
+                    self.is_reachable.store(gateway_silence <= self.gateway_timeout, Ordering::Relaxed);
                 }
                 change = self.own_heartbeat.changed() => if change.is_err() { return },
                 event = receiver.recv() => {
@@ -106,7 +95,7 @@ impl Exchange {
                     continue;
                 }
             }
-            if stall_duration < STALL_TIMEOUT || is_reporting_crash() {
+            if !watchdog::has_failed() {
                 let heartbeat = Heartbeat::Owner(self.own_heartbeat.borrow_and_update().clone());
                 recipients.iter().for_each(|recipient| sender.send(*recipient, &heartbeat));
             }

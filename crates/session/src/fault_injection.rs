@@ -12,8 +12,9 @@ use celldb_protocol::DatabaseId;
 const FILE_NAME: &str = "injected-fault";
 const INITIAL_LEAK_BYTES: usize = 256 << 20;
 const LEAK_BLOCK_BYTES: usize = 2 << 20;
-const LEAK_BLOCK_COUNT: usize = 256;
-const LEAK_INTERVAL: Duration = Duration::from_millis(10);
+const LEAK_BLOCK_COUNT: u32 = 256;
+/// The leak slows down by this much per block, so that it outlasts any report of a stall.
+const LEAK_INTERVAL_STEP: Duration = Duration::from_millis(1);
 
 static FAULT: OnceLock<(DatabaseId, String)> = OnceLock::new();
 
@@ -37,9 +38,9 @@ pub(crate) fn inject_fault(database: DatabaseId) {
         // The test kills the process afterwards, as the kernel would.
         "leak" => {
             black_box(vec![1u8; INITIAL_LEAK_BYTES].leak());
-            for _ in 0..LEAK_BLOCK_COUNT {
+            for index in 0..LEAK_BLOCK_COUNT {
                 black_box(vec![1u8; LEAK_BLOCK_BYTES].leak());
-                std::thread::sleep(LEAK_INTERVAL);
+                std::thread::sleep(LEAK_INTERVAL_STEP * index);
             }
             std::thread::sleep(Duration::MAX);
         }

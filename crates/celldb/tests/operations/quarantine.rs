@@ -13,6 +13,7 @@ use crate::harness::{
 };
 
 const FAULTY_DATABASE_ID: u64 = 1;
+const ANY_CAUSE: &str = "";
 const FAULT_FILE_NAME: &str = "injected-fault";
 
 fn list_compute_nodes(test: &TestRegion) -> Vec<LocalNode> {
@@ -34,11 +35,11 @@ async fn set_fault(test: &TestRegion, fault: Option<&str>) {
     test.wait_until_healthy().await;
 }
 
-/// Returns the nodes that have recorded a crash in the cell map.
-fn list_reporting_nodes(test: &TestRegion) -> Vec<LocalNode> {
+/// Returns the nodes that have recorded a crash with `cause` in the cell map.
+fn list_reporting_nodes(test: &TestRegion, cause: &str) -> Vec<LocalNode> {
     let has_reported = |node: &LocalNode| {
         let log = fs::read_to_string(test.region.get_log_path(&node.name)).unwrap();
-        log.contains("recorded the crash")
+        log.contains(&format!("recorded the crash in the cell map as {cause}"))
     };
     list_compute_nodes(test).into_iter().filter(has_reported).collect()
 }
@@ -64,7 +65,8 @@ async fn check_quarantine(fault: &str, expected_cause: &str) {
     read_neighbour().await;
     let is_refused = async || read_value(faulty_url).await == Err("55000".to_owned());
     let kill_exhausted_nodes = wait_until("two nodes have reported", async || {
-        let nodes = list_reporting_nodes(&test);
+        // A slow leak is first reported as a stall.
+        let nodes = list_reporting_nodes(&test, expected_cause);
         let exhausted_nodes = nodes.iter().filter(|node| fault == "leak" && node.pid.is_some());
         exhausted_nodes.for_each(|node| test.region.kill_node(&node.name).unwrap());
         nodes.len() == 2
@@ -72,7 +74,7 @@ async fn check_quarantine(fault: &str, expected_cause: &str) {
     tokio::join!(wait_until("the database is refused", is_refused), kill_exhausted_nodes);
 
     read_neighbour().await;
-    assert_eq!(list_reporting_nodes(&test).len(), 2);
+    assert_eq!(list_reporting_nodes(&test, ANY_CAUSE).len(), 2);
     let status = get_status(test.get_config()).await.unwrap();
     assert_eq!(status.databases[0].group, status.databases[2].group);
     let line = format!("QUARANTINED after {expected_cause}: faulty\n");
@@ -148,7 +150,7 @@ async fn records_no_crash_for_signals_from_other_processes() {
         () = run_scans => {}
         () = fail_owners => {}
     }
-    assert!(list_reporting_nodes(&test).is_empty());
+    assert!(list_reporting_nodes(&test, ANY_CAUSE).is_empty());
     assert_eq!(read_value(&url).await, Ok(1));
 }
 
@@ -160,10 +162,11 @@ async fn cancels_statement_that_would_exhaust_memory_without_recording_a_crash()
     .await;
     let url = test.create_database("loader").await;
     write_value(&url, 1).await;
-    let load = "CREATE TABLE blob (data text);
-        INSERT INTO blob SELECT repeat(md5(id::text), 32) FROM generate_series(1, 10000000) AS id";
+    // The result of a write stays in memory until its commit, unlike the pages of a large one.
+    let load = "INSERT INTO item SELECT generate_series(1, 900000)
+        RETURNING repeat(md5(value::text), 32)";
     let error = connect(&url).await.unwrap().batch_execute(load).await.unwrap_err();
     assert_eq!(error.as_db_error().unwrap().message(), "the compute node is nearly out of memory");
     assert_eq!(get_sqlstate(error), "53200");
-    assert!(list_reporting_nodes(&test).is_empty());
+    assert!(list_reporting_nodes(&test, ANY_CAUSE).is_empty());
 }

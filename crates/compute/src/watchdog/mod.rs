@@ -34,11 +34,18 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const CACHE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
-static IS_REPORTING: AtomicBool = AtomicBool::new(false);
+static HAS_PROGRESSED: AtomicBool = AtomicBool::new(false);
+static HAS_FAILED: AtomicBool = AtomicBool::new(false);
 
-/// While this holds, the node must keep its groups, or their next owner may not know of a quarantine.
-pub(crate) fn is_reporting_crash() -> bool {
-    IS_REPORTING.load(Ordering::Relaxed)
+/// Shows that the event loop runs.
+pub(crate) fn record_progress() {
+    HAS_PROGRESSED.store(true, Ordering::Relaxed);
+}
+
+/// Returns whether the event loop is stalled or has crashed, so that the node must fall silent. It
+/// holds only after the cause has been reported, or the next owner might not know of a quarantine.
+pub(crate) fn has_failed() -> bool {
+    HAS_FAILED.load(Ordering::Relaxed)
 }
 
 /// Watches the calling thread, which must run the event loop.
@@ -60,12 +67,15 @@ pub(crate) fn start_watchdog(
             ticker.tick().await;
             if let Some(database) = signals::find_crashed_database() {
                 report_crash(&network, boot, database, CrashCause::Abort).await;
+                HAS_FAILED.store(true, Ordering::Relaxed);
                 return signals::release_crashed_thread();
             }
             let request = find_running_request();
-            if let Some(database) = stalls.take_sample(request) {
+            let has_progressed = HAS_PROGRESSED.swap(false, Ordering::Relaxed);
+            if let Some(database) = stalls.take_sample(has_progressed, request) {
                 report_crash(&network, boot, database, CrashCause::Stall).await;
             }
+            HAS_FAILED.store(stalls.is_stalled(), Ordering::Relaxed);
             match memory.take_sample(request.map(|request| request.database)) {
                 // If the queue is full, the next sample with growth repeats the cancellation.
                 Some(MemoryAction::CancelStatements(database)) => {
@@ -73,6 +83,7 @@ pub(crate) fn start_watchdog(
                 }
                 Some(MemoryAction::ReportCrash(database)) => {
                     report_crash(&network, boot, database, CrashCause::MemoryExhaustion).await;
+                    stalls.ignore_request();
                 }
                 None => {}
             }
@@ -99,16 +110,14 @@ async fn publish_cache_size(engine: Engine, cache_bytes: Arc<AtomicU64>) {
 
 /// Commits the crash, and delivers the map so that the next owner knows of a quarantine in time.
 async fn report_crash(network: &Network, boot: BootId, database: DatabaseId, cause: CrashCause) {
-    IS_REPORTING.store(true, Ordering::Relaxed);
     tracing::error!(%database, "a request has caused {cause}");
     let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let change = MapChange::RecordCrash { database, crash: Crash { boot, cause, unix_seconds } };
     match MapClient::new(network).change_map(change, MAP_CHANGE_TIMEOUT).await {
         Ok(version) => {
             network.deliver_map(version).await;
-            tracing::info!(%database, "recorded the crash in the cell map");
+            tracing::info!(%database, "recorded the crash in the cell map as {cause}");
         }
         Err(error) => tracing::warn!(%database, %error, "cannot record the crash in the cell map"),
     }
-    IS_REPORTING.store(false, Ordering::Relaxed);
 }

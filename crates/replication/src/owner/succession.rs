@@ -74,7 +74,12 @@ impl Succession {
             self.vacant_since.remove(&group);
             return false;
         }
-        let vacant_since = *self.vacant_since.entry(group).or_insert(now);
+        let mut vacant_since = *self.vacant_since.entry(group).or_insert(now);
+        if now >= STARTUP_TICKS {
+            // Absent predecessors stop counting now. Candidates that have waited for them would
+            // otherwise all be due at once.
+            vacant_since = vacant_since.max(STARTUP_TICKS);
+        }
         let mut order = placement.succession.clone();
         let preferred_owners = self.preferred_owners.get(&group).map_or(&[][..], |nodes| nodes);
         order.sort_by_key(|node| {
