@@ -10,14 +10,22 @@ use celldb_protocol::admin::{AdminMessage, ProcessStatus};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{LogNodeStatus, MapMessage};
 use celldb_protocol::{CellMap, NodeId};
-use celldb_transport::{Channel, Network, SOLE_NODE_ID};
+use celldb_transport::{Channel, Message, Network, RequestError, SOLE_NODE_ID};
 use futures_util::future::{join_all, try_join_all};
+
+use tokio::time::sleep;
 
 use super::summarize::{add_cell, summarize_process};
 use super::{CellStatus, RegionStatus};
 
 /// A node that takes longer to answer is reported as down.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Timeouts are counted in these steps. A step in which this process got no CPU counts only once, so
+/// a busy machine, which is slow at the many TLS handshakes, does not report healthy nodes as down.
+const TIMEOUT_STEP: Duration = Duration::from_millis(20);
+/// Bounds the total delay of the steps.
+const MAX_REPLY_TIME: Duration = Duration::from_secs(15);
 
 /// The timeout of a second attempt if no log node has answered. It is then more likely that this
 /// process or its network was delayed than that the whole cell is down.
@@ -88,7 +96,7 @@ async fn query_cell(network: &Network, cell: &CellConfig, timeout: Duration) -> 
         .iter()
         .map(async |node| (node.id, query_process(network, node.id, timeout).await));
     let log_nodes = cell.list_nodes(Role::Log).map(async |node| {
-        match network.send_request(node.id, Channel::Map, &MapMessage::GetStatus, timeout).await {
+        match query_node(network, node.id, Channel::Map, &MapMessage::GetStatus, timeout).await {
             Ok(MapMessage::Status(status)) => Some((node.id, status)),
             _ => None,
         }
@@ -99,8 +107,27 @@ async fn query_cell(network: &Network, cell: &CellConfig, timeout: Duration) -> 
     CellReport { map, processes: processes.into_iter().collect(), log_nodes }
 }
 
+async fn query_node<M: Message>(
+    network: &Network,
+    node: NodeId,
+    channel: Channel,
+    request: &M,
+    timeout: Duration,
+) -> Result<M, RequestError> {
+    let count_steps = async {
+        for _ in 0..timeout.div_duration_f64(TIMEOUT_STEP).round() as u32 {
+            sleep(TIMEOUT_STEP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = network.send_request(node, channel, request, MAX_REPLY_TIME) => result,
+        () = count_steps => Err(RequestError::Timeout(timeout)),
+    }
+}
+
 async fn query_process(network: &Network, node: NodeId, timeout: Duration) -> ProcessReport {
-    match network.send_request(node, Channel::Admin, &AdminMessage::GetStatus, timeout).await {
+    match query_node(network, node, Channel::Admin, &AdminMessage::GetStatus, timeout).await {
         Ok(AdminMessage::Status(status)) => Ok(status),
         Ok(_) => Err("unexpected reply".to_owned()),
         Err(error) => Err(error.to_string()),
@@ -119,7 +146,7 @@ async fn fetch_newest_map(
     let request = MapMessage::GetMap { known_version: 0 };
     for (_, node) in sources.into_iter().rev().take_while(|&(version, _)| version > 0) {
         if let Ok(MapMessage::Map(map)) =
-            network.send_request(node, Channel::Map, &request, timeout).await
+            query_node(network, node, Channel::Map, &request, timeout).await
         {
             return Some(map);
         }
