@@ -38,6 +38,10 @@ A process creates only while every map that it has shows its claim. If it finds 
 
 Gateways poll the map every 50 ms. Asking the log nodes on every unknown name would let any client put load on the map. Control instead tells each gateway, compute node and router which version to fetch, and waits for them. With a dark zone, each command waits 2 s for the nodes that do not answer.
 
+With one command per database, 64 at a time reached 184-201 creations/s. Each request had its own map change, after which every node fetches and decodes the whole map and each router rewrites its table. Password hashing also ran under one lock. Concurrent requests for a cell now share a change, and a single password takes no lock: 619-725/s (three alternating runs of `scripts/measure_density.py` on a reserved 32-core machine; the two changes were not measured apart).
+
+One command at a time stays at 30-32/s. Keeping the connection to the map's owner, which saves a redirect of 10 ms unless the first log node is the owner, made no difference. Starting the process alone takes 3 ms, so this way cannot reach 500/s.
+
 4,000 creations in one command took 0.64 s on a shared 32-core machine, with 1,000 names per map change.
 
 ## How the router finds a dark gateway
