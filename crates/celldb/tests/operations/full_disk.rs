@@ -129,9 +129,9 @@ async fn refuses_bulk_load_before_shared_disk_is_full() {
     let Some(disk) = SmallDisk::mount() else { return };
     let test = disk.start_region().await;
     let mut table = Table::create(&test).await;
-    // Six logs and three page files of this commit would take more than the whole disk.
-    assert!(!table.try_insert_rows(64 * ROWS_PER_MIB).await);
     assert!(table.try_insert_rows(4 * ROWS_PER_MIB).await);
+    // Three page files of this transaction would take more than the space above the reserve.
+    assert!(!table.try_insert_rows(128 * ROWS_PER_MIB).await);
     while table.try_insert_rows(4 * ROWS_PER_MIB).await {}
     table.check_rows().await;
     assert_eq!(test.region.reap_exited_nodes(), []);

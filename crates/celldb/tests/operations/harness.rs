@@ -49,9 +49,10 @@ impl TestRegion {
             Ok(())
         })
         .unwrap();
-        region.wait_until_serving().await.unwrap();
-        region.publish_files().unwrap();
-        Self { region, directory, _cores: cores }
+        let test = Self { region, directory, _cores: cores };
+        test.region.wait_until_serving().await.unwrap();
+        test.region.publish_files().unwrap();
+        test
     }
 
     pub fn get_config(&self) -> &RegionConfig {
@@ -150,6 +151,10 @@ pub fn replace_hosts(url: &str, address: &Address) -> String {
 
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     // The archiver removes directories that have become empty.
-    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+    let entries = fs::read_dir(directory).into_iter().flatten().map(Result::unwrap);
+    let list_entry = |entry: fs::DirEntry| match entry.file_type() {
+        Ok(file_type) if file_type.is_file() => vec![entry.path()],
+        _ => list_files(&entry.path()),
+    };
+    entries.flat_map(list_entry).collect()
 }

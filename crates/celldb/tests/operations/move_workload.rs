@@ -58,7 +58,7 @@ pub async fn create_tables(url: &str, size_mib: i32) {
 
 impl Workload {
     /// Starts one writer per URL. Each keeps one connection and its prepared statements throughout.
-    pub async fn start(urls: &[&str], size_mib: i32) -> Self {
+    pub async fn start(urls: &[String], size_mib: i32) -> Self {
         let state = Arc::new(SharedState {
             is_stopping: AtomicBool::new(false),
             commit_counts: urls.iter().map(|_| AtomicUsize::new(0)).collect(),

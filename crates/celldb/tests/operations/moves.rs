@@ -67,6 +67,11 @@ impl TestRegion {
         CellMap::clone(&*MapSubscription::start(&network).unwrap().wait_for_new_map().await)
     }
 
+    async fn wait_until_empty(&self, cell: &str) {
+        let has_left = async || self.read_map(cell).await.databases.is_empty();
+        wait_until("the database has left", has_left).await;
+    }
+
     async fn wait_for_control(&self) {
         wait_until("control answers", async || self.run("db list").await.is_ok()).await;
     }
@@ -92,6 +97,19 @@ impl TestRegion {
     }
 }
 
+/// Starts two cells, and creates `shop` with `size_mib` of rows in the first. Returns its URL, and a
+/// writer for each URL that `list_writer_urls` makes of it.
+async fn start_loaded_region(
+    size_mib: i32,
+    list_writer_urls: impl FnOnce(&TestRegion, &str) -> Vec<String>,
+) -> (TestRegion, String, Workload) {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    create_tables(&url, size_mib).await;
+    let workload = Workload::start(&list_writer_urls(&region, &url), size_mib).await;
+    (region, url, workload)
+}
+
 #[tokio::test]
 async fn moves_database_under_load_and_keeps_every_url_working() {
     let region = TestRegion::start(3).await;
@@ -104,7 +122,7 @@ async fn moves_database_under_load_and_keeps_every_url_working() {
         first_url.clone(),
     ];
     create_tables(&first_url, 16).await;
-    let workload = Workload::start(&urls.iter().map(String::as_str).collect::<Vec<_>>(), 16).await;
+    let workload = Workload::start(&urls, 16).await;
     let idle_client = connect(&first_url).await.unwrap();
     idle_client.batch_execute("SET application_name = 'idle'").await.unwrap();
 
@@ -135,11 +153,14 @@ async fn moves_database_under_load_and_keeps_every_url_working() {
 
 /// Kills `target` after each step of a move, while the database goes back and forth under load.
 async fn kill_after_each_step(target: KillTarget) {
-    let region = TestRegion::start(2).await;
-    let url = region.create_database("--cell cell1 shop").await;
-    let router_url = replace_hosts(&url, &region.get_config().routers[0].client_address);
-    create_tables(&url, 4).await;
-    let workload = Workload::start(&[&url, &url, &router_url, &router_url], 4).await;
+    let build_router_url = |region: &TestRegion, url: &str| {
+        replace_hosts(url, &region.get_config().routers[0].client_address)
+    };
+    let list_urls = |region: &TestRegion, url: &str| {
+        [vec![url.to_owned(); 2], vec![build_router_url(region, url); 2]].concat()
+    };
+    let (region, url, workload) = start_loaded_region(4, list_urls).await;
+    let router_url = build_router_url(&region, &url);
     let mut cells = ["cell1", "cell2"];
     for step in STEPS {
         let [source, destination] = cells;
@@ -160,8 +181,7 @@ async fn kill_after_each_step(target: KillTarget) {
             // Control may die before its reply to the command. The move finishes regardless.
             let result = command.await.unwrap();
             assert!(matches!(target, KillTarget::Control) || result.is_ok(), "{step}: {result:?}");
-            let has_left = async || region.read_map(source).await.databases.is_empty();
-            wait_until("the database has left", has_left).await;
+            region.wait_until_empty(source).await;
             workload.wait_for_commits().await;
             connect(&router_url).await.unwrap();
             restart();
@@ -200,10 +220,7 @@ async fn finishes_move_if_destination_owner_dies_at_any_step() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn ignores_source_owner_that_resumes_after_another_has_moved_the_database() {
-    let region = TestRegion::start(2).await;
-    let url = region.create_database("--cell cell1 shop").await;
-    create_tables(&url, 4).await;
-    let workload = Workload::start(&[url.as_str(); 4], 4).await;
+    let (region, url, workload) = start_loaded_region(4, |_, url| vec![url.to_owned(); 4]).await;
     let mut cells = ["cell1", "cell2"];
     for step in &STEPS[..4] {
         let (owner, command) = region.move_until_step(cells, step);
@@ -219,10 +236,7 @@ async fn ignores_source_owner_that_resumes_after_another_has_moved_the_database(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn finishes_move_after_both_cells_restart_from_their_disks() {
-    let region = TestRegion::start(2).await;
-    let url = region.create_database("--cell cell1 shop").await;
-    create_tables(&url, 4).await;
-    let workload = Workload::start(&[url.as_str(); 4], 4).await;
+    let (region, url, workload) = start_loaded_region(4, |_, url| vec![url.to_owned(); 4]).await;
     let mut cells = ["cell1", "cell2"];
     for step in &STEPS[2..4] {
         let nodes = region.get_config().list_nodes().map(|(_, node)| node);
@@ -232,8 +246,7 @@ async fn finishes_move_after_both_cells_restart_from_their_disks() {
         nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
         command.abort();
         nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
-        let has_left = async || region.read_map(cells[0]).await.databases.is_empty();
-        wait_until("the database has left", has_left).await;
+        region.wait_until_empty(cells[0]).await;
         workload.wait_for_commits().await;
         region.wait_until_healthy().await;
         let is_listed = async || {
@@ -246,11 +259,36 @@ async fn finishes_move_after_both_cells_restart_from_their_disks() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn moves_database_while_a_zone_of_each_cell_is_dark() {
+    let build_gateway_url = |region: &TestRegion, url: &str| {
+        let (_, gateway) = region.get_config().get_node("cell1-gateway-c1").unwrap();
+        replace_hosts(url, gateway.client_address.as_ref().unwrap())
+    };
+    let (region, url, workload) =
+        start_loaded_region(4, |region, url| vec![build_gateway_url(region, url); 4]).await;
+    let list_dark_nodes = || {
+        let dark_zones = [("cell1", "a"), ("cell2", "b")];
+        let nodes = region.get_config().list_nodes();
+        nodes.filter(move |(cell, node)| dark_zones.contains(&(&cell.name, &node.zone)))
+    };
+    list_dark_nodes().for_each(|(_, node)| region.region.freeze_node(&node.name).unwrap());
+    for cell in ["cell2", "cell1", "cell2"] {
+        workload.wait_for_commits().await;
+        region.move_database("shop", cell).await;
+        assert_eq!(region.run(&format!("db list --cell {cell}")).await.unwrap(), "shop\n");
+    }
+    workload.wait_for_commits().await;
+
+    // The nodes that resume have missed every move.
+    list_dark_nodes().for_each(|(_, node)| region.region.resume_node(&node.name).unwrap());
+    region.wait_until_healthy().await;
+    workload.wait_for_commits().await;
+    workload.verify(&url).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
-    let region = TestRegion::start(2).await;
-    let url = region.create_database("--cell cell1 shop").await;
-    create_tables(&url, 4).await;
-    let workload = Workload::start(&[url.as_str(); 2], 4).await;
+    let (region, url, workload) = start_loaded_region(4, |_, url| vec![url.to_owned(); 2]).await;
     let compute_nodes = || region.list_cell_nodes("cell2", Role::Compute);
     compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
     let (_, command) = region.move_until_step(["cell1", "cell2"], STEPS[0]);
@@ -281,10 +319,7 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn resumes_database_if_destination_stalls_in_last_pass() {
-    let region = TestRegion::start(2).await;
-    let url = region.create_database("--cell cell1 shop").await;
-    create_tables(&url, 1).await;
-    let workload = Workload::start(&[url.as_str(); 2], 1).await;
+    let (region, url, workload) = start_loaded_region(1, |_, url| vec![url.to_owned(); 2]).await;
     let reader = connect(&url).await.unwrap();
     reader.batch_execute("BEGIN; SELECT count(*) FROM filler").await.unwrap();
     let wait_for_resumption = region.watch_logs("cell1", "resumed the database");
@@ -423,23 +458,33 @@ async fn resolves_commit_from_its_receipt_in_the_new_cell() {
     let region = TestRegion::start(2).await;
     let url = region.create_database("--cell cell1 shop").await;
     write_value(&url, 1).await;
-    let (holder, writer) = (connect(&url).await.unwrap(), connect(&url).await.unwrap());
-    holder
-        .batch_execute(
-            "BEGIN; SELECT value FROM item FOR UPDATE; UPDATE item SET value = 0 WHERE value = 1",
-        )
-        .await
-        .unwrap();
     // The request commits, and then waits for the row lock before it has sent any reply.
     let sql =
         "BEGIN; INSERT INTO item VALUES (2); COMMIT; UPDATE item SET value = 3 WHERE value = 1";
-    let large_sql = format!("{sql} /* {} */", "x".repeat(8 << 20));
-    let request = tokio::spawn(async move { writer.batch_execute(&large_sql).await });
     let read_values = async || {
         let sql = "SELECT array_agg(value ORDER BY value) FROM item";
         connect(&url).await.unwrap().query_one(sql, &[]).await.unwrap().get::<_, Vec<i32>>(0)
     };
-    wait_until("the request has committed", async || read_values().await == [1, 2]).await;
+    let (holder, request) = loop {
+        let (holder, writer) = (connect(&url).await.unwrap(), connect(&url).await.unwrap());
+        let lock =
+            "BEGIN; SELECT value FROM item FOR UPDATE; UPDATE item SET value = 0 WHERE value = 1";
+        holder.batch_execute(lock).await.unwrap();
+        let large_sql = format!("{sql} /* {} */", "x".repeat(8 << 20));
+        let request = tokio::spawn(async move { writer.batch_execute(&large_sql).await });
+        wait_until("the request has committed", async || read_values().await != [1]).await;
+        if read_values().await == [1, 2] {
+            break (holder, request);
+        }
+        // A takeover, which a busy machine can cause, has ended the holder's transaction too early.
+        request.await.unwrap().unwrap();
+        assert_eq!(
+            holder.batch_execute("COMMIT").await.map_err(get_sqlstate),
+            Err("40001".to_owned())
+        );
+        assert_eq!(read_values().await, [2, 3]);
+        holder.batch_execute("DELETE FROM item; INSERT INTO item VALUES (1)").await.unwrap();
+    };
 
     region.move_database("shop", "cell2").await;
     request.await.unwrap().unwrap();
@@ -586,7 +631,7 @@ async fn measure_write_pause() {
     create_tables(&url, size_mib).await;
     // The first run moves nothing, and shows the latency without a move.
     for cell in ["cell1", "cell2", "cell1", "cell2"] {
-        let workload = Workload::start(&vec![url.as_str(); writer_count as usize], size_mib).await;
+        let workload = Workload::start(&vec![url.clone(); writer_count as usize], size_mib).await;
         let start_time = Instant::now();
         tokio::time::sleep(Duration::from_secs(2)).await;
         let (config, move_start_time) = (region.get_config().clone(), Instant::now());

@@ -1,7 +1,7 @@
 //! Commands that need no running region.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::Shutdown;
 use std::path::{Path, PathBuf};
 
 use celldb_config::{LocalLayout, PortReservation, RegionConfig};
@@ -48,7 +48,8 @@ async fn names_port_that_is_in_use() {
     let (config, path, ports) = write_config(directory.path());
     for name in ["cell1-gateway-a1", "cell1-compute-a1", "cell1-log-a1", "control"] {
         let address = config.get_process(name).unwrap().address;
-        let _listener = TcpListener::bind(address.as_tuple()).unwrap();
+        let listener = address.bind_socket().unwrap();
+        listener.listen(1).unwrap();
         let expected = format!("cannot listen on {address}: Address already in use (os error 98)");
         let output = run_with_config(&path, &format!("node --name {name}")).await.unwrap_err();
         assert_eq!(output.lines().last().unwrap(), format!("error: {expected}"));
@@ -59,6 +60,8 @@ async fn names_port_that_is_in_use() {
             run_command(dev.arg(directory.path())).await,
             build_failure(format!("cannot start {name}: {expected}"))
         );
+        // Closing is not enough: a child that another test is forking may hold the socket open.
+        listener.shutdown(Shutdown::Both).unwrap();
     }
 }
 
