@@ -15,8 +15,8 @@ SELECT describe_account(account) FROM account ORDER BY 1;
 SELECT (find_account(1)).*;
 SELECT find_account(1) IS NULL, find_account(1) IS NOT NULL, find_account(9) IS NULL;
 SELECT ROW(a.*) = ROW(b.*), a = b, ROW(a.*) IS DISTINCT FROM ROW(b.*) FROM account a JOIN account b USING (id) ORDER BY id;
--- error: XX000
-DO $$ DECLARE entry record; BEGIN ASSERT entry IS NULL AND NOT entry IS NOT NULL; entry := ROW(1, 'a'); ASSERT entry.f2 = 'a'; END $$;
+DO $$ DECLARE entry record; BEGIN ASSERT entry IS NULL AND NOT entry IS NOT NULL; END $$;
+DO $$ DECLARE entry record := ROW(1, 'a'::text); BEGIN ASSERT entry.f2 = 'a'; END $$;
 CREATE FUNCTION build_account() RETURNS account LANGUAGE plpgsql AS $$ BEGIN RETURN ROW(1, 1.239, NULL::text[], NULL::jsonb); END $$;
 -- error: 42804
 SELECT * FROM build_account();
@@ -69,3 +69,21 @@ CREATE TRIGGER set_depth BEFORE INSERT OR UPDATE ON entry FOR EACH ROW EXECUTE F
 INSERT INTO entry VALUES (2) RETURNING depth, pg_trigger_depth();
 UPDATE account SET id = 3 WHERE id = 2;
 SELECT * FROM entry;
+
+-- kind: writes_before_calls
+CREATE TABLE batch (id int PRIMARY KEY);
+CREATE TABLE batch_item (batch_id int REFERENCES batch);
+CREATE FUNCTION count_batches() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM batch';
+CREATE FUNCTION add_item(key int) RETURNS int LANGUAGE sql AS 'INSERT INTO batch_item VALUES (key) RETURNING batch_id';
+CREATE FUNCTION list_batches() RETURNS SETOF batch LANGUAGE sql AS 'SELECT * FROM batch ORDER BY id';
+WITH new AS (INSERT INTO batch VALUES (1) RETURNING id) SELECT count_batches() FROM new;
+WITH new AS (INSERT INTO batch VALUES (2) RETURNING id) SELECT add_item(id) FROM new;
+WITH new AS (UPDATE batch SET id = 3 WHERE id = 1 RETURNING id) SELECT add_item(id) FROM new;
+SELECT list_batches(), (list_batches()).id, to_jsonb(list_batches());
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE TABLE fee (amount positive, plain int);
+-- parameters: ["1"]
+INSERT INTO fee SELECT $1;
+-- error: 42P08
+-- parameters: ["1"]
+INSERT INTO fee VALUES ($1, $1);

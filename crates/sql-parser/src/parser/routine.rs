@@ -86,6 +86,17 @@ impl Parser<'_> {
             } else if self.accept("as") {
                 body = Some(self.parse_string()?);
             } else if self.accept("return") {
+                // PostgreSQL would bind its tables now, but a body is stored as text.
+                if (0..)
+                    .map(|distance| self.peek_symbol(distance))
+                    .take(self.tokens.len() - self.index)
+                    .take_while(|&symbol| symbol != ";")
+                    .any(|symbol| symbol == "select")
+                {
+                    return Err(self
+                        .create_unsupported_error("a subquery in the RETURN clause of a function")
+                        .with_hint("Write the body as a string after AS."));
+                }
                 body = Some(format!("SELECT {}", self.parse_with_text(Self::parse_expression)?.1));
                 language = language.or(Some(Language::Sql));
             } else if let Some(volatility) = self.accept_choice(VOLATILITIES) {

@@ -119,7 +119,7 @@ impl Binder<'_> {
             )
             .with_hint("You will need to rewrite or cast the expression."));
         }
-        self.parameters.infer_domain(&expr, column.get_type());
+        self.parameters.infer_domain(&expr, column.get_type())?;
         self.cast(expr, column.data_type, column.type_modifier, CastContext::Assignment)
     }
 

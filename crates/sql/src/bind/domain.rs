@@ -20,7 +20,7 @@ impl Binder<'_> {
         if value.nominal_oid == Some(domain.id) {
             return Ok(value);
         }
-        self.parameters.infer_domain(&value, domain.get_type());
+        self.parameters.infer_domain(&value, domain.get_type())?;
         let value = self.cast(value, domain.data_type, domain.type_modifier, context)?;
         self.check_domain_value(value, domain)
     }

@@ -132,6 +132,7 @@ impl Binder<'_> {
             Relation::Table(table) => {
                 let id = self.allocate_source_id();
                 self.record_table_scan(table);
+                self.queried_table_ids.insert(table.id);
                 let mut range = Range::from_table(table, &table.name, id);
                 if let Some((_, last_id)) =
                     self.last_column_ids.iter().find(|(id, _)| *id == table.id)

@@ -10,7 +10,7 @@ use super::{Binder, Clause, Locate};
 use crate::catalog::{ColumnDefault, Oid, Table};
 use crate::tree::{
     Action, ColumnRef, ConflictUpdate, Expr, Field, InsertSource, Modification, OnConflict,
-    SourceId, UniqueKey,
+    QueryBody, SourceId, UniqueKey,
 };
 
 /// Builds full rows from the values that a statement lists.
@@ -101,6 +101,11 @@ impl Binder<'_> {
         }
         let query = self.bind_query(source, None)?;
         builder.check_value_count(query.columns.len(), insert)?;
+        if let QueryBody::Select(select) = &query.body {
+            for (output, &index) in select.outputs.iter().zip(&builder.column_indexes) {
+                self.parameters.infer_domain(output, table.columns[index].get_type())?;
+            }
+        }
         let select_type = |(data_type, &index): (Type, &usize)| match data_type {
             Type::Unknown => table.columns[index].data_type,
             _ => data_type,

@@ -70,6 +70,8 @@ pub(crate) struct Binder<'a> {
     /// The outer-joined subqueries whose whole row is used, and which need an output that tells
     /// whether it exists.
     marked_sources: Vec<SourceId>,
+    /// The tables in `FROM` items, those behind views included.
+    queried_table_ids: BTreeSet<Oid>,
     /// The common tables whose queries have a join.
     joined_table_ids: Vec<SourceId>,
     /// The common tables of several rows, each of which may have side effects.
@@ -145,6 +147,7 @@ impl<'a> Binder<'a> {
             conditional_depth: 0,
             subquery_depth: 0,
             marked_sources: Vec::new(),
+            queried_table_ids: BTreeSet::new(),
             joined_table_ids: Vec::new(),
             effectful_table_ids: Vec::new(),
             record_outputs: Vec::new(),
@@ -181,7 +184,15 @@ impl<'a> Binder<'a> {
             .iter()
             .try_for_each(|column| check_not_row_identifier(column.data_type))?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
-        Ok(Statement { common_tables, stored_tables, main, merge_table_index })
+        Ok(Statement {
+            common_tables,
+            stored_tables,
+            main,
+            queries_written_table: !self
+                .queried_table_ids
+                .is_disjoint(&self.findings.tables.written),
+            merge_table_index,
+        })
     }
 
     fn allocate_source_id(&mut self) -> SourceId {

@@ -85,12 +85,8 @@ impl Parameters {
     pub(super) fn infer_type(&mut self, index: usize, data_type: Type) -> SqlResult<Expr> {
         let entry = &mut self.entries[index];
         if entry.data_type != Type::Unknown && entry.data_type != data_type {
-            let number = index + 1;
-            return Err(sql_error!(
-                AMBIGUOUS_PARAMETER,
-                "inconsistent types deduced for parameter ${number}"
-            )
-            .with_detail(format!("{} versus {data_type}", entry.data_type)));
+            return Err(create_inconsistency_error(index)
+                .with_detail(format!("{} versus {data_type}", entry.data_type)));
         }
         entry.data_type = data_type;
         entry.untyped_count = entry.untyped_count.saturating_sub(1);
@@ -98,13 +94,18 @@ impl Parameters {
     }
 
     /// Gives `expr` the domain of `target`, if it is a parameter that has no type yet.
-    pub(super) fn infer_domain(&mut self, expr: &Expr, target: TypeDescriptor) {
-        if let ExprKind::Parameter(index) = expr.kind
-            && let Some(entry @ Entry { data_type: Type::Unknown, is_literal: false, .. }) =
-                self.entries.get_mut(index)
-        {
-            entry.nominal_oid = target.nominal_oid;
+    pub(super) fn infer_domain(&mut self, expr: &Expr, target: TypeDescriptor) -> SqlResult<()> {
+        let (&ExprKind::Parameter(index), Type::Unknown) = (&expr.kind, expr.data_type) else {
+            return Ok(());
+        };
+        let Some(entry) = self.entries.get_mut(index).filter(|entry| !entry.is_literal) else {
+            return Ok(());
+        };
+        if entry.data_type != Type::Unknown && entry.nominal_oid != target.nominal_oid {
+            return Err(create_inconsistency_error(index));
         }
+        entry.nominal_oid = target.nominal_oid;
+        Ok(())
     }
 
     /// Returns a reference to each parameter of a domain.
@@ -158,4 +159,8 @@ impl Parameters {
 
 fn create_untyped_error(state: SqlState, index: usize) -> SqlError {
     SqlError::new(state, format!("could not determine data type of parameter ${}", index + 1))
+}
+
+fn create_inconsistency_error(index: usize) -> SqlError {
+    sql_error!(AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter ${}", index + 1)
 }

@@ -281,16 +281,19 @@ impl Binder<'_> {
             && let Some((callee, arguments)) = invocations.pop()
         {
             let result = create_set_result(
+                calls[0].data_type,
                 &self.get_result_fields(&callee),
                 get_function_columns(id, &callee),
             );
             return Ok((create_function_item(id, callee, arguments, true)?, vec![result]));
         }
         let mut arrays = Vec::new();
-        for (callee, arguments) in invocations {
+        for ((callee, arguments), call) in invocations.into_iter().zip(calls) {
             let query = self.select_from_function(callee.clone(), arguments)?;
             let fields = self.get_result_fields(&callee);
-            arrays.push(self.collect_array(query, |columns| create_set_result(&fields, columns))?);
+            arrays.push(self.collect_array(query, |columns| {
+                create_set_result(call.data_type, &fields, columns)
+            })?);
         }
         let callee =
             Callee::from_builtin(&internal::UNNEST_ARRAYS, get_types(&arrays), get_types(calls));
@@ -382,8 +385,12 @@ impl Binder<'_> {
 }
 
 /// Returns the value that a set-returning call has in a select list.
-fn create_set_result(fields: &[(String, TypeDescriptor)], mut columns: Vec<Expr>) -> Expr {
-    if columns.len() == 1 {
+fn create_set_result(
+    result_type: Type,
+    fields: &[(String, TypeDescriptor)],
+    mut columns: Vec<Expr>,
+) -> Expr {
+    if matches!(&columns[..], [only] if only.data_type == result_type) {
         return columns.swap_remove(0);
     }
     create_record(fields.iter().map(|(name, _)| name.as_str()).zip(columns))

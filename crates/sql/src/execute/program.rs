@@ -54,8 +54,13 @@ impl Program {
         eager_calls: Vec<Expr>,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
-        let tree::Statement { common_tables, mut stored_tables, main, merge_table_index } =
-            statement;
+        let tree::Statement {
+            common_tables,
+            mut stored_tables,
+            main,
+            queries_written_table,
+            merge_table_index,
+        } = statement;
         let lowering = Lowering { catalog, common_tables: &common_tables };
         let merge_clauses = merge_table_index
             .map(|table_index| plan_merge_clauses(table_index, &mut stored_tables, lowering))
@@ -86,8 +91,7 @@ impl Program {
             steps.iter().filter_map(|(step, _)| step.as_write()).chain(clause_writes).collect();
         let is_write_last = steps.last().is_some_and(|(step, _)| step.is_write())
             || merge_clauses.as_ref().is_some_and(|clauses| !clauses.writes.is_empty());
-        let defers_writes =
-            !matches!(writes[..], [write] if is_write_last && !write.reads_tables_for_each_row());
+        let defers_writes = !matches!(writes[..], [write] if (is_write_last || !queries_written_table) && !write.reads_tables_for_each_row());
         Ok(Self {
             eager_calls,
             steps,
@@ -179,7 +183,10 @@ impl Program {
             stored_rows.borrow_mut().resize_with(self.stored_table_count, Rc::default);
         }
         let mut state = StatementState::new(executor, inputs, self.defers_writes, events);
-        let result = self.compute_changes(&mut state, sink);
+        let result = executor
+            .connection
+            .procedural
+            .track_deferred_writes(|| self.compute_changes(&mut state, sink));
         // PostgreSQL writes each row before it checks the next, so an earlier duplicate key wins.
         if result.as_ref().err().is_none_or(is_caused_by_row) {
             state.apply_deferred_changes()?;

@@ -88,6 +88,8 @@ pub(crate) struct Statement {
     /// In order of appearance.
     pub stored_tables: Vec<StoredTable>,
     pub main: Step,
+    /// A `FROM` item, other than the target of a write, is a table that the statement writes.
+    pub queries_written_table: bool,
     /// For `MERGE`, the index in `stored_tables` of the joined rows. Each later table is the write of
     /// the clause whose number, from 0, a row has in the column [`MERGE_CLAUSE_INDEX`].
     pub merge_table_index: Option<usize>,

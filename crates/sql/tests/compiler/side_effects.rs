@@ -139,6 +139,23 @@ fn refuses_limits_that_would_change_the_number_of_side_effects() {
 }
 
 #[test]
+fn refuses_function_that_would_miss_a_deferred_write() {
+    let mut database = Database::new("CREATE TABLE parent (id int PRIMARY KEY);
+         CREATE TABLE child (id int REFERENCES parent);
+         CREATE FUNCTION count_parents() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM parent';
+         CREATE FUNCTION add_child(id int) RETURNS void LANGUAGE sql AS 'INSERT INTO child VALUES (id)'");
+    for call in ["count_parents()", "add_child(id)"] {
+        assert_unsupported(
+            &mut database,
+            &format!(
+                "WITH new AS (INSERT INTO parent VALUES (1) RETURNING id)
+                 SELECT {call} FROM new WHERE NOT EXISTS (SELECT FROM parent)"
+            ),
+        );
+    }
+}
+
+#[test]
 fn refuses_to_show_the_bounds_of_trigger_arguments() {
     let format_function = |expression: &str| {
         format!(

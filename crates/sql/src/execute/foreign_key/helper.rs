@@ -50,7 +50,23 @@ impl<'a> Reference<'a> {
 
     /// Returns whether the query for `purpose` finds a row.
     pub fn exists(self, purpose: Purpose, key: &[Value]) -> SqlResult<bool> {
-        Ok(self.get_program(purpose)?.run(self.executor, key, &mut Vec::new())? > 0)
+        let exists = self.get_program(purpose)?.run(self.executor, key, &mut Vec::new())? > 0;
+        match purpose {
+            Purpose::LockReferenced(_) if exists => {}
+            Purpose::LockReferenced(_) => self.check_written(self.referenced_table)?,
+            _ => self.check_written(self.table)?,
+        }
+        Ok(exists)
+    }
+
+    /// Fails if the statement that has called the running function has deferred writes to `table`.
+    fn check_written(self, table: &Table) -> SqlResult<()> {
+        let Executor { connection, environment } = self.executor;
+        connection.procedural.check_unwritten_tables(
+            |id| id == table.id,
+            "a function's foreign key check",
+            environment.catalog,
+        )
     }
 
     pub fn modify(
@@ -59,6 +75,7 @@ impl<'a> Reference<'a> {
         parameters: &[Value],
         events: &mut KeyEvents,
     ) -> SqlResult<()> {
+        self.check_written(self.table)?;
         let program = self.get_program(purpose)?;
         self.executor.connection.procedural.enter_trigger(|| {
             program.run_steps(self.executor, parameters, &mut Vec::new(), events).map(drop)

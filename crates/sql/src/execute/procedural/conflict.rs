@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use celldb_sql_types::{SqlError, SqlResult, Volatility};
 
+use super::ProceduralState;
 use crate::bind::TableUse;
 use crate::catalog::{Catalog, Function, Oid};
 use crate::environment::Environment;
@@ -65,9 +66,42 @@ impl CallHistory {
     }
 }
 
+impl ProceduralState {
+    /// Runs a statement until it applies the writes that it defers.
+    pub(in crate::execute) fn track_deferred_writes<T>(&self, run: impl FnOnce() -> T) -> T {
+        let outer_count = self.unwritten_ids.borrow().len();
+        let result = run();
+        self.unwritten_ids.borrow_mut().truncate(outer_count);
+        result
+    }
+
+    pub(in crate::execute) fn add_unwritten_table(&self, table_id: Oid) {
+        self.unwritten_ids.borrow_mut().push(table_id);
+    }
+
+    /// Fails if `is_used` holds for a table with deferred writes, which `callee` would see in PostgreSQL.
+    pub(in crate::execute) fn check_unwritten_tables(
+        &self,
+        is_used: impl Fn(Oid) -> bool,
+        callee: &str,
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        let table_id = self.unwritten_ids.borrow().iter().copied().find(|&id| is_used(id));
+        table_id.map_or(Ok(()), |id| Err(create_conflict_error(callee, id, catalog)))
+    }
+}
+
 impl Environment<'_> {
     /// Checks a call of `function` that has just returned.
     pub(super) fn check_call(&self, function: &Function, access: &Access) -> SqlResult<()> {
+        if function.volatility == Volatility::Volatile {
+            let is_used = |id| access.read.contains(&id) || access.written.contains(&id);
+            self.connection.procedural.check_unwritten_tables(
+                is_used,
+                "a function",
+                self.catalog,
+            )?;
+        }
         let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
         let is_later_call = history.has_call.replace(true);
         let argument_table =

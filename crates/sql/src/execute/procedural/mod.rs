@@ -51,6 +51,8 @@ pub(crate) struct ProceduralState {
     /// What the innermost running call has read and written so far.
     access: RefCell<Access>,
     undo_log: UndoLog,
+    /// The tables whose writes the running statements have deferred.
+    unwritten_ids: RefCell<Vec<Oid>>,
     /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
     raised_error: RefCell<Option<SqlError>>,
     /// The value of `pg_trigger_depth`.

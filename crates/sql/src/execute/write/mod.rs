@@ -435,7 +435,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
         }
         if self.state.defers_writes {
             self.state.budget.charge(row)?;
-            self.state.unwritten_ids.insert(self.table.id);
+            if self.state.unwritten_ids.insert(self.table.id) {
+                self.executor.connection.procedural.add_unwritten_table(self.table.id);
+            }
             self.state.deferred_changes.push((self.table.id, writer, change));
         }
         self.changed_count += 1;
