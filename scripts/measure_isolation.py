@@ -78,10 +78,10 @@ class Experiment:
         return start_bench(self.region.executable, self.abuser_cpus, urls, **options)
 
     @contextmanager
-    def run_background_load(self, urls: list[str], **options: float) -> Iterator[None]:
+    def run_background_load(self, urls: list[str], **options: float) -> Iterator[Bench]:
         with self.start_abuser(urls, duration=BACKGROUND_SECONDS, **options) as bench:
             bench.wait_for_load()
-            yield
+            yield bench
 
 
 def measure_goodput(experiment: Experiment, urls: list[str], rate: float) -> float:
@@ -102,19 +102,25 @@ def find_peak(experiment: Experiment, urls: list[str]) -> tuple[float, float]:
         rate *= 1.4
 
 
-def measure_recovery(experiment: Experiment, urls: list[str], overload: Condition) -> float:
-    """Returns the seconds from the end of `overload` until p99 is within twice its normal value."""
+def measure_recovery(
+    experiment: Experiment, urls: list[str], abuser_urls: list[str], abuser_rate: float
+) -> float:
+    """Returns the seconds from the end of an overload until p99 is at most twice the normal."""
     with experiment.start_observer(urls, rate=experiment.rate) as observer:
         normal_p99_ms = get_p99_ms(observer.wait_for_report())
-    duration = 2 * OVERLOAD_SECONDS + RECOVERY_SECONDS
+    duration = OVERLOAD_SECONDS + RECOVERY_SECONDS
     options = {"rate": experiment.rate, "duration": duration, "interval": INTERVAL_SECONDS}
-    with experiment.start_observer(urls, **options) as observer:
-        observer.wait_for_load()
-        start_time = time.monotonic() - INTERVAL_SECONDS
-        with overload():
+    # Loading takes an unknown time, so the abuser loads first and then waits for the observer.
+    with experiment.run_background_load(abuser_urls, rate=abuser_rate) as abuser:
+        abuser.process.send_signal(signal.SIGSTOP)
+        with experiment.start_observer(urls, **options) as observer:
+            observer.wait_for_load()
+            start_time = time.monotonic() - INTERVAL_SECONDS
+            abuser.process.send_signal(signal.SIGCONT)
             time.sleep(OVERLOAD_SECONDS)
-        drop_seconds = time.monotonic() - start_time
-        timeline = observer.wait_for_report()["timeline"]
+            abuser.process.kill()
+            drop_seconds = time.monotonic() - start_time
+            timeline = observer.wait_for_report()["timeline"]
     recovery_times = (
         first["start_seconds"] - drop_seconds
         for first, second in itertools.pairwise(timeline)
@@ -138,12 +144,11 @@ def measure_overload(experiment: Experiment, urls: list[str], compute_nodes: lis
         print(f"  {handoff_count} groups moved on the way to the peak", file=sys.stderr)
         time.sleep(GROUP_RETURN_SECONDS)
     initial_count, rate = count_takeovers(compute_nodes), 3 * best_goodput
-    overload = functools.partial(experiment.run_background_load, abuser_urls, rate=rate)
     peaks, percentages, recovery_times = [], [], []
     for _ in range(experiment.repeat_count):
         peaks.append(measure_goodput(experiment, abuser_urls, best_rate))
         percentages.append(100 * measure_goodput(experiment, abuser_urls, rate) / peaks[-1])
-        recovery_times.append(measure_recovery(experiment, observer_urls, overload))
+        recovery_times.append(measure_recovery(experiment, observer_urls, abuser_urls, rate))
     takeover_count = count_takeovers(compute_nodes) - initial_count
     figures = [format_range(peaks, 0), format_range(percentages, 0), str(takeover_count)]
     return " | ".join([*figures, format_range(recovery_times, 1)])
@@ -206,7 +211,7 @@ def compare_conditions(
 def run_tenant_scenario(experiment: Experiment) -> list[str]:
     *urls, abuser_url = experiment.region.create_databases(CELL_B, "tenant", DATABASE_COUNT + 1)
 
-    def run_sale() -> AbstractContextManager[None]:
+    def run_sale() -> AbstractContextManager[Bench]:
         return experiment.run_background_load(
             [abuser_url], rate=100_000, pool_size=CONNECTION_COUNT, threads=1
         )
