@@ -23,6 +23,8 @@ pub(crate) struct DatabaseLogHandle {
     pub database: DatabaseId,
     /// Applies to the commits of clients, not to restores and moves.
     throttle: Option<WriteThrottle>,
+    /// The round that the newest request will wait for at the output gate.
+    arrival_round: Cell<Round>,
 }
 
 struct WriteThrottle {
@@ -33,7 +35,7 @@ struct WriteThrottle {
 
 impl DatabaseLogHandle {
     pub fn new(group_log: Rc<GroupLog>, database: DatabaseId) -> Self {
-        Self { group_log, database, throttle: None }
+        Self { group_log, database, throttle: None, arrival_round: Cell::default() }
     }
 
     pub fn with_quota(self, quota: LogQuota) -> Self {
@@ -125,7 +127,9 @@ impl DatabaseLog for DatabaseLogHandle {
         let (client, group) = (&self.group_log.client, self.group_log.get_group());
         let min_lsn = min_lsn.max(self.group_log.get_min_fetch_lsn(self.database));
         self.group_log.wait_for_quorum(min_lsn, Round(0)).await?;
-        self.group_log.use_writer(|_| ())?;
+        // The request's read barrier overlaps with the fetch, unless it shares a round with others.
+        let round = if client.pacer.is_batching() { Round(0) } else { self.arrival_round.get() };
+        self.group_log.use_writer(|writer| writer.request_round(round))?;
         client.fetch_pages(group, self.database, pages, min_lsn).await
     }
 
@@ -136,7 +140,8 @@ impl DatabaseLog for DatabaseLogHandle {
             true => writer.get_leased_round(read_lease_clock()),
             false => writer.get_next_round(),
         };
-        self.group_log.use_writer(get_round).unwrap_or_default()
+        self.arrival_round.set(self.group_log.use_writer(get_round).unwrap_or_default());
+        self.arrival_round.get()
     }
 
     async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {
