@@ -49,6 +49,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let engine = Engine::new(EngineOptions {
         page_cache_bytes: settings.get_compute_cache_bytes() as usize,
         max_database_memory_bytes: settings.get_max_database_memory_bytes() as usize,
+        max_transaction_bytes: settings.get_max_transaction_bytes() as usize,
         max_database_bytes: settings.get_max_database_bytes(),
         temporary_directory: node.data_dir.clone(),
         ..EngineOptions::default()

@@ -7,6 +7,7 @@ use celldb_protocol::map::CapacityPlan;
 use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
+const MIN_TRANSACTION_LIMIT_BYTES: u64 = 1 << 30;
 /// From about nine seconds to a century.
 pub(crate) const RESTORE_WINDOW_DAYS: RangeInclusive<f64> = 0.0001..=36_500.0;
 
@@ -122,6 +123,11 @@ impl CellSettings {
 
     pub fn get_max_database_memory_bytes(&self) -> u64 {
         self.max_database_memory_mib * MIB
+    }
+
+    /// Returns the limit on the existing pages that one transaction changes.
+    pub fn get_max_transaction_bytes(&self) -> u64 {
+        (self.get_max_database_memory_bytes() / 2).max(MIN_TRANSACTION_LIMIT_BYTES)
     }
 
     pub fn get_max_database_bytes(&self) -> u64 {

@@ -10,6 +10,7 @@ mod full_disk;
 mod functions;
 mod harness;
 mod isolation;
+mod large_transactions;
 mod load;
 mod maintenance;
 mod membership;

@@ -7,6 +7,7 @@ use celldb_engine::{EngineOptions, block_on, run_coroutine};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 
 use crate::harness::{BEGIN_READ_COMMITTED, Client, Fixture, run_test_with_options, sleep};
 
@@ -156,6 +157,20 @@ fn runs_a_load_again_if_it_was_overtaken_before_it_got_the_database_lock() {
             assert_eq!(fixture.get_balances(), "1, 100, 100");
         });
     }
+}
+
+#[test]
+fn times_out_a_writer_that_waits_for_an_unfinished_load() {
+    run_large_test(|fixture| {
+        fixture.connect().run_all(CREATE_NOTES);
+        let [loader] = fixture.begin(&format!("BEGIN; {}", format_insert(1, 10_000)));
+        let start_time = Instant::now();
+        let update = fixture.connect().start_blocked("UPDATE accounts SET balance = 1");
+        assert_eq!(update.finish(), "55P03");
+        assert_eq!(start_time.elapsed().as_secs(), 60);
+        assert_eq!(fixture.get_balances(), "100, 100, 100");
+        loader.run_all("COMMIT");
+    });
 }
 
 #[test]
