@@ -149,7 +149,12 @@ async fn adds_machines_to_running_cell() {
     let increments =
         join_all(busy_urls.lines().map(|url| run_increments(url.to_owned(), &is_done)));
     let (output, _) = tokio::join!(apply_config, increments);
-    let groups = get_status(&config).await.unwrap().cells.remove(0).groups;
+    let status = get_status(&config).await.unwrap();
+    let groups = &status.cells[0].groups;
+    assert!(!groups.iter().any(|group| group.is_repairing), "`config apply` returned early");
+    let new_log_node = status.nodes.iter().find(|node| node.name == "new-log").unwrap();
+    let log_status = new_log_node.log.as_ref().unwrap();
+    assert_eq!((log_status.replica_count, log_status.missing_page_count), (3, 0));
     assert_eq!(
         groups.iter().filter(|group| group.replicas.contains(&"new-log".to_owned())).count(),
         3,

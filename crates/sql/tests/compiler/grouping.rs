@@ -11,6 +11,10 @@ const SCHEMA: &str = "
            (ARRAY['low', 'high'])[i % 3]::level, (ARRAY['NaN', '0', '-0', '2'])[i % 5]::float8, md5(i::text)
     FROM generate_series(1, 500) i";
 
+fn is_hashed(database: &Database, query: &str) -> bool {
+    format!("{:?}", database.compile(query).unwrap()).contains("HashGrouping")
+}
+
 #[test]
 fn hashing_gives_the_rows_of_sorting() {
     let mut database = Database::new(SCHEMA);
@@ -34,18 +38,17 @@ fn hashing_gives_the_rows_of_sorting() {
         "SELECT n FROM t GROUP BY n EXCEPT (WITH c AS (SELECT id FROM t) SELECT id % 3 FROM c GROUP BY 1)",
         "SELECT * FROM (SELECT 1 / n FROM t GROUP BY 1) s LIMIT 0",
     ] {
+        let sorted_query = format!(
+            "SELECT * FROM ({query}) s (a) WHERE clock_timestamp() IS NOT NULL OR a IS NULL"
+        );
+        assert!(is_hashed(&database, query), "{query}");
+        assert!(!is_hashed(&database, &sorted_query), "{sorted_query}");
         let mut run_query = |query: &str| {
             let mut rows = database.run(query).unwrap();
             rows.sort();
             rows
         };
-        assert_eq!(
-            run_query(query),
-            run_query(&format!(
-                "SELECT * FROM ({query}) s (a) WHERE clock_timestamp() IS NOT NULL OR a IS NULL"
-            )),
-            "{query}"
-        );
+        assert_eq!(run_query(query), run_query(&sorted_query), "{query}");
     }
 }
 

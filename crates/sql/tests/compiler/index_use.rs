@@ -154,6 +154,11 @@ fn matches_partial_and_expression_indexes() {
         ("SELECT * FROM accounts WHERE code = $1", "scan accounts"),
         ("SELECT * FROM accounts WHERE is_open ORDER BY code LIMIT 1", "scan by_code"),
         ("SELECT * FROM accounts WHERE is_open", "scan by_code"),
+        // A known weakness: `by_pending` would need no sort, but SQLite prefers any index search.
+        (
+            "SELECT * FROM payments WHERE kind IN ('card', 'bank') AND state = 'pending' ORDER BY created_at LIMIT 1",
+            "search by_settlement, sort",
+        ),
         ("SELECT * FROM payments WHERE details ->> 'order' = $1", "search by_order"),
         (
             "SELECT * FROM payments WHERE kind IN ('card', 'bank') AND state = 'pending' AND created_at = $1",
@@ -296,7 +301,7 @@ fn searches_a_table_of_a_right_or_full_join() {
             );
             assert_eq!(database.run(&query).unwrap(), expected_rows, "{query}");
             let plan = explain(&database, &query);
-            assert!(plan.contains("probe") || plan.contains("index "), "{query}");
+            assert!(plan.contains("probe"), "{query}: {plan}");
         }
     }
 }
@@ -345,8 +350,8 @@ fn avoids_a_scan_for_each_row_around_a_subquery() {
         let query = format!(
             "WITH notes AS (SELECT note FROM refunds) SELECT FROM payments WHERE NOT EXISTS (SELECT FROM {source} WHERE note = key)"
         );
-        let plan = database.compile(&query).unwrap();
-        assert!(plan.get_sqlite_queries()[0].contains("probe_hash_table"), "{query}");
+        let expected_plan = "scan payments_pkey, probe, scan refunds, search refunds";
+        assert_eq!(explain(&database, &query), expected_plan, "{query}");
     }
 }
 

@@ -68,7 +68,8 @@ fn chains_of_common_tables_and_views_are_bounded() {
         };
         let (single, double) = ("SELECT max(n) AS n FROM @", "SELECT a.n FROM @ a, @ b");
         assert_eq!(database.run(&create_chain(100, single)).unwrap(), ["1"]);
-        assert_eq!(database.run(&create_chain(4, double)).unwrap(), ["1"]);
+        // Six levels join 64 tables, which is the limit.
+        assert_eq!(database.run(&create_chain(6, double)).unwrap(), ["1"]);
         for sql in [create_chain(1000, single), create_chain(60, double)] {
             assert_eq!(database.run(&sql).unwrap_err().state, SqlState::STATEMENT_TOO_COMPLEX);
         }
