@@ -7,7 +7,21 @@ use crate::context::get_enum;
 use crate::{Context, SqlResult, Type, Value, float};
 
 /// Compares two values of `data_type`.
+#[inline]
 pub fn compare_values(
+    left: &Value,
+    right: &Value,
+    data_type: Type,
+    context: &dyn Context,
+) -> SqlResult<Ordering> {
+    Ok(match (data_type, left, right) {
+        (_, Value::Int(left), Value::Int(right)) => left.cmp(right),
+        (_, Value::Numeric(left), Value::Numeric(right)) => left.cmp(right),
+        _ => compare_by_type(left, right, data_type, context)?,
+    })
+}
+
+fn compare_by_type(
     left: &Value,
     right: &Value,
     data_type: Type,

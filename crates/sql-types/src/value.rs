@@ -42,8 +42,21 @@ pub enum Value {
 }
 
 impl Value {
+    #[inline]
     pub fn is_null(&self) -> bool {
         matches!(self, Value::Null)
+    }
+
+    /// Replaces the value with the result of `create`. Unlike an assignment, this builds it in
+    /// place, and calls no destructor for the common values that own no memory.
+    #[inline(always)]
+    pub fn overwrite(&mut self, create: impl FnOnce() -> SqlResult<Self>) -> SqlResult<()> {
+        match self {
+            Value::Null | Value::Int(_) => {}
+            Value::Numeric(number) if !number.is_large() => {}
+            _ => *self = Value::Null,
+        }
+        create().map(|value| std::mem::forget(std::mem::replace(self, value)))
     }
 
     pub fn as_str(&self) -> Option<&str> {

@@ -7,7 +7,7 @@ use celldb_sql_types::{Context, EnumType, TimeContext, TimeZone, Timestamp, Valu
 
 use crate::bind::TableUse;
 use crate::catalog::Catalog;
-use crate::execute::CallHistory;
+use crate::execute::{CallHistory, GroupTable};
 use crate::hash_table::HashTable;
 use crate::{Host, SqlConnection};
 
@@ -25,6 +25,8 @@ pub(crate) struct Environment<'a> {
     pub stored_rows: RefCell<Vec<StoredRows>>,
     /// The tables of the hash joins of all open cursors. A cursor removes its own when it closes.
     pub hash_tables: RefCell<Vec<Rc<HashTable>>>,
+    /// Receives the rows of the SQLite aggregate `add_to_group`.
+    pub group_table: RefCell<Option<Box<GroupTable>>>,
 }
 
 impl<'a> Environment<'a> {
@@ -41,6 +43,7 @@ impl<'a> Environment<'a> {
             call_history: CallHistory::default(),
             stored_rows: RefCell::default(),
             hash_tables: RefCell::default(),
+            group_table: RefCell::default(),
         }
     }
 }

@@ -69,6 +69,7 @@ impl HashTable {
         Ok(())
     }
 
+    #[inline]
     pub fn start_probe(&self, hash: u32) -> Probe {
         let (word_index, mask) = find_filter_bits(hash, self.filter.len());
         let next_index = match self.filter.get(word_index) {
@@ -80,6 +81,7 @@ impl HashTable {
         Probe { hash, next_index }
     }
 
+    #[inline]
     pub fn find_next_rowid(&self, probe: &mut Probe) -> SqlResult<Option<i64>> {
         while let Some(entry) = self.entries.get(probe.next_index as usize) {
             count_steps(1)?;

@@ -2,10 +2,11 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::ops::{Add, Mul};
 
 use super::Number::{Finite, Infinity, NaN, NegativeInfinity};
 use super::coefficient::{Coefficient, POWERS_OF_TEN};
-use super::decimal::{DIGITS_PER_GROUP, Decimal, Rounding};
+use super::decimal::{DIGITS_PER_GROUP, Decimal, MAX_SHORT_DIGITS, Rounding};
 use super::{MAX_INTEGER_DIGITS, MAX_SCALE, Numeric, create_overflow_error};
 use crate::codec::binary::{Reader, create_format_error};
 use crate::codec::text::{split_sign, trim_spaces};
@@ -22,25 +23,27 @@ const GROUP_BASE: u16 = 10_000;
 impl Numeric {
     #[inline]
     pub fn parse(input: &str) -> SqlResult<Self> {
-        Self::parse_short(input.as_bytes()).map_or_else(|| Self::parse_any(input), Ok)
+        match Self::parse_scaled(input.as_bytes()) {
+            Some((coefficient, scale)) => Ok(Self::from_scaled(coefficient, scale)),
+            None => Self::parse_any(input),
+        }
     }
 
-    /// Parses an optional minus sign and up to 38 digits with an optional decimal point, in one pass.
-    #[inline]
-    pub fn parse_short(text: &[u8]) -> Option<Self> {
-        let (sign, digits) = text.strip_prefix(b"-").map_or((1, text), |digits| (-1, digits));
+    /// Parses an optional minus sign and up to 38 digits with an optional decimal point. Returns the
+    /// arguments of [`Numeric::from_scaled`].
+    #[inline(always)]
+    pub fn parse_scaled(text: &[u8]) -> Option<(i128, u8)> {
+        let (is_negative, digits) =
+            text.strip_prefix(b"-").map_or((false, text), |digits| (true, digits));
         if !(1..POWERS_OF_TEN.len()).contains(&digits.len()) || digits == b"." {
             return None;
         }
-        let (mut magnitude, mut scale) = (0, None);
-        for (index, &byte) in digits.iter().enumerate() {
-            match byte {
-                b'0'..=b'9' => magnitude = magnitude * 10 + i128::from(byte - b'0'),
-                b'.' if scale.is_none() => scale = Some((digits.len() - 1 - index) as u8),
-                _ => return None,
-            }
-        }
-        Some(Self::from_scaled(sign * magnitude, scale.unwrap_or(0)))
+        let (magnitude, scale) = if digits.len() <= MAX_SHORT_DIGITS {
+            parse_digits::<u64>(digits).map(|(magnitude, scale)| (magnitude.into(), scale))?
+        } else {
+            parse_digits::<i128>(digits)?
+        };
+        Some((if is_negative { -magnitude } else { magnitude }, scale))
     }
 
     fn parse_any(input: &str) -> SqlResult<Self> {
@@ -172,6 +175,27 @@ impl fmt::Display for Numeric {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_text(formatter)
     }
+}
+
+/// Returns the digits as an integer, which must fit in `T`, and how many follow the decimal point.
+#[inline(always)]
+fn parse_digits<'a, T>(text: &'a [u8]) -> Option<(T, u8)>
+where
+    T: Copy + From<u8> + Add<Output = T> + Mul<Output = T>,
+{
+    let mut magnitude = T::from(0);
+    let mut read_digits = |mut text: &'a [u8]| {
+        while let [digit @ b'0'..=b'9', rest @ ..] = text {
+            (magnitude, text) = (magnitude * T::from(10) + T::from(digit - b'0'), rest);
+        }
+        text
+    };
+    let scale = match read_digits(text) {
+        [] => 0,
+        [b'.', fraction @ ..] if read_digits(fraction).is_empty() => fraction.len() as u8,
+        _ => return None,
+    };
+    Some((magnitude, scale))
 }
 
 /// The parts of an unsigned number in scientific notation.

@@ -68,7 +68,13 @@ impl Coefficient {
     /// Returns the number of decimal digits, which is 0 for zero.
     pub fn count_digits(&self) -> i32 {
         match self {
-            Small(value) => value.unsigned_abs().checked_ilog10().map_or(0, |log| log as i32 + 1),
+            Small(value) => {
+                // 1233 / 4096 is just below log10(2).
+                let bit_count = i128::BITS - value.unsigned_abs().leading_zeros();
+                let estimate = (bit_count * 1233 / 4096) as usize;
+                estimate as i32
+                    + i32::from(value.unsigned_abs() >= POWERS_OF_TEN[estimate].unsigned_abs())
+            }
             Large(value) => {
                 let estimate = (value.bits() as f64 * std::f64::consts::LOG10_2) as u32;
                 estimate as i32 + i32::from(self.abs() >= Self::get_power_of_ten(estimate))
@@ -155,10 +161,11 @@ impl Neg for &Coefficient {
 }
 
 impl Ord for Coefficient {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Small(left), Small(right)) => left.cmp(right),
-            _ => self.to_big().cmp(&other.to_big()),
+            _ => compute_large(self, other, |left, right| left - right).get_sign(),
         }
     }
 }

@@ -12,7 +12,7 @@ pub(super) const MAX_RESULT_SCALE: i32 = 1000;
 pub(super) const DIGITS_PER_GROUP: i32 = 4;
 
 /// Any number with this many digits fits in an `i64`.
-const MAX_SHORT_DIGITS: usize = 18;
+pub(super) const MAX_SHORT_DIGITS: usize = 18;
 
 /// The number `coefficient * 10^-scale`. The scale is not negative, and is the number of
 /// fractional digits that the text format shows.
@@ -97,7 +97,16 @@ impl Decimal {
         (rescale(self), rescale(other), scale)
     }
 
+    #[inline]
     pub fn compare(&self, other: &Self) -> Ordering {
+        if self.scale == other.scale {
+            self.coefficient.cmp(&other.coefficient)
+        } else {
+            self.compare_rescaled(other)
+        }
+    }
+
+    fn compare_rescaled(&self, other: &Self) -> Ordering {
         if let Some((left, right, _)) = self.align_short(other) {
             return left.cmp(&right);
         }

@@ -101,6 +101,11 @@ impl Numeric {
         }
     }
 
+    #[inline]
+    pub(crate) fn is_large(&self) -> bool {
+        matches!(self.0, Finite(Decimal { coefficient: Coefficient::Large(_), .. }))
+    }
+
     pub(crate) fn is_finite(&self) -> bool {
         self.as_decimal().is_some()
     }
@@ -270,6 +275,7 @@ fn create_overflow_error() -> SqlError {
 }
 
 impl Ord for Numeric {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         match (&self.0, &other.0) {
             (Finite(left), Finite(right)) => left.compare(right),

@@ -5,8 +5,7 @@
 //! Each outer row probes it for rowids, and the original condition decides about those rows:
 //!
 //! ```sql
-//! a JOIN probe_hash_table((SELECT build_hash_table(hash_key(s1.x), s1.rowid) FROM t AS s1),
-//!                         hash_key(a.x)) AS m1
+//! a JOIN probe_hash_table((SELECT build_hash_table(s1.x, s1.rowid) FROM t AS s1), a.x) AS m1
 //!   CROSS JOIN t AS s1 ON s1.rowid = m1.rowid AND a.x = s1.x
 //! ```
 //!
@@ -151,10 +150,10 @@ impl<'a: 'q, 'q> Writer<'a> {
     pub(super) fn write_probe(&mut self, hash_join: &HashJoin) -> SqlResult<()> {
         let HashJoin { source: SourceId(id), table, keys, probes, filter } = hash_join;
         self.push("probe_hash_table((SELECT build_hash_table(")?;
-        self.write_hash(keys)?;
+        self.write_hash_key(keys)?;
         write!(self, ", s{id}.rowid) FROM t{} AS s{id}", table.id)?;
         self.write_list(" WHERE ", filter, Self::write_condition)?;
-        self.write_between("), ", |writer| writer.write_hash(probes), ")")?;
+        self.write_between("), ", |writer| writer.write_hash_key(probes), ")")?;
         write!(self, " AS m{id}")
     }
 
@@ -162,8 +161,14 @@ impl<'a: 'q, 'q> Writer<'a> {
         write!(self, "{prefix}s{0}.rowid = m{0}.rowid", hash_join.source.0)
     }
 
-    /// The sum is null if any key is null, as their equality would be.
-    fn write_hash(&mut self, keys: &[&Expr]) -> SqlResult<()> {
+    /// Writes one value whose stored form is the same for equal `keys`. It is null if any key is
+    /// null, as their equality would be.
+    fn write_hash_key(&mut self, keys: &[&Expr]) -> SqlResult<()> {
+        if let [key] = keys
+            && key.data_type.get_collation() == Collation::Binary
+        {
+            return self.write_expr(key);
+        }
         for (index, key) in keys.iter().take(MAX_KEY_COUNT).enumerate() {
             self.write_wrapped(if index == 0 { "hash_key(" } else { " + hash_key(" }, key, "")?;
             match key.data_type.get_collation() {

@@ -135,7 +135,7 @@ impl AggregateState {
         Ok(Self { callee, rows })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add_row(&mut self, arguments: &[Value], environment: &Environment) -> SqlResult<()> {
         match &mut self.rows {
             RowState::Plain(accumulator) => accumulator.add_row(arguments, environment),
@@ -181,8 +181,10 @@ impl FirstRow {
         let mut orderings = (1..).zip(&self.directions).map(|(index, &direction)| {
             compare_keys(&row[index], &self.row[index], types[index], direction, environment)
         });
-        if self.row.is_empty() || orderings.find(|it| it.is_ne()) == Some(Ordering::Less) {
-            row.clone_into(&mut self.row);
+        if self.row.is_empty() {
+            self.row = row.to_vec();
+        } else if orderings.find(|it| it.is_ne()) == Some(Ordering::Less) {
+            self.row.clone_from_slice(row);
         }
     }
 }

@@ -121,28 +121,26 @@ pub(super) unsafe fn read_value_into(
     // SAFETY: The caller guarantees `value`, and its bytes do not outlive this call.
     unsafe {
         match (ffi::sqlite3_value_type(value), data_type, target) {
-            (ffi::SQLITE_NULL, _, target) => *target = Value::Null,
+            (ffi::SQLITE_NULL, _, target) => target.overwrite(|| Ok(Value::Null)),
             (ffi::SQLITE_INTEGER, Type::Int2 | Type::Int4 | Type::Int8, target) => {
-                *target = Value::Int(ffi::sqlite3_value_int64(value))
+                target.overwrite(|| Ok(Value::Int(ffi::sqlite3_value_int64(value))))
             }
             (ffi::SQLITE_TEXT, Type::Numeric, target)
-                if let Some(number) = Numeric::parse_short(read_bytes(value)) =>
+                if let Some((coefficient, scale)) = Numeric::parse_scaled(read_bytes(value)) =>
             {
-                *target = Value::Null;
-                std::mem::forget(std::mem::replace(target, Value::Numeric(number)));
+                target.overwrite(|| Ok(Value::Numeric(Numeric::from_scaled(coefficient, scale))))
             }
             (ffi::SQLITE_TEXT, Type::Text | Type::Varchar | Type::Bpchar, Value::Text(buffer)) => {
-                read_text(value)?.clone_into(buffer)
+                read_text(value).map(|text| text.clone_into(buffer))
             }
-            (_, _, target) => *target = read_value(value, data_type, environment)?,
+            (_, _, target) => target.overwrite(|| read_value(value, data_type, environment)),
         }
     }
-    Ok(())
 }
 
 /// # Safety
 /// `value` must be valid and unchanged for `'a`.
-#[inline]
+#[inline(always)]
 unsafe fn read_text<'a>(value: *mut ffi::sqlite3_value) -> SqlResult<&'a str> {
     // SAFETY: The caller guarantees `value`.
     let bytes = unsafe { read_bytes(value) };
@@ -157,9 +155,7 @@ unsafe fn read_text<'a>(value: *mut ffi::sqlite3_value) -> SqlResult<&'a str> {
 /// # Safety
 /// `value` must be valid and unchanged for `'a`.
 #[inline]
-pub(super) unsafe fn read_stored_value<'a>(
-    value: *mut ffi::sqlite3_value,
-) -> SqlResult<StoredValue<'a>> {
+unsafe fn read_stored_value<'a>(value: *mut ffi::sqlite3_value) -> SqlResult<StoredValue<'a>> {
     // SAFETY: The caller guarantees `value`.
     Ok(unsafe {
         match ffi::sqlite3_value_type(value) {

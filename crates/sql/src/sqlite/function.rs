@@ -30,6 +30,14 @@ pub(super) fn register(connection: &SqlConnection) -> SqlResult<()> {
     register_function(connection, c"call", true, Some(call_scalar), None, None)?;
     register_function(connection, c"call_volatile", false, Some(call_scalar), None, None)?;
     register_function(connection, c"call_nested", true, Some(call_nested), None, None)?;
+    register_function(
+        connection,
+        c"add_to_group",
+        false,
+        None,
+        Some(add_to_group),
+        Some(return_null),
+    )?;
     // SAFETY: `state` outlives the SQLite connection.
     connection.check_result(unsafe {
         ffi::sqlite3_create_window_function(
@@ -214,7 +222,7 @@ unsafe fn evaluate_step(
                 for argument in &mut *arguments {
                     evaluate_step(steps, values, environment, argument)?;
                 }
-                *target = callee.call(arguments, environment)?;
+                target.overwrite(|| callee.call(arguments, environment))?;
                 if let Value::Numeric(number) = target {
                     count_steps(number.get_heap_size() / BYTES_PER_STEP)?;
                 }
@@ -260,6 +268,30 @@ unsafe extern "C" fn add_row(
         });
     }
 }
+
+/// Passes a row to the table of a hash grouping, which costs less than returning it as a result.
+unsafe extern "C" fn add_to_group(
+    context: *mut sqlite3_context,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context and arguments.
+    unsafe {
+        run_callback(context, |environment| {
+            let mut table = environment.group_table.borrow_mut();
+            let table =
+                table.as_mut().ok_or_else(|| SqlError::internal("no grouping is running"))?;
+            for ((target, data_type), &value) in
+                table.get_row_mut().zip(Arguments::new(count, values).0)
+            {
+                read_value_into(value, data_type, environment, target)?;
+            }
+            table.add_row(environment)
+        });
+    }
+}
+
+extern "C" fn return_null(_: *mut sqlite3_context) {}
 
 unsafe extern "C" fn remove_row(
     context: *mut sqlite3_context,

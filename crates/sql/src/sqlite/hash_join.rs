@@ -3,20 +3,20 @@
 //! | Function | Result |
 //! |---|---|
 //! | `hash_key(value [, type_oid])` | A 32-bit hash, or null for null. With a type, of the decoded value |
-//! | `build_hash_table(hash, rowid)` | An aggregate: the index of a new table in the environment |
-//! | `probe_hash_table(index, hash)` | A virtual table, whose rowids are those stored for `hash` |
+//! | `build_hash_table(key, rowid)` | An aggregate: the index of a new table in the environment |
+//! | `probe_hash_table(index, key)` | A virtual table, whose rowids are those stored for the hash of `key` |
 
 use std::ffi::{CStr, CString, c_int};
 use std::hash::Hasher;
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlError, SqlResult, StoredValue, Type, hash_value};
+use celldb_sql_types::{BYTES_PER_STEP, SqlError, SqlResult, Type, count_steps, hash_value};
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 use rustc_hash::FxHasher;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::SqlConnection;
-use super::callback::{read_stored_value, read_value};
+use super::callback::{read_bytes, read_value};
 use super::function::{Arguments, get_slot, register_function, run_callback};
 use super::table_function::{self, Inputs, TableFunction};
 use crate::environment::Environment;
@@ -46,14 +46,21 @@ unsafe fn read_integer(value: *mut sqlite3_value) -> Option<i64> {
 }
 
 /// Hashes a value of a type in which equal values have equal stored forms, apart from -0.0.
-fn hash_stored_value(value: &StoredValue) -> Option<u64> {
-    Some(match value {
-        StoredValue::Null => return None,
-        StoredValue::Integer(integer) => xxh3_64(&integer.to_le_bytes()),
-        StoredValue::Real(real) => xxh3_64(&(real + 0.0).to_le_bytes()),
-        StoredValue::Text(text) => xxh3_64(text.as_bytes()),
-        StoredValue::Blob(bytes) => xxh3_64(bytes),
-    })
+///
+/// # Safety
+/// `value` must be valid.
+#[inline]
+unsafe fn hash_stored_value(value: *mut sqlite3_value) -> SqlResult<Option<u64>> {
+    // SAFETY: The caller guarantees `value`.
+    let bytes = unsafe {
+        match ffi::sqlite3_value_type(value) {
+            ffi::SQLITE_NULL => return Ok(None),
+            ffi::SQLITE_INTEGER => &ffi::sqlite3_value_int64(value).to_le_bytes(),
+            ffi::SQLITE_FLOAT => &(ffi::sqlite3_value_double(value) + 0.0).to_le_bytes(),
+            _ => read_bytes(value),
+        }
+    };
+    count_steps(bytes.len() / BYTES_PER_STEP).map(|()| Some(xxh3_64(bytes)))
 }
 
 /// # Safety
@@ -66,7 +73,7 @@ unsafe fn compute_hash(
     // SAFETY: The caller guarantees `arguments`.
     unsafe {
         match *arguments {
-            [value] => Ok(hash_stored_value(&read_stored_value(value)?)),
+            [value] => hash_stored_value(value),
             [value, oid] => {
                 let data_type = read_integer(oid).and_then(|oid| Type::from_oid(oid as u32));
                 let data_type = data_type.ok_or_else(create_error)?;
@@ -103,12 +110,14 @@ unsafe extern "C" fn add_row(
 ) {
     // SAFETY: SQLite passes a valid context and arguments, and the slot of this aggregate is always a table.
     unsafe {
-        let &[hash, rowid] = Arguments::new(count, values).0 else { return };
-        let (Some(hash), Some(rowid)) = (read_integer(hash), read_integer(rowid)) else { return };
+        let &[key, rowid] = Arguments::new(count, values).0 else { return };
         let Some(slot) = get_slot::<HashTable>(context) else {
             return ffi::sqlite3_result_error_nomem(context);
         };
-        run_callback(context, |_| slot.get_or_insert_default().add_row(hash as u32, rowid));
+        run_callback(context, |_| match (hash_stored_value(key)?, read_integer(rowid)) {
+            (Some(hash), Some(rowid)) => slot.get_or_insert_default().add_row(hash as u32, rowid),
+            _ => Ok(()),
+        });
     }
 }
 
@@ -140,12 +149,12 @@ impl TableFunction for Matches {
     const ESTIMATED_ROW_COUNT: i64 = 10;
 
     fn get_declaration() -> CString {
-        c"CREATE TABLE x(table_index HIDDEN,hash HIDDEN)".into()
+        c"CREATE TABLE x(table_index HIDDEN,probe_key HIDDEN)".into()
     }
 
-    unsafe fn start([index, hash]: Inputs, environment: &Environment) -> SqlResult<Option<Self>> {
+    unsafe fn start([index, key]: Inputs, environment: &Environment) -> SqlResult<Option<Self>> {
         // SAFETY: The caller guarantees the inputs.
-        let (Some(index), Some(hash)) = (unsafe { (read_integer(index), read_integer(hash)) })
+        let (Some(index), Some(hash)) = (unsafe { (read_integer(index), hash_stored_value(key)?) })
         else {
             return Ok(None);
         };

@@ -37,6 +37,12 @@ fn hashing_gives_the_rows_of_sorting() {
         "WITH RECURSIVE c AS (SELECT n, count(*) FROM t GROUP BY n UNION SELECT n - 1, count FROM c WHERE n > 0) SELECT * FROM c",
         "SELECT n FROM t GROUP BY n EXCEPT (WITH c AS (SELECT id FROM t) SELECT id % 3 FROM c GROUP BY 1)",
         "SELECT * FROM (SELECT 1 / n FROM t GROUP BY 1) s LIMIT 0",
+        "SELECT n, n, sum(n), count(*) FILTER (WHERE n > 1), max(n) FILTER (WHERE n > 1) FROM t GROUP BY 1, 2",
+        "SELECT count(*), sum(amount), avg(amount), min(amount), max(amount) FROM t WHERE n > 1",
+        "SELECT count(*), count(n), sum(n), avg(n), min(note) FROM t WHERE id < 0",
+        "SELECT count(n), sum(n), avg(n) FROM t HAVING count(*) < 0",
+        "SELECT count(n), sum(n) FILTER (WHERE n <> 0), max(n), sum(9 / n) FILTER (WHERE n <> 0) FROM t",
+        "SELECT DISTINCT ON (n) * FROM t ORDER BY n, ratio DESC, level, id",
     ] {
         let sorted_query = format!(
             "SELECT * FROM ({query}) s (a) WHERE clock_timestamp() IS NOT NULL OR a IS NULL"
@@ -49,6 +55,26 @@ fn hashing_gives_the_rows_of_sorting() {
             rows
         };
         assert_eq!(run_query(query), run_query(&sorted_query), "{query}");
+    }
+}
+
+#[test]
+fn distinct_on_gives_the_first_rows_of_a_window() {
+    let mut database = Database::new(SCHEMA);
+    let outputs = "n, amount, code, level, ratio, to_jsonb(note), ARRAY[level], ROW(level, code)";
+    for (keys, order) in [
+        ("n", "id DESC"),
+        ("amount, code", "ratio DESC, id"),
+        ("ratio", "level NULLS FIRST, n DESC NULLS LAST, note"),
+        ("level, id % 4", "amount, id"),
+    ] {
+        let numbered =
+            format!("SELECT *, row_number() OVER (PARTITION BY {keys} ORDER BY {order}) FROM t");
+        let expected =
+            format!("SELECT {outputs} FROM ({numbered}) s WHERE row_number = 1 ORDER BY {keys}");
+        let query =
+            format!("SELECT DISTINCT ON ({keys}) {outputs} FROM t ORDER BY {keys}, {order}");
+        assert_eq!(database.run(&query).unwrap(), database.run(&expected).unwrap(), "{query}");
     }
 }
 

@@ -19,8 +19,9 @@ const FIXED_SIZE_AGGREGATES: [&str; 7] =
     ["sum", "avg", "min", "max", "bool_and", "bool_or", "every"];
 
 pub(super) struct Split {
-    /// Returns the ungrouped rows, with the keys first.
+    /// Passes the ungrouped rows, with the keys first, to the [`GroupTable`](super::GroupTable).
     pub input: Select,
+    pub input_types: Vec<Type>,
     pub key_count: usize,
     /// Starts with one column for each key.
     pub columns: Vec<GroupColumn>,
@@ -35,15 +36,18 @@ pub(super) struct GroupColumn {
 }
 
 /// Returns the grouping, and the query that computes the result from its groups in the stored table
-/// `table_index`. Returns `None` if `select` has no `GROUP BY`, or if SQLite must do the grouping.
+/// `table_index`. Returns `None` if SQLite must do the grouping, or does it as well.
 pub(super) fn split_select(select: &Select, table_index: usize) -> Option<(Split, Select)> {
     let Grouping { keys, having } = select.grouping.as_ref()?;
-    if keys.is_empty() || may_skip_groups(select, keys, having.as_ref()) {
+    if keys.is_empty() && !repeats_argument(select)
+        || may_skip_groups(select, keys, having.as_ref())
+    {
         return None;
     }
     let mut splitter = Splitter::default();
     for key in keys {
         is_comparable(key.data_type).then_some(())?;
+        splitter.inputs.push(key.clone());
         splitter.add_column(key, Fold::First, std::slice::from_ref(key), None);
     }
     let mut output = Select {
@@ -66,9 +70,31 @@ pub(super) fn split_select(select: &Select, table_index: usize) -> Option<(Split
     let callee = Rc::new(callee.with_options(vec![table_index as i64]));
     output.from = vec![FromItem::Computed { id: GROUPS, callee }];
     let (from, filter) = (select.from.clone(), select.filter.clone());
-    let input = Select { outputs: inputs, from, filter, ..Select::default() };
-    (columns.len() <= MAX_FUNCTION_COLUMN_COUNT)
-        .then_some((Split { input, key_count: keys.len(), columns }, output))
+    let input_types: Vec<_> = inputs.iter().map(|input| input.data_type).collect();
+    let function = AggregateFunction::Native { name: "add_to_group", is_distinct: false };
+    let call = Aggregate { function, arguments: inputs, filter: None, window: None };
+    let outputs = vec![Expr::new(ExprKind::Aggregate(Box::new(call)), Type::Void)];
+    let input =
+        Select { outputs, from, filter, grouping: Some(Grouping::default()), ..Select::default() };
+    (columns.len().max(input_types.len() / 2) <= MAX_FUNCTION_COLUMN_COUNT)
+        .then_some((Split { input, input_types, key_count: keys.len(), columns }, output))
+}
+
+/// Returns whether three or more aggregates, such as `sum`, `avg` and `max`, have one argument.
+/// SQLite would compute and decode it for each, but may find `min` and `max` alone in an index.
+fn repeats_argument(select: &Select) -> bool {
+    let mut calls = Vec::new();
+    for output in &select.outputs {
+        output.visit(&mut |node| {
+            if let ExprKind::Aggregate(call) = &node.kind {
+                calls.push(call);
+            }
+        });
+    }
+    calls.iter().take(MAX_FUNCTION_COLUMN_COUNT).any(|call| {
+        matches!(&call.function, AggregateFunction::Custom(callee) if matches!(callee.get_name(), "sum" | "avg"))
+            && calls.iter().filter(|other| other.arguments == call.arguments).count() >= 3
+    })
 }
 
 /// Returns whether SQLite may avoid reading some groups: it moves a `HAVING` condition on the keys
@@ -129,13 +155,23 @@ impl Splitter {
         arguments: &[Expr],
         filter: Option<&Expr>,
     ) -> usize {
-        let start = self.inputs.len();
-        self.inputs.extend(arguments.iter().map(|argument| evaluate_if(filter, argument)));
-        let arguments = start..self.inputs.len();
-        self.inputs.extend(filter.cloned());
-        self.columns.push(GroupColumn { fold, filter: filter.map(|_| arguments.end), arguments });
+        let arguments =
+            self.add_inputs(arguments.iter().map(|it| evaluate_if(filter, it)).collect());
+        let filter = filter.map(|filter| self.add_inputs(vec![filter.clone()]).start);
+        self.columns.push(GroupColumn { fold, arguments, filter });
         self.values.push(value.clone());
         self.columns.len() - 1
+    }
+
+    /// Returns the positions of `inputs`, which it adds unless they are there already.
+    fn add_inputs(&mut self, inputs: Vec<Expr>) -> Range<usize> {
+        let (count, end) = (inputs.len(), self.inputs.len());
+        let start =
+            (0..end).find(|&start| self.inputs[start..].starts_with(&inputs)).unwrap_or(end);
+        if start == end {
+            self.inputs.extend(inputs);
+        }
+        start..start + count
     }
 }
 
