@@ -52,6 +52,10 @@ pub(crate) fn create_table(sqlite: &Connection) -> rusqlite::Result<()> {
 /// Empties the table in the SQLite file at `path`, for a database that continues in another log.
 pub fn remove_receipts(path: &Path) -> rusqlite::Result<()> {
     let sqlite = Connection::open(path)?;
+    // The file has no table if the first transaction has staged pages and has not committed.
+    if !sqlite.table_exists(None, "celldb_receipts")? {
+        return Ok(());
+    }
     sqlite.execute_batch("PRAGMA journal_mode = OFF; DELETE FROM celldb_receipts")?;
     create_table(&sqlite)
 }

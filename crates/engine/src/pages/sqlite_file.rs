@@ -112,3 +112,18 @@ fn read_word(page: &Page, index: usize) -> Option<u32> {
 fn read_page_number(page: &Page, word_index: usize) -> Option<PageNumber> {
     read_word(page, word_index)?.checked_sub(1)?.checked_add(FIRST_PAGE_NUMBER)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sqlite_accepts_an_empty_database_with_abandoned_pages() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, [*create_empty_database(), [0xAB; PAGE_SIZE]].concat()).unwrap();
+        crate::remove_receipts(file.path()).unwrap();
+        let sqlite = rusqlite::Connection::open(&file).unwrap();
+        let result = sqlite.query_row("PRAGMA integrity_check", [], |row| row.get::<_, String>(0));
+        assert_eq!(result.unwrap(), "ok");
+    }
+}
