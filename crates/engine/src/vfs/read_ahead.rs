@@ -18,14 +18,16 @@ pub(super) const MAX_WINDOW_PAGE_COUNT: usize = 128;
 const WINDOW_GROWTH_FACTOR: usize = 4;
 /// A statement may alternate between several tables and indexes.
 const MAX_SCAN_COUNT: usize = 8;
+const MAX_INTERIOR_PAGE_COUNT: usize = 16;
 
 /// The first byte of an interior page of an index and of a table, in SQLite's file format.
 const INTERIOR_PAGE_TYPES: [u8; 2] = [2, 5];
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
-    /// The parent of the next page that SQLite reads, if it is descending.
-    last_interior_page: Cell<Option<PageNumber>>,
+    /// The most recently read is first, and is the parent of the next page if SQLite is descending.
+    /// A deletion reads a parent long before its children, when it merges the one before it.
+    interior_pages: RefCell<[Option<PageNumber>; MAX_INTERIOR_PAGE_COUNT]>,
     /// The most recently used is last.
     scans: RefCell<Vec<Scan>>,
     /// The first page and the size of the last window outside a B-tree.
@@ -46,7 +48,7 @@ struct Scan {
 
 impl ReadAhead {
     pub fn reset(&self) {
-        self.last_interior_page.set(None);
+        self.interior_pages.take();
         self.scans.borrow_mut().clear();
         self.last_run.set(None);
     }
@@ -56,16 +58,17 @@ impl ReadAhead {
         &self,
         page_number: PageNumber,
         max_window_size: usize,
-        find_page: impl FnOnce(PageNumber) -> Option<P>,
+        find_page: impl Fn(PageNumber) -> Option<P>,
     ) -> Vec<PageNumber> {
         let mut scans = self.scans.borrow_mut();
         let known_scan = scans.iter().rposition(|scan| scan.children.contains(&page_number));
         let mut scan = match known_scan {
             Some(index) => scans.remove(index),
             None => {
-                let parent = self.last_interior_page.get().and_then(find_page);
-                let children = parent.and_then(|parent| list_children(parent.as_ref()));
-                match children.filter(|children| children.contains(&page_number)) {
+                let parents =
+                    self.interior_pages.borrow().into_iter().flatten().filter_map(find_page);
+                let mut child_lists = parents.filter_map(|parent| list_children(parent.as_ref()));
+                match child_lists.find(|children| children.contains(&page_number)) {
                     Some(children) => start_scan(&mut scans, children, page_number),
                     None => return self.extend_run(page_number, max_window_size),
                 }
@@ -82,7 +85,10 @@ impl ReadAhead {
     /// Returns pages to fetch in the background, if a long scan has just entered a new window.
     pub fn record_read(&self, page_number: PageNumber, page: &Page) -> Option<Vec<PageNumber>> {
         if INTERIOR_PAGE_TYPES.contains(&page[0]) {
-            self.last_interior_page.set(Some(page_number));
+            let mut pages = self.interior_pages.borrow_mut();
+            let index = pages.iter().position(|&number| number == Some(page_number));
+            pages.copy_within(..index.unwrap_or(MAX_INTERIOR_PAGE_COUNT - 1), 1);
+            pages[0] = Some(page_number);
         }
         let mut scans = self.scans.borrow_mut();
         let scan = scans.iter_mut().find(|scan| scan.trigger == Some(page_number))?;

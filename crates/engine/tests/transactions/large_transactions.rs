@@ -243,3 +243,23 @@ fn restores_staged_pages_at_random_savepoints() {
         }
     });
 }
+
+#[test]
+fn reads_ahead_in_a_bulk_delete_whose_pages_are_scattered() {
+    let options = EngineOptions { page_cache_bytes: 8 << 20, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        let client = fixture.connect();
+        client.run_all("CREATE TABLE events (id int PRIMARY KEY, slot int, body text)");
+        client.run_all("CREATE INDEX ON events (slot, id)");
+        // Each load after the first takes its pages from the free list.
+        for _ in 0..3 {
+            client.run_all(
+                "INSERT INTO events SELECT id, 0, repeat('x', 2400) FROM generate_series(1, 8000) id",
+            );
+            let previous_count = fixture.log.get_statistics().fetch_count;
+            assert_eq!(client.run("DELETE FROM events WHERE slot + 0 = 0"), "DELETE 8000");
+            let fetch_count = fixture.log.get_statistics().fetch_count - previous_count;
+            assert!(fetch_count < 1000, "{fetch_count} fetches for 8,000 leaves");
+        }
+    });
+}
