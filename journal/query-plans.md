@@ -67,6 +67,6 @@ The last row is the case that the old rule served; [the quiet machine's figure](
 ## Still slow
 
 - **Rows that an index finds in no order** are one round trip each if they are not cached.
-- **A bulk `DELETE`** took 15 to 23 times PostgreSQL's CPU, which leaves the indexes to a later vacuum. `DROP TABLE` reads every page, where PostgreSQL unlinks a file.
+- **A bulk `DELETE`** took 15 to 23 times PostgreSQL's CPU, which leaves the indexes to a later vacuum ([with that vacuum it is 2.4 times](large-transactions.md#bulk-delete)). `DROP TABLE` reads every page, where PostgreSQL unlinks a file.
 - **`numeric` arithmetic** is 4 times slower, because each intermediate value passes through SQLite as text. `LATERAL` is 4 times slower for the same reason.
 - **Grouping sets** read their input once for each set.
