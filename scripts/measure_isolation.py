@@ -53,6 +53,7 @@ WARM_UP_SECONDS = 1
 OVERLOAD_SECONDS = 4
 RECOVERY_SECONDS = 6
 INTERVAL_SECONDS = 0.5
+FAILOVER_SECONDS = 3
 GROUP_RETURN_SECONDS = 35
 # Longer than any condition. A background load is killed when its condition ends.
 BACKGROUND_SECONDS = 240
@@ -166,6 +167,7 @@ def run_overload_scenario(experiment: Experiment) -> list[str]:
 
     urls = replace_hosts(urls, [node["address"] for node in list_survivors("gateway")])
     with freeze_nodes(region.list_nodes(cell=CELL_A, zone=DOWN_ZONE)):
+        time.sleep(FAILOVER_SECONDS)
         row = measure_overload(experiment, urls, list_survivors("compute"))
     return [*lines, f"| zone down | {row} |"]
 
