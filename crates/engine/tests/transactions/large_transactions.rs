@@ -186,6 +186,20 @@ fn recovers_from_a_full_disk_at_a_savepoint() {
     });
 }
 
+#[test]
+fn keeps_the_version_of_a_savepoint_whether_or_not_it_is_staged() {
+    for row_count in [1_000, 10_000] {
+        run_large_test(move |fixture| {
+            let [client] = fixture.begin(&format!("BEGIN; {CREATE_NOTES}"));
+            client.run_all(&format!("{}; SAVEPOINT", format_insert(1, row_count)));
+            client.run_all(&format_insert(row_count + 1, row_count + 4_000));
+            client.run_all("UPDATE notes SET body = upper(body) WHERE id <= 2800");
+            client.run_all("ROLLBACK TO; COMMIT");
+            assert_eq!(fixture.take_over().run(CHECK_NOTES), format_expected_check(row_count));
+        });
+    }
+}
+
 /// Changes the notes at random. `row_counts` has the count at each open savepoint and the current one.
 fn run_random_step(client: &Client, row_counts: &mut Vec<u64>, random: &mut StdRng) {
     let mut row_count = row_counts.pop().unwrap();
