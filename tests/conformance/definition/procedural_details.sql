@@ -1,4 +1,4 @@
--- Parameters, records, labels, handlers and read-only transactions in PL/pgSQL.
+-- Parameters, records, handlers, side effects and object names in functions.
 CREATE TABLE account (id int PRIMARY KEY, balance numeric(12, 2), tags text[], details jsonb);
 INSERT INTO account VALUES (1, 100), (2, 50);
 CREATE FUNCTION find_account(key int) RETURNS account LANGUAGE sql STABLE AS 'SELECT * FROM account WHERE id = key';
@@ -87,3 +87,26 @@ INSERT INTO fee SELECT $1;
 -- error: 42P08
 -- parameters: ["1"]
 INSERT INTO fee VALUES ($1, $1);
+
+-- kind: object_names
+SELECT format('%s %I %L', 'batch'::regclass, 'batch'::regclass, 'batch'::regclass), concat('batch'::regclass), 'table ' || 'batch'::regclass;
+SELECT to_jsonb('batch'::regclass), jsonb_build_object('type', pg_typeof(1)), array_to_string(ARRAY['batch'::regclass], ','), ROW('batch'::regclass), ROW('batch'::regclass)::text;
+SELECT row_to_json(named), json_agg(name) OVER (), json_agg(named) OVER (), named FROM (SELECT 'batch'::regclass AS name) AS named;
+DO $$ DECLARE source regclass := 'batch'; copy text := source; total int; BEGIN
+    EXECUTE format('SELECT count(*) FROM %s', source) INTO total; RAISE '% %', source, copy; EXCEPTION WHEN raise_exception THEN ASSERT SQLERRM = 'batch batch'; END $$;
+
+-- kind: dynamic_rows
+CREATE FUNCTION copy_key() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    EXECUTE format('SELECT ($1).%I', TG_ARGV[0]) INTO NEW.plain USING NEW; EXECUTE 'INSERT INTO fee_history SELECT ($1).*' USING NEW; RETURN NEW; END $$;
+CREATE TABLE fee_history (LIKE fee);
+CREATE TRIGGER copy_key BEFORE INSERT ON fee FOR EACH ROW EXECUTE FUNCTION copy_key('amount');
+INSERT INTO fee VALUES (7) RETURNING *;
+SELECT * FROM fee_history;
+
+-- kind: effects_in_conditions
+CREATE SEQUENCE calls;
+CREATE FUNCTION count_call() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('calls'); RETURN 2; END $$;
+SELECT * FROM batch WHERE id = count_call();
+SELECT last_value FROM calls;
+SELECT * FROM batch WHERE count_call() = 2 AND id + 1 = 3;
+SELECT last_value FROM calls;

@@ -116,7 +116,13 @@ impl Binder<'_> {
         if (name, call.is_star) == ("count", true) {
             return self.bind_row_count(call);
         }
-        match resolve(name, &get_types(&arguments))? {
+        let mut resolution = resolve(name, &get_types(&arguments))?;
+        if let Resolution::Library(resolved) = &resolution
+            && self.name_printed_arguments(&mut arguments, resolved)?
+        {
+            resolution = resolve(name, &get_types(&arguments))?;
+        }
+        match resolution {
             Resolution::Library(resolved)
                 if !matches!(
                     resolved.function.implementation,

@@ -148,6 +148,8 @@ impl Binder<'_> {
         if expr.data_type != target {
             [expr.data_type, target].into_iter().try_for_each(check_not_row_identifier)?;
         }
+        let expr =
+            if target.get_category() == Category::String { self.name_fields(expr)? } else { expr };
         let operand = self.assign_type(expr, target)?;
         let source = operand.data_type;
         let keeps_modifier = type_modifier == NO_TYPMOD

@@ -6,7 +6,7 @@ use celldb_sql_types::{
     select_common_type, sql_error,
 };
 
-use super::call::create_internal_call;
+use super::call::{create_internal_call, get_types};
 use super::expression::get_array_type;
 use super::{Binder, Clause, row_identifier};
 use crate::routine::{Callee, Routine, internal};
@@ -71,9 +71,15 @@ fn connect(create_kind: fn(Vec<Expr>) -> ExprKind, mut conditions: Vec<Expr>) ->
 }
 
 impl Binder<'_> {
-    pub(super) fn apply_operator(&mut self, symbol: &str, operands: Vec<Expr>) -> SqlResult<Expr> {
-        let types: Vec<_> = operands.iter().map(|operand| operand.data_type).collect();
-        let resolved = resolve(symbol, &types)?;
+    pub(super) fn apply_operator(
+        &mut self,
+        symbol: &str,
+        mut operands: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        let mut resolved = resolve(symbol, &get_types(&operands))?;
+        if self.name_printed_arguments(&mut operands, &resolved)? {
+            resolved = resolve(symbol, &get_types(&operands))?;
+        }
         let mut operands = self.coerce_all(operands, &resolved.argument_types)?;
         if let (Some(comparison), [left, right]) =
             (Comparison::from_symbol(symbol), &mut operands[..])

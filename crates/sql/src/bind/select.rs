@@ -51,6 +51,9 @@ impl Binder<'_> {
             &select,
             query.order_by.is_empty() && syntax.distinct == Distinct::All,
         )?;
+        if !distinct_keys.is_empty() {
+            self.check_no_output_effects(&select, "DISTINCT ON")?;
+        }
         let merges_rows =
             has_grouping_clause || select.grouping.is_some() || syntax.distinct != Distinct::All;
         let locks = self.bind_locking(&query.locking, &mut select, merges_rows)?;
@@ -100,7 +103,11 @@ impl Binder<'_> {
         clause: Clause,
     ) -> SqlResult<Option<Expr>> {
         self.set_clause(clause);
-        filter.map(|filter| self.bind_condition(filter, clause.get_name())).transpose()
+        let filter =
+            filter.map(|filter| self.bind_condition(filter, clause.get_name())).transpose()?;
+        Ok(filter.map(
+            |filter| if clause == Clause::Where { self.postpone_effects(filter) } else { filter },
+        ))
     }
 
     /// Binds a select list or `RETURNING`.
@@ -132,6 +139,11 @@ impl Binder<'_> {
         Ok(outputs.into_iter().map(describe).unzip())
     }
 
+    /// Returns whether the outputs of the current level may go to the client.
+    fn is_result_level(&self) -> bool {
+        self.scopes.len() == 1
+    }
+
     fn bind_output(&mut self, syntax: &ast::Expr, alias: Option<&str>) -> SqlResult<NamedColumn> {
         let (expr, origin) = match &syntax.kind {
             Syntax::Column { table, name } => {
@@ -150,7 +162,9 @@ impl Binder<'_> {
             }
             _ => get_column_name(syntax),
         };
-        Ok(NamedColumn { name: name.to_owned(), expr, origin })
+        let name = name.to_owned();
+        let expr = if self.is_result_level() { self.name_fields(expr)? } else { expr };
+        Ok(NamedColumn { name, expr, origin })
     }
 
     pub(super) fn bind_order_by(

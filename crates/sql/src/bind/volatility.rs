@@ -1,12 +1,12 @@
 //! Rejects queries in which SQLite would call a volatile function more or less often than PostgreSQL.
 
-use celldb_sql_types::{SqlError, SqlResult, Value};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value};
 
 use super::Binder;
 use super::rewrite::is_volatile_call;
 use crate::catalog::Function;
 use crate::routine::has_side_effect;
-use crate::tree::{Expr, FromItem, Query, QueryBody, Select};
+use crate::tree::{ColumnRef, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select};
 
 impl Binder<'_> {
     /// Includes the joins of subqueries, common tables and unions, which SQLite may flatten.
@@ -51,6 +51,62 @@ impl Binder<'_> {
         is_found
     }
 
+    pub(super) fn check_no_output_effects(&self, select: &Select, clause: &str) -> SqlResult<()> {
+        if select.outputs.iter().any(|output| output.contains(&|node| self.is_effectful_call(node)))
+        {
+            return Err(SqlError::unsupported(format!(
+                "{clause} in a query whose outputs have side effects"
+            )));
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL moves a condition on the other outputs of a subquery ahead of its side effects.
+    fn check_filtered_effects(&self, item: &FromItem, filter: Option<&Expr>) -> SqlResult<()> {
+        let FromItem::Subquery { id, query } = item else { return Ok(()) };
+        let QueryBody::Select(inner) = &query.body else { return Ok(()) };
+        let is_volatile = |column: ColumnRef| {
+            column.source != *id
+                || matches!(column.field, Field::Output(index) if inner.outputs.get(index).is_some_and(Expr::is_volatile))
+        };
+        let is_movable =
+            |conjunct: &Expr| conjunct.references(|_| true) && !conjunct.references(is_volatile);
+        if inner.limit.is_none()
+            && inner.offset.is_none()
+            && !inner.from.is_empty()
+            && filter.into_iter().flat_map(Expr::get_conjuncts).any(is_movable)
+        {
+            self.check_no_output_effects(inner, "an outer WHERE condition")?;
+        }
+        Ok(())
+    }
+
+    /// Moves the conjuncts of `filter` that have side effects or random values to its end, and hides
+    /// them from indexes, whose search would compute them once instead of for each row.
+    pub(super) fn postpone_effects(&self, filter: Expr) -> Expr {
+        let is_per_row = |conjunct: &Expr| {
+            conjunct.contains(&|node| {
+                is_volatile_call(node)
+                    && (self.is_effectful_call(node)
+                        || node.get_callee().is_some_and(|callee| callee.get_name() == "random"))
+            })
+        };
+        if !is_per_row(&filter) {
+            return filter;
+        }
+        let (postponed, mut conjuncts): (Vec<_>, Vec<_>) =
+            filter.get_conjuncts().into_iter().cloned().partition(is_per_row);
+        let create_boolean = |value| Expr::from_constant(Value::Bool(value), Type::Bool);
+        conjuncts.extend(postponed.into_iter().map(|conjunct| {
+            Expr::from_condition(ExprKind::Case {
+                operand: None,
+                branches: vec![(conjunct, create_boolean(true))],
+                otherwise: Box::new(create_boolean(false)),
+            })
+        }));
+        Expr::from_conjuncts(conjuncts).unwrap_or(filter)
+    }
+
     /// SQLite computes no outputs for the rows that `OFFSET` skips, and all rows of a volatile
     /// subquery. `is_unsorted` says that `select` has neither `ORDER BY` nor `DISTINCT`.
     pub(super) fn check_limited_effects(
@@ -65,14 +121,14 @@ impl Binder<'_> {
             .offset
             .as_ref()
             .is_some_and(|offset| offset.as_constant() != Some(&Value::Int(0)));
-        if skips_rows
-            && select
-                .outputs
-                .iter()
-                .any(|output| output.contains(&|node| self.is_effectful_call(node)))
-        {
-            return Err(SqlError::unsupported("OFFSET in a query whose outputs have side effects"));
+        if skips_rows {
+            self.check_no_output_effects(select, "OFFSET")?;
         }
+        select
+            .from
+            .iter()
+            .flat_map(FromItem::get_leaves)
+            .try_for_each(|item| self.check_filtered_effects(item, select.filter.as_ref()))?;
         let has_effects = |item: &FromItem| match item {
             FromItem::Subquery { query, .. } => self.has_effects_per_row(query),
             FromItem::CommonTable { common_table_id, .. } => {

@@ -124,6 +124,8 @@ fn refuses_limits_that_would_change_the_number_of_side_effects() {
     let mut database = Database::new("CREATE TABLE item (id int); CREATE SEQUENCE numbers");
     for statement in [
         "SELECT nextval('numbers') FROM item OFFSET 1",
+        "SELECT DISTINCT ON (id) nextval('numbers') FROM item",
+        "SELECT * FROM (SELECT id, nextval('numbers') FROM item) numbered WHERE id = 1",
         "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered LIMIT 1",
         "WITH numbered AS (SELECT nextval('numbers') FROM item) SELECT * FROM numbered LIMIT 1",
     ] {
@@ -131,6 +133,7 @@ fn refuses_limits_that_would_change_the_number_of_side_effects() {
     }
     for statement in [
         "SELECT nextval('numbers') FROM item LIMIT 1 OFFSET 0",
+        "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered WHERE nextval = 1",
         "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered ORDER BY 1 LIMIT 1",
         "SELECT * FROM (SELECT random() FROM item) sample LIMIT 1 OFFSET 1",
     ] {
@@ -152,6 +155,24 @@ fn refuses_function_that_would_miss_a_deferred_write() {
                  SELECT {call} FROM new WHERE NOT EXISTS (SELECT FROM parent)"
             ),
         );
+    }
+}
+
+#[test]
+fn refuses_trigger_that_would_read_another_snapshot() {
+    let schema = "CREATE TABLE item (id int);
+         CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM item';
+         CREATE FUNCTION do_nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+         CREATE FUNCTION read_items() RETURNS trigger STABLE LANGUAGE plpgsql AS
+             'BEGIN PERFORM FROM item; RETURN NEW; END'";
+    for action in
+        ["EXECUTE FUNCTION read_items()", "WHEN (count_items() > 0) EXECUTE FUNCTION do_nothing()"]
+    {
+        let mut database = Database::new(schema);
+        database
+            .run(&format!("CREATE TRIGGER audit AFTER INSERT ON item FOR EACH ROW {action}"))
+            .unwrap();
+        assert_unsupported(&mut database, "INSERT INTO item VALUES (1)");
     }
 }
 

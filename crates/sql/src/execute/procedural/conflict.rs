@@ -55,6 +55,7 @@ impl CallHistory {
     ) -> Option<Oid> {
         let is_changed = |table_id: &Oid| {
             self.written_tables.borrow().contains(table_id)
+                || access.written.contains(table_id)
                 || (self.has_written_row.get() && tables.written.contains(table_id))
         };
         access
@@ -92,6 +93,25 @@ impl ProceduralState {
 }
 
 impl Environment<'_> {
+    /// Checks a trigger's `function` that has just returned.
+    pub(super) fn check_trigger_call(&self, function: &Function, access: &Access) -> SqlResult<()> {
+        let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
+        let table_id = history.find_changed_table(function, access, tables);
+        history.written_tables.borrow_mut().extend(&access.written);
+        table_id.map_or(Ok(()), |id| {
+            Err(create_conflict_error(&format!("function {}", function.name), id, self.catalog))
+        })
+    }
+
+    /// Checks a trigger's `WHEN` condition, which PostgreSQL tests at another point of the write.
+    pub(super) fn check_trigger_condition(&self, access: &Access) -> SqlResult<()> {
+        let table_id =
+            self.tables.and_then(|tables| access.read.intersection(&tables.written).next());
+        table_id.map_or(Ok(()), |&id| {
+            Err(create_conflict_error("a trigger's WHEN condition", id, self.catalog))
+        })
+    }
+
     /// Checks a call of `function` that has just returned.
     pub(super) fn check_call(&self, function: &Function, access: &Access) -> SqlResult<()> {
         if function.volatility == Volatility::Volatile {

@@ -7,6 +7,8 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, check_value_s
 
 use super::Interpreter;
 use super::control::Flow;
+use crate::bind::create_object_field_error;
+use crate::routine::internal::is_object_name;
 
 /// The server's errors of these classes end the statement whatever the handlers say: it must be retried or
 /// stopped, or it uses a feature that PostgreSQL would have run without an error.
@@ -117,7 +119,13 @@ impl Interpreter<'_> {
     }
 
     fn evaluate_text(&mut self, expression: &Embedded) -> SqlResult<Option<String>> {
-        let (value, _) = self.evaluate(expression)?;
+        let (mut value, source, fields) = self.evaluate_with_fields(expression)?;
+        if fields.iter().any(|field| is_object_name(field.data_type)) {
+            return Err(create_object_field_error());
+        }
+        if is_object_name(source.data_type) {
+            value = self.convert(value, source, Type::Text.into())?;
+        }
         Ok((!value.is_null()).then(|| self.format_value(&value)))
     }
 

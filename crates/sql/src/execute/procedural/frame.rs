@@ -5,14 +5,15 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_parser::ast::procedural::{Declaration, DeclaredType, Target};
 use celldb_sql_types::{
-    CastContext, SqlError, SqlResult, Type, Value, apply_typmod, find_cast, format_text, sql_error,
+    CastContext, Category, SqlError, SqlResult, Type, Value, apply_typmod, find_cast, format_text,
+    sql_error,
 };
 
 use super::Interpreter;
 use crate::ResultColumn;
 use crate::bind::{Shape, Variable};
 use crate::catalog::{Oid, TypeDescriptor, ValueType, get_row_type_oid};
-use crate::routine::internal::{convert_value, into_field_values};
+use crate::routine::internal::{convert_value, into_field_values, is_object_name};
 
 type Columns = Rc<[ResultColumn]>;
 
@@ -197,6 +198,14 @@ impl Interpreter<'_> {
         })
     }
 
+    /// Fails if DDL has changed the row type of a variable.
+    pub(super) fn check_row_shapes(&self) -> SqlResult<()> {
+        let is_changed = |variable: &&Variable| matches!(variable.shape, Shape::Row { relation_id: Some(id), .. } if variable.shape != Shape::from_relation(id, self.get_catalog()));
+        self.frame.variables.iter().find(is_changed).map_or(Ok(()), |Variable { name, .. }| {
+            Err(SqlError::unsupported(format!("changing the row type of the variable \"{name}\"")))
+        })
+    }
+
     fn resolve_relation_id(&self, name: &QualifiedName) -> SqlResult<Oid> {
         self.check_search_path(name.schema.is_none())?;
         Ok(self.get_catalog().resolve_relation(name)?.get_id())
@@ -211,9 +220,11 @@ impl Interpreter<'_> {
         target: TypeDescriptor,
     ) -> SqlResult<Value> {
         let environment = &self.create_environment();
-        let has_cast = source.data_type != Type::Unknown
-            && find_cast(source.data_type, target.data_type)
-                .is_some_and(|cast| cast.context <= CastContext::Assignment);
+        let has_cast = (is_object_name(source.data_type)
+            && target.data_type.get_category() == Category::String)
+            || source.data_type != Type::Unknown
+                && find_cast(source.data_type, target.data_type)
+                    .is_some_and(|cast| cast.context <= CastContext::Assignment);
         let value = match value {
             Value::Null => Value::Null,
             value => {

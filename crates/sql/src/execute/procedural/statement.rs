@@ -12,6 +12,7 @@ use celldb_sql_types::{
 };
 use rustc_hash::FxHashMap;
 
+use super::frame::Frame;
 use super::{BodyKey, Interpreter, ResultKind};
 use crate::bind::{Binder, Parameters, Shape, TableUse, Variable};
 use crate::catalog::{CatalogCache, Domain, TypeDescriptor, USER_SCHEMA};
@@ -297,18 +298,20 @@ impl Interpreter<'_> {
                 "query string argument of EXECUTE is null"
             ));
         };
-        let (values, types): (Vec<_>, Vec<_>) = arguments
-            .iter()
-            .map(|argument| {
-                self.evaluate(argument).map(|(value, descriptor)| (value, descriptor.data_type))
-            })
-            .collect::<SqlResult<_>>()?;
+        let (mut frame, mut types) = (Frame::default(), Vec::new());
+        for argument in arguments {
+            let (value, descriptor) = self.evaluate(argument)?;
+            frame.declare_value("", descriptor, value);
+            types.push(descriptor.data_type);
+        }
         let mut outcome = Outcome::default();
         for parsed in parse_statements(&text).map_err(remove_position)? {
             outcome = match &parsed.statement {
-                statement if is_data_statement(statement) => {
-                    self.run_compiled(&self.compile(statement, &types, &[])?, &values, row_limit)?
-                }
+                statement if is_data_statement(statement) => self.run_compiled(
+                    &self.compile(statement, &types, &frame.variables)?,
+                    &frame.values,
+                    row_limit,
+                )?,
                 statement => self.run_utility(statement)?,
             };
         }
@@ -352,6 +355,7 @@ impl Interpreter<'_> {
             Rc::new(catalog.restrict_enum_labels(new_labels))
         });
         self.own_statements.take();
+        self.check_row_shapes()?;
         Ok(Outcome { row_count: tag.row_count.unwrap_or_default(), ..Outcome::default() })
     }
 

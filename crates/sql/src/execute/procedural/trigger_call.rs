@@ -51,7 +51,9 @@ pub(in crate::execute) fn test_trigger_condition(
         &environment.catalog.get_row_columns(trigger.table_id).into(),
         event,
     );
-    Ok(environment.connection.procedural.enter_call(|| interpreter.test(query))?.0)
+    let (is_true, access) =
+        environment.connection.procedural.enter_call(|| interpreter.test(query))?;
+    environment.check_trigger_condition(&access).map(|()| is_true)
 }
 
 /// Calls the trigger's function. Returns the row that it returns, and what it has read and written.
@@ -103,5 +105,8 @@ pub(in crate::execute) fn fire_trigger(
         interpreter.frame.declare_value(name, data_type, get_value());
     }
     let state = &environment.connection.procedural;
-    state.enter_trigger(|| state.enter_call(|| Ok(interpreter.run_function(function)?.pop())))
+    let (row, access) = state
+        .enter_trigger(|| state.enter_call(|| Ok(interpreter.run_function(function)?.pop())))?;
+    environment.check_trigger_call(function, &access)?;
+    Ok((row, access))
 }

@@ -1,0 +1,75 @@
+//! A `regclass` or a similar value is an OID, which only a cast can turn into its name. So one is
+//! added wherever such a value would be printed.
+
+use celldb_sql_types::{Category, ResolvedCall, SqlError, SqlResult, Type};
+
+use super::Binder;
+use super::call::{create_internal_call, get_types};
+use crate::routine::internal::{self, is_object_name};
+use crate::tree::{Expr, ExprKind};
+
+pub(crate) fn create_object_field_error() -> SqlError {
+    SqlError::unsupported("printing a record with a field of type regclass or a similar type")
+}
+
+impl Binder<'_> {
+    /// Converts the arguments that `resolved` prints as text or as JSON. Returns whether a type has
+    /// changed, so that the call must be resolved again.
+    pub(super) fn name_printed_arguments(
+        &mut self,
+        arguments: &mut [Expr],
+        resolved: &ResolvedCall,
+    ) -> SqlResult<bool> {
+        let is_printable = |argument: &Expr| {
+            argument.data_type == Type::Record || is_object_name(argument.data_type)
+        };
+        if !matches!(resolved.result_type, Type::Text | Type::Json | Type::Jsonb)
+            || !arguments.iter().any(is_printable)
+        {
+            return Ok(false);
+        }
+        let (old_types, declared_types) = (get_types(arguments), resolved.function.parameter_types);
+        for (index, argument) in arguments.iter_mut().enumerate() {
+            let declared_type = declared_types.get(index).or(declared_types.last());
+            if declared_type.is_some_and(|declared| declared.get_category() == Category::Pseudo) {
+                *argument = self.name_objects(argument.take())?;
+            }
+        }
+        Ok(get_types(arguments) != old_types)
+    }
+
+    fn name_objects(&mut self, value: Expr) -> SqlResult<Expr> {
+        match value.data_type {
+            data_type if !is_object_name(data_type) => self.name_fields(value),
+            Type::Array(_) => self.coerce(value, Type::TEXT_ARRAY),
+            _ => self.coerce(value, Type::Text),
+        }
+    }
+
+    /// Converts the fields of `value` if that is a record.
+    pub(super) fn name_fields(&mut self, value: Expr) -> SqlResult<Expr> {
+        let has_object = |binder: &Self| {
+            binder
+                .find_record_fields(&value)
+                .iter()
+                .any(|(_, field)| is_object_name(field.data_type))
+        };
+        if value.data_type != Type::Record || !has_object(self) {
+            return Ok(value);
+        }
+        let builtin = [&internal::RECORD, &internal::ROW].into_iter().find(|builtin| {
+            value.get_callee().is_some_and(|callee| callee.get_name() == builtin.name)
+        });
+        let (Some(builtin), ExprKind::Call { arguments, .. }) = (builtin, value.kind) else {
+            return Err(create_object_field_error());
+        };
+        let fields = arguments
+            .into_iter()
+            .map(|field| self.name_objects(field))
+            .collect::<SqlResult<_>>()?;
+        Ok(Expr {
+            nominal_oid: value.nominal_oid,
+            ..create_internal_call(builtin, fields, Type::Record)
+        })
+    }
+}
