@@ -72,6 +72,8 @@ ALTER TABLE narrow DISABLE TRIGGER disabled;
 COMMENT ON TRIGGER set_code ON narrow IS 'Fires';
 
 CREATE DOMAIN currency_code AS char(3) NOT NULL DEFAULT 'USD' CHECK (VALUE ~ '^[A-Z]{3}$');
+CREATE FUNCTION is_default_currency(code currency_code) RETURNS boolean
+    LANGUAGE sql SET search_path = public, pg_temp AS $$SELECT code = 'USD'$$;
 CREATE TABLE prices (currency currency_code, region text, tags jsonb, UNIQUE NULLS NOT DISTINCT (currency, region));
 CREATE INDEX prices_tags ON prices USING gin (tags jsonb_path_ops);
 CREATE INDEX prices_region ON prices USING hash (region);

@@ -4,8 +4,7 @@ pub const BEFORE_DATA: &[&str] = &[
     EXTENSIONS,
     ENUMS,
     SEQUENCES,
-    FUNCTIONS,
-    DOMAINS,
+    FUNCTIONS_AND_DOMAINS,
     TABLES,
     TABLE_FUNCTIONS,
     SEQUENCE_OWNERS,
@@ -28,17 +27,29 @@ const EXTENSIONS: &str = "
 macro_rules! select_functions {
     ($kind:literal) => {
         concat!(
-            "SELECT rtrim(pg_get_functiondef(p.oid), chr(10)) FROM pg_catalog.pg_proc p WHERE (
+            "SELECT rtrim(pg_get_functiondef(p.oid), chr(10)), p.oid FROM pg_catalog.pg_proc p WHERE (
                 SELECT coalesce(max(relkind::text), '') FROM pg_catalog.pg_class
                 WHERE reltype <> 0 AND (reltype = prorettype OR reltype = ANY (proargtypes))) = '",
             $kind,
-            "' ORDER BY p.oid"
+            "'"
         )
     };
 }
-const FUNCTIONS: &str = select_functions!("");
-const TABLE_FUNCTIONS: &str = select_functions!("r");
-const VIEW_FUNCTIONS: &str = select_functions!("v");
+
+/// Each can use the other, so they keep the order of their creation.
+const FUNCTIONS_AND_DOMAINS: &str = concat!(
+    select_functions!(""),
+    " UNION ALL
+    SELECT format('CREATE DOMAIN public.%I AS %s%s%s%s', typname,
+        format_type(typbasetype, typtypmod), ' DEFAULT ' || typdefault,
+        CASE WHEN typnotnull THEN ' NOT NULL' END, (
+            SELECT string_agg(format(' CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)), ''
+                ORDER BY conname)
+            FROM pg_catalog.pg_constraint k WHERE contypid = t.oid)), t.oid
+    FROM pg_catalog.pg_type t WHERE typtype = 'd' ORDER BY 2"
+);
+const TABLE_FUNCTIONS: &str = concat!(select_functions!("r"), " ORDER BY 2");
+const VIEW_FUNCTIONS: &str = concat!(select_functions!("v"), " ORDER BY 2");
 
 const TRIGGERS: &str = r"
     SELECT pg_get_triggerdef(t.oid) || CASE WHEN tgenabled = 'D'
@@ -61,15 +72,6 @@ const ENUMS: &str = "
         SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
         FROM pg_catalog.pg_enum WHERE enumtypid = t.oid))
     FROM pg_catalog.pg_type t WHERE typtype = 'e' ORDER BY typname";
-
-const DOMAINS: &str = "
-    SELECT format('CREATE DOMAIN public.%I AS %s%s%s%s', typname,
-        format_type(typbasetype, typtypmod), ' DEFAULT ' || typdefault,
-        CASE WHEN typnotnull THEN ' NOT NULL' END, (
-            SELECT string_agg(format(' CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)), ''
-                ORDER BY conname)
-            FROM pg_catalog.pg_constraint k WHERE contypid = t.oid))
-    FROM pg_catalog.pg_type t WHERE typtype = 'd' ORDER BY typname";
 
 const SEQUENCES: &str = "
     SELECT format(
