@@ -36,3 +36,5 @@ Each was shown by running the same statements on PostgreSQL 18, or by a test wit
 | Variables, views and `CREATE TABLE AS` lost a domain's checks | That only table columns need to know their domain | Every expression carries the OID of its domain or row type beside the base type |
 
 A domain could have been a variant of `Type`. Every operator, cast, codec and index would then have had to remove it. As an annotation it is dropped by default, which is what PostgreSQL does for all but a few constructs.
+
+The most productive probe was a function that logs its own calls, placed in every clause of a statement. It showed that a volatile function missed the write of a preceding `WITH` query, that an index search computed a volatile key once, and that `OFFSET` skipped calls. Random schedules of three sessions with triggers, handlers, savepoints and `MERGE` found no further difference: at `READ COMMITTED` each step was compared with PostgreSQL's (8 schedules of 500 steps), and at the default level the committed transactions were run again on PostgreSQL in commit order (1,098 transactions).

@@ -114,3 +114,11 @@ ALTER TABLE public.refund ADD CHECK (state = 'open');
 CREATE INDEX ON public.refund (id) WHERE state = 'open';
 ALTER TABLE public.refund ALTER COLUMN payment_id TYPE bigint;
 RESET search_path;
+
+-- kind: base_type_casts
+CREATE TABLE quota (amount positive);
+CREATE UNIQUE INDEX ON quota ((amount::bigint + 1));
+INSERT INTO quota VALUES (1), (1) ON CONFLICT ((amount::bigint + 1)) DO NOTHING;
+SELECT CASE WHEN true THEN find_payment(1) END;
+-- error: 42804
+WITH RECURSIVE steps (step) AS (SELECT amount FROM quota UNION ALL SELECT step + 1 FROM steps WHERE step < 3) SELECT * FROM steps;

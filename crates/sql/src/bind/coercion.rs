@@ -134,7 +134,11 @@ impl Binder<'_> {
         for expr in exprs.iter_mut() {
             **expr = self.cast(expr.take(), common_type, NO_TYPMOD, CastContext::Implicit)?;
         }
-        Ok(TypeDescriptor::select_common(common_type, exprs.iter().map(|expr| expr.get_type())))
+        // An untyped null takes the row type of the other operands, but not their domain.
+        let is_relevant =
+            |(_, data_type): &(_, Type)| (common_type, *data_type) != (Type::Record, Type::Unknown);
+        let operands = exprs.iter().zip(types).filter(is_relevant).map(|(expr, _)| expr.get_type());
+        Ok(TypeDescriptor::select_common(common_type, operands))
     }
 
     pub(super) fn cast(
@@ -156,10 +160,12 @@ impl Binder<'_> {
             || (source, operand.type_modifier) == (target, type_modifier);
         if source == target
             && keeps_modifier
-            && (!is_explicit
-                || (type_modifier, None) == (operand.type_modifier, operand.nominal_oid))
+            && (!is_explicit || type_modifier == operand.type_modifier)
         {
-            return Ok(operand);
+            return Ok(Expr {
+                nominal_oid: operand.nominal_oid.filter(|_| !is_explicit),
+                ..operand
+            });
         }
         let Some(cast) = find_any_cast(source, target).filter(|cast| cast.context <= context)
         else {

@@ -267,8 +267,7 @@ impl Binder<'_> {
 fn check_recursive_types(table: &VisibleTable, query: &Query) -> SqlResult<()> {
     let format = |column: &ResultColumn| column.data_type.format_with_typmod(column.type_modifier);
     for (number, (initial, overall)) in (1..).zip(table.columns.iter().zip(&query.columns)) {
-        if (initial.data_type, initial.type_modifier) != (overall.data_type, overall.type_modifier)
-        {
+        if initial.get_type() != overall.get_type() {
             return Err(sql_error!(
                 DATATYPE_MISMATCH,
                 "recursive query \"{}\" column {number} has type {} in non-recursive term but type {} overall",

@@ -82,6 +82,8 @@ pub(crate) struct Binder<'a> {
     record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
     /// The statement refers to `ctid`.
     has_row_identifier: bool,
+    /// The number of records that have a field such as a `regclass`, which they would print as an OID.
+    object_record_count: usize,
     /// The statement collects values of a domain or a row type in an array, which has no such type.
     has_nominal_array: bool,
     pub findings: Findings,
@@ -154,6 +156,7 @@ impl<'a> Binder<'a> {
             effectful_table_ids: Vec::new(),
             record_outputs: Vec::new(),
             has_row_identifier: false,
+            object_record_count: 0,
             has_nominal_array: false,
             findings: Findings::default(),
         }
@@ -185,6 +188,11 @@ impl<'a> Binder<'a> {
         main.get_columns()
             .iter()
             .try_for_each(|column| check_not_row_identifier(column.data_type))?;
+        if self.scopes.is_empty() {
+            main.get_columns()
+                .iter()
+                .try_for_each(|column| self.check_printable(column.data_type))?;
+        }
         let stored_tables = std::mem::take(&mut self.stored_tables);
         Ok(Statement {
             common_tables,

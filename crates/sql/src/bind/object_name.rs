@@ -12,7 +12,33 @@ pub(crate) fn create_object_field_error() -> SqlError {
     SqlError::unsupported("printing a record with a field of type regclass or a similar type")
 }
 
+fn has_records(data_type: Type) -> bool {
+    data_type.get_element_type().unwrap_or(data_type) == Type::Record
+}
+
 impl Binder<'_> {
+    fn has_object_field(&self, value: &Expr) -> bool {
+        value.data_type == Type::Record
+            && self
+                .find_record_fields(value)
+                .iter()
+                .any(|(_, field)| is_object_name(field.data_type))
+    }
+
+    /// Counts `record`, which the statement constructs, until [`Binder::name_fields`] converts it.
+    pub(super) fn track_record(&mut self, record: Expr) -> Expr {
+        self.object_record_count += usize::from(self.has_object_field(&record));
+        record
+    }
+
+    /// Fails if a value of `data_type` may hold a record whose fields have not been converted.
+    pub(super) fn check_printable(&self, data_type: Type) -> SqlResult<()> {
+        if self.object_record_count > 0 && has_records(data_type) {
+            return Err(create_object_field_error());
+        }
+        Ok(())
+    }
+
     /// Converts the arguments that `resolved` prints as text or as JSON. Returns whether a type has
     /// changed, so that the call must be resolved again.
     pub(super) fn name_printed_arguments(
@@ -20,9 +46,8 @@ impl Binder<'_> {
         arguments: &mut [Expr],
         resolved: &ResolvedCall,
     ) -> SqlResult<bool> {
-        let is_printable = |argument: &Expr| {
-            argument.data_type == Type::Record || is_object_name(argument.data_type)
-        };
+        let is_printable =
+            |argument: &Expr| has_records(argument.data_type) || is_object_name(argument.data_type);
         if !matches!(resolved.result_type, Type::Text | Type::Json | Type::Jsonb)
             || !arguments.iter().any(is_printable)
         {
@@ -48,14 +73,8 @@ impl Binder<'_> {
 
     /// Converts the fields of `value` if that is a record.
     pub(super) fn name_fields(&mut self, value: Expr) -> SqlResult<Expr> {
-        let has_object = |binder: &Self| {
-            binder
-                .find_record_fields(&value)
-                .iter()
-                .any(|(_, field)| is_object_name(field.data_type))
-        };
-        if value.data_type != Type::Record || !has_object(self) {
-            return Ok(value);
+        if !self.has_object_field(&value) {
+            return self.check_printable(value.data_type).map(|()| value);
         }
         let builtin = [&internal::RECORD, &internal::ROW].into_iter().find(|builtin| {
             value.get_callee().is_some_and(|callee| callee.get_name() == builtin.name)
@@ -63,6 +82,7 @@ impl Binder<'_> {
         let (Some(builtin), ExprKind::Call { arguments, .. }) = (builtin, value.kind) else {
             return Err(create_object_field_error());
         };
+        self.object_record_count = self.object_record_count.saturating_sub(1);
         let fields = arguments
             .into_iter()
             .map(|field| self.name_objects(field))

@@ -12,11 +12,8 @@ use crate::tree::{Expr, ExprKind};
 
 impl Binder<'_> {
     pub(super) fn bind_row(&mut self, fields: &[ast::Expr]) -> SqlResult<Expr> {
-        Ok(create_internal_call(
-            &internal::ROW,
-            self.bind_constructor_fields(fields)?,
-            Type::Record,
-        ))
+        let fields = self.bind_constructor_fields(fields)?;
+        Ok(self.track_record(create_internal_call(&internal::ROW, fields, Type::Record)))
     }
 
     /// Binds the fields of `expr` if that is a row constructor, a row variable or a `FROM` item.

@@ -325,7 +325,8 @@ impl Binder<'_> {
             row_identifier::check_not_row_identifier(column.expr.data_type)
         })?;
         let fields = range.columns.iter().map(|column| (column.name.as_str(), column.expr.clone()));
-        let record = Expr { nominal_oid: range.row_type_oid, ..create_record(fields) };
+        let record =
+            self.track_record(Expr { nominal_oid: range.row_type_oid, ..create_record(fields) });
         match range.kind {
             RangeKind::ScalarFunction => Ok(range.columns[0].expr.clone()),
             RangeKind::Variable(index) => {

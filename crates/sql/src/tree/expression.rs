@@ -9,13 +9,21 @@ use super::{Query, SourceId};
 use crate::catalog::{ColumnId, Oid, Table, TypeDescriptor};
 use crate::routine::Callee;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub(crate) struct Expr {
     pub kind: ExprKind,
     pub data_type: Type,
     pub type_modifier: i32,
     /// See [`TypeDescriptor::nominal_oid`].
     pub nominal_oid: Option<Oid>,
+}
+
+/// Expressions that compute the same value are equal, whatever their `nominal_oid`.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        (self.data_type, self.type_modifier, &self.kind)
+            == (other.data_type, other.type_modifier, &other.kind)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -177,6 +177,13 @@ fn refuses_trigger_that_would_read_another_snapshot() {
 }
 
 #[test]
+fn refuses_to_print_object_name_as_number() {
+    let mut database = Database::new("CREATE TABLE item (id int)");
+    assert_unsupported(&mut database, "SELECT array_agg(ROW('item'::regclass))");
+    assert_unsupported(&mut database, "SELECT to_json((SELECT ROW('item'::regclass)))");
+}
+
+#[test]
 fn refuses_to_show_the_bounds_of_trigger_arguments() {
     let format_function = |expression: &str| {
         format!(
