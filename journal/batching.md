@@ -46,7 +46,20 @@ The same request costs less on a busier thread, whose caches stay warm: 65 µs o
 | 9 | 6 | 0.68 s | 3.3 s | 244 |
 | 12 | 6 | 0.66 s | 3.4 s | 269 |
 
-The stall is the figure that matters most, so a local region on a large machine runs 9 compute nodes and 6 gateways.
+The stall is the figure that matters most, so a local region on a large machine first ran 9 compute nodes and 6 gateways. That was still fewer than the 15 and 9 that `celldb plan` gives the same cell, and it showed. The busiest tenant sends 4,500 requests/s, and its owner, with a ninth of the others on top, sat at its limit of 8,000 to 11,000. Whenever the hot spot moved or the dark gateways' clients came back, that tenant fell behind for seconds.
+
+`celldb demo --databases 4000 --rate 40000 --history 30 --duration 18`, with flushes 0.5 ms apart and two seeds per row. The host withheld up to a third as much CPU time as the runs used, most of all in the first seed's runs.
+
+| Compute nodes, gateways | `busy_cpu_percent` | Stall, s | Highest p99 of the second wave, ms | CPU µs before the fault |
+|---|---|---|---|---|
+| 9, 6 | 80 | 6.95, 1.03 | 6,849, 922 | 319, 310 |
+| 12, 6 | 95 | 1.24, 1.04 | 1,130, 918 | 350, 333 |
+| 12, 6 | 80 | 5.96, 1.46 | 5,865, 844 | 334, 317 |
+| **15, 9** | **95** | 2.05, 0.63 | 1,155, 211 | 374, 394 |
+| 15, 9 | 80 | 0.69, 0.72 | 391, 165 | 390, 387 |
+| 15, 9 | 65 | 0.67, 0.61 | 541, 240 | 394, 410 |
+
+A lower threshold showed no consistent gain and made up to 13 handoffs per run, so it stays. The planned pool costs a quarter more CPU per request, and is now the default on a machine of 30 cores.
 
 ## One schedule for the whole cell
 
@@ -85,3 +98,30 @@ The runs with a p99 of hundreds of milliseconds were not explained at the time. 
 | That, and whole-program link-time optimization | 279 and 274 µs against 296 and 311 on a noisier machine, for a build of 341 s in place of 140 s |
 
 None was kept. In a profile of a busy compute node no function has more than about 5%, and the leading ones wait for memory: copying pages, allocating, and finding a page. A node that is saturated, and so has no wake-ups, still takes 68 µs per request. With 45 µs on the gateway and 65 µs on the log nodes, 180 µs is about the floor of this design on these machines. A third of PostgreSQL's CPU would need the gateway and the owner in one process, or a kernel whose wake-ups are cheap.
+
+## With a zone down
+
+With six replicas a commit waits for the fastest four, which hides a round that reaches one log node after its flush. With four it waits for all, and such a round costs 2 ms more. The same command as above, 9 compute nodes and 6 gateways, two seeds per row. The p99 is the median of the last five whole seconds, for pipelined payments.
+
+| Rounds, ms | Flushes, ms | Other | p99, ms | CPU µs with a zone down: compute, gateway, log |
+|---|---|---|---|---|
+| 2 | 2 | | 11.6, 11.8 | 105, 61, 57; 98, 55, 48 |
+| 2 | 1 | | 457, 8.2 | 109, 62, 65; 98, 56, 56 |
+| **2** | **0.5** | | 7.2, 8.6 | 105, 60, 59; 97, 55, 56 |
+| 1 | 1 | | 30, 9.6 | 123, 63, 74; 109, 57, 70 |
+| 1 | 1 | Polling every 0.125 ms | 8.2, 5.8 | 122, 66, 73; 114, 64, 68 |
+| 1 | 0.5 | Flushes 0.25 ms after rounds | 11.4, 10.5 | 114, 59, 84; 117, 60, 80 |
+
+The large values are backlogs of the busiest tenant, which the first seed's runs had on a contended host. More rounds cost the compute nodes 10 to 20 µs that they cannot spare after a failover. More flushes cost only the log nodes, 2 to 8 µs, since a flush happens only when something waits. Log nodes therefore flush every 0.5 ms while any of them is silent.
+
+## A saturated node
+
+The hot tenant's 9,276 payments/s looked like a regression from 14,530. It was not: the older build gave 8,636 and the newer 8,594, one after the other on one loaded machine. The profile did show a fifth of the owner's time in `writev`, because one database is too few for batching, and each time slice ended with a round.
+
+| Rule, 256 connections to one account on loopback | Socket writes/s | Payments/s |
+|---|---|---|
+| A round per turn | 7,273-8,325 | 9,234, 7,656, 9,796 |
+| **Rounds 2 ms apart while a database's run queue is full** | 4,293-4,828 | 10,248, 8,277, 13,398 |
+| A round waits until it has a half, or all, as many requests as are in flight | 6,851-8,176 | No gain: rounds already carried about ten payments, as many as were in flight |
+
+The pairs of the first two rows alternated. With a request timeout of 1 s they showed no difference: a saturated client spends its connections on requests that time out in flight. The comparison with PostgreSQL had that flaw too, for both systems, and now lets the backlog drain.

@@ -86,7 +86,9 @@ def measure_zone_loss(region: Region, urls: list[str], zone: str) -> str:
         with freeze_nodes(region.list_nodes(cell=CELL, zone=zone)):
             report = bench.wait_for_report()
     stall_ms = max(report["latency"][kind]["max_ms"] for kind in ["pipelined", "interactive"])
-    late_p99s = [get_p99_ms(it) for it in report["timeline"][2 * FAULT_SECONDS : SALE_SECONDS]]
+    late_p99s = [
+        get_p99_ms(interval) for interval in report["timeline"][2 * FAULT_SECONDS : SALE_SECONDS]
+    ]
     figures = [f"{report['achieved_rate']:,.0f}", report["failures"]["count"], f"{stall_ms:.0f}"]
     return " | ".join(map(str, [zone, *figures, format_range(late_p99s, 1)]))
 
