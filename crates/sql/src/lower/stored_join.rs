@@ -91,7 +91,7 @@ impl Writer<'_> {
 
     /// Returns whether `item` must stay in its query: it may have an index on an expression, or be
     /// the reference of a recursive common table to itself.
-    fn must_stay(&self, item: &FromItem) -> bool {
+    pub(super) fn must_stay(&self, item: &FromItem) -> bool {
         let search_select = |select: &Select| select.from.iter().any(|it| self.must_stay(it));
         match item {
             FromItem::Table { table_id, .. } => {
@@ -354,7 +354,7 @@ fn is_join(item: &FromItem, join: &Join) -> bool {
     left == right
 }
 
-fn depends_only_on(expr: &Expr, sources: &[SourceId]) -> bool {
+pub(super) fn depends_only_on(expr: &Expr, sources: &[SourceId]) -> bool {
     expr.references(|column| sources.contains(&column.source))
         && !expr.references(|column| !sources.contains(&column.source))
         && !expr.is_volatile()

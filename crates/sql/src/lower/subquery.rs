@@ -1,17 +1,62 @@
 //! Subqueries in conditions, where SQLite's own plan would repeat a scan or miss an index.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, Type, Value};
 
 use super::Writer;
 use super::index_use::{get_equal_operands, is_column, list_sources};
+use super::stored_join::depends_only_on;
 use crate::tree::{Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId};
+
+/// Each guarded condition repeats this many at most.
+const MAX_GUARD_COUNT: usize = 8;
 
 impl Writer<'_> {
     /// Writes the `WHERE` clause of `select`.
     pub(super) fn write_filter(&mut self, select: &Select) -> SqlResult<()> {
-        self.write_list(" WHERE ", &select.filter, Self::write_condition)?;
+        let guarded_filter = self.guard_divisions(select);
+        self.write_list(
+            " WHERE ",
+            guarded_filter.as_ref().or(select.filter.as_ref()),
+            Self::write_condition,
+        )?;
         let Some(search) = self.find_semi_join_search(select) else { return Ok(()) };
         self.write_wrapped(" AND ", &search, "")
+    }
+
+    /// SQLite copies conditions into a subquery in reverse order, so `n <> 0 AND 1 / n > 0` would
+    /// fail. Returns the filter with each division inside a `CASE` on the conditions before it.
+    fn guard_divisions(&self, select: &Select) -> Option<Expr> {
+        let filter = select
+            .filter
+            .as_ref()
+            .filter(|_| !matches!(select.from[..], [] | [FromItem::Table { .. }]))?;
+        let conjuncts = filter.get_conjuncts();
+        let mut guarded = None;
+        for item in select.from.iter().flat_map(FromItem::get_leaves) {
+            let (FromItem::Subquery { id, .. } | FromItem::CommonTable { id, .. }) = *item else {
+                continue;
+            };
+            let mut guards = Vec::new();
+            for (index, &conjunct) in conjuncts.iter().enumerate() {
+                if !depends_only_on(conjunct, &[id]) || conjunct.has_subquery() {
+                    continue;
+                }
+                // Behind `CASE`, a call could not use an index on its expression.
+                if !guards.is_empty() && has_division(conjunct) && !self.must_stay(item) {
+                    let branches = vec![(Expr::from_conjuncts(guards.clone())?, conjunct.clone())];
+                    let otherwise = Box::new(Expr::from_constant(Value::Bool(false), Type::Bool));
+                    let case =
+                        Expr::from_condition(ExprKind::Case { operand: None, branches, otherwise });
+                    guarded.get_or_insert_with(|| {
+                        Vec::from_iter(conjuncts.iter().copied().cloned())
+                    })[index] = case;
+                }
+                if guards.len() < MAX_GUARD_COUNT {
+                    guards.push(conjunct.clone());
+                }
+            }
+        }
+        Expr::from_conjuncts(guarded?)
     }
 
     /// SQLite tests `EXISTS` for each outer row. If it would scan the outer table, and an index finds
@@ -134,5 +179,13 @@ impl Writer<'_> {
 pub(super) fn is_unindexed(expr: &Expr, source: SourceId, flags: &[bool]) -> bool {
     !expr.references(|column| {
         column.source == source && !matches!(column.field, Field::Output(index) if flags[index])
+    })
+}
+
+fn has_division(condition: &Expr) -> bool {
+    condition.contains(&|node| {
+        node.get_callee()
+            .is_some_and(|callee| matches!(callee.get_name(), "/" | "%" | "mod" | "div"))
+            && node.get_operands().last().is_some_and(|divisor| divisor.is_row_dependent())
     })
 }

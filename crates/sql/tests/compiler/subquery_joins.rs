@@ -111,3 +111,12 @@ fn sibling_subqueries_are_planned_separately() {
                         (SELECT count(*) FROM c, v WHERE v.i = a.i) FROM a WHERE id = 1";
     assert_eq!(database.run(query).unwrap(), ["9,3"]);
 }
+
+#[test]
+fn condition_on_a_subquery_guards_a_later_division() {
+    for view in ["SELECT DISTINCT i FROM a", "SELECT max(i) AS i FROM a GROUP BY a.i"] {
+        let mut database = create_database(9, view);
+        let query = "SELECT i FROM v WHERE i <> 0 AND 4 / i > 1 ORDER BY i";
+        assert_eq!(database.run(query).unwrap(), ["1", "2"], "{view}");
+    }
+}
