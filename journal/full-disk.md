@@ -32,4 +32,4 @@ A checkpoint postpones its pages instead of waiting, because it runs on the thre
 
 On a 2 GiB ext4 image with a whole `celldb dev` region, the third `INSERT` of 40 MB is refused with 912 MiB free. After `dd` had taken every remaining block, reads continued for the 3 minutes of the test. The data of the nodes that had stopped in the reproduction opened with all 200,000 acknowledged rows once the file system was enlarged.
 
-`crates/celldb/tests/operations/full_disk.rs` tests admission, two cold starts on a file system without a free block, and a start without the emergency space.
+`crates/celldb/tests/operations/full_disk.rs` tests admission by size, a bulk load, two cold starts on a file system without a free block, and a start without the emergency space.

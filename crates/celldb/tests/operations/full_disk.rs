@@ -41,6 +41,8 @@ impl SmallDisk {
 
     async fn start_region(&self) -> TestRegion {
         TestRegion::start_with(1, |config, _| {
+            // Under the default limit, the pre-written segments alone can fill this disk.
+            config.cells[0].settings.log_disk_limit_mib = 128;
             for node in config.cells[0].nodes.iter_mut().filter(|node| node.role == Role::Log) {
                 node.data_dir = self.get_path(&node.name);
             }
@@ -129,10 +131,10 @@ async fn refuses_bulk_load_before_shared_disk_is_full() {
     let Some(disk) = SmallDisk::mount() else { return };
     let test = disk.start_region().await;
     let mut table = Table::create(&test).await;
-    assert!(table.try_insert_rows(4 * ROWS_PER_MIB).await);
+    assert!(table.try_insert_rows(2 * ROWS_PER_MIB).await);
     // Three page files of this transaction would take more than the space above the reserve.
     assert!(!table.try_insert_rows(128 * ROWS_PER_MIB).await);
-    while table.try_insert_rows(4 * ROWS_PER_MIB).await {}
+    while table.try_insert_rows(2 * ROWS_PER_MIB).await {}
     table.check_rows().await;
     assert_eq!(test.region.reap_exited_nodes(), []);
     for node in test.get_config().cells[0].list_nodes(Role::Log) {
@@ -142,11 +144,30 @@ async fn refuses_bulk_load_before_shared_disk_is_full() {
 }
 
 #[tokio::test]
+async fn refuses_commit_that_does_not_fit_and_accepts_smaller_one() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let test = disk.start_region().await;
+    let mut table = Table::create(&test).await;
+    for _ in 0..8 {
+        assert!(table.try_insert_rows(2 * ROWS_PER_MIB).await);
+    }
+    disk.fill_space();
+    while table.try_insert_rows(1).await {}
+    // The reserve is 128 MiB. Even after the logs' truncation, a commit can have at most 13 MiB.
+    let filler = File::options().write(true).open(disk.get_path("filler")).unwrap();
+    filler.set_len(filler.metadata().unwrap().len().saturating_sub(152 << 20)).unwrap();
+    wait_until("writes are accepted", async || table.try_insert_rows(1).await).await;
+    let result = table.client.batch_execute("UPDATE item SET data = repeat('z', 960)").await;
+    assert_eq!(result.map_err(get_sqlstate), Err(DISK_FULL.to_owned()));
+    table.check_rows().await;
+}
+
+#[tokio::test]
 async fn serves_reads_and_restarts_on_disk_that_another_program_has_filled() {
     let Some(disk) = SmallDisk::mount() else { return };
     let test = disk.start_region().await;
     let mut table = Table::create(&test).await;
-    assert!(table.try_insert_rows(4 * ROWS_PER_MIB).await);
+    assert!(table.try_insert_rows(2 * ROWS_PER_MIB).await);
     disk.fill_space();
     while table.try_insert_rows(1).await {}
     table.check_rows().await;
@@ -169,7 +190,7 @@ async fn waits_for_space_after_emergency_space_is_used_up() {
     let Some(disk) = SmallDisk::mount() else { return };
     let test = disk.start_region().await;
     let mut table = Table::create(&test).await;
-    assert!(table.try_insert_rows(4 * ROWS_PER_MIB).await);
+    assert!(table.try_insert_rows(2 * ROWS_PER_MIB).await);
     let log_nodes = || test.get_config().cells[0].list_nodes(Role::Log);
     for node in log_nodes() {
         test.region.kill_node(&node.name).unwrap();
