@@ -7,7 +7,17 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from history import APPEND_KINDS, BULK_KEY, BULK_ROW_COUNT, History, Measurement, Step, Transaction
+from batches import SCAN_KINDS, check_batches
+from history import (
+    APPEND_KINDS,
+    BULK_KEY,
+    BULK_ROW_COUNT,
+    LARGE_KEY,
+    History,
+    Measurement,
+    Step,
+    Transaction,
+)
 
 FAILOVER_LIMIT_SECONDS = 30
 # The codes of docs/clients.md, and the 23505 of the step `insert`.
@@ -151,13 +161,23 @@ def check_serializability(history: History) -> Iterator[str]:
         yield "cycle: " + " -> ".join(node for node, _ in itertools.groupby(cycle))
 
 
+def get_expected_sqlstates(history: History, transaction: Transaction) -> list[str | None]:
+    sqlstates: list[str | None] = [*EXPECTED_SQLSTATES]
+    if any(step.kind == "failing_insert" for step in transaction.steps):
+        sqlstates.append("22012")
+    if transaction.sqlstate == "53100" and any(step.kind != "read" for step in transaction.steps):
+        intervals = [interval for interval in history.intervals if interval.kind == "disk_full"]
+        sqlstates += ["53100" for interval in intervals if interval.overlaps(transaction)]
+    return sqlstates
+
+
 def check_errors(history: History) -> Iterator[str]:
     """P4, I4: within the budget, only a killed gateway ends a session or leaves a commit in doubt.
 
     A relayed session depends on gateways that the client cannot name, and ends if one is frozen.
     """
     for transaction in history.transactions:
-        if transaction.sqlstate not in EXPECTED_SQLSTATES:
+        if transaction.sqlstate not in get_expected_sqlstates(history, transaction):
             yield f"undocumented SQLSTATE: {transaction}"
         # In a pipeline, psycopg reports a fatal 08007 or 57P03 as a lost connection.
         elif transaction.error is not None and transaction.sqlstate in (None, "08007", "57P03"):
@@ -184,7 +204,7 @@ def check_serialization_failures(history: History) -> Iterator[str]:
             is_expected = (
                 not transaction.is_read_committed
                 and transaction.mode == "interactive"
-                and not kinds <= {"read", "nextval", "spin"}
+                and not kinds <= {"read", "nextval", "spin", *SCAN_KINDS}
             )
         else:
             # A pipeline may arrive as several requests, and `read_bulk` has several replies.
@@ -199,7 +219,7 @@ def check_serialization_failures(history: History) -> Iterator[str]:
 
 def check_deadlocks(history: History) -> Iterator[str]:
     """Rows are locked in key order, so only bulk transactions' database locks can deadlock."""
-    if BULK_KEY not in history.final_lists:
+    if not {BULK_KEY, LARGE_KEY} & history.final_lists.keys():
         for transaction in history.transactions:
             if transaction.sqlstate == "40P01":
                 yield f"40P01 where PostgreSQL would queue: {transaction}"
@@ -245,6 +265,7 @@ CHECKS: list[Check] = [
     check_triggers,
     check_reads,
     check_bulk_reads,
+    check_batches,
     check_inserts,
     check_sequence,
     check_serializability,

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import psycopg
+from batches import BATCH_STATEMENTS, CREATE_BATCHES, SCAN_KINDS, iterate_copy_rows, record_scan
 from history import BULK_KEY, BULK_ROW_COUNT, CALL_KINDS, Mode, Step, StepKind, Transaction
 from psycopg.pq import TransactionStatus
 from region import wait_until
@@ -80,11 +81,12 @@ STATEMENTS: dict[StepKind, list[str]] = {
         "ALTER TABLE lists DROP COLUMN extra",
         UPSERT,
     ],
+    **BATCH_STATEMENTS,
 }
 
 # A reader reads the newest acknowledged write. It never blocks on a write of its own, so it keeps
 # querying an owner that has been replaced. An overloader sends mostly CPU-bound queries.
-ClientRole = Literal["writer", "reader", "bulk", "overloader"]
+ClientRole = Literal["writer", "reader", "bulk", "overloader", "large_writer", "large_reader"]
 LONGEST_PAUSE_SECONDS = {"writer": 0.1, "reader": 0.1, "bulk": 2, "overloader": 0}
 
 Connection = psycopg.Connection[tuple[Any, ...]]
@@ -99,9 +101,12 @@ class Database:
     # The cells that have had the database, and so must accept its clients. The last has it now.
     cells: list[str]
     has_begun_move: bool = False
+    has_batches: bool = False
+    # Large transactions stop other writers by design, so none begins while writes are expected.
+    are_large_writers_paused: bool = False
     transactions: list[Transaction] = field(default_factory=list)
     transaction_ids: Iterator[int] = field(default_factory=itertools.count)
-    # Readers have their own ids, because writers choose their keys by id.
+    # Readers and large clients have their own ids, because writers choose their keys by id.
     read_ids: Iterator[int] = field(default_factory=lambda: itertools.count(10**9))
     last_write_start_time: float = 0.0
     last_write_key: int = 0
@@ -114,6 +119,11 @@ class Database:
                 CREATE SEQUENCE counter; {CREATE_BULK}; {CREATE_FUNCTIONS}""")
             if self.has_trigger:
                 connection.execute(CREATE_TRIGGER)
+
+    def create_batches(self) -> None:
+        self.has_batches = True
+        with connect(self.url) as connection:
+            connection.execute(CREATE_BATCHES)
 
     def read_audit_rows(self) -> list[tuple[int, str]] | None:
         return fetch_rows(self.url, "SELECT key, element FROM audit") if self.has_trigger else None
@@ -133,7 +143,8 @@ def read_lists(url: str) -> dict[int, str]:
 
 
 def get_parameters(step: Step) -> dict[str, int | str]:
-    return {"key": step.key, "item": f" {step.element}"}
+    item = f" {step.element}"
+    return {"key": step.key, "item": item, "row_count": step.row_count, "width": step.width}
 
 
 def record_result(step: Step, cursor: Cursor) -> None:
@@ -142,6 +153,8 @@ def record_result(step: Step, cursor: Cursor) -> None:
     elif step.kind in ("read", "lock", *CALL_KINDS):
         keys = range(step.key, step.key + (3 if step.kind == "read" else 1))
         step.lists = dict.fromkeys(keys, "") | dict(cursor.fetchall())
+    elif step.kind in SCAN_KINDS:
+        record_scan(step, cursor.fetchall())
     elif step.kind == "read_bulk":
         rows = cursor.fetchall()
         step.lists = {BULK_KEY: "".join(item for key, item in rows if key == BULK_KEY)}
@@ -154,13 +167,23 @@ def run_step(connection: Connection, step: Step, prepare: bool | None = None) ->
         cursor = connection.cursor()
         if statement.startswith("COPY"):
             with cursor.copy(statement) as copy:
-                copy.write("".join(f"{i + 1}\t{step.element}\n" for i in range(BULK_ROW_COUNT)))
+                bulk_rows = (f"{i + 1}\t{step.element}\n" for i in range(BULK_ROW_COUNT))
+                copy.write("".join(bulk_rows if step.kind == "copy" else iterate_copy_rows(step)))
         elif statement.startswith("DO"):
             text = psycopg.ClientCursor(connection).mogrify(statement, get_parameters(step))
             cursor.execute(text, prepare=False)
         else:
             cursor.execute(statement, get_parameters(step), prepare=prepare)
     return cursor
+
+
+def scan_batches(url: str, transaction_id: int) -> list[Step]:
+    """Scans the table and its index in a database that has no writers."""
+    steps = [Step(kind, 0, f"{transaction_id}.{kind}") for kind in SCAN_KINDS]
+    with connect(url) as connection:
+        for step in steps:
+            record_result(step, run_step(connection, step))
+    return steps
 
 
 def run_query(connection: Connection, steps: list[Step]) -> None:
@@ -202,10 +225,15 @@ def run_transaction(connection: Connection, transaction: Transaction) -> None:
         else:
             connection.execute("BEGIN")
             for step in transaction.steps:
+                time.sleep(step.delay_seconds)
                 record_result(step, run_step(connection, step))
-            is_commit_sent = True
-            connection.execute("COMMIT")
-        transaction.outcome = "committed"
+                transaction.finished_step_count += 1
+            is_commit_sent = transaction.ending == "commit"
+            if transaction.ending == "disconnect":
+                connection.close()
+            else:
+                connection.execute(transaction.ending.upper())
+        transaction.outcome = "committed" if is_commit_sent else "aborted"
     except psycopg.Error as error:
         transaction.sqlstate, transaction.error = error.sqlstate, str(error)
         is_unknown = is_commit_sent and error.sqlstate in (None, "08007")
@@ -229,6 +257,9 @@ class Client:
 
     def is_reachable(self) -> bool:
         return self.cell is None or self.cell in self.database.cells
+
+    def get_longest_pause_seconds(self) -> float:
+        return LONGEST_PAUSE_SECONDS[self.role]
 
     def generate_read(self) -> Transaction:
         read_id = next(self.database.read_ids)
@@ -276,8 +307,9 @@ class Client:
     def run_session(self, connection: Connection, stop_event: threading.Event) -> None:
         if self.is_read_committed:
             connection.execute("SET default_transaction_isolation = 'read committed'")
-        longest_pause = LONGEST_PAUSE_SECONDS[self.role]
-        while not stop_event.wait(self.generator.uniform(0, longest_pause)):
+        while not stop_event.wait(self.generator.uniform(0, self.get_longest_pause_seconds())):
+            if self.role == "large_writer" and self.database.are_large_writers_paused:
+                return
             transaction = (
                 self.generate_read() if self.role == "reader" else self.generate_transaction()
             )

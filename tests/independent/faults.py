@@ -44,13 +44,19 @@ class Fault:
         finally:
             interval.end_time = time.monotonic()
 
+    def wait_for_writers(self, condition: Callable[[], bool], description: str) -> None:
+        self.target.are_large_writers_paused = True
+        try:
+            wait_until(condition, FAILOVER_LIMIT_SECONDS, description)
+        finally:
+            self.target.are_large_writers_paused = False
+
     def expect_writes(self, minimum_seconds: float = 1) -> None:
         """Waits until every database has committed a write that started after this call."""
         start_time = time.monotonic()
         with self.record_interval(Interval("available", self.name, start_time)):
-            wait_until(
+            self.wait_for_writers(
                 lambda: all(d.last_write_start_time > start_time for d in self.databases),
-                FAILOVER_LIMIT_SECONDS,
                 "a write in every database",
             )
             print(f"  every database wrote after {time.monotonic() - start_time:.1f} s")
@@ -65,12 +71,12 @@ class Fault:
                 f"{client.database.name} at {client.gateway} {client.address}"
                 for client in self.clients
                 if client.is_reachable()
-                and client.role != "bulk"
+                and client.role in ("writer", "reader")
                 and client.last_commit_start_time < start_time
             ]
 
         try:
-            wait_until(lambda: not list_stalled_clients(), FAILOVER_LIMIT_SECONDS, "every client")
+            self.wait_for_writers(lambda: not list_stalled_clients(), "every client")
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {list_stalled_clients()}") from error
 
@@ -98,7 +104,7 @@ def create_fault(
     name: str, region: Region, databases: list[Database], clients: list[Client], seed: str
 ) -> Fault:
     generator = random.Random(seed)
-    target = generator.choice(databases)
+    target = generator.choice([d for d in databases if d.has_batches] or databases)
     entry = next(e for e in region.get_status()["databases"] if e["name"] == target.name)
     owner, logs = region.get_owner(target.name), region.get_nodes("log")
     zones = [owner.zone, *generator.sample(sorted({n.zone for n in logs} - {owner.zone}), 2)]

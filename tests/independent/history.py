@@ -1,17 +1,22 @@
 """The record of what clients sent and received, and of the faults."""
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
 BULK_KEY = -1
 BULK_ROW_COUNT = 25_000
+LARGE_KEY = -2
 
 StepKind = Literal[
     "read", "lock", "update", "upsert", "insert", "rolled_back_upsert", "nextval",
     "read_bulk", "copy", "insert_select", "ddl",
     "call", "locked_call", "do_block", "spin", "restore",
+    "copy_batch", "insert_batch", "replace_batch", "update_batch", "delete_batch",
+    "truncate_batches", "rebuild_index", "rewrite_table", "failing_insert", "handled_insert",
+    "lock_table", "savepoint", "rollback_to_savepoint", "scan_table", "scan_index",
 ]  # fmt: skip
 Mode = Literal["autocommit", "query", "pipeline", "interactive"]
+Ending = Literal["commit", "rollback", "disconnect"]
 Outcome = Literal["committed", "aborted", "unknown"]
 
 CALL_KINDS: tuple[StepKind, ...] = ("call", "locked_call")
@@ -20,13 +25,24 @@ APPEND_KINDS = (
 )  # fmt: skip
 
 
+class Batch(NamedTuple):
+    """What a scan has found of the rows that one step wrote to the table `batches`."""
+
+    item: str
+    slot: int
+    row_count: int
+    id_sum: int
+    valid_row_count: int
+
+
 @dataclass(slots=True)
 class Step:
     """One operation on the table `lists`, which maps keys to lists of unique elements.
 
     The kinds `copy`, `insert_select` and `ddl` append `element` to the list of BULK_KEY, and replace
     the table `bulk` with BULK_ROW_COUNT rows of that element. A call reads a list and appends to it
-    inside a function. `restore` reads all lists of a restored copy.
+    inside a function. `restore` reads all lists of a restored copy. The kinds after it work on
+    the table `batches`, and their `key` is a slot.
     """
 
     kind: StepKind
@@ -35,6 +51,12 @@ class Step:
     lists: dict[int, str] = field(default_factory=dict)
     sequence_value: int | None = None
     bulk_row_counts: dict[str, int] | None = None
+    # The batch to load.
+    row_count: int = 0
+    width: int = 0
+    batches: list[Batch] | None = None
+    # An interactive client waits this long before it sends the step.
+    delay_seconds: float = 0.0
 
 
 @dataclass(slots=True)
@@ -54,6 +76,12 @@ class Transaction:
     error: str | None = None
     # Whether a router or the gateway of another cell may have been on the connection's path.
     is_relayed: bool = False
+    # These two apply to interactive transactions.
+    ending: Ending = "commit"
+    finished_step_count: int = 0
+
+    def is_large_write(self) -> bool:
+        return self.steps[0].kind == "upsert" and self.steps[0].key == LARGE_KEY
 
     def get_appends(self) -> list[Step]:
         return [step for step in self.steps if step.kind in APPEND_KINDS]
@@ -64,9 +92,12 @@ class Interval:
     """A period in which a gateway has failed, or in which databases must or must not answer.
 
     `undisturbed` also forbids every error that a failover or an overload would cause.
+    `disk_full` permits 53100.
     """
 
-    kind: Literal["gateway_killed", "gateway_frozen", "available", "undisturbed", "stopped"]
+    kind: Literal[
+        "gateway_killed", "gateway_frozen", "available", "undisturbed", "stopped", "disk_full"
+    ]
     name: str
     start_time: float
     end_time: float = float("inf")

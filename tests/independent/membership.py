@@ -34,6 +34,11 @@ def count_replicas(fault: Fault, node: Node) -> int:
     return sum(node.name in group["replicas"] for group in groups)
 
 
+def count_owned_groups(fault: Fault, node: Node) -> int:
+    groups = fault.region.get_status()["cells"][0]["groups"]
+    return sum(group["owner"] == node.name for group in groups)
+
+
 def run_interrupted_command(fault: Fault, *arguments: str) -> None:
     """Kills the command and a zone's nodes, and then runs the command to its end."""
     command = fault.region.start_command(*arguments)
@@ -72,6 +77,9 @@ def add_and_remove_nodes(fault: Fault) -> None:
     run_interrupted_command(fault, "config", "apply")
     running, destroyed, compute = (get_extra_node(fault, index) for index in (0, 1, 3))
     region.record_measurement("replicas on a new node", count_replicas(fault, running), 1, 64)
+    wait_until(
+        lambda: count_owned_groups(fault, compute) > 0, 60, "a group on the new compute node"
+    )
     run_interrupted_command(fault, "remove", running.name)
     delete_node(fault, 0)
     fault.destroy_nodes([destroyed])

@@ -5,7 +5,18 @@ from dataclasses import replace
 from typing import Any
 
 import checker
-from history import BULK_KEY, History, Interval, Measurement, Step, StepKind, Transaction
+from batches import check_batches
+from history import (
+    BULK_KEY,
+    LARGE_KEY,
+    Batch,
+    History,
+    Interval,
+    Measurement,
+    Step,
+    StepKind,
+    Transaction,
+)
 
 
 def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, History]]:
@@ -72,6 +83,11 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     refused_commit = with_write(outcome="aborted", sqlstate="53000")
     yield "commit after 53000", checker.check_writes, refused_commit
     yield "quarantine", checker.check_errors, with_write(sqlstate="55000")
+    refusal = with_error_during(Interval("available", "", 0), "53100")
+    yield "53100 with free space", checker.check_errors, refusal
+    read_steps = [Step("read", key, "-1.0")]
+    refused_read = with_error_during(Interval("disk_full", "", 0), "53100", steps=read_steps)
+    yield "53100 for a read", checker.check_errors, refused_read
     frozen_gateway = Interval("gateway_frozen", write.gateway, 0)
     closed_session = with_error_during(frozen_gateway, None, is_relayed=False)
     yield "direct session ended by a pause", checker.check_errors, closed_session
@@ -94,10 +110,48 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     yield "restore of half a transaction", checker.check_serializability, torn_restore
 
 
-def check_mutants(history: History) -> Iterator[str]:
-    for anomaly, check, mutant in iterate_mutants(history):
+def iterate_large_mutants(history: History) -> Iterator[tuple[str, checker.Check, History]]:
+    """Adds a large transaction and a scan of its result, with one anomaly each."""
+    reader = history.transactions[-1]
+    final_scan = next(step for step in reader.steps if step.kind == "scan_table")
+    old_items, old_batches = final_scan.lists[LARGE_KEY], final_scan.batches or []
+    load, batch = Step("insert_batch", 9, "-1.1", row_count=3), Batch("-1.1", 9, 3, 6, 3)
+    new_items = f"{old_items} -1.0"
+
+    def with_scan(changes: list[Step], items: str, batches: list[Batch]) -> History:
+        write = replace(reader, id=-1, steps=[Step("upsert", LARGE_KEY, "-1.0"), *changes])
+        scan = replace(final_scan, lists={LARGE_KEY: items}, batches=sorted(old_batches + batches))
+        return replace(
+            history, transactions=[*history.transactions, write, replace(reader, steps=[scan])]
+        )
+
+    undone_load = [Step("savepoint", 0, ""), load, Step("rollback_to_savepoint", 0, "")]
+    mutants = {
+        "rows visible before the commit": with_scan([load], old_items, [batch]),
+        "commit without its rows": with_scan([load], new_items, []),
+        "missing row": with_scan([load], new_items, [Batch("-1.1", 9, 2, 3, 2)]),
+        "row replaced by another": with_scan([load], new_items, [batch._replace(id_sum=5)]),
+        "overwritten row": with_scan([load], new_items, [batch._replace(valid_row_count=2)]),
+        "rows after ROLLBACK TO": with_scan(undone_load, new_items, [batch]),
+        "deleted rows": with_scan([load, Step("delete_batch", 9, "")], new_items, [batch]),
+        "lost update": with_scan([load, Step("update_batch", 9, "-1.2")], new_items, [batch]),
+    }
+    for anomaly, mutant in mutants.items():
+        yield anomaly, check_batches, mutant
+
+
+def report_undetected(mutants: Iterator[tuple[str, checker.Check, History]]) -> Iterator[str]:
+    for anomaly, check, mutant in mutants:
         if next(check(mutant), None) is None:
             yield f"{check.__name__} does not detect the injected anomaly: {anomaly}"
+
+
+def check_large_mutants(history: History) -> Iterator[str]:
+    return report_undetected(iterate_large_mutants(history))
+
+
+def check_mutants(history: History) -> Iterator[str]:
+    yield from report_undetected(iterate_mutants(history))
     for value in (0, 2):
         if not any(checker.check_measurements([Measurement("", value, 1, 1)])):
             yield f"check_measurements accepts {value} for a range of 1 to 1"

@@ -5,6 +5,7 @@ import json
 import random
 import shutil
 import signal
+import subprocess
 import tempfile
 import time
 import tomllib
@@ -12,11 +13,13 @@ from collections import Counter
 from pathlib import Path
 
 import psycopg
+from batches import count_old_snapshot_scans
 from checker import CHECKS, check_measurements
-from clients import Client, ClientRole, Database, read_lists, run_clients
+from clients import Client, ClientRole, Database, read_lists, run_clients, scan_batches
 from faults import create_fault
 from history import History, Interval, Measurement, Transaction
-from mutations import check_mutants
+from large_clients import LargeClient
+from mutations import check_large_mutants, check_mutants
 from region import Region, wait_until
 from suites import Suite
 
@@ -39,6 +42,8 @@ class Recording:
             url = self.region.run_command("db", "create", "--cell", cell, name).strip()
             self.databases.append(Database(name, url, has_trigger=index % 3 != 1, cells=[cell]))
             self.databases[-1].create_schema()
+            if index == 0 and self.suite.batch_sizes_mib:
+                self.databases[-1].create_batches()
         if self.suite.prepare_databases is not None:
             self.suite.prepare_databases(self.region, self.databases)
 
@@ -65,10 +70,22 @@ class Recording:
                 for zone, role in roles:
                     gateway = generator.choice(self.region.get_nodes("gateway", zone, cell))
                     add_client(gateway.name, gateway.address, cell, role)
+            if database.has_batches:
+                self.create_large_clients(database, generator)
             if suite.cell_count > 1:
                 router, cell = generator.choice(config["routers"]), database.cells[0]
                 add_client(router["name"], router["client_address"], None, "writer")
                 add_client(router["name"], router["cell_addresses"][cell], cell, "writer")
+
+    def create_large_clients(self, database: Database, generator: random.Random) -> None:
+        roles: list[ClientRole] = ["large_writer", "large_writer", "large_reader", "large_reader"]
+        gateways = self.region.get_nodes("gateway", cell=database.cells[0])
+        for index, role in enumerate(roles):
+            gateway, seed = generator.choice(gateways), generator.random()
+            client = LargeClient(database, gateway.name, gateway.address, random.Random(seed))
+            client.role, client.is_read_committed = role, index == 0
+            client.batch_sizes_mib = self.suite.batch_sizes_mib
+            self.clients.append(client)
 
     def restart_nodes(self) -> None:
         region = self.region
@@ -113,12 +130,18 @@ class Recording:
             for interval in self.region.intervals
             if interval.database_names is None or database.name in interval.database_names
         ]
+        if database.has_batches:
+            read_id, start_time = next(database.read_ids), time.monotonic()
+            steps = scan_batches(database.url, read_id)
+            scan = Transaction(read_id, database.name, "", "query", False, steps, start_time)
+            scan.end_time, scan.outcome = time.monotonic(), "committed"
+            database.transactions.append(scan)
         lists, audit_rows = read_lists(database.url), database.read_audit_rows()
         return History(database.transactions, intervals, lists, audit_rows)
 
     def find_violations(self, pattern: str) -> list[str]:
         suite, region = self.suite, self.region
-        options = [f"--cells={suite.cell_count}", *suite.options]
+        options = [f"--cells={suite.cell_count}", f"--cache-mib={suite.cache_mib}", *suite.options]
         region.create(options, suite.settings, suite.extra_config)
         self.create_databases()
         self.create_clients()
@@ -131,6 +154,8 @@ class Recording:
         violations += check_measurements(region.measurements)
         for name, history in histories.items():
             violations += [f"{name}: {message}" for check in CHECKS for message in check(history)]
+        if self.databases[0].has_batches:
+            violations += check_large_mutants(histories[self.databases[0].name])
         return [*violations, *check_mutants(histories[self.databases[-1].name])]
 
     def get_transactions(self) -> list[Transaction]:
@@ -141,6 +166,11 @@ class Recording:
         steps = [step for t in transactions if t.outcome == "committed" for step in t.steps]
         print("outcomes:", dict(Counter(f"{t.outcome} {t.sqlstate or '-'}" for t in transactions)))
         print("committed steps:", dict(Counter(step.kind for step in steps)))
+        if large_writes := [t for t in transactions if t.is_large_write()]:
+            outcomes = Counter(f"{t.outcome} {t.sqlstate or t.ending}" for t in large_writes)
+            print("large writes:", dict(outcomes))
+            counts = [count_old_snapshot_scans(d.transactions) for d in self.databases]
+            print("scans that a large commit had overtaken:", sum(counts))
         print("moves:", sum(len(database.cells) - 1 for database in self.databases))
 
     def save_history(self) -> None:
@@ -175,6 +205,9 @@ def run_suite(suite: Suite, binary: Path, seed: int, pattern: str, keep_files: b
         (directory / "violations.txt").write_text("\n".join(violations))
         print(f"node logs, history.jsonl and violations.txt are in {directory}")
     else:
+        for node in recording.region.nodes:
+            if node.data_directory.is_mount():
+                subprocess.run(["umount", node.data_directory], check=True)
         shutil.rmtree(directory)
     print(f"{len(recording.get_transactions())} transactions, {len(violations)} violations")
     return not violations

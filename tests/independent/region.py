@@ -23,12 +23,17 @@ BASE_PORT = 28000
 NOTICE_SECONDS = 3
 
 
-def wait_until(condition: Callable[[], bool], timeout_seconds: float, description: str) -> None:
+def wait_until(
+    condition: Callable[[], bool],
+    timeout_seconds: float,
+    description: str,
+    interval_seconds: float = 0.1,
+) -> None:
     deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"timed out after {timeout_seconds} s waiting for {description}")
-        time.sleep(0.1)
+        time.sleep(interval_seconds)
 
 
 @dataclass(eq=False)
@@ -42,9 +47,14 @@ class Node:
     argv: list[str]
     # A pidfd cannot name another process after the pid is reused. None while the node is killed.
     pidfd: int | None
+    process: subprocess.Popen[bytes] | None = None
 
     def has_exited(self, timeout_seconds: float = 0) -> bool:
         return self.pidfd is None or bool(select.select([self.pidfd], [], [], timeout_seconds)[0])
+
+    def describe_exit(self) -> str:
+        """The status is known only for a node that this process has restarted."""
+        return f"{self.name}, status {self.process.poll() if self.process else 'unknown'}"
 
     def get_host(self) -> str:
         return self.address.split(":")[0]
@@ -67,8 +77,7 @@ class Region:
         self.launcher: subprocess.Popen[bytes] | None = None
 
     def create(self, options: list[str], settings: dict[str, str], extra_config: str) -> None:
-        # The cache is smaller than the data, so that pages are fetched from log nodes.
-        self.start("--cache-mib=4", "--distinct-addresses", f"--base-port={BASE_PORT}", *options)
+        self.start("--distinct-addresses", f"--base-port={BASE_PORT}", *options)
         if settings:
             self.stop()
             # Some settings are fixed when a cell first starts.
@@ -148,7 +157,9 @@ class Region:
 
     def is_healthy(self) -> bool:
         """Whether every loss is repaired, including damage that only scrubbing finds."""
-        if crashed := [n.name for n in self.nodes if n.pidfd is not None and n.has_exited()]:
+        if crashed := [
+            n.describe_exit() for n in self.nodes if n.pidfd is not None and n.has_exited()
+        ]:
             raise ChildProcessError(f"nodes {crashed} exited without being killed")
         status = self.get_status()
         return all(cell["health"] == "healthy" for cell in status["cells"]) and not any(
@@ -204,5 +215,5 @@ class Region:
         for node in nodes:
             if node.pidfd is None:
                 with (self.directory / "logs" / f"{node.name}.log").open("a") as log_file:
-                    process = subprocess.Popen(node.argv, stdout=log_file, stderr=log_file)
-                node.pidfd = os.pidfd_open(process.pid)
+                    node.process = subprocess.Popen(node.argv, stdout=log_file, stderr=log_file)
+                node.pidfd = os.pidfd_open(node.process.pid)

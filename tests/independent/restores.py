@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 from signal import SIGSTOP
 
 from cells import finish_move
-from clients import KEY_COUNT, read_lists
+from clients import KEY_COUNT, read_lists, scan_batches
 from faults import Fault
 from history import Step, Transaction
 from region import wait_until
@@ -18,8 +18,11 @@ RESTORE_LAG_SECONDS = ARCHIVE_INTERVAL_SECONDS + 3
 COPY_NAMES = (f"copy{index}" for index in itertools.count())
 
 
-def restore_target(fault: Fault, restore_time: float) -> None:
-    """Restores the state at the monotonic `restore_time`. Raises ChildProcessError if refused."""
+def restore_target(fault: Fault, restore_time: float) -> str:
+    """Restores the state at the monotonic `restore_time`, and returns the copy's name.
+
+    Raises ChildProcessError if the restore is refused.
+    """
     database, copy_name = fault.target, next(COPY_NAMES)
     timestamp = datetime.fromtimestamp(restore_time - time.monotonic() + time.time(), UTC)
     time_option = f"--time={timestamp:%Y-%m-%dT%H:%M:%S.%fZ}"
@@ -27,10 +30,13 @@ def restore_target(fault: Fault, restore_time: float) -> None:
     transaction_id = next(database.transaction_ids)
     lists = dict.fromkeys(range(KEY_COUNT), "") | read_lists(url)
     steps = [Step("restore", 0, f"{transaction_id}.0", lists)]
+    if database.has_batches:
+        steps += scan_batches(url, transaction_id)
     read = Transaction(transaction_id, database.name, copy_name, "query", False, steps)
     read.start_time, read.end_time = restore_time - RESTORE_LAG_SECONDS, restore_time
     read.outcome = "committed"
     database.transactions.append(read)
+    return copy_name
 
 
 def try_restore(fault: Fault, restore_time: float) -> bool:

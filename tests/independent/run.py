@@ -2,7 +2,7 @@
 """Records client histories while local regions suffer faults, and checks each promise on them.
 
 Uses only celldb's command line, nodes.json, /metrics and the PostgreSQL protocol. Each suite runs in
-a process and a network namespace of its own. Exits with status 1, and keeps the node logs and the
+a process and network and mount namespaces of its own. Exits with status 1, and keeps the node logs and the
 history, after a violation.
 """
 
@@ -20,13 +20,13 @@ from recording import run_suite
 from suites import SUITES
 
 
-def get_network_namespace() -> str:
-    return os.readlink("/proc/self/ns/net")
+def get_namespaces() -> list[str]:
+    return [os.readlink(f"/proc/self/ns/{kind}") for kind in ("net", "mnt")]
 
 
 def run_in_namespace(options: argparse.Namespace) -> bool:
-    if get_network_namespace() == options.outer_namespace:
-        sys.exit(f"refusing to filter packets in the caller's namespace {options.outer_namespace}")
+    if shared_namespaces := set(get_namespaces()) & set(options.outer_namespace):
+        sys.exit(f"refusing to inject faults in the caller's namespaces {shared_namespaces}")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     logging.getLogger("psycopg").setLevel(logging.ERROR)
@@ -37,16 +37,16 @@ def run_in_namespace(options: argparse.Namespace) -> bool:
 
 def spawn_suite(name: str, options: argparse.Namespace) -> tuple[bool, str]:
     """Returns whether the suite passed, and its last line of output."""
-    argv = ["unshare", "--net", *([] if os.geteuid() == 0 else ["--map-root-user"])]
+    argv = ["unshare", "--net", "--mount", *([] if os.geteuid() == 0 else ["--map-root-user"])]
     argv += [sys.executable, "-u", __file__, str(options.binary), str(options.seed)]
     argv += [f"--suite={name}", f"--scenario={options.scenario}", *(["--keep"] * options.keep)]
-    argv += [f"--outer-namespace={get_network_namespace()}"]
+    argv += [f"--outer-namespace={namespace}" for namespace in get_namespaces()]
     line = ""
     with subprocess.Popen(
         argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     ) as child:
         for line in child.stdout or []:
-            print(f"{name:10} {line}", end="", flush=True)
+            print(f"{name:12} {line}", end="", flush=True)
     return child.returncode == 0, line.strip()
 
 
@@ -58,7 +58,7 @@ def main() -> int:
     parser.add_argument("--scenario", default="", help="run only scenarios with this substring")
     parser.add_argument("--jobs", type=int, default=5, help="suites at a time; default: 5")
     parser.add_argument("--keep", action="store_true", help="keep the files of passed suites too")
-    parser.add_argument("--outer-namespace", help=argparse.SUPPRESS)
+    parser.add_argument("--outer-namespace", action="append", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.outer_namespace:
         return 0 if run_in_namespace(options) else 1

@@ -1,10 +1,13 @@
 """The suites. Each has a region of its own, and runs its scenarios in an order that the seed fixes."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import cells
+import creations
 import faults
+import full_disks
+import large
 import load
 import membership
 import network
@@ -21,7 +24,11 @@ class Suite:
     # and DDL.
     contended_database_count: int = 3
     bulk_database_count: int = 0
+    # If not empty, the first database also gets two large writers and two readers on old snapshots.
+    batch_sizes_mib: tuple[int, ...] = ()
     cell_count: int = 1
+    # By default smaller than the data, so that pages are fetched from log nodes.
+    cache_mib: int = 4
     # Whether each database also has clients in the cell that it may move to.
     has_moves: bool = False
     needs_control: bool = True
@@ -31,8 +38,51 @@ class Suite:
     prepare_databases: Callable[[Region, list[Database]], None] | None = None
 
 
+def create_large_suite(*scenarios: faults.Scenario) -> Suite:
+    return Suite(
+        list(scenarios),
+        database_count=2,
+        contended_database_count=1,
+        batch_sizes_mib=(10, 30, 70, 70, 100),
+        cache_mib=256,
+        needs_control=False,
+    )
+
+
 # The longest suites start first.
 SUITES = {
+    "large": create_large_suite(
+        large.interrupt_at_every_phase(faults.kill_owner),
+        large.interrupt_at_one_phase(large.freeze_owner),
+        large.interrupt_at_one_phase(faults.kill_and_freeze_gateways),
+        large.interrupt_at_one_phase(network.partition_owner_from_gateways),
+        large.interrupt_at_one_phase(faults.destroy_zone_and_log_node),
+        large.interrupt_at_one_phase(faults.cold_start),
+    ),
+    # The batches are smaller, because DELETE and UPDATE fetch many pages one at a time.
+    "uncached": replace(
+        create_large_suite(
+            large.interrupt_at_every_phase(faults.kill_owner),
+            large.interrupt_at_every_phase(large.freeze_owner),
+            large.interrupt_at_every_phase(faults.cold_start),
+            large.interrupt_at_one_phase(network.partition_owner_from_log_nodes),
+            large.interrupt_at_one_phase(faults.freeze_zone_and_destroy_log_node),
+            large.interrupt_at_one_phase(faults.cold_start_without_zone),
+        ),
+        batch_sizes_mib=(6, 8, 12),
+        cache_mib=4,
+    ),
+    "copies": replace(
+        create_large_suite(
+            large.move_during_large_transaction, large.restore_during_large_transaction
+        ),
+        contended_database_count=0,
+        cell_count=2,
+        has_moves=True,
+        needs_control=True,
+        options=["--archive"],
+        settings=restores.ARCHIVE_SETTINGS,
+    ),
     "moves": Suite(
         [
             cells.move_without_faults,
@@ -128,6 +178,19 @@ SUITES = {
         database_count=6,
         settings=load.LIMIT_SETTINGS,
     ),
+    "full_disks": Suite(
+        [
+            full_disks.fill_disks_of_zone,
+            full_disks.restart_nodes_on_full_disks,
+            full_disks.load_until_disks_are_full,
+            full_disks.fill_disks_during_load,
+            full_disks.abandon_large_transactions,
+        ],
+        database_count=3,
+        # Checkpoints then keep the log smaller than the disks.
+        settings={"log_disk_limit_mib": "512"},
+        prepare_databases=full_disks.mount_disks,
+    ),
     "restores": Suite(
         [
             restores.restore_across_moves,
@@ -160,7 +223,7 @@ SUITES = {
         settings={"busy_cpu_percent": "30"},
     ),
     "isolation": Suite(
-        [cells.disturb_other_cell],
+        [cells.disturb_other_cell, creations.create_databases_under_faults],
         database_count=6,
         cell_count=2,
         settings={"busy_cpu_percent": "1000"},
