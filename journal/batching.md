@@ -48,7 +48,7 @@ The same request costs less on a busier thread, whose caches stay warm: 65 µs o
 
 The stall is the figure that matters most, so a local region on a large machine first ran 9 compute nodes and 6 gateways. That was still fewer than the 15 and 9 that `celldb plan` gives the same cell, and it showed. The busiest tenant sends 4,500 requests/s, and its owner, with a ninth of the others on top, sat at its limit of 8,000 to 11,000. Whenever the hot spot moved or the dark gateways' clients came back, that tenant fell behind for seconds.
 
-`celldb demo --databases 4000 --rate 40000 --history 30 --duration 18`, with flushes 0.5 ms apart and two seeds per row. The host withheld up to a third as much CPU time as the runs used, most of all in the first seed's runs.
+`celldb demo --databases 4000 --rate 40000 --history 30 --duration 18`, with flushes 0.5 ms apart and two seeds per row. The host withheld from 7% to 44% as much CPU time as the runs used, most of all in the first seed's runs.
 
 | Compute nodes, gateways | `busy_cpu_percent` | Stall, s | Highest p99 of the second wave, ms | CPU µs before the fault |
 |---|---|---|---|---|
@@ -105,14 +105,14 @@ With six replicas a commit waits for the fastest four, which hides a round that 
 
 | Rounds, ms | Flushes, ms | Other | p99, ms | CPU µs with a zone down: compute, gateway, log |
 |---|---|---|---|---|
-| 2 | 2 | | 11.6, 11.8 | 105, 61, 57; 98, 55, 48 |
+| 2 | 2 | | 11.6, 10.1 | 105, 61, 57; 98, 55, 48 |
 | 2 | 1 | | 457, 8.2 | 109, 62, 65; 98, 56, 56 |
 | **2** | **0.5** | | 7.2, 8.6 | 105, 60, 59; 97, 55, 56 |
 | 1 | 1 | | 30, 9.6 | 123, 63, 74; 109, 57, 70 |
 | 1 | 1 | Polling every 0.125 ms | 8.2, 5.8 | 122, 66, 73; 114, 64, 68 |
 | 1 | 0.5 | Flushes 0.25 ms after rounds | 11.4, 10.5 | 114, 59, 84; 117, 60, 80 |
 
-The large values are backlogs of the busiest tenant, which the first seed's runs had on a contended host. More rounds cost the compute nodes 10 to 20 µs that they cannot spare after a failover. More flushes cost only the log nodes, 2 to 8 µs, since a flush happens only when something waits. Log nodes therefore flush every 0.5 ms while any of them is silent.
+The large values are backlogs of the busiest tenant. More rounds cost the compute nodes 10 to 20 µs that they cannot spare after a failover. More flushes cost only the log nodes, 2 to 8 µs, since a flush happens only when something waits. Log nodes therefore flush every 0.5 ms while any of them is silent.
 
 ## A saturated node
 
