@@ -49,6 +49,27 @@ against PostgreSQL's 6.
 
 10,500 generated queries with up to five joins of every kind, nested subqueries and random indexes gave PostgreSQL 15's answers.
 
+## Joins with subqueries
+
+A matrix of 133 queries crossed four kinds of join and two correlated forms with views (joined, computed, grouped, nested, sorted, `UNION ALL`) and with keys
+(integer, `numeric`, `lower(text)`). On 6,000 rows, 82 exceeded a timeout of 750 ms, far more than the two known shapes. Now each takes under 240 ms, and under 2.4 s on 60,000 rows.
+
+| Change | Timeouts left |
+|---|---|
+| Swap `RIGHT JOIN`; split `FULL JOIN` into two `LEFT JOIN`s; store an operand with its computed keys as columns | 41 |
+| Merge a view into a correlated subquery if that gives a hash join | 12 |
+| Store any other correlated source with its keys, and follow views on views | 0 |
+
+| Option | Why not |
+|---|---|
+| A hash table that holds the subquery's rows | It cannot spill, and a materialized table can. Not built. |
+| Store every correlated view | For one outer row it computes the whole view, where a merged view still uses the indexes of its joins. Not built. |
+
+Generated queries against PostgreSQL 18 found three mistakes in the first version. Sibling subqueries reuse source ids, so a view was taken for a table.
+SQLite passes a rowid through only one parenthesized join. A temporary index sorts equal keys by the remaining columns, which changed the order that
+`array_agg` saw; the stored copy now starts with a row number. They also showed an older fault: SQLite copies conditions into a subquery in reverse order,
+so `n <> 0 AND 1 / n > 0` failed.
+
 ## Read-ahead
 
 Read-ahead assumed that a scan reads ascending page numbers. That holds for a table that was loaded once and is read forwards, which was the only case
@@ -68,5 +89,5 @@ The last row is the case that the old rule served; [the quiet machine's figure](
 
 - **Rows that an index finds in no order** are one round trip each if they are not cached.
 - **A bulk `DELETE`** took 15 to 23 times PostgreSQL's CPU, which leaves the indexes to a later vacuum ([with that vacuum it is 2.4 times](large-transactions.md#bulk-delete)). `DROP TABLE` reads every page, where PostgreSQL unlinks a file.
-- **`numeric` arithmetic** is 4 times slower, because each intermediate value passes through SQLite as text. `LATERAL` is 4 times slower for the same reason.
+- **`LATERAL`** is 4 times slower, because its rows pass through SQLite as text. Arithmetic has [its own entry](row-costs.md).
 - **Grouping sets** read their input once for each set.
