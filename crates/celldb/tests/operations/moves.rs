@@ -465,7 +465,10 @@ async fn resolves_commit_from_its_receipt_in_the_new_cell() {
         let sql = "SELECT array_agg(value ORDER BY value) FROM item";
         connect(&url).await.unwrap().query_one(sql, &[]).await.unwrap().get::<_, Vec<i32>>(0)
     };
+    let mut attempt_count = 0;
     let (holder, request) = loop {
+        attempt_count += 1;
+        assert!(attempt_count <= 5, "the request never waited for the holder's row lock");
         let (holder, writer) = (connect(&url).await.unwrap(), connect(&url).await.unwrap());
         let lock =
             "BEGIN; SELECT value FROM item FOR UPDATE; UPDATE item SET value = 0 WHERE value = 1";
