@@ -188,14 +188,14 @@ def hand_off_by_load(fault: Fault) -> None:
     """One database saturates its owner, which must shed other groups without an error."""
     wait_for_even_ownership(fault.region)
     takeover_count = count_takeovers(fault.region)
-    with fault.expect_no_errors(fault.databases), overload_target(fault, client_count=4):
+    with fault.expect_no_errors(fault.databases), overload_target(fault, client_count=12):
         time.sleep(12)
     handoff_count = count_takeovers(fault.region) - takeover_count
     fault.region.record_measurement("handoffs", handoff_count, 1, math.inf)
 
 
 def kill_nodes_during_handoffs(fault: Fault) -> None:
-    with overload_target(fault, client_count=4):
+    with overload_target(fault, client_count=12):
         for _ in range(4):
             time.sleep(fault.generator.uniform(1, 2.5))
             nodes = fault.get_zone(fault.generator.randrange(3), "compute")

@@ -220,7 +220,8 @@ SUITES = {
         needs_control=False,
         # Every compute node then owns an active database that it can shed.
         database_count=24,
-        settings={"busy_cpu_percent": "30"},
+        # The ordinary clients keep a node up to 30% busy. Nothing is shed if that counts as overload.
+        settings={"busy_cpu_percent": "50"},
     ),
     "isolation": Suite(
         [cells.disturb_other_cell, creations.create_databases_under_faults],
