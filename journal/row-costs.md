@@ -71,6 +71,21 @@ CPU milliseconds of one thread, with PostgreSQL 18 without parallel workers, on 
 
 `join` grows 30 times, probably because its 300,000 customers no longer fit in the CPU cache and each row searches their B-tree.
 
+## Result
+
+`scripts/compare_workloads.py`, medians of three alternating runs on a quiet machine. The two builds ran in separate comparisons, so PostgreSQL's times differ too.
+
+| Workload | Seconds before | After | Ratio before | After |
+|---|---|---|---|---|
+| `aggregate` | 0.44 | 0.31 | 2.22 | 1.55 |
+| `ranking` | 0.48 | 0.36 | 2.32 | 1.70 |
+| `DISTINCT ON` | 2.44 | 1.17 | 1.90 | 0.88 |
+| `anti-join` | 0.75 | 0.63 | 2.46 | 2.06 |
+| `join` | 0.96 | 0.87 | 2.05 | 2.14 |
+| `join, no index` | 1.49 | 1.39 | 2.06 | 2.55 |
+
+The three joins still miss the aim, and their gains are within the spread of the runs.
+
 ## What remains
 
 In the three joins, SQLite's interpreter and B-tree searches are about two thirds of the instructions. The next large gain is a second thread for one query, which
