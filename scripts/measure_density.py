@@ -53,7 +53,11 @@ def measure_creation(arguments: argparse.Namespace, deployment: Deployment) -> l
         batches = [[f"empty{command_count}_{index}"] for index in range(SINGLE_CREATION_COUNT)]
         start_time = time.perf_counter()
         with ThreadPoolExecutor(command_count) as pool:
-            list(pool.map(lambda it: create_databases(deployment, arguments.celldb, it), batches))
+            list(
+                pool.map(
+                    lambda batch: create_databases(deployment, arguments.celldb, batch), batches
+                )
+            )
         rate = len(batches) / (time.perf_counter() - start_time)
         print(f"Creations/s, one command each, {command_count} at a time: {rate:,.0f}")
     return urls

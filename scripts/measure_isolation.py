@@ -163,7 +163,9 @@ def run_overload_scenario(experiment: Experiment) -> list[str]:
     lines.append(f"| all zones | {row} |")
 
     def list_survivors(role: str) -> list[Node]:
-        return [it for it in region.list_nodes(cell=CELL_A, role=role) if it["zone"] != DOWN_ZONE]
+        return [
+            node for node in region.list_nodes(cell=CELL_A, role=role) if node["zone"] != DOWN_ZONE
+        ]
 
     urls = replace_hosts(urls, [node["address"] for node in list_survivors("gateway")])
     with freeze_nodes(region.list_nodes(cell=CELL_A, zone=DOWN_ZONE)):

@@ -66,7 +66,9 @@ class Region:
         cpus = [format_cpus(sorted(os.sched_getaffinity(node["pid"]))) for node in nodes]
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)
-        wait_until(lambda: all(has_exited(it["pid"]) for it in nodes), "exit of the killed nodes")
+        wait_until(
+            lambda: all(has_exited(node["pid"]) for node in nodes), "exit of the killed nodes"
+        )
         for node, node_cpus, path in zip(nodes, cpus, config_paths, strict=True):
             command: list[str | Path] = [self.executable, "node", f"--config={path}"]
             command.append(f"--name={node['name']}")
@@ -80,7 +82,10 @@ class Region:
     def list_router_addresses(self, cell: str | None) -> list[str]:
         """Returns the routers' ports for `cell`, or their shared ports."""
         routers = tomllib.loads(self.config_path.read_text())["routers"]
-        return [it["cell_addresses"][cell] if cell else it["client_address"] for it in routers]
+        return [
+            router["cell_addresses"][cell] if cell else router["client_address"]
+            for router in routers
+        ]
 
 
 @contextmanager
@@ -154,7 +159,7 @@ def freeze_nodes(nodes: list[Node]) -> Iterator[None]:
 def write_bad_config(config_path: Path, node_name: str, cell: str, other_cell: str) -> Path:
     """Writes a copy in which the peers of `node_name` have the addresses of `other_cell`'s."""
     text = config_path.read_text()
-    cells = {it["name"]: it["nodes"] for it in tomllib.loads(text)["cells"]}
+    cells = {table["name"]: table["nodes"] for table in tomllib.loads(text)["cells"]}
     pairs = zip(cells[cell], cells[other_cell], strict=True)
     swaps = {own["address"]: other["address"] for own, other in pairs if own["name"] != node_name}
     swaps |= {other: own for own, other in swaps.items()}
@@ -168,7 +173,7 @@ def write_bad_config(config_path: Path, node_name: str, cell: str, other_cell: s
 def misconfigure_cell(region: Region, cell: str, other_cell: str) -> Iterator[None]:
     """Runs each node of `cell` with the addresses of `other_cell`'s nodes for all its peers."""
     nodes = region.list_nodes(cell=cell)
-    paths = [write_bad_config(region.config_path, it["name"], cell, other_cell) for it in nodes]
+    paths = [write_bad_config(region.config_path, node["name"], cell, other_cell) for node in nodes]
     region.restart_nodes(nodes, paths)
     try:
         yield

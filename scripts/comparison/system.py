@@ -53,7 +53,9 @@ def has_exited(pid: int) -> bool:
     """Returns whether every thread has ended, and so released the process's ports and locks."""
     try:
         threads = Path(f"/proc/{pid}/task").iterdir()
-        return all((it / "stat").read_text().rpartition(")")[2].split()[0] == "Z" for it in threads)
+        return all(
+            (thread / "stat").read_text().rpartition(")")[2].split()[0] == "Z" for thread in threads
+        )
     except (FileNotFoundError, ProcessLookupError):
         return True
 

@@ -35,9 +35,11 @@ def list_latencies(phase: Completions) -> Latencies:
 def find_p99_us(sorted_lists: Sequence[list[int]]) -> int:
     """Returns the p99 of the union of `sorted_lists`, without the cost of merging them."""
     rank = math.ceil(0.99 * sum(map(len, sorted_lists)))
-    candidates = range(max(it[-1] for it in sorted_lists if it) + 1)
+    candidates = range(max(values[-1] for values in sorted_lists if values) + 1)
     return bisect_left(
-        candidates, rank, key=lambda limit: sum(bisect_right(it, limit) for it in sorted_lists)
+        candidates,
+        rank,
+        key=lambda limit: sum(bisect_right(values, limit) for values in sorted_lists),
     )
 
 
@@ -60,7 +62,7 @@ def compare_with_neighbors(baseline_p99s: list[float], fault_p99s: dict[int, flo
         for index, p99 in fault_p99s.items()
     ]
     return format_estimate(
-        lambda indexes: statistics.geometric_mean(ratios[it] for it in indexes), len(ratios)
+        lambda indexes: statistics.geometric_mean(ratios[index] for index in indexes), len(ratios)
     )
 
 
@@ -70,7 +72,9 @@ def compare_with_all_baselines(
     size = len(CELL_FAULTS)
 
     def compute_ratio(indexes: Sequence[int]) -> float:
-        sample = [it for index in indexes for it in baselines[index * size : (index + 1) * size]]
+        sample = [
+            phase for index in indexes for phase in baselines[index * size : (index + 1) * size]
+        ]
         return statistic([faults[index] for index in indexes]) / statistic(sample)
 
     return format_estimate(compute_ratio, len(faults))
@@ -83,7 +87,7 @@ def describe_ratios(results: Results, cell: str) -> Iterator[dict[str, str]]:
         p99s, latencies = {}, {}
         for name in [BASELINE, *CELL_FAULTS]:
             periods = list_periods(results, name)
-            phases = [Completions.merge(seconds[it.start : it.stop]) for it in periods]
+            phases = [Completions.merge(seconds[period.start : period.stop]) for period in periods]
             p99s[name] = [phase.get_p99_ms() for phase in phases]
             latencies[name] = [list_latencies(phase) for phase in phases]
         for fault in CELL_FAULTS:
@@ -112,7 +116,9 @@ def describe_fault(results: Results, name: str) -> dict[str, str]:
     routers = [node.host for node in layout.routers]
 
     def compute_rate(hosts: list[str], key: str) -> float:
-        increases = (results.get_increase(host, host, key, it) for host in hosts for it in periods)
+        increases = (
+            results.get_increase(host, host, key, period) for host in hosts for period in periods
+        )
         return sum(increases) / len(offsets)
 
     success_count = sum(

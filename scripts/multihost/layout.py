@@ -85,7 +85,7 @@ class Layout:
         return list(dict.fromkeys([*(node.host for node in self.nodes), *clients]))
 
     def list_server_hosts(self, **attributes: str) -> list[str]:
-        return list(dict.fromkeys(it.host for it in self.find_nodes(**attributes) if it.cell))
+        return list(dict.fromkeys(node.host for node in self.find_nodes(**attributes) if node.cell))
 
     def find_client_cell(self, host: str) -> str | None:
         return next((cell for cell, hosts in self.clients.items() if host in hosts), None)
@@ -106,7 +106,7 @@ class Layout:
     def list_tenant_sets(self, cell: str) -> list[TenantSet]:
         routed_sets = [self.get_routed_tenants(cell), self.get_abusive_tenants()]
         tenant_sets = [self.get_tenants(cell), *(routed_sets if self.routers else [])]
-        return [it for it in tenant_sets if it.cell == cell]
+        return [tenants for tenants in tenant_sets if tenants.cell == cell]
 
 
 def plan_cell(executable: Path, database_count: int, rate: int) -> tuple[dict[str, int], str]:

@@ -89,7 +89,9 @@ class NftNetwork:
 
     def read_counters(self) -> dict[str, float]:
         objects = json.loads(run_command("nft", "--json", f"list counters table {self.table}"))
-        counters = [it["counter"] for it in objects["nftables"] if "counter" in it]
+        counters = [entry["counter"] for entry in objects["nftables"] if "counter" in entry]
         return {
-            f"{it['name']}_{unit}": it[unit] for it in counters for unit in ["packets", "bytes"]
+            f"{counter['name']}_{unit}": counter[unit]
+            for counter in counters
+            for unit in ["packets", "bytes"]
         }

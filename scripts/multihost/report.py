@@ -29,7 +29,9 @@ def find_recovery_seconds(results: Results, cell: str, offsets: range) -> int | 
     is_met = [second.get_p99_ms() <= LATENCY_OBJECTIVE_MS for second in seconds]
     stall_seconds = int(results.merge_period(cell, offsets).get_stall_seconds())
     starts = range(stall_seconds, len(seconds) - RECOVERY_HOLD_SECONDS + 1)
-    return next((it for it in starts if all(is_met[it : it + RECOVERY_HOLD_SECONDS])), None)
+    return next(
+        (start for start in starts if all(is_met[start : start + RECOVERY_HOLD_SECONDS])), None
+    )
 
 
 def count_orphans(results: Results, cell: str, phase: Phase) -> int:
@@ -83,7 +85,8 @@ def describe_usage(results: Results, phase: Phase, offsets: range) -> Row:
     for role in ROLES:
         nodes = layout.find_nodes(role=role)
         add_cpu(
-            role, [results.get_increase(it.host, it.name, "cpu_seconds", offsets) for it in nodes]
+            role,
+            [results.get_increase(node.host, node.name, "cpu_seconds", offsets) for node in nodes],
         )
     servers = layout.list_server_hosts()
     clients = [host for host in layout.list_hosts() if host not in servers]
@@ -128,7 +131,8 @@ def format_summary(results: Results) -> str:
     for role in ROLES:
         nodes, offsets = layout.find_nodes(role=role), range(run.end_offset)
         sizes = [
-            results.list_counter_values(it.host, it.name, "resident_bytes", offsets) for it in nodes
+            results.list_counter_values(node.host, node.name, "resident_bytes", offsets)
+            for node in nodes
         ]
         peak_mib = max(max(values, default=0) for values in sizes) / 2**20
         lines.append(f"Role {role}: {len(nodes)} nodes, each with at most {peak_mib:,.0f} MiB")
@@ -140,7 +144,7 @@ def format_summary(results: Results) -> str:
 def format_phases(results: Results) -> list[str]:
     sections, phases = [], results.run.phases
     for phase, offsets in phases:
-        rows = (describe_cell(results, it, phase, offsets) for it in results.layout.cells)
+        rows = (describe_cell(results, cell, phase, offsets) for cell in results.layout.cells)
         title = f"## From {offsets.start} s to {offsets.stop} s: {phase.name} (latency in ms)"
         sections += [title, format_table(rows)]
     sections.append("## Per request: CPU in µs (with the cores of the busiest one) and traffic")

@@ -72,7 +72,7 @@ class Completions:
 
     def get_p99_ms(self) -> float:
         """Returns the figure that the latency objective limits."""
-        return max(get_quantile_ms(self.histograms[it], 0.99) for it in OBJECTIVE_KINDS)
+        return max(get_quantile_ms(self.histograms[kind], 0.99) for kind in OBJECTIVE_KINDS)
 
     def get_stall_seconds(self, at_dark_gateway: bool = False) -> float:
         histograms = self.dark_gateway_histograms if at_dark_gateway else self.histograms
@@ -123,4 +123,9 @@ class Results:
 
     def list_bench_reports(self, cells: list[str]) -> list[Any]:
         clients = [self.hosts[host] for cell in cells for host in self.layout.clients[cell]]
-        return [it[key] for it in clients for key in ["sale", "routed_sale", "abuse"] if key in it]
+        return [
+            result[key]
+            for result in clients
+            for key in ["sale", "routed_sale", "abuse"]
+            if key in result
+        ]

@@ -102,7 +102,11 @@ def count_owned_databases(host: Host, run: Run) -> Counter[str]:
     tenants = {
         name for cell in host.layout.cells for name in host.layout.get_tenants(cell).list_names()
     }
-    return Counter(it["owner"] for it in host.get_status()["databases"] if it["name"] in tenants)
+    return Counter(
+        database["owner"]
+        for database in host.get_status()["databases"]
+        if database["name"] in tenants
+    )
 
 
 def run_phases(run: Run, faults: Faults) -> None:
@@ -131,7 +135,7 @@ def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
         if host.runs_control:
             tasks["owned_database_counts"] = pool.submit(count_owned_databases, host, run)
         benches = start_benches(host, run, cell) if cell else {}
-        tasks |= {key: pool.submit(wait_for_report, host, it) for key, it in benches.items()}
+        tasks |= {key: pool.submit(wait_for_report, host, bench) for key, bench in benches.items()}
         faults = Faults(host, network, benches.get("abuse"), cleanup.enter_context(ExitStack()))
         try:
             run_phases(run, faults)

@@ -26,7 +26,9 @@ def get_dark_zone(layout: Layout) -> str:
 
 def list_victims(layout: Layout, role: str) -> list[Node]:
     """Returns one node of `role` from each cell, outside the zone that goes dark."""
-    return [layout.find_nodes(cell=it, role=role, zone=layout.zones[1])[0] for it in layout.cells]
+    return [
+        layout.find_nodes(cell=cell, role=role, zone=layout.zones[1])[0] for cell in layout.cells
+    ]
 
 
 @dataclass(frozen=True)
@@ -41,7 +43,9 @@ class Faults:
     cleanup: ExitStack
 
     def list_own_victims(self, role: str) -> list[Node]:
-        return [it for it in list_victims(self.host.layout, role) if it.host == self.host.name]
+        return [
+            node for node in list_victims(self.host.layout, role) if node.host == self.host.name
+        ]
 
     def is_in_dark_zone(self) -> bool:
         layout = self.host.layout
