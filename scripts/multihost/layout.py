@@ -12,8 +12,6 @@ from typing import Any
 
 ROLES = ["log", "compute", "gateway"]
 ISOLATION_DATABASE_COUNT = 100
-# A request of the sale averages 1.6 round trips.
-TRANSFERS_PER_REQUEST = 3.2
 
 
 @dataclass(frozen=True)
@@ -173,11 +171,9 @@ def format_config(layout: Layout, settings: str) -> str:
         format_node("[control]", control, secret=secrets.token_hex(16)),
     ]
     cell_cpus = {cell: [cpu] for cpu, cell in enumerate(layout.cells, start=1)}
-    # Each cell's peak must pass after the loss of one router.
-    transfer_rate = layout.rate_per_cell * TRANSFERS_PER_REQUEST / max(1, len(layout.routers) - 1)
     for node in layout.routers:
         tables += [
-            format_node("[[routers]]", node, max_cell_transfers_per_second=round(transfer_rate)),
+            format_node("[[routers]]", node),
             format_table("[routers.cell_cpus]", **cell_cpus),
         ]
     for cell in layout.cells:

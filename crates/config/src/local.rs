@@ -146,7 +146,6 @@ fn build_router(
             .map(|cell| (cell.name.clone(), allocator.allocate_port(host)))
             .collect(),
         cell_cpus: Default::default(),
-        max_cell_transfers_per_second: None,
         data_dir: data_dir.join(&name),
         name,
     }

@@ -1,7 +1,6 @@
 //! The structure of the configuration file, and look-ups in it.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -51,12 +50,6 @@ pub struct RouterConfig {
     /// By cell name: the CPUs of that cell's relay thread. The router's other threads avoid them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub cell_cpus: BTreeMap<String, Vec<usize>>,
-    /// Limits each cell's traffic, so that an overloaded cell cannot fill the machine's network
-    /// queues and delay the others. A round trip is two transfers. There is no default, because a
-    /// useful value depends on the machine and on the cells' peak; set it wherever cells share a
-    /// router. See `journal/cell-isolation.md`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub max_cell_transfers_per_second: Option<NonZeroU32>,
     pub data_dir: PathBuf,
 }
 

@@ -13,19 +13,14 @@ use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transport::{
     GatewayMonitor, TlsContext, bind_listener, configure_client_socket, serve_connections,
 };
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, copy_bidirectional};
+use tokio::io::{AsyncReadExt, copy_bidirectional};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_local;
 
 use crate::gateways::Gateways;
-use crate::paced_stream::PacedStream;
-use crate::pacer::Pacer;
+use crate::pacer::ConnectionPacer;
 use crate::stream::{Stream, adopt_stream, refuse_client, write_bytes};
-
-/// A connection's two TCP handshakes, authentication and end take about as many packets as this
-/// many transfers.
-const TRANSFERS_PER_CONNECTION: u32 = 12;
 
 /// The process id and the secret with which a client cancels its session's query.
 type CancelKey = (i32, i32);
@@ -54,7 +49,6 @@ struct Relay {
     gateways: Gateways,
     sessions: Arc<Sessions>,
     connection_gauge: metrics::Gauge,
-    transfer_pacer: Option<Pacer>,
 }
 
 impl CellProxy {
@@ -77,10 +71,9 @@ impl CellProxy {
         let (permits, sessions) = (Arc::clone(&proxy.permits), Arc::clone(&proxy.sessions));
         let connection_gauge =
             metrics::gauge!("celldb_router_connections", "cell" => cell.name.clone());
-        let transfer_pacer = router.max_cell_transfers_per_second.map(Pacer::for_transfers);
         spawn_event_loop(&cell.name, async move || {
             let gateways = Gateways { monitor: GatewayMonitor::start(&cell_config, &zone), tls };
-            let relay = Rc::new(Relay { gateways, sessions, connection_gauge, transfer_pacer });
+            let relay = Rc::new(Relay { gateways, sessions, connection_gauge });
             if let Some(listener) = listener {
                 spawn_local(Rc::clone(&relay).serve_cell_port(listener, permits));
             }
@@ -121,9 +114,9 @@ impl Relay {
         self: Rc<Self>,
         mut clients: mpsc::UnboundedReceiver<RoutedClient>,
     ) {
-        let pacer = Pacer::for_connections();
+        let pacer = ConnectionPacer::default();
         while let Some(mut client) = clients.recv().await {
-            pacer.wait_for_turn(1).await;
+            pacer.wait_for_turn().await;
             if adopt_stream(&mut client.stream).is_ok() {
                 spawn_local(Rc::clone(&self).relay_routed(client));
             }
@@ -134,8 +127,8 @@ impl Relay {
     async fn relay_unparsed(self: Rc<Self>, client: TcpStream) {
         configure_client_socket(&client);
         let mut client: Stream = Box::new(client);
-        self.run_session(&mut client, async |client, server, _| {
-            self.copy_streams(client, server).await
+        self.run_session(&mut client, async |client, mut server, _| {
+            copy_bidirectional(client, &mut server).await.map(drop)
         })
         .await;
     }
@@ -147,24 +140,12 @@ impl Relay {
             let mut server = self.gateways.start_encryption(server, gateway_name).await?;
             write_bytes(&mut server, &packet).await?;
             relay_authentication(client, &mut server, &self.sessions, &mut cancel_key).await?;
-            self.copy_streams(client, server).await
+            copy_bidirectional(client, &mut server).await.map(drop)
         })
         .await;
         if let Some(key) = cancel_key {
             self.sessions.lock().remove(&key);
         }
-    }
-
-    async fn copy_streams(
-        &self,
-        client: &mut Stream,
-        mut server: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> io::Result<()> {
-        let Some(pacer) = &self.transfer_pacer else {
-            return copy_bidirectional(client, &mut server).await.map(drop);
-        };
-        let mut client = PacedStream::new(client, pacer);
-        copy_bidirectional(&mut client, &mut PacedStream::new(server, pacer)).await.map(drop)
     }
 
     /// Connects to a gateway, and runs `relay` until it ends or the gateway goes dark. The client
@@ -174,9 +155,6 @@ impl Relay {
         client: &mut Stream,
         relay: impl AsyncFnOnce(&mut Stream, TcpStream, &str) -> io::Result<()>,
     ) {
-        if let Some(pacer) = &self.transfer_pacer {
-            pacer.wait_for_turn(TRANSFERS_PER_CONNECTION).await;
-        }
         let Some((gateway, server)) = self.gateways.connect().await else {
             let error =
                 sql_error!(CANNOT_CONNECT_NOW, "the router can reach no gateway of this cell");

@@ -7,7 +7,6 @@
 
 mod cell;
 mod gateways;
-mod paced_stream;
 mod pacer;
 mod resources;
 mod shared_port;

@@ -1,8 +1,7 @@
 //! The router.
 
 use std::fs;
-use std::num::NonZeroU32;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::process::Command;
 use tokio_postgres::NoTls;
@@ -131,23 +130,4 @@ async fn gives_cell_its_own_cpu() {
     let (relay_cpus, shared_cpus) = (get_cpus("cell1"), get_cpus("celldb"));
     assert_eq!((relay_cpus.count(), relay_cpus.is_set(cpu)), (1, true));
     assert_eq!((shared_cpus.count(), shared_cpus.is_set(cpu)), (allowed.count() - 1, false));
-}
-
-#[tokio::test]
-async fn limits_transfers_of_cell_on_both_ports() {
-    let region = TestRegion::start_with(1, |config, _| {
-        config.routers[0].max_cell_transfers_per_second = NonZeroU32::new(100);
-    })
-    .await;
-    let (router, url) = (&region.get_config().routers[0], region.create_database("shop").await);
-    write_value(&url, 1).await;
-    for address in [&router.client_address, &router.cell_addresses["cell1"]] {
-        let client = connect(&replace_hosts(&url, address)).await.unwrap();
-        let start_time = Instant::now();
-        for _ in 0..50 {
-            client.simple_query("SELECT 1").await.unwrap();
-        }
-        // 100 transfers, less a burst of 25 and the last one in each direction.
-        assert!(start_time.elapsed() >= Duration::from_millis(700));
-    }
 }
