@@ -183,7 +183,7 @@ impl FirstRow {
         });
         if self.row.is_empty() {
             self.row = row.to_vec();
-        } else if orderings.find(|it| it.is_ne()) == Some(Ordering::Less) {
+        } else if orderings.find(|ordering| ordering.is_ne()) == Some(Ordering::Less) {
             self.row.clone_from_slice(row);
         }
     }

@@ -155,8 +155,8 @@ impl Splitter {
         arguments: &[Expr],
         filter: Option<&Expr>,
     ) -> usize {
-        let arguments =
-            self.add_inputs(arguments.iter().map(|it| evaluate_if(filter, it)).collect());
+        let arguments = self
+            .add_inputs(arguments.iter().map(|argument| evaluate_if(filter, argument)).collect());
         let filter = filter.map(|filter| self.add_inputs(vec![filter.clone()]).start);
         self.columns.push(GroupColumn { fold, arguments, filter });
         self.values.push(value.clone());
