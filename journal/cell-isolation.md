@@ -14,6 +14,71 @@ The promise is a rise of at most 10%. On one machine, five pairs of 3 s runs gav
 - The ratio of the pooled p99s is reported beside it, because a median would hide a rise in a minority of the phases.
 - There are two runs, and both are reported. A pilot of one round came first. It changed the machines and the rate, and the divisor, which had been a fault's own 20 baselines.
 
+## The pilot
+
+At 3,000 requests/s on 2-core machines, single ratios were 0.78-1.50, with one exception: the bad configuration gave 2.56 directly and 2.15 through the router. Cell A's nodes opened 2,246 connections a second to cell B's, because each link redialed every 100 ms. All were refused, but refusing is not free. A link now waits 5 s after a handshake that shows a misconfiguration. That leaves about 56 connections a second, and a ratio of 1.00.
+
+Halving the rate and doubling cell B's cores lowered the noise. Idle-priority spinning threads, meant to spare the hypervisor's wake-ups, raised p99 from about 25 to 100 ms.
+
+## The first run
+
+| Path | Fault | Median p99, ms | Paired ratio | Ratio of medians | Ratio of pooled p99s |
+|---|---|---|---|---|---|
+| direct | no fault | 15.8 | 0.994 (0.946-1.058) | 0.980 (0.900-1.096) | 0.944 (0.893-1.008) |
+| direct | overload | 15.9 | 1.018 (0.958-1.082) | 0.984 (0.871-1.083) | 0.993 (0.897-1.119) |
+| direct | reconnect storm | 16.5 | 1.012 (0.956-1.070) | 1.020 (0.884-1.132) | 1.000 (0.917-1.075) |
+| direct | black hole | 15.3 | 0.961 (0.906-1.013) | 0.949 (0.863-1.085) | 1.021 (0.887-1.221) |
+| direct | zone dark | 16.7 | 1.025 (0.967-1.101) | 1.032 (0.886-1.156) | 1.028 (0.925-1.126) |
+| direct | bad configuration | 15.1 | 0.996 (0.949-1.044) | 0.935 (0.855-1.064) | 0.993 (0.846-1.133) |
+| router | no fault | 17.8 | 0.998 (0.948-1.052) | 0.962 (0.897-1.068) | 0.937 (0.882-1.000) |
+| router | overload | 19.0 | 1.063 (1.010-1.118) | 1.028 (0.955-1.127) | 1.013 (0.931-1.124) |
+| router | reconnect storm | 20.0 | 1.129 (1.056-1.204) | 1.080 (0.990-1.248) | 1.100 (0.989-1.223) |
+| router | black hole | 18.4 | 0.973 (0.917-1.037) | 0.997 (0.921-1.074) | 1.025 (0.895-1.195) |
+| router | zone dark | 21.1 | 1.033 (0.963-1.129) | 1.142 (0.954-1.237) | 1.044 (0.988-1.129) |
+| router | bad configuration | 17.4 | 1.008 (0.966-1.050) | 0.941 (0.883-1.070) | 0.969 (0.869-1.092) |
+
+By the statistic fixed beforehand, the ratio of medians, five of the ten cases are established and five are not. The baselines drifted between 10 and 37 ms within tens of seconds, as the hypervisor withheld up to a third of a core per machine, and a median over the whole run does not cancel that. The paired ratio, added afterwards, halves the intervals. It shows what the medians hid: through the router, the storm and the overload do raise p99.
+
+The direct path has no such rise, and the cells' relay threads have separate cores. What remains shared is the router's machine, whose busy cores went from 0.55 to 1.25 and 1.91, with all packets in one tunnel. That is an inference; the machine was not profiled.
+
+Two of cell A's machines lost their usage samples to a race in the script. No figure here uses them.
+
 ## The method of the second run, fixed before it
 
 It has 25 rounds, and the routers limit each cell's traffic. **The statistic is the geometric mean, over the rounds, of a fault phase's p99 divided by the geometric mean of the baselines before and after it,** with the same bootstrap and the same bound of 1.10. The first run's statistics are reported beside it.
+
+## The second run: a rate limit that failed
+
+Commit a41be39 gave each cell a token bucket on each router. A read cost one token and a new connection twelve, and the rate of 2,400 a second was the cell's whole load with one router lost.
+
+| Path | Fault | Median p99, ms | Paired ratio | Ratio of medians | Ratio of pooled p99s |
+|---|---|---|---|---|---|
+| direct | no fault | 12.9 | 0.971 (0.934-1.010) | 0.962 (0.911-1.097) | 0.971 (0.856-1.057) |
+| direct | overload | 13.5 | 1.005 (0.958-1.061) | 1.010 (0.937-1.180) | 1.029 (0.937-1.130) |
+| direct | reconnect storm | 13.2 | 0.988 (0.943-1.036) | 0.990 (0.931-1.049) | 0.951 (0.837-1.076) |
+| direct | black hole | 13.4 | 1.020 (0.957-1.097) | 1.000 (0.923-1.113) | 0.951 (0.862-1.050) |
+| direct | zone dark | 13.4 | 1.034 (0.980-1.099) | 1.005 (0.933-1.070) | 0.963 (0.873-1.047) |
+| direct | bad configuration | 12.6 | 0.978 (0.938-1.018) | 0.943 (0.885-1.088) | 0.963 (0.869-1.030) |
+| router | no fault | 15.7 | 0.949 (0.902-0.995) | 0.992 (0.911-1.078) | 0.931 (0.848-1.020) |
+| router | overload | 17.0 | 1.032 (0.978-1.097) | 1.077 (1.002-1.184) | 1.160 (0.938-1.525) |
+| router | reconnect storm | 16.0 | 1.025 (0.966-1.086) | 1.012 (0.954-1.085) | 1.028 (0.878-1.194) |
+| router | black hole | 16.6 | 1.041 (0.968-1.135) | 1.053 (0.913-1.129) | 0.972 (0.885-1.042) |
+| router | zone dark | 15.7 | 1.045 (0.995-1.100) | 0.992 (0.923-1.077) | 1.007 (0.895-1.110) |
+| router | bad configuration | 15.7 | 0.971 (0.932-1.008) | 0.996 (0.923-1.055) | 0.937 (0.898-0.985) |
+
+Nine of the ten bounds are at most 1.10, but **the routed rows prove nothing.** Cell A completed 902 of its 1,500 requests a second in the baselines, and opened 491 connections a second instead of 19. After a fault its clients' connections waited longer than their 1 s timeout, the abandoned ones had already spent their tokens, and the retries kept the queue full. The cell was at its limit in the baselines too, so a fault added little. The limit turned a short fault into a lasting outage, and commit 3362900 removes it.
+
+A second attempt should serve established connections first, charge a new one only if its client is still there, and refuse instead of queueing beyond a timeout. The existing limit of 2,000 connections a second queues in the same way; it has not been tested with more waiting clients than that.
+
+## The 1.33 on one machine
+
+One continuous sale in cell B, directly, on 32 virtual cores with separate cores for everything. Six rounds of 3 s per condition; medians of each second:
+
+| On the other cores | Their busy cores | B's p99, ms | p50, ms | B's servers, µs per request | B's client, µs |
+|---|---|---|---|---|---|
+| Nothing | 0.2 | 3.52 | 1.92 | 562 | 86 |
+| The reconnect storm | 7.2 | 4.50 | 2.02 | 601 | 92 |
+| TCP connections between threads, without celldb | 8.3 | 4.67 | 1.98 | 606 | 94 |
+| Empty loops, without system calls | 14.0 | 4.75 | 2.04 | 599 | 89 |
+
+Loops that touch neither celldb nor the kernel have the same effect as the storm, and B's own code takes 3-9% more CPU time beside each of them. I had suspected the kernel's socket locks. The cause is below the guest: busy virtual cores slow the others down. Whether through SMT siblings or the host's scheduler cannot be seen from inside.

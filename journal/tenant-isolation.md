@@ -63,3 +63,22 @@ Both 158% and 67% suggest that the host's other load changed between the runs. A
 | Frozen | 1.30 | 1.22 | 1.20 | 1.09 |
 
 With six relay threads on four cores, the overloaded cell doubled the other's p99 through the router, compared with the direct path. With separate cores the two paths are equal, so the script now pins them. These runs do not establish the 10% limit: the runs without a fault ranged from 5.0 to 8.4 ms, and the direct path, which shares no process with cell A, shows ratios from 0.87 to 1.44. That needs a quiet host.
+
+## Scans again: shorter slices after a preemption
+
+Beside 16 scans the neighbours' p99 went from 1.64x to 2.57x. Part of that is the divisor: the p99 without abuse fell from 5.2 to 4.0 ms, with aligned rounds and a quieter machine, so the earlier 8.5 ms would already have been 2.1x. The rest is within the spread of single pairs. Shedding was a wrong guess: with it off, an 8-core machine gave 1.3-1.8x, against 0.9-1.4x with it.
+
+A request waits for one 0.5 ms slice in each of its turns. A shorter slice for everyone had cost a lone busy database its throughput, so now only a transaction that has already been preempted gets one, and only while another database is active. It lasts as long as the other work of the turn, from 0.1 to 0.5 ms, so that a busy node does not starve it.
+
+| Slices after a preemption; 32 cores, one build | The neighbours' p99 beside scans, ms | Ratio |
+|---|---|---|
+| 0.5 ms | 6.6, 6.1, 22.0 | 1.53, 1.39, 5.0 |
+| **0.1-0.5 ms** | 4.1, 7.1, 4.3 | 1.06, 1.65, 1.08 |
+
+Three pairs each, not alternated, so they do not exclude outliers like the 22 ms, which had no handoff and whose cause is unknown. On two 8-core machines, alternating the builds with 12 pairs each, the scans added a median of 0.6 ms to the look-ups' p50 before and 0.35 ms after. The cost to the scans was not measured.
+
+## Goodput of 88%
+
+It was one run at three times the peak, divided by the best of three shorter runs. On 8-core machines, goodput at 75,000 requests/s was 0.82-1.25 times that of the preceding run at 36,000, with a median of 1.11 in eight pairs, and CPU per request did not rise with the offered rate. The load generator's own CPU per request moved with the servers', so the machine's speed varied. On 32 cores the search's best run gave 30,208, and the same offered rate 21,737-23,360 afterwards; whether the machine or the grown cell was slower is not known.
+
+Nothing in the product was changed. The script now pairs each overload with a new run at the peak's rate. Its first version also reported no recovery on a one-core cell in many runs; the abuser's loading could outlast the observer, and now precedes it.
