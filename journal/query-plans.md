@@ -70,6 +70,21 @@ SQLite passes a rowid through only one parenthesized join. A temporary index sor
 `array_agg` saw; the stored copy now starts with a row number. They also showed an older fault: SQLite copies conditions into a subquery in reverse order,
 so `n <> 0 AND 1 / n > 0` failed.
 
+## Errors in rows that PostgreSQL skips
+
+A stored copy computed `10 / n` also for rows without a match. PostgreSQL merges the view and divides after the join.
+
+| Option | Result |
+|---|---|
+| No stored copy if an output may fail | Not built. Almost any call may fail, so most views would be joined in quadratic time again. |
+| Store the operands, and compute the output after the join | Chosen. On the nullable side of an outer join, a `CASE` on a constant column keeps the added rows null. |
+
+A view's division is now inside a `CASE` on the view's filter, and a strict call on a `NULL` constant is written as `NULL`. The latter is not done in
+the binder, which must still see the operands to report an ungrouped column. `tests/conformance/fallible_expressions.sql` has 35 statements, of which 14 failed before.
+
+In a matrix of 657 queries against PostgreSQL 15, the wrongly raised errors fell from 95 to 12. [The manual](../docs/sql.md#query-plans) lists the remaining shapes.
+In 20 other queries PostgreSQL divides before the join and fails, where celldb now returns the matching rows.
+
 ## Read-ahead
 
 Read-ahead assumed that a scan reads ascending page numbers. That holds for a table that was loaded once and is read forwards, which was the only case

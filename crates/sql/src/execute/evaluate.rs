@@ -49,8 +49,13 @@ pub(super) enum RowExpr {
 
 impl RowExpr {
     /// `joined_columns` must include every column of another source that `expr` refers to.
-    pub fn new(expr: Expr, joined_columns: &[ColumnRef], lowering: Lowering) -> SqlResult<Self> {
+    pub fn new(
+        mut expr: Expr,
+        joined_columns: &[ColumnRef],
+        lowering: Lowering,
+    ) -> SqlResult<Self> {
         if !expr.has_subquery() {
+            expr.fold_null_calls();
             return Ok(Self::Direct(expr));
         }
         let is_input = |column: ColumnRef| {

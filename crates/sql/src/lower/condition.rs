@@ -18,6 +18,7 @@ impl Writer<'_> {
 
     fn write_test(&mut self, condition: &Expr) -> SqlResult<()> {
         match &condition.kind {
+            _ if condition.is_folded_to_null() => self.push("NULL"),
             ExprKind::And(operands) => self.write_connective(" AND ", operands),
             ExprKind::Or(operands) => self.write_disjunction(operands),
             ExprKind::InQuery { operands, query } => self.write_membership_test(operands, query),

@@ -45,6 +45,7 @@ impl Writer<'_> {
     pub(super) fn write_expr(&mut self, expr: &Expr) -> SqlResult<()> {
         count_steps(1)?;
         match &expr.kind {
+            _ if expr.is_folded_to_null() => self.push("NULL"),
             ExprKind::Constant(value) => self.write_constant(value, expr.data_type),
             ExprKind::Parameter(index) => self.write_parameter(*index, expr),
             ExprKind::Column(column) => self.write_column(*column, expr),

@@ -19,6 +19,7 @@ mod query;
 mod selectivity;
 mod stored_join;
 mod subquery;
+mod view_outputs;
 mod window;
 
 use std::fmt::{self, Write};

@@ -110,11 +110,12 @@ impl Writer<'_> {
         self.register_tables(select)?;
         let rewritten = (self.separate_extremes(select))
             .or_else(|| self.flatten_correlated_views(select))
-            .or_else(|| self.store_correlated_source(select))
-            .or_else(|| self.store_join_operands(select));
+            .or_else(|| self.store_sources(select));
         if let Some(rewritten) = rewritten {
             return self.write_select(&rewritten, role);
         }
+        let guarded = (role != Role::Result).then(|| self.guard_view_outputs(select)).flatten();
+        let select = guarded.as_ref().unwrap_or(select);
         self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
         self.write_outputs(select, role)?;
         self.write_from_and_filter(select)?;

@@ -29,8 +29,19 @@ struct StoredOperand {
 }
 
 impl Writer<'_> {
+    /// Returns the equivalent of `select` after one step of rewriting, if it needs a stored copy.
+    pub(super) fn store_sources(&mut self, select: &Select) -> Option<Select> {
+        let full_join_count = self.full_join_count;
+        let stored =
+            self.store_correlated_source(select).or_else(|| self.store_join_operands(select))?;
+        let Some(hoisted) = self.hoist_view_outputs(select) else { return Some(stored) };
+        // The next step stores the operands of `hoisted` instead.
+        self.full_join_count = full_join_count;
+        Some(hoisted)
+    }
+
     /// Returns the equivalent of `select` with one join rewritten, if one needs that.
-    pub(super) fn store_join_operands(&mut self, select: &Select) -> Option<Select> {
+    fn store_join_operands(&mut self, select: &Select) -> Option<Select> {
         let join = select.from.iter().find_map(|item| self.find_slow_join(item, select))?;
         let mut rewritten = select.clone();
         let (left, right) = match join.kind {
@@ -127,7 +138,7 @@ impl Writer<'_> {
 
     /// Returns the equivalent of `select` with its only source stored, if equalities relate that
     /// source to an enclosing query and SQLite would scan it for each outer row.
-    pub(super) fn store_correlated_source(&mut self, select: &Select) -> Option<Select> {
+    fn store_correlated_source(&mut self, select: &Select) -> Option<Select> {
         let (
             [item @ (FromItem::Subquery { id, .. } | FromItem::CommonTable { id, .. })],
             Some(filter),

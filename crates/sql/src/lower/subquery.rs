@@ -8,7 +8,7 @@ use super::stored_join::depends_only_on;
 use crate::tree::{Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId};
 
 /// Each guarded condition repeats this many at most.
-const MAX_GUARD_COUNT: usize = 8;
+pub(super) const MAX_GUARD_COUNT: usize = 8;
 
 impl Writer<'_> {
     /// Writes the `WHERE` clause of `select`.
@@ -182,7 +182,7 @@ pub(super) fn is_unindexed(expr: &Expr, source: SourceId, flags: &[bool]) -> boo
     })
 }
 
-fn has_division(condition: &Expr) -> bool {
+pub(super) fn has_division(condition: &Expr) -> bool {
     condition.contains(&|node| {
         node.get_callee()
             .is_some_and(|callee| matches!(callee.get_name(), "/" | "%" | "mod" | "div"))

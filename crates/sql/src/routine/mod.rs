@@ -130,6 +130,12 @@ impl Callee {
         }
     }
 
+    /// Returns whether this is a scalar library function or operator that maps any null argument to null.
+    pub fn is_strict_scalar(&self) -> bool {
+        matches!(self.routine, Routine::Function(function) | Routine::Operator(function) if function.is_strict)
+            && !self.returns_set()
+    }
+
     pub fn returns_set(&self) -> bool {
         match self.routine {
             Routine::Function(function) => {

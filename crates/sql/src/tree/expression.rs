@@ -440,6 +440,37 @@ impl Expr {
         }
     }
 
+    /// Returns whether this is a strict call on a null constant, whose other operands PostgreSQL never
+    /// evaluates. A call on an aggregate is excluded, because that makes its query an aggregate query.
+    pub fn is_folded_to_null(&self) -> bool {
+        let mut has_aggregate = false;
+        self.is_always_null() && {
+            self.visit(&mut |node| has_aggregate |= matches!(node.kind, ExprKind::Aggregate(_)));
+            !has_aggregate
+        }
+    }
+
+    /// Replaces each call outside subqueries that [is folded](Self::is_folded_to_null) with a constant.
+    pub fn fold_null_calls(&mut self) {
+        if self.is_folded_to_null() {
+            self.kind = ExprKind::Constant(Value::Null);
+        }
+        self.get_operands_mut().into_iter().for_each(Self::fold_null_calls);
+    }
+
+    fn is_always_null(&self) -> bool {
+        match &self.skip_relabeling().kind {
+            ExprKind::Constant(value) => *value == Value::Null,
+            ExprKind::Compare { left, right, .. } => {
+                left.is_always_null() || right.is_always_null()
+            }
+            ExprKind::Call { callee, arguments } => {
+                callee.is_strict_scalar() && arguments.iter().any(Self::is_always_null)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the conditions whose conjunction is `self`.
     pub fn get_conjuncts(&self) -> Vec<&Expr> {
         match &self.kind {

@@ -120,3 +120,17 @@ fn condition_on_a_subquery_guards_a_later_division() {
         assert_eq!(database.run(query).unwrap(), ["1", "2"], "{view}");
     }
 }
+
+/// The divisor is 0 only in the row of `b` whose `id` is 1, which has no match.
+#[test]
+fn stored_view_computes_outputs_only_for_matches() {
+    let view = "SELECT id, t, 12 / (id - 1) AS quotient, coalesce(abs(n), -1) AS n FROM b";
+    let query =
+        "SELECT x.id, y.quotient, y.n FROM u x LEFT JOIN v y ON y.id + 0 = x.id + 1 ORDER BY 1";
+    let mut databases = [4, 200, 800].map(|row_count| create_database(row_count, view));
+    let rows = databases[0].run(query).unwrap();
+    assert_eq!(rows, ["1,12,1.0", "2,6,2.0", "3,NULL,NULL", "4,NULL,NULL"]);
+    let [_, small, large] =
+        databases.each_mut().map(|database| count_instructions(database, query));
+    assert!(large < small * 6, "{small} and {large} instructions");
+}
