@@ -42,7 +42,7 @@ impl Writer<'_> {
                 && self.uses_source(condition, &|column| !sources.contains(&column.source))
         });
         let is_correlated = |id: &SourceId| {
-            correlations.iter().any(|condition| condition.references(|it| it.source == *id))
+            correlations.iter().any(|condition| condition.references(|column| column.source == *id))
         };
         let mut candidates = list_inner_sources(select).into_iter().filter(is_correlated);
         candidates.find_map(|id| Some((id, self.find_view(select, id)?)))

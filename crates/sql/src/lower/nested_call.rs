@@ -30,7 +30,7 @@ impl Writer<'_> {
             || !can_combine(callee)
             || !arguments.iter().any(|argument| get_numeric_call(argument).is_some())
             || arguments.iter().any(|argument| {
-                argument.has_subquery() || argument.references(|it| self.may_be_indexed(it))
+                argument.has_subquery() || argument.references(|column| self.may_be_indexed(column))
             })
         {
             return Ok(false);

@@ -76,8 +76,11 @@ impl Writer<'_> {
         if is_table(&join.right) || list_keys(join, &join.condition).is_empty() {
             return false;
         }
-        let keys =
-            || [&join.condition, &select.filter].into_iter().flat_map(|it| list_keys(join, it));
+        let keys = || {
+            [&join.condition, &select.filter]
+                .into_iter()
+                .flat_map(|condition| list_keys(join, condition))
+        };
         let is_unindexed = |item, side: usize| {
             keys().all(|pair| self.is_computed(pair[side], select)) && !self.must_stay(item)
         };
@@ -103,7 +106,7 @@ impl Writer<'_> {
     /// Returns whether `item` must stay in its query: it may have an index on an expression, or be
     /// the reference of a recursive common table to itself.
     pub(super) fn must_stay(&self, item: &FromItem) -> bool {
-        let search_select = |select: &Select| select.from.iter().any(|it| self.must_stay(it));
+        let search_select = |select: &Select| select.from.iter().any(|item| self.must_stay(item));
         match item {
             FromItem::Table { table_id, .. } => {
                 self.catalog.get_table(*table_id).is_ok_and(has_expression_index)
@@ -115,7 +118,7 @@ impl Writer<'_> {
             FromItem::Subquery { query, .. } => match &query.body {
                 QueryBody::Select(select) => select.grouping.is_none() && search_select(select),
                 QueryBody::SetOperation { operands, .. } => operands.iter().any(
-                    |operand| matches!(&operand.body, QueryBody::Select(it) if search_select(it)),
+                    |operand| matches!(&operand.body, QueryBody::Select(select) if search_select(select)),
                 ),
                 QueryBody::Values(_) => false,
             },
@@ -159,8 +162,8 @@ impl Writer<'_> {
         let pairs: Vec<_> = conjuncts.iter().map(|&conjunct| find_key(conjunct)).collect();
         let keys: Vec<_> = pairs.iter().flatten().map(|&(key, _)| key).collect();
         // SQLite would store these rows itself, but pass them to the aggregate in another order.
-        let is_order_visible =
-            is_sorted(item) && select.outputs.iter().any(|it| it.contains(&is_custom_aggregate));
+        let is_order_visible = is_sorted(item)
+            && select.outputs.iter().any(|output| output.contains(&is_custom_aggregate));
         if keys.is_empty()
             || !(is_order_visible || self.lacks_index(item, &keys, filter))
             || !is_movable(item)
@@ -361,7 +364,7 @@ fn is_custom_aggregate(expr: &Expr) -> bool {
 fn is_join(item: &FromItem, join: &Join) -> bool {
     let FromItem::Join(other) = item else { return false };
     let [left, right] =
-        [&other.right, &join.right].map(|it| list_sources(std::slice::from_ref(it)));
+        [&other.right, &join.right].map(|item| list_sources(std::slice::from_ref(item)));
     left == right
 }
 
@@ -373,7 +376,8 @@ pub(super) fn depends_only_on(expr: &Expr, sources: &[SourceId]) -> bool {
 
 /// Returns the operands of `condition` if it equates the operands of `join`, the left one first.
 fn find_keys<'q>(join: &Join, condition: &'q Expr) -> Option<[&'q Expr; 2]> {
-    let [left, right] = [&join.left, &join.right].map(|it| list_sources(std::slice::from_ref(it)));
+    let [left, right] =
+        [&join.left, &join.right].map(|item| list_sources(std::slice::from_ref(item)));
     let (first, second) = get_equal_operands(condition)?;
     [[first, second], [second, first]]
         .into_iter()

@@ -141,7 +141,9 @@ impl Writer<'_> {
             && let ([FromItem::Subquery { id, query }], None) = (&select.from[..], &select.grouping)
         {
             let flags = self.find_unindexed_outputs(query)?;
-            return Some(select.outputs.iter().map(|it| is_unindexed(it, *id, &flags)).collect());
+            return Some(
+                select.outputs.iter().map(|output| is_unindexed(output, *id, &flags)).collect(),
+            );
         }
         let (select, source) = self.open_table_scan(query)?;
         let conditions: Vec<_> = select.filter.iter().flat_map(Expr::get_conjuncts).collect();

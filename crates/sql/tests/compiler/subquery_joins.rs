@@ -88,7 +88,8 @@ fn work_is_proportional_to_the_tables() {
         let mut databases = [200, 800].map(|row_count| create_database(row_count, view));
         for (template, condition) in list_cases() {
             let query = template.replace('?', condition);
-            let [small, large] = databases.each_mut().map(|it| count_instructions(it, &query));
+            let [small, large] =
+                databases.each_mut().map(|database| count_instructions(database, &query));
             assert!(large < small * 6, "{small} and {large}: {query}; {view}");
         }
     }
