@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from comparison.options import RELEASE_EXECUTABLE
+from comparison.options import RELEASE_EXECUTABLE, resolve_path
 
 Report = dict[str, Any]
 
@@ -107,7 +107,7 @@ def main() -> None:
     )
     add = parser.add_argument
     add("series", nargs="+", choices=["full-cell", *AXIS_LABELS])
-    add("--celldb", type=Path, default=RELEASE_EXECUTABLE, help="default: %(default)s")
+    add("--celldb", type=resolve_path, default=RELEASE_EXECUTABLE, help="default: %(default)s")
     add("--repeats", type=int, default=3, help="default: %(default)s")
     add("--plot", type=Path, help="an image of every series but full-cell; needs matplotlib")
     arguments = parser.parse_args()
