@@ -61,6 +61,15 @@ The stall is the figure that matters most, so a local region on a large machine 
 
 A lower threshold showed no consistent gain and made up to 13 handoffs per run, so it stays. The planned pool costs a quarter more CPU per request, and is now the default on a machine of 30 cores.
 
+It also has a higher p99 while nothing fails, since its 33 processes share the machine with the clients. Two more seeds of each pool alternated on another machine, whose host withheld 37 to 226 s of CPU time per run:
+
+| Compute nodes, gateways | Stall, s | At the dark gateways, s | Handoffs | p99 of the six seconds before the fault, first seed, ms |
+|---|---|---|---|---|
+| 9, 6 | 0.77, 1.20 | 4.33, 4.36 | 5, 13 | 8-15, in the least contended run |
+| 9, 9 | 0.94, 3.72 | 3.77, 3.62 | 6, 12 | 24-30 |
+| 12, 9 | 0.81, 3.21 | 3.51, 4.26 | 2, 9 | 18-30 |
+| **15, 9** | 0.85, 1.03 | 3.52, 3.52 | 0, 0 | 18-27 |
+
 ## One schedule for the whole cell
 
 Each node spaced its rounds or flushes from its own last one, so a payment waited up to 2 ms for a round and again up to 2 ms for a flush, and a log node woke once for each compute node. Now all compute nodes send when the wall clock shows a multiple of the period, and log nodes flush 0.5 ms later. The 10 ms ticks are on the same grid and share those wake-ups.
