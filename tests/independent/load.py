@@ -21,8 +21,8 @@ LIMIT_SETTINGS = {
     "max_database_size_mib": str(SIZE_LIMIT_MIB),
     # Without handoffs, every change of owner is a takeover.
     "busy_cpu_percent": "1000",
-    # A multiple of every count of compute nodes, so that ownership is uneven until the last group
-    # has returned to its node.
+    # A multiple of the count of compute nodes on fewer than 30 cores, so that ownership is uneven
+    # until the last group has returned to its node.
     "group_count": "72",
 }
 OVERLOADING_CLIENT_COUNT = 240
