@@ -35,6 +35,7 @@ Request counts would take an endless scan for an idle group. The scheduler alrea
 - A group used to go to any healthy node that precedes its owner. That would undo the choice of successors right after a failover, so it now returns only to the first.
 - A group that came back within 60 s counted as a failed handoff and doubled a pause that also delays drains. It no longer does if a healthy node handed it back.
 - After a change of its replica set, a group's owner waited 300 ms for news of a successor, exactly as long as the next candidate waits for the owner. They duelled, a former owner counted that as a failed handoff, and a few steps of `config apply` doubled its pause past a minute. An added compute node then got no group. I had put the test's timeouts down to a loaded host. The owner now resumes at once, and a repair ends a handoff's probation. Before, 4 of 16 runs waited over 6 s.
+- With fifteen nodes, the independent check saw no handoff from a saturated node in 4 of 10 runs. I guessed that its one other active group, at 1% of a core, was too light to be shed, but a threshold ten times lower failed too. Logging showed three attempts, 5 s apart, of which each found the group busy beyond the 100 ms hold. The threshold stays, and so does the delay, since every attempt pauses the group.
 - A handoff ended sessions that held advisory locks. A voluntary one now leaves their group alone.
 
 ## CPU time hid saturation
