@@ -16,6 +16,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.node }} holds requests that no compute node takes"
+      - alert: NodeImpaired
+        expr: celldb_node_problem > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} runs, but cannot do its job: {{ $labels.kind }}"
       - alert: ZoneLossNotSurvivable
         expr: celldb_cell_survives_zone_loss == 0
         for: 5m

@@ -41,3 +41,18 @@ Request counts would take an endless scan for an idle group. The scheduler alrea
 ## CPU time hid saturation
 
 Load was first the thread's CPU time. On a machine whose hypervisor withheld up to 7% of all CPU time, `top` showed the owner of the busiest tenant at 99% before the fault, and two of four runs of a full cell made no handoff. Their stalls were 1.84, 1.45, 0.86 and 1.05 s. CPU time leaves out what the hypervisor withholds, so such a thread can stay under 95% of it with no idle moment. Load is now the time in which the event loop is not waiting for events. The two measures were not run alternately, so the gain of this change by itself is not known. The runs on ten cells used CPU time.
+
+## Groups with overlapping long transactions
+
+A handoff held new transactions for 100 ms and gave up if any was still open. Where long transactions overlap, that never succeeds. The scenario that showed it was first given another load and threshold, and then fewer cores. Both hid faults of the product, so its original form is back, and the changed form stays as a second suite.
+
+| Option | Why not, or result |
+|---|---|
+| Abort the open transactions with 40001 | A voluntary move would fail transactions, also at `READ COMMITTED` |
+| Hold everything for longer | Every payment of the group's 60 tenants waits for one tenant's report |
+| Move open transactions to the next owner | Needs their locks and recorded inputs on the wire |
+| Plan the hold, and defer only sessions that would outlast it | Chosen. With three overlapping transactions of 3 s, the plain hold fails and the planned one succeeds, while a short session never waits 200 ms (virtual time) |
+
+The prediction is each session's longest recent transaction. A client that opens a connection per transaction has no history, so its long transactions can still keep a group in place.
+
+The original scenario exposed a second fault. With a threshold of 30%, ordinary load made the whole cell count as overloaded, and a saturated node shed nothing. A node with 1.5 times the median load now sheds in spite of that. At the default threshold the rule never applies, because the median is then above 83%.

@@ -184,18 +184,23 @@ def take_over_large_database(fault: Fault) -> None:
     region.record_measurement("scan, MiB", get_sent_mib() - initial_mib, size_mib / 2, math.inf)
 
 
-def hand_off_by_load(fault: Fault) -> None:
+def hand_off_by_load(fault: Fault, client_count: int = 4) -> None:
     """One database saturates its owner, which must shed other groups without an error."""
     wait_for_even_ownership(fault.region)
     takeover_count = count_takeovers(fault.region)
-    with fault.expect_no_errors(fault.databases), overload_target(fault, client_count=12):
+    with fault.expect_no_errors(fault.databases), overload_target(fault, client_count):
         time.sleep(12)
     handoff_count = count_takeovers(fault.region) - takeover_count
     fault.region.record_measurement("handoffs", handoff_count, 1, math.inf)
 
 
+def hand_off_under_saturation(fault: Fault) -> None:
+    """The owner is so busy that the transactions of its other groups overlap."""
+    hand_off_by_load(fault, client_count=12)
+
+
 def kill_nodes_during_handoffs(fault: Fault) -> None:
-    with overload_target(fault, client_count=12):
+    with overload_target(fault, client_count=4):
         for _ in range(4):
             time.sleep(fault.generator.uniform(1, 2.5))
             nodes = fault.get_zone(fault.generator.randrange(3), "compute")

@@ -220,7 +220,12 @@ SUITES = {
         needs_control=False,
         # Every compute node then owns an active database that it can shed.
         database_count=24,
-        # The ordinary clients keep a node up to 30% busy. Nothing is shed if that counts as overload.
+        settings={"busy_cpu_percent": "30"},
+    ),
+    "saturation": Suite(
+        [load.hand_off_under_saturation],
+        needs_control=False,
+        database_count=24,
         settings={"busy_cpu_percent": "50"},
     ),
     "isolation": Suite(

@@ -143,6 +143,10 @@ impl DatabaseDirectory for Directory {
         self.groups.borrow().iter().map(describe).collect()
     }
 
+    fn list_covered_groups(&self) -> Vec<GroupId> {
+        self.client.borrow_owner().list_covered_groups()
+    }
+
     fn open_database(
         &self,
         group: GroupId,

@@ -10,12 +10,15 @@ use celldb_protocol::log::LogMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{HEARTBEAT_TICKS, Message, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
-use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender};
+use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender, set_problem};
 
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
 use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
+
+/// A served group counts as stalled after this long without a completed round.
+const MAX_UNCONFIRMED_TICKS: u64 = 20 * HEARTBEAT_TICKS;
 
 pub(crate) struct Driver {
     client: Rc<LogClient>,
@@ -87,6 +90,7 @@ impl Driver {
     fn tick(&mut self, tick_count: u64) -> Option<()> {
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             self.client.pacer.update_concurrency();
+            self.publish_problems();
         }
         let (mut owner, mut outbox) = (self.client.borrow_owner(), self.client.borrow_outbox());
         for (log_node, heartbeat) in self.heartbeats.take_log_heartbeats()? {
@@ -106,6 +110,23 @@ impl Driver {
         }
         self.heartbeats.publish(owner.build_heartbeat());
         Some(())
+    }
+
+    fn publish_problems(&self) {
+        let (owner, is_reachable) = (self.client.borrow_owner(), self.heartbeats.is_reachable());
+        let writers = owner.list_writers();
+        let stalled_count = writers
+            .filter(|(_, writer)| writer.count_unconfirmed_ticks() > MAX_UNCONFIRMED_TICKS)
+            .count();
+        set_problem(
+            "no_quorum",
+            (stalled_count > 0).then(|| format!("has no quorum in {stalled_count} of its groups")),
+        );
+        set_problem(
+            "no_log_nodes",
+            owner.is_isolated().then(|| "hears log nodes of fewer than two zones".to_owned()),
+        );
+        set_problem("no_gateway", (!is_reachable).then(|| "no gateway reaches it".to_owned()));
     }
 
     /// The protocol repairs lost messages by itself, so a disconnection needs no action.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use celldb_placement::balance::Balancer;
 use celldb_protocol::{CellMap, GroupId, NodeId};
-use celldb_session::{HoldScope, SessionServer};
+use celldb_session::{HoldScope, RequestHold, SessionServer};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
@@ -14,11 +14,20 @@ use crate::log_client::LogClient;
 
 /// Spaces handoffs out, so that the successor warms its cache one group at a time.
 const HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a group with a long transaction is left alone before the next attempt.
-const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// A drained node aborts open transactions at this attempt. A slow node does so at the first, since
-/// its transactions outlast the hold. Other handoffs never abort any.
-const FORCED_ATTEMPT_COUNT: u32 = 6;
+/// The pause after a failed attempt doubles from twice [`HANDOFF_INTERVAL`] up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A drained node aborts open transactions once its attempts have failed for this long. A slow node
+/// does so at once, since its transactions outlast the hold. Other handoffs never abort any.
+const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(24);
+
+/// The failed attempts to hand one group off.
+#[derive(Clone, Copy)]
+struct Failures {
+    count: u32,
+    retry_time: Instant,
+    /// The time of the first one since the node was drained.
+    drained_since: Option<Instant>,
+}
 
 pub(crate) async fn run_handoffs(
     node: NodeId,
@@ -26,35 +35,75 @@ pub(crate) async fn run_handoffs(
     client: Rc<LogClient>,
     sessions: Rc<SessionServer>,
 ) {
-    let mut failed_attempts = FxHashMap::<GroupId, (u32, Instant)>::default();
+    let mut failures = FxHashMap::<GroupId, Failures>::default();
     loop {
         sleep(HANDOFF_INTERVAL).await;
         let is_drained = is_drained(&client.get_map(), node);
         let is_slow = client.borrow_owner().is_slow();
         let handoffs = list_handoffs(&balancer.borrow(), &client, is_drained || is_slow);
-        failed_attempts.retain(|_, (_, failed_at)| failed_at.elapsed() < 4 * RETRY_DELAY);
+        failures.retain(|_, failures| failures.retry_time.elapsed() < DRAIN_GRACE_PERIOD);
         let is_ready = |(group, _): &(GroupId, NodeId)| {
-            failed_attempts
-                .get(group)
-                .is_none_or(|(_, failed_at)| is_slow || failed_at.elapsed() >= RETRY_DELAY)
+            is_slow
+                || failures.get(group).is_none_or(|failures| failures.retry_time <= Instant::now())
         };
-        let Some((group, target)) = handoffs.into_iter().find(is_ready) else { continue };
+        let count_failures =
+            |(group, _): &(GroupId, NodeId)| failures.get(group).map(|failures| failures.count);
+        let Some((group, target)) =
+            handoffs.into_iter().filter(is_ready).min_by_key(count_failures)
+        else {
+            continue;
+        };
 
-        let previous_count = failed_attempts.remove(&group).map_or(0, |(count, _)| count);
-        let attempt_count = previous_count + u32::from(is_drained);
-        let hold = sessions.hold_requests(HoldScope::Group(group));
-        let is_due = is_slow
-            || (hold.wait_until_idle().await && !sessions.has_session_state(group))
-            || (is_drained && attempt_count >= FORCED_ATTEMPT_COUNT);
-        if is_due && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox()) {
+        let previous = failures.remove(&group);
+        let drained_since = is_drained.then(|| {
+            previous.and_then(|failures| failures.drained_since).unwrap_or_else(Instant::now)
+        });
+        let is_forced =
+            is_slow || drained_since.is_some_and(|time| time.elapsed() >= DRAIN_GRACE_PERIOD);
+        let hold = if is_forced {
+            let hold = sessions.hold_requests(HoldScope::Group(group));
+            if !is_slow {
+                hold.wait_until_idle().await;
+            }
+            Some(hold)
+        } else {
+            hold_idle_group(&sessions, group, previous.is_some()).await
+        };
+        if let Some(hold) = hold
+            && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox())
+        {
             balancer.borrow_mut().record_handoff(group, target);
             celldb_transport::record_handoff();
             hold.keep_until_group_drop();
             client.wake_driver();
         } else {
-            failed_attempts.insert(group, (attempt_count, Instant::now()));
+            let count = previous.map_or(1, |failures| failures.count + 1);
+            let delay =
+                HANDOFF_INTERVAL.saturating_mul(2_u32.saturating_pow(count)).min(MAX_RETRY_DELAY);
+            failures.insert(
+                group,
+                Failures { count, retry_time: Instant::now() + delay, drained_since },
+            );
         }
     }
+}
+
+/// Returns a hold under which a handoff of `group` aborts nothing, if one can be reached.
+async fn hold_idle_group(
+    sessions: &SessionServer,
+    group: GroupId,
+    should_drain: bool,
+) -> Option<RequestHold<'_>> {
+    if sessions.has_session_state(group) {
+        return None;
+    }
+    let scope = HoldScope::Group(group);
+    let hold = if should_drain {
+        sessions.drain_and_hold_requests(scope).await
+    } else {
+        sessions.hold_requests(scope)
+    };
+    (hold.wait_until_idle().await && !sessions.has_session_state(group)).then_some(hold)
 }
 
 /// A node that `must_release_groups` gives every group away. Any other sheds groups while it is busy, and

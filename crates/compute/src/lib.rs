@@ -43,6 +43,7 @@ pub use crate::watchdog::start_crash_report;
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
     let (cell, node) = config.get_node(node_name)?;
     let settings = &cell.settings;
+    celldb_transport::set_problem("no_log_nodes", Some("has no cell map".to_owned()));
     let network = Network::bind(&config, node_name)?;
     std::fs::create_dir_all(&node.data_dir)
         .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;

@@ -51,9 +51,7 @@ impl<'a> Membership<'a> {
     /// Adds the configured nodes to the map of a healthy cell, and then spreads its replicas evenly.
     /// Before each move, it passes the number of groups that are left to `report_progress`.
     pub async fn apply_config(&mut self, report_progress: impl FnMut(usize)) -> anyhow::Result<()> {
-        let CellStatus { health, outdated_node_count, .. } =
-            get_cell_status(self.config, self.cell).await?;
-        ensure!(health == Health::Healthy, "the cell is {health}; see `celldb status`");
+        let CellStatus { outdated_node_count, .. } = self.wait_until_healthy().await?;
         self.validate_config().await?;
         ensure!(
             outdated_node_count == 0,
@@ -113,6 +111,23 @@ impl<'a> Membership<'a> {
             let Some(step) = steps.pop() else { return Ok(()) };
             report_progress(group_count);
             self.change_map(step).await?;
+        }
+    }
+
+    /// A healthy cell looks degraded for a moment during each handoff.
+    async fn wait_until_healthy(&self) -> anyhow::Result<CellStatus> {
+        let start_time = Instant::now();
+        loop {
+            let status = get_cell_status(self.config, self.cell).await?;
+            if status.health == Health::Healthy {
+                return Ok(status);
+            }
+            ensure!(
+                start_time.elapsed() < STATUS_TIMEOUT,
+                "the cell is {}; see `celldb status`",
+                status.health
+            );
+            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -89,8 +89,10 @@ impl ClientTable {
         }
     }
 
-    pub fn find_session(&self, key: CancelKey) -> Option<SessionId> {
-        self.sessions_by_key.get(&key).copied()
+    /// Returns the session with `key`, and the number of its latest request.
+    pub fn find_session(&self, key: CancelKey) -> Option<(SessionId, u64)> {
+        let id = self.sessions_by_key.get(&key)?;
+        Some((*id, self.clients.get(id)?.mailbox.get_request_number()))
     }
 
     pub fn list_sessions(

@@ -15,6 +15,7 @@ use crate::multiplexer::Delivery;
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const COPY_DATA_TAG: u8 = b'd';
 
 pub async fn serve_connection(
     gateway: Rc<Gateway>,
@@ -144,7 +145,7 @@ impl Connection<'_> {
         stream: &mut ClientStream,
         scanner: &mut RequestScanner,
     ) -> Result<bool, ConnectionEnd> {
-        let Registration { id, ref throttle, .. } = self.registration;
+        let Registration { id, ref mailbox, ref throttle, .. } = self.registration;
         stream.check_input_budget()?;
         let Some(length) = scanner.take_request(stream.get_input())? else {
             return if scanner.is_terminated() { Err(ConnectionEnd::Closed) } else { Ok(false) };
@@ -153,7 +154,12 @@ impl Connection<'_> {
         if length > SMALL_INPUT_BYTES {
             Box::pin(self.gateway.wait_for_link_capacity(id)).await;
         }
-        self.gateway.submit_request(id, stream.take_input(length));
+        let request = stream.take_input(length);
+        // The data of a COPY continues the statement that a cancellation may have named.
+        if request.first() != Some(&COPY_DATA_TAG) {
+            mailbox.record_request();
+        }
+        self.gateway.submit_request(id, request);
         Ok(true)
     }
 }

@@ -14,11 +14,12 @@ use celldb_protocol::session::{
 };
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId};
 use celldb_sql_types::SqlResult;
-use celldb_transport::{Event, Sender};
+use celldb_transport::{Event, Sender, set_problem};
 use rand::Rng;
-
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
+use crate::cancellation::PendingLookups;
 use crate::clients::{Client, ClientTable};
 use crate::databases::{DatabaseIndex, check_quarantine, create_deletion_error, find_entry};
 use crate::forwarding::Forwarder;
@@ -43,10 +44,13 @@ pub struct Gateway {
     pub forwarder: Forwarder,
     pub databases: DatabaseIndex,
     pub tls_acceptor: Option<TlsAcceptor>,
+    pub sender: Sender<SessionMessage>,
+    pub peer_gateways: Vec<NodeId>,
+    pub pending_lookups: PendingLookups,
+    /// Whether the gateway is cut off from every group.
+    pub is_isolated: watch::Sender<bool>,
     multiplexer: RefCell<Multiplexer>,
     clients: RefCell<ClientTable>,
-    sender: Sender<SessionMessage>,
-    peer_gateways: Vec<NodeId>,
     active_sessions: ConcurrencyMeter,
     request_counter: metrics::Counter,
 }
@@ -63,7 +67,9 @@ impl Gateway {
             forwarder,
             databases: DatabaseIndex::default(),
             tls_acceptor,
-            peer_gateways: options.peer_gateways.clone(),
+            peer_gateways: options.peer_gateways.keys().copied().collect(),
+            pending_lookups: PendingLookups::default(),
+            is_isolated: watch::Sender::new(false),
             multiplexer: RefCell::new(Multiplexer::new(options)),
             clients: RefCell::new(ClientTable::new(settings)),
             sender,
@@ -87,7 +93,9 @@ impl Gateway {
 
     pub fn handle_event(&self, event: Event<SessionMessage>) {
         match event {
-            Event::Message(_, SessionMessage::Cancel(key)) => drop(self.cancel_request(key)),
+            Event::Message(peer, SessionMessage::Cancel(key, step)) => {
+                self.handle_cancel_step(peer, key, step)
+            }
             Event::Message(node, message) => {
                 self.update_multiplexer(|multiplexer| multiplexer.handle_message(node, message));
             }
@@ -102,12 +110,30 @@ impl Gateway {
         let held_count = self.update_multiplexer(Multiplexer::handle_tick);
         metrics::gauge!("celldb_gateway_held_requests").set(held_count as f64);
         self.clients.borrow().publish_usage();
+        self.pending_lookups.borrow_mut().retain(|_, lookup| !lookup.is_closed());
+        self.publish_health();
+    }
+
+    fn publish_health(&self) {
+        let group_count = self.databases.get_map().map(|map| list_tenant_groups(&map).count());
+        let cut_off_count = self.multiplexer.borrow().list_cut_off_groups().len();
+        set_problem("no_map", group_count.is_none().then(|| "has no cell map".to_owned()));
+        set_problem(
+            "cut_off",
+            (cut_off_count > 0).then(|| {
+                format!("refuses the clients of {cut_off_count} groups that it cannot reach")
+            }),
+        );
+        let is_isolated = group_count == Some(cut_off_count);
+        self.is_isolated
+            .send_if_modified(|value| std::mem::replace(value, is_isolated) != is_isolated);
     }
 
     /// Adopts `map`. The sessions of databases that are no longer in it follow them, or end.
     pub fn handle_map(&self, map: Arc<CellMap>) {
         let sessions = self.clients.borrow().list_sessions(|id| !map.databases.contains_key(&id));
         self.databases.set_map(Arc::clone(&map));
+        self.multiplexer.borrow_mut().add_groups(list_tenant_groups(&map));
         for (id, database) in sessions {
             if map.moves.forwards.contains_key(&database) {
                 self.update_multiplexer(|multiplexer| multiplexer.suspend_session(id));
@@ -129,7 +155,13 @@ impl Gateway {
         }
     }
 
-    pub fn check_connection_limits(&self, database: DatabaseId) -> SqlResult<()> {
+    /// Fails unless this gateway can serve another connection to `database`.
+    pub fn check_admission(&self, database: DatabaseId) -> SqlResult<()> {
+        if let Some(entry) =
+            self.databases.get_map().as_ref().and_then(|map| map.databases.get(&database))
+        {
+            self.multiplexer.borrow().check_reachability(entry.group)?;
+        }
         self.clients.borrow().check_limits(database)
     }
 
@@ -166,7 +198,7 @@ impl Gateway {
         database: DatabaseId,
         open_session: impl FnOnce(&mut Multiplexer, GroupId, u64, CancelKey) -> SessionId,
     ) -> SqlResult<Registration> {
-        self.check_connection_limits(database)?;
+        self.check_admission(database)?;
         let map = self.databases.get_map().ok_or_else(create_deletion_error)?;
         let group = find_entry(&map, database).ok_or_else(create_deletion_error)?.group;
         check_quarantine(&map, database)?;
@@ -205,21 +237,22 @@ impl Gateway {
         }
     }
 
-    /// A client may send its CancelRequest to any gateway of the cell.
-    pub fn cancel_or_forward(&self, key: CancelKey) {
-        if self.cancel_request(key).is_none() {
-            for &peer in &self.peer_gateways {
-                self.sender.send(peer, &SessionMessage::Cancel(key));
-            }
-        }
+    /// Returns the number of the latest request of the session with `key`, if it is on this gateway.
+    pub fn find_request_number(&self, key: CancelKey) -> Option<u64> {
+        Some(self.clients.borrow().find_session(key)?.1)
     }
 
-    /// Returns the session that has `key`, if it is on this gateway.
-    fn cancel_request(&self, key: CancelKey) -> Option<SessionId> {
-        let id = self.clients.borrow().find_session(key)?;
-        if !self.update_multiplexer(|multiplexer| multiplexer.cancel_request(id)) {
+    /// Does nothing if the session has begun another request since `request_number`.
+    pub fn cancel_request(&self, key: CancelKey, request_number: u64) {
+        let session = self.clients.borrow().find_session(key);
+        if let Some((id, _)) = session.filter(|(_, number)| *number == request_number)
+            && !self.update_multiplexer(|multiplexer| multiplexer.cancel_request(id))
+        {
             self.clients.borrow().deliver(id, Delivery::Cancel);
         }
-        Some(id)
     }
+}
+
+fn list_tenant_groups(map: &CellMap) -> impl Iterator<Item = GroupId> {
+    map.groups.keys().copied().filter(|group| *group != GroupId::MAP)
 }

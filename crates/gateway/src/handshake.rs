@@ -30,7 +30,7 @@ pub async fn authenticate_client(
     let startup = receive_startup(gateway, stream, is_tls_required).await?;
     let (database, entry) = gateway.databases.find_database(&startup.database).await?;
     // Under a reconnect storm, a refusal must cost less than an exchange.
-    gateway.check_connection_limits(database)?;
+    gateway.check_admission(database)?;
 
     let mut output = Vec::new();
     if startup.minor_version > 0 || !startup.extensions.is_empty() {
@@ -91,7 +91,7 @@ async fn receive_startup(
             },
             StartupPacket::GssEncryptionRequest => stream.write_output(b"N").await?,
             StartupPacket::CancelRequest { process_id, secret } => {
-                gateway.cancel_or_forward(CancelKey { process_id, secret });
+                gateway.cancel_current_request(CancelKey { process_id, secret }).await;
                 return Err(ConnectionEnd::Closed);
             }
             StartupPacket::Startup(_) if is_tls_required && !has_tls => {

@@ -4,6 +4,7 @@
 //! [`multiplexer`] sends each request to the owner of the database, holds it while there is none,
 //! and retries it safely. The gateway parses no SQL and stores nothing on disk.
 
+mod cancellation;
 mod clients;
 mod connection;
 mod databases;
@@ -11,6 +12,7 @@ mod forwarding;
 mod gateway;
 mod handshake;
 mod heartbeats;
+mod listener;
 mod mailbox;
 pub mod multiplexer;
 mod scram;
@@ -26,16 +28,16 @@ use celldb_protocol::BootId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, OwnerHeartbeat};
 use celldb_protocol::map::Role;
 use celldb_protocol::session::{HOLD_TIMEOUT, SessionMessage, count_ticks};
-use celldb_transport::{Channel, MapSubscription, Network, Receiver};
-use tokio::sync::{Semaphore, mpsc};
+use celldb_transport::{Channel, MapSubscription, Network, Receiver, set_problem};
+use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
 use tokio_rustls::TlsAcceptor;
 
 use crate::forwarding::{Forwarder, serve_forwarded_stream};
 use crate::gateway::Gateway;
+use crate::listener::ClientPort;
 use crate::multiplexer::MultiplexerOptions;
-use crate::stream::ClientStream;
 
 /// Sockets beyond `max_client_connections`, so that a full gateway can still say that it is full.
 const SPARE_SOCKET_COUNT: usize = 1024;
@@ -48,7 +50,8 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         .client_address
         .as_ref()
         .with_context(|| format!("node {node_name} has no client_address"))?;
-    let listener = celldb_transport::bind_listener(address)?;
+    set_problem("no_map", Some("is starting".to_owned()));
+    let client_port = ClientPort::bind(address)?;
     let network = Network::bind(&config, node_name)?;
     let tls_config = celldb_transport::load_client_facing_tls(&config.security, node_name)?;
     let tls_acceptor = tls_config.map(TlsAcceptor::from);
@@ -58,10 +61,11 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         gateway: node.id,
         boot: BootId(rand::random()),
         compute_nodes: network.list_peers(Role::Compute),
-        peer_gateways: network
-            .list_peers(Role::Gateway)
-            .into_iter()
-            .filter(|&id| id != node.id)
+        zone: config.get_zone_id(node),
+        peer_gateways: cell
+            .list_nodes(Role::Gateway)
+            .filter(|peer| peer.id != node.id)
+            .map(|peer| (peer.id, config.get_zone_id(peer)))
             .collect(),
         silence_tick_count: count_ticks(failure_timeout),
         hold_tick_count: count_ticks(HOLD_TIMEOUT),
@@ -78,18 +82,11 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let maps = MapSubscription::start(&network)?;
     let socket_limit = cell.settings.max_client_connections as usize + SPARE_SOCKET_COUNT;
     let is_tls_required = config.security.is_client_tls_required();
-    let client_gateway = Rc::clone(&gateway);
-    let permits = Arc::new(Semaphore::new(socket_limit));
-    let clients = celldb_transport::serve_connections(listener, permits, move |socket| {
-        celldb_transport::configure_client_socket(&socket);
-        let stream = ClientStream::new(socket);
-        connection::serve_connection(Rc::clone(&client_gateway), stream, is_tls_required)
-    });
+    let clients = client_port.serve_clients(Rc::clone(&gateway), socket_limit, is_tls_required);
     let forward_gateway = Rc::clone(&gateway);
     spawn_local(network.clone().serve_streams(socket_limit, move |stream| {
         serve_forwarded_stream(Rc::clone(&forward_gateway), stream)
     }));
-    tracing::info!(%address, "accepting clients");
 
     // Each loop is a task of its own, so that a reply wakes only the loop that handles it.
     tokio::select! {

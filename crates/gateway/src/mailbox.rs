@@ -14,6 +14,7 @@ use crate::multiplexer::Delivery;
 pub struct Mailbox {
     deliveries: RefCell<VecDeque<Delivery>>,
     receiver: Cell<Option<Waker>>,
+    request_number: Cell<u64>,
 }
 
 impl Mailbox {
@@ -22,6 +23,15 @@ impl Mailbox {
         if let Some(waker) = self.receiver.take() {
             waker.wake();
         }
+    }
+
+    /// Counts input that the connection passes on, so that a cancellation can name its request.
+    pub fn record_request(&self) {
+        self.request_number.update(|number| number + 1);
+    }
+
+    pub fn get_request_number(&self) -> u64 {
+        self.request_number.get()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -33,6 +33,8 @@ pub struct ProcessStatus {
     /// Use of the resource besides CPU that limits the role: a gateway's client connections, a compute
     /// node's memory outside its page cache, or a log node's file system.
     pub usage_percent: u32,
+    /// Why the process cannot do its job. It is empty if the process is healthy.
+    pub problems: Vec<String>,
     /// Only compute nodes have one.
     pub activity: Option<Activity>,
     /// The `host:port` at which the process dials each node, from the file that it started with.

@@ -49,10 +49,25 @@ pub enum SessionMessage {
     /// Tests the direct path to a compute node while its link is relayed.
     Probe,
     ProbeReply,
-    /// Between gateways: the compute nodes to which the sender can relay.
-    RelayOffer(Vec<NodeId>),
-    /// Between gateways: a CancelRequest that the sender could not match.
-    Cancel(CancelKey),
+    /// Between gateways: the compute nodes to which the sender can relay, and whether the sender
+    /// receives the offers of the recipient.
+    RelayOffer {
+        compute_nodes: Vec<NodeId>,
+        is_mutual: bool,
+    },
+    Cancel(CancelKey, CancelStep),
+}
+
+/// The exchange between the gateway that has a CancelRequest and the one that has the session.
+///
+/// A client may send its next statement once the CancelRequest's connection is closed. The first
+/// gateway therefore learns which request is meant while that connection is open, and no delay can
+/// make the cancellation hit a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CancelStep {
+    Find { lookup_id: u64 },
+    Found { lookup_id: u64, request_number: u64 },
+    Apply { request_number: u64 },
 }
 
 /// One ordered, lossless message stream between a gateway process and a compute node.
@@ -117,7 +132,12 @@ pub enum ToCompute {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGateway {
-    Pong(Vec<ServedGroup>),
+    Pong {
+        served_groups: Vec<ServedGroup>,
+        /// The groups in which the node has a quorum or is taking over, and those that it knows
+        /// nobody to serve. No gateway can do more for them than one that reaches this node.
+        covered_groups: Vec<GroupId>,
+    },
     LinkClosed,
     FragmentReceived(AttachmentId),
     /// The next bytes of a reply.

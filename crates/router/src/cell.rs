@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::net::TcpListener;
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -11,7 +12,8 @@ use celldb_event_loop::spawn_event_loop;
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transport::{
-    GatewayMonitor, TlsContext, bind_listener, configure_client_socket, serve_connections,
+    GatewayMonitor, TlsContext, bind_listener, configure_client_socket, run_while_client_answers,
+    serve_connections,
 };
 use tokio::io::{AsyncReadExt, copy_bidirectional};
 use tokio::net::TcpStream;
@@ -161,8 +163,9 @@ impl Relay {
             return drop(refuse_client(client.as_mut(), &error).await);
         };
         self.connection_gauge.increment(1);
+        let descriptor = client.get_socket().as_raw_fd();
         tokio::select! {
-            _ = relay(client, server, &gateway.config.name) => {}
+            () = run_while_client_answers(descriptor, relay(client, server, &gateway.config.name)) => {}
             () = gateway.wait_for_eviction() => {}
         }
         self.connection_gauge.decrement(1);

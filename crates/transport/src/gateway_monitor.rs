@@ -28,6 +28,8 @@ pub struct MonitoredGateway {
     is_in_other_zone: bool,
     /// Consecutive failed probes.
     failure_count: Cell<u32>,
+    /// Whether the last probe got an answer. An unhealthy gateway may still serve some databases.
+    is_answering: Cell<bool>,
     eviction: Notify,
 }
 
@@ -38,6 +40,7 @@ impl GatewayMonitor {
             config: node.clone(),
             is_in_other_zone: node.zone != zone,
             failure_count: Cell::new(0),
+            is_answering: Cell::new(true),
             eviction: Notify::new(),
         });
         let monitor = Rc::new(Self { gateways: gateways.collect(), next_index: Cell::new(0) });
@@ -69,7 +72,9 @@ impl GatewayMonitor {
             let next_probe_time = Instant::now() + PROBE_INTERVAL;
             let was_dark = gateway.is_dark();
             let probe = timeout(PROBE_INTERVAL, check_health(&gateway.config.address));
-            let is_healthy = matches!(probe.await, Ok(Ok(())));
+            let answer = probe.await.ok().and_then(Result::ok);
+            let is_healthy = answer == Some(true);
+            gateway.is_answering.set(answer.is_some());
             gateway
                 .failure_count
                 .update(|count| if is_healthy { 0 } else { count.saturating_add(1) });
@@ -97,6 +102,6 @@ impl MonitoredGateway {
     }
 
     fn is_dark(&self) -> bool {
-        self.failure_count.get() >= EVICTION_FAILURE_COUNT
+        self.failure_count.get() >= EVICTION_FAILURE_COUNT && !self.is_answering.get()
     }
 }

@@ -16,10 +16,12 @@
 mod activity;
 mod admin;
 mod channel;
+mod client_socket;
 mod connection;
 mod endpoint;
 mod gateway_monitor;
 mod handshake;
+mod health;
 mod http;
 mod inbox;
 mod link;
@@ -36,10 +38,12 @@ mod tls;
 
 pub use activity::{ActivityMeter, record_handoff, record_takeover};
 pub use channel::{Message, Receiver, Sender};
+pub use client_socket::{configure_client_socket, run_while_client_answers};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use endpoint::SOLE_NODE_ID;
 pub use gateway_monitor::{GatewayMonitor, MonitoredGateway};
 pub use handshake::Stream;
+pub use health::set_problem;
 pub use http::{HttpResponse, answer_http_request};
 pub use inbox::Event;
 pub use map_client::{MapClient, MapClientError};
@@ -49,7 +53,7 @@ pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
 pub use process::{read_resident_bytes, record_usage};
 pub use request::RequestError;
-pub use socket::{ListenError, bind_listener, configure_client_socket, serve_connections};
+pub use socket::{ListenError, bind_listener, serve_connections};
 pub use stream::{read_message, write_message};
 pub use tls::{
     TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,

@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 
+use crate::health::list_problems;
 use crate::{HttpResponse, answer_http_request, socket};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,16 +58,13 @@ pub fn start_monitoring(process: &Process) -> Result<(), BuildError> {
     Ok(())
 }
 
-/// Requests `/health` from the process whose node port is `address`.
-pub(crate) async fn check_health(address: &Address) -> io::Result<()> {
+/// Returns whether the process whose node port is `address` reports itself as healthy.
+pub(crate) async fn check_health(address: &Address) -> io::Result<bool> {
     let mut socket = socket::connect(address, None).await?;
     socket.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
     let mut response = String::new();
     socket.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;
-    match response.lines().next().unwrap_or_default() {
-        status_line if status_line.ends_with(STATUS_OK) => Ok(()),
-        status_line => Err(io::Error::other(format!("/health answered {status_line:?}"))),
-    }
+    Ok(response.lines().next().is_some_and(|status_line| status_line.ends_with(STATUS_OK)))
 }
 
 /// Waits for the first byte. No preamble of the node protocol starts like `GET`.
@@ -83,18 +81,18 @@ pub(crate) async fn answer_request(socket: TcpStream) -> io::Result<()> {
 fn build_response(path: &str) -> HttpResponse {
     let (status, body) = match (path, MONITOR.get()) {
         ("/metrics", Some(monitor)) => (STATUS_OK, monitor.recorder.render()),
-        ("/health", Some(monitor)) if monitor.is_stalled() => {
-            ("503 Service Unavailable", "the event loop is stalled\n".to_owned())
-        }
-        ("/health", _) => (STATUS_OK, "ok\n".to_owned()),
+        ("/health", _) => match list_problems().as_slice() {
+            [] => (STATUS_OK, "ok\n".to_owned()),
+            problems => ("503 Service Unavailable", problems.join("\n") + "\n"),
+        },
         _ => ("404 Not Found", "use /metrics or /health\n".to_owned()),
     };
     HttpResponse { status, content_type: "text/plain; version=0.0.4", body }
 }
 
-impl Monitor {
-    fn is_stalled(&self) -> bool {
-        let last_tick = Duration::from_millis(self.last_tick_ms.load(Ordering::Relaxed));
-        self.start_time.elapsed() > last_tick + MAX_EVENT_LOOP_STALL
-    }
+pub(crate) fn is_stalled() -> bool {
+    MONITOR.get().is_some_and(|monitor| {
+        let last_tick = Duration::from_millis(monitor.last_tick_ms.load(Ordering::Relaxed));
+        monitor.start_time.elapsed() > last_tick + MAX_EVENT_LOOP_STALL
+    })
 }

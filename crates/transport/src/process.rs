@@ -9,6 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::activity::get_activity;
 use crate::endpoint::Realm;
+use crate::health::list_problems;
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -50,6 +51,7 @@ impl ProcessMonitor {
             cpu_percent: self.cpu_percent,
             resident_bytes: read_resident_bytes(),
             usage_percent: USAGE_PERCENT.load(Ordering::Relaxed),
+            problems: list_problems(),
             activity: get_activity(),
             peer_addresses: realm
                 .peers

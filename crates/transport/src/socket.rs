@@ -67,20 +67,9 @@ pub async fn serve_connections<F: Future<Output = ()> + 'static>(
     }
 }
 
-/// Prepares the socket of a PostgreSQL client. Keepalive frees the session and the locks of a client
-/// whose machine has failed silently. The options fail only on a socket that is already broken,
-/// which the first read reports.
-pub fn configure_client_socket(socket: &TcpStream) {
-    let keepalive = TcpKeepalive::new()
-        .with_time(Duration::from_secs(15))
-        .with_interval(Duration::from_secs(2));
-    drop(socket.set_nodelay(true));
-    drop(SockRef::from(socket).set_tcp_keepalive(&keepalive));
-}
-
 /// Prepares a node's socket for a relayed client, which may leave its receive window closed for long.
 pub(crate) fn configure_relayed_socket(socket: &TcpStream) -> io::Result<()> {
-    configure_client_socket(socket);
+    crate::configure_client_socket(socket);
     SockRef::from(socket).set_tcp_user_timeout(None)
 }
 

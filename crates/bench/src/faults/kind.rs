@@ -270,6 +270,6 @@ fn get_pid(node: &LocalNode) -> anyhow::Result<u32> {
     node.pid.with_context(|| format!("{} is not running", node.name))
 }
 
-pub(crate) fn list_hosts(nodes: &[LocalNode]) -> Vec<&str> {
+pub fn list_hosts(nodes: &[LocalNode]) -> Vec<&str> {
     nodes.iter().map(|node| node.address.host.as_str()).collect()
 }

@@ -9,7 +9,7 @@ mod thread;
 
 pub use cell::{CellOptions, LocalCell};
 pub use kind::FaultKind;
-pub(crate) use kind::list_hosts;
+pub use kind::list_hosts;
 pub use network::PacketFilter;
 pub use scenario::{FaultResult, count_new_epochs, run_fault};
 

@@ -6,8 +6,9 @@ use celldb_control::status::{
 
 const NO: &str = "NO";
 const DOWN: &str = "DOWN";
+const IMPAIRED: &str = "IMPAIRED";
 /// The fields that the status page highlights.
-pub const ALARM_TEXTS: [&str; 2] = [NO, DOWN];
+pub const ALARM_TEXTS: [&str; 3] = [NO, DOWN, IMPAIRED];
 
 pub const NODE_HEADER: [&str; 7] = ["NODE", "ROLE", "ZONE", "STATE", "CPU", "MEMORY", "DETAILS"];
 pub const ZONE_HEADER: [&str; 7] = [
@@ -86,7 +87,12 @@ pub fn format_node(node: &NodeStatus) -> [String; 7] {
         node.name.clone(),
         node.role.to_string(),
         node.zone.clone(),
-        if node.is_up { "up" } else { DOWN }.to_owned(),
+        match (node.is_up, node.problems.is_empty()) {
+            (false, _) => DOWN,
+            (true, false) => IMPAIRED,
+            (true, true) => "up",
+        }
+        .to_owned(),
         node.cpu_percent.map(|percent| format!("{percent}%")).unwrap_or_default(),
         node.resident_bytes.map(format_bytes).unwrap_or_default(),
         list_details(node).join(", "),
@@ -118,7 +124,7 @@ fn list_details(node: &NodeStatus) -> Vec<String> {
             (node.owned_group_count > 0).then(|| format!("owns {} groups", node.owned_group_count)),
         ),
     }
-    details.into_iter().flatten().collect()
+    node.problems.iter().cloned().chain(details.into_iter().flatten()).collect()
 }
 
 fn format_bytes(byte_count: u64) -> String {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use celldb_bench::faults::{CellOptions, LocalCell};
+use celldb_bench::faults::{CellOptions, LocalCell, PacketFilter};
 use celldb_bench::postgres::{Client, ClientOptions, Connection, DatabaseUrl, QueryError};
 use celldb_bench::run_local;
 use celldb_bench::sale::{LoadReport, Observer, Sale, SaleOptions, SaleReport};
@@ -30,6 +30,30 @@ pub fn run_with_cell(
     database_count: usize,
     test: impl AsyncFnOnce(&LocalCell) -> TestResult,
 ) -> TestResult {
+    run_with_packet_filter(layout, database_count, None, test)
+}
+
+/// Like [`run_with_cell`], in a private network namespace where the test can drop packets.
+pub fn run_with_private_network(
+    layout: LocalLayout,
+    database_count: usize,
+    test: impl AsyncFnOnce(&LocalCell) -> TestResult,
+) -> TestResult {
+    match PacketFilter::create_namespace() {
+        Err(error) if std::env::var_os("CI").is_none() => {
+            eprintln!("skipped: {error:#}");
+            Ok(())
+        }
+        filter => run_with_packet_filter(layout, database_count, Some(filter?), test),
+    }
+}
+
+fn run_with_packet_filter(
+    layout: LocalLayout,
+    database_count: usize,
+    packet_filter: Option<PacketFilter>,
+    test: impl AsyncFnOnce(&LocalCell) -> TestResult,
+) -> TestResult {
     let _cores = acquire_cores()?;
     run_local(async {
         let mut cell = LocalCell::start(CellOptions {
@@ -37,7 +61,7 @@ pub fn run_with_cell(
             parent_directory: DATA_DIRECTORY.into(),
             layout,
             database_count,
-            packet_filter: None,
+            packet_filter,
         })
         .await?;
         let directory = cell.keep_directory().to_owned();

@@ -1,6 +1,6 @@
 //! Fault tests with real processes. Control is stopped in all of them.
 //!
-//! The only time limit that they assert is the promised 30 s for recovery.
+//! The only time limits that they assert are promised ones, such as 30 s for recovery.
 
 mod capacity;
 mod commands;
@@ -10,3 +10,4 @@ mod durability;
 mod fencing;
 mod harness;
 mod histories;
+mod unreachable_peers;

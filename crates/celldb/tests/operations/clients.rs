@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use celldb_protocol::map::Role;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::NoTls;
 
@@ -59,4 +60,30 @@ async fn cancels_through_any_gateway() {
         };
         assert_eq!(result.map_err(get_sqlstate).err().as_deref(), Some("57014"));
     }
+}
+
+#[tokio::test]
+async fn cancellation_never_hits_a_later_statement() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    let client = connect(&list_gateway_urls(&region, &url)[0]).await.unwrap();
+    let (writer, mut reader) = tokio::io::duplex(64);
+    let mut packet = [0; 16];
+    let token = client.cancel_token();
+    tokio::spawn(async move { token.cancel_query_raw(writer, NoTls).await });
+    reader.read_exact(&mut packet).await.unwrap();
+    let gateways: Vec<_> = region.get_config().cells[0].list_nodes(Role::Gateway).collect();
+    let cancel_between_statements = async || {
+        for gateway in gateways.iter().cycle().take(300) {
+            let address = gateway.client_address.as_ref().unwrap().as_tuple();
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            socket.write_all(&packet).await.unwrap();
+            assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+            let result = client.batch_execute("SELECT pg_sleep(0.005)").await;
+            assert_eq!(result.map_err(get_sqlstate), Ok(()), "through {}", gateway.name);
+        }
+    };
+    cancel_between_statements().await;
+    region.run("db move --cell cell2 shop").await.unwrap();
+    cancel_between_statements().await;
 }

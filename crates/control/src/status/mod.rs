@@ -71,11 +71,11 @@ pub struct DatabaseLoad {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Every node is up, every group has an owner, and every replica is caught up.
+    /// Every node is up without a problem, every group has an owner, and every replica is caught up.
     Healthy,
     /// Every group has an owner.
     Degraded,
-    /// Some group has no owner, or no gateway is up.
+    /// Some group has no owner, or no gateway can serve every group.
     Unavailable,
 }
 
@@ -120,6 +120,8 @@ pub struct NodeStatus {
     pub is_up: bool,
     /// Why the node did not answer.
     pub error: Option<String>,
+    /// Why the node cannot do its job although it is up.
+    pub problems: Vec<String>,
     pub is_drained: bool,
     /// Whether the node cannot dial some configured node until it restarts with the current file.
     pub has_old_addresses: bool,

@@ -89,6 +89,7 @@ pub(super) fn summarize_process(
         zone: zone.to_owned(),
         is_up: report.is_ok(),
         error: report.clone().err(),
+        problems: process.map(|process| process.problems.clone()).unwrap_or_default(),
         is_drained: false,
         has_old_addresses: false,
         release: process.map(|process| process.release.clone()),
@@ -111,11 +112,11 @@ impl Summarizer<'_> {
             |group: &GroupStatus| !group.is_repairing && group.caught_up_replicas == group.replicas;
         if groups.is_empty()
             || groups.iter().any(|group| group.owner.is_none())
-            || !self.cell.list_nodes(Role::Gateway).any(|node| self.is_up(node))
+            || !self.cell.list_nodes(Role::Gateway).any(|node| self.is_healthy(node))
         {
             Health::Unavailable
         } else if groups.iter().all(is_complete)
-            && self.cell.nodes.iter().all(|node| self.is_up(node))
+            && self.cell.nodes.iter().all(|node| self.is_healthy(node))
             && !self.report.log_nodes.values().any(|status| status.is_disk_full)
         {
             Health::Healthy
@@ -210,7 +211,9 @@ impl Summarizer<'_> {
         let get_load = |node: &NodeConfig| {
             Some(i64::from(get_percent(self.report.processes[&node.id].as_ref().ok()?)))
         };
-        let survivors = self.cell.list_nodes(role).filter(|node| node.zone != lost_zone);
+        let can_take_load = |node: &NodeConfig| role == Role::Log || self.is_healthy(node);
+        let survivors =
+            self.cell.list_nodes(role).filter(|node| node.zone != lost_zone && can_take_load(node));
         let survivor_loads: Vec<_> = survivors.filter_map(get_load).collect();
         let lost_nodes = self.cell.list_nodes(role).filter(|node| node.zone == lost_zone);
         let moved_load: i64 =
@@ -277,10 +280,12 @@ impl Summarizer<'_> {
             .find(|replica| replica.group == group)
     }
 
-    /// A new member counts no missing records until it has learned a commit LSN.
+    /// A new member counts no missing records until it has learned a commit LSN, and neither does
+    /// one that is cut off from the owner.
     fn is_caught_up(&self, group: GroupId, member: &Member) -> bool {
         self.find_replica(group, member).is_some_and(|replica| {
             replica.state == ReplicaState::Voting
+                && replica.is_owner_live
                 && replica.commit_lsn > Lsn(0)
                 && replica.missing_record_count == 0
                 && replica.damaged_page_count == 0
@@ -290,6 +295,10 @@ impl Summarizer<'_> {
 
     fn is_up(&self, node: &NodeConfig) -> bool {
         self.report.processes[&node.id].is_ok()
+    }
+
+    fn is_healthy(&self, node: &NodeConfig) -> bool {
+        self.report.processes[&node.id].as_ref().is_ok_and(|process| process.problems.is_empty())
     }
 
     fn get_name(&self, node: NodeId) -> String {

@@ -30,7 +30,7 @@ async fn accept_offer<'a>(
     let offer = match read_message(stream).await? {
         ForwardRequest::Offer(offer) => *offer,
         ForwardRequest::Cancel(key) => {
-            gateway.cancel_or_forward(key);
+            gateway.cancel_current_request(key).await;
             return Ok(None);
         }
     };

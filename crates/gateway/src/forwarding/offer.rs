@@ -18,7 +18,7 @@ use celldb_transport::{
     GatewayMonitor, MonitoredGateway, Network, Stream, read_message, write_message,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{ForwardRequest, Offer, OfferReply};
@@ -26,7 +26,6 @@ use crate::gateway::Registration;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Delivery, ExportedSession};
 use crate::stream::{ClientStream, ConnectionEnd};
-use crate::throttle::RequestThrottle;
 
 /// Longer than the other gateway's wait for its map.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -108,11 +107,19 @@ impl Forwarder {
         client.release_taken_input();
         let (client_reader, client_writer) = tokio::io::split(client.get_socket());
         let (server_reader, server_writer) = tokio::io::split(stream);
+        // A cancellation holds this until it has arrived, so that no later statement overtakes it.
+        let input_lock = Mutex::new(());
+        let admit_input = async || {
+            throttle.wait_for_turn().await;
+            drop(input_lock.lock().await);
+            mailbox.record_request();
+        };
         // As after the loss of any gateway, the client learns of a failure from its closed connection.
         tokio::select! {
-            _ = relay_bytes(input, client_reader, server_writer, throttle) => {}
-            _ = relay_bytes(Bytes::new(), server_reader, client_writer, throttle) => {}
-            () = cell.relay_cancellations(mailbox, gateway.config.id, cancel_key) => {}
+            biased;
+            () = cell.relay_cancellations(mailbox, gateway.config.id, cancel_key, &input_lock) => {}
+            _ = relay_bytes(input, client_reader, server_writer, admit_input) => {}
+            _ = relay_bytes(Bytes::new(), server_reader, client_writer, async || throttle.wait_for_turn().await) => {}
             () = gateway.wait_for_eviction() => {}
         }
         Ok(Bytes::new())
@@ -171,10 +178,19 @@ impl RemoteCell {
     }
 
     /// Returns when this gateway ends the session.
-    async fn relay_cancellations(&self, mailbox: &Mailbox, gateway: NodeId, key: CancelKey) {
+    async fn relay_cancellations(
+        &self,
+        mailbox: &Mailbox,
+        gateway: NodeId,
+        key: CancelKey,
+        input_lock: &Mutex<()>,
+    ) {
         while let Delivery::Cancel = mailbox.receive().await {
+            let _input = input_lock.lock().await;
             if let Ok(mut stream) = Box::pin(self.network.open_stream(gateway)).await {
                 write_message(&mut stream, &ForwardRequest::Cancel(key)).await.ok();
+                // The other gateway closes the stream once it has applied the cancellation.
+                stream.read_u8().await.ok();
             }
         }
     }
@@ -184,17 +200,17 @@ async fn relay_bytes(
     mut prefix: Bytes,
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
-    throttle: &RequestThrottle,
+    admit_chunk: impl AsyncFn(),
 ) -> io::Result<()> {
     while !prefix.is_empty() {
-        throttle.wait_for_turn().await;
+        admit_chunk().await;
         writer.write_all(&prefix.split_to(prefix.len().min(CHUNK_BYTES))).await?;
     }
     drop(prefix);
     writer.flush().await?;
     let mut chunk = Vec::with_capacity(CHUNK_BYTES);
     while reader.read_buf(&mut chunk).await? > 0 {
-        throttle.wait_for_turn().await;
+        admit_chunk().await;
         writer.write_all(&chunk).await?;
         writer.flush().await?;
         chunk.clear();

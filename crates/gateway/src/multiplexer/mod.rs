@@ -9,8 +9,10 @@
 //! 2. with a [`Retry`](celldb_protocol::session::Retry), so that the owner first looks for the
 //!    receipt of a commit by an earlier attempt.
 
+mod eviction;
 mod link;
 mod moves;
+mod reachability;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,11 +23,12 @@ use celldb_protocol::session::{
     AttachmentId, Envelope, LinkId, Reply, ServedGroup, SessionId, SessionMessage, SessionState,
     ToCompute, ToGateway,
 };
-use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
+use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, ZoneId};
 use celldb_sql_types::{SqlError, SqlState};
 use rustc_hash::FxHashMap;
 
 use self::link::Link;
+pub use self::reachability::Reachability;
 pub use self::session::ExportedSession;
 use self::session::{Binding, Hold, Session};
 
@@ -43,7 +46,8 @@ pub struct MultiplexerOptions {
     pub gateway: NodeId,
     pub boot: BootId,
     pub compute_nodes: Vec<NodeId>,
-    pub peer_gateways: Vec<NodeId>,
+    pub zone: ZoneId,
+    pub peer_gateways: BTreeMap<NodeId, ZoneId>,
     /// A link that is silent for this many ticks gets no new requests and may be relayed.
     pub silence_tick_count: u32,
     /// A session ends when its request has waited this many ticks for an owner.
@@ -87,6 +91,9 @@ pub struct Multiplexer {
     sessions: FxHashMap<SessionId, Session>,
     /// The sessions that have a request.
     busy_sessions: BTreeSet<SessionId>,
+    /// The sessions that have session-level advisory locks.
+    lock_holders: BTreeSet<SessionId>,
+    reachability: Reachability,
     last_session_id: u64,
     routes: FxHashMap<GroupId, Route>,
     links: BTreeMap<NodeId, Link>,
@@ -102,11 +109,15 @@ impl Multiplexer {
             let id = LinkId { gateway, gateway_boot, compute, generation: 1 };
             (compute, Link::new(id, options.silence_tick_count))
         };
+        let other_zones =
+            options.peer_gateways.values().copied().filter(|zone| *zone != options.zone);
         Self {
+            reachability: Reachability::new(other_zones, options.silence_tick_count),
             links: options.compute_nodes.iter().map(create_link).collect(),
             options,
             sessions: FxHashMap::default(),
             busy_sessions: BTreeSet::new(),
+            lock_holders: BTreeSet::new(),
             last_session_id: 0,
             routes: FxHashMap::default(),
             offers: BTreeMap::new(),
@@ -117,6 +128,11 @@ impl Multiplexer {
 
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
+    }
+
+    /// Makes the groups of the cell map known.
+    pub fn add_groups(&mut self, groups: impl IntoIterator<Item = GroupId>) {
+        groups.into_iter().for_each(|group| self.reachability.add_group(group));
     }
 
     pub fn open_session(
@@ -135,6 +151,7 @@ impl Multiplexer {
         self.send_to_owner(id, ToCompute::Close);
         self.sessions.remove(&id);
         self.busy_sessions.remove(&id);
+        self.lock_holders.remove(&id);
     }
 
     /// Ends a session with `error`. Its state becomes 08007 if a request may have committed (I4).
@@ -194,6 +211,7 @@ impl Multiplexer {
             epoch,
             committed_lsn: Lsn::ZERO,
         })) {
+            self.end_sessions_with_lost_locks();
             self.dispatch_all_requests();
         }
     }
@@ -215,10 +233,13 @@ impl Multiplexer {
             SessionMessage::ProbeReply => {
                 self.links.entry(sender).and_modify(Link::record_probe_reply);
             }
-            SessionMessage::RelayOffer(compute_nodes) => {
+            SessionMessage::RelayOffer { compute_nodes, is_mutual } => {
+                if let Some(&zone) = self.options.peer_gateways.get(&sender).filter(|_| is_mutual) {
+                    self.reachability.record_contact(zone);
+                }
                 self.offers.insert(sender, RelayOffer { compute_nodes, age_in_ticks: 0 });
             }
-            SessionMessage::Probe | SessionMessage::Cancel(_) => {}
+            SessionMessage::Probe | SessionMessage::Cancel(..) => {}
         }
     }
 
@@ -226,11 +247,15 @@ impl Multiplexer {
     pub fn handle_disconnect(&mut self, node: NodeId) {
         self.offers.remove(&node);
         self.links.values_mut().filter(|link| link.next_hop == node).for_each(Link::reopen);
+        self.end_sessions_with_lost_locks();
     }
 
     /// Advances time by one heartbeat interval. Returns the number of held requests.
     pub fn handle_tick(&mut self) -> usize {
         self.tick_links();
+        self.reachability.handle_tick();
+        self.end_cut_off_sessions();
+        self.end_sessions_with_lost_locks();
         self.add_retry_credits(RETRY_CREDITS_PER_TICK);
         self.release_tick_holds();
         let held_sessions = self.dispatch_all_requests();
@@ -272,9 +297,12 @@ impl Multiplexer {
             }
         }
         let links = self.links.values().filter(|link| link.can_relay());
-        let offer = SessionMessage::RelayOffer(links.map(|link| link.id.compute).collect());
-        let peers = self.options.peer_gateways.iter();
-        self.actions.extend(peers.map(|&peer| Action::Send(peer, offer.clone())));
+        let compute_nodes: Vec<_> = links.map(|link| link.id.compute).collect();
+        self.actions.extend(self.options.peer_gateways.keys().map(|&peer| {
+            let (compute_nodes, is_mutual) =
+                (compute_nodes.clone(), self.offers.contains_key(&peer));
+            Action::Send(peer, SessionMessage::RelayOffer { compute_nodes, is_mutual })
+        }));
     }
 
     fn handle_envelope(&mut self, Envelope { link: link_id, index, body }: Envelope<ToGateway>) {
@@ -290,7 +318,10 @@ impl Multiplexer {
         }
         let mut is_route_opened = !was_live;
         match body {
-            ToGateway::Pong(groups) => is_route_opened |= self.update_routes(groups),
+            ToGateway::Pong { served_groups, covered_groups } => {
+                self.reachability.record_coverage(covered_groups);
+                is_route_opened |= self.update_routes(served_groups);
+            }
             ToGateway::FragmentReceived(id) => {
                 if let Some(session) =
                     self.sessions.get_mut(&id.session).filter(|session| session.id == id)
@@ -316,6 +347,7 @@ impl Multiplexer {
             ToGateway::LinkClosed => {}
         }
         if is_route_opened {
+            self.end_sessions_with_lost_locks();
             self.dispatch_all_requests();
         }
     }
@@ -328,6 +360,11 @@ impl Multiplexer {
         };
         if is_last {
             self.busy_sessions.remove(&id.session);
+            if self.sessions[&id.session].has_session_locks() {
+                self.lock_holders.insert(id.session);
+            } else {
+                self.lock_holders.remove(&id.session);
+            }
         }
         let delivery = if is_last { Delivery::Last(data) } else { Delivery::Partial(data) };
         self.actions.push_back(Action::Deliver(id.session, delivery));
@@ -338,6 +375,9 @@ impl Multiplexer {
         let (group, binding) = (session.group, session.binding.take());
         if let Some(route) = self.routes.get_mut(&group) {
             route.is_refused |= binding.is_some_and(|binding| binding.epoch == route.owner.epoch);
+        }
+        if self.lock_holders.contains(&id.session) {
+            self.end_sessions_with_lost_locks();
         }
         self.dispatch_request(id.session);
     }

@@ -17,7 +17,9 @@ impl Multiplexer {
             // Replies that are still in flight now name an earlier attachment.
             session.id.number += 1;
             session.binding = None;
-            self.actions.push_back(Action::Deliver(id, Delivery::Moved));
+            self.end_sessions_with_lost_locks();
+            let is_open = self.sessions.contains_key(&id);
+            self.actions.extend(is_open.then_some(Action::Deliver(id, Delivery::Moved)));
         }
     }
 

@@ -137,6 +137,10 @@ impl Session {
             && self.request.as_ref().is_some_and(|request| request.attempt_count > 0)
     }
 
+    pub fn has_session_locks(&self) -> bool {
+        self.state.has_session_locks
+    }
+
     pub fn has_open_transaction(&self) -> bool {
         !matches!(self.state.transaction, TransactionState::Idle | TransactionState::Begun(_))
     }

@@ -18,6 +18,8 @@ const MIN_BUSY_TICKS: u64 = 10;
 /// A cell is overloaded while most of its nodes are nearly busy. Their backlogs end at different times, so
 /// loads mean little for this long afterwards.
 const OVERLOAD_COOLDOWN_TICKS: u64 = 100;
+/// A node with this multiple of an overloaded cell's median load is a hot spot nevertheless.
+const OUTLIER_FACTOR: f32 = 1.5;
 /// For this long after the loss of a node, a backlog on all survivors is not taken for overload.
 const FAILOVER_TICKS: u64 = 100;
 /// A group that a busy node has shed does not return for this long.
@@ -63,6 +65,8 @@ pub struct Balancer {
     peers: Vec<NodeId>,
     busy_tick_count: u64,
     cooldown_until: u64,
+    /// The highest median load of the nodes in the overload that set `cooldown_until`.
+    overload_level: f32,
     failover_until: u64,
     now: u64,
 }
@@ -76,6 +80,7 @@ impl Balancer {
             peers: Vec::new(),
             busy_tick_count: 0,
             cooldown_until: 0,
+            overload_level: 0.0,
             failover_until: 0,
             now: 0,
         }
@@ -128,7 +133,9 @@ impl Balancer {
     /// Returns the handoffs that would lower the load of this node, best first. Its heaviest group stays,
     /// because that would only make another node busy, with a cold cache.
     pub fn plan_shedding(&self) -> Vec<(GroupId, NodeId)> {
-        let is_due = self.busy_tick_count >= MIN_BUSY_TICKS && self.now >= self.cooldown_until;
+        let is_outlier = self.get_load(self.node) >= OUTLIER_FACTOR * self.overload_level;
+        let is_due = self.busy_tick_count >= MIN_BUSY_TICKS
+            && (self.now >= self.cooldown_until || is_outlier);
         let peer_loads = self.peers.iter().map(|peer| (*peer, self.get_load(*peer)));
         let target = peer_loads.min_by(|left, right| left.1.total_cmp(&right.1));
         let Some((target, target_load)) = target.filter(|_| is_due) else { return Vec::new() };
@@ -178,9 +185,13 @@ impl Balancer {
         let is_busy = load >= if is_shedding { low_watermark } else { self.busy_load };
         self.busy_tick_count = if is_busy { self.busy_tick_count + 1 } else { 0 };
         let nodes = self.peers.iter().chain([&self.node]);
-        let busy_count = nodes.filter(|node| self.get_load(**node) >= low_watermark).count();
-        let is_overloaded = 2 * busy_count > self.peers.len() + 1;
-        if is_overloaded && !self.peers.is_empty() && self.now >= self.failover_until {
+        let mut loads: Vec<_> = nodes.map(|node| self.get_load(*node)).collect();
+        let median_load = *loads.select_nth_unstable_by(self.peers.len() / 2, f32::total_cmp).1;
+        if median_load >= low_watermark && !self.peers.is_empty() && self.now >= self.failover_until
+        {
+            let is_continued = self.now < self.cooldown_until;
+            self.overload_level =
+                if is_continued { self.overload_level.max(median_load) } else { median_load };
             self.cooldown_until = self.now + OVERLOAD_COOLDOWN_TICKS;
         }
     }

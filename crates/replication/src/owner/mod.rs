@@ -6,6 +6,7 @@
 mod fetcher;
 mod health;
 mod leases;
+mod reach;
 mod succession;
 
 use std::collections::BTreeMap;

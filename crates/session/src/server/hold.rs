@@ -4,11 +4,20 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::{HoldScope, SessionServer};
+use super::{HoldScope, QueuedJob, SessionServer, Slot};
 
 /// The longest that new transactions are held while the open ones finish.
 const IDLE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The furthest ahead that a hold is planned, and so the longest that a session waits for it.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(10);
+
+/// A planned hold. Until `deadline`, only transactions that should end by then may begin.
+pub(super) struct Drain {
+    scope: HoldScope,
+    deadline: Instant,
+    deferred_jobs: Vec<QueuedJob>,
+}
 
 /// Dropping it ends the hold. The held requests begin with the next message from any gateway.
 #[must_use]
@@ -21,6 +30,61 @@ impl SessionServer {
     pub fn hold_requests(&self, scope: HoldScope) -> RequestHold<'_> {
         self.queue.borrow_mut().hold_requests(scope);
         RequestHold { server: self, scope }
+    }
+
+    /// Like [`hold_requests`](Self::hold_requests), but first lets long transactions run out.
+    ///
+    /// If they overlap, no moment is free of them, and holding everything until they end would stall
+    /// the short ones. Here each session waits at most as long as its own transactions take. Only
+    /// one call may run at a time, and it must not be cancelled.
+    pub async fn drain_and_hold_requests(&self, scope: HoldScope) -> RequestHold<'_> {
+        let deadline = self.predict_idle_time(scope).min(Instant::now() + MAX_DRAIN_DURATION);
+        let previous =
+            self.drain.replace(Some(Drain { scope, deadline, deferred_jobs: Vec::new() }));
+        assert!(previous.is_none(), "{scope:?} is drained while another drain runs");
+        while deadline.min(self.predict_idle_time(scope)) > Instant::now() {
+            sleep(IDLE_POLL_INTERVAL).await;
+        }
+        let hold = self.hold_requests(scope);
+        let jobs = self.drain.take().into_iter().flat_map(|drain| drain.deferred_jobs);
+        jobs.for_each(|job| self.queue_job(job));
+        hold
+    }
+
+    /// Returns `job`, unless its transaction would outlast the current drain.
+    pub(super) fn defer_long_job(&self, job: QueuedJob) -> Option<QueuedJob> {
+        if let Some(drain) = self.drain.borrow_mut().as_mut()
+            && job.slot.is_in(drain.scope)
+            && Instant::now() + job.slot.work.get_expected_duration() > drain.deadline
+        {
+            drain.deferred_jobs.push(job);
+            return None;
+        }
+        Some(job)
+    }
+
+    /// Counts the sessions in `scope` that have an open transaction or a running request.
+    pub fn count_open_transactions(&self, scope: HoldScope) -> usize {
+        self.active_slots
+            .borrow()
+            .values()
+            .filter(|slot| slot.is_in(scope) && slot.work.is_open())
+            .count()
+    }
+
+    fn predict_idle_time(&self, scope: HoldScope) -> Instant {
+        let slots = self.active_slots.borrow();
+        let end_times = slots
+            .values()
+            .filter(|slot| slot.is_in(scope))
+            .filter_map(|slot| slot.work.predict_end_time());
+        end_times.max().unwrap_or_else(Instant::now)
+    }
+}
+
+impl Slot {
+    fn is_in(&self, scope: HoldScope) -> bool {
+        scope.contains(self.attachment.group, self.attachment.database.get_id())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod hold;
+mod work_timer;
 
 use std::cell::{Cell, RefCell};
 use std::panic::Location;
@@ -26,7 +27,9 @@ use tokio::time::MissedTickBehavior;
 
 pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
+use self::hold::Drain;
 pub use self::hold::RequestHold;
+use self::work_timer::WorkTimer;
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::link::{Link, LinkTable, MessageSender};
@@ -37,6 +40,9 @@ use crate::session::{Job, Restoration, Session, SharedState};
 /// The databases that a compute node serves.
 pub trait DatabaseDirectory {
     fn list_served_groups(&self) -> Vec<ServedGroup>;
+
+    /// Returns the `covered_groups` of [`ToGateway::Pong`].
+    fn list_covered_groups(&self) -> Vec<GroupId>;
 
     /// Returns `None` unless the node serves `group` in exactly `epoch`.
     fn open_database(&self, group: GroupId, epoch: Epoch, database: DatabaseId)
@@ -66,8 +72,7 @@ struct Slot {
     attachment: Rc<Attachment>,
     /// Empty while a request has the session.
     session: Cell<Option<Box<Session>>>,
-    /// Whether a handoff would abort work: a request has started, or a transaction has statements.
-    has_open_work: Cell<bool>,
+    work: WorkTimer,
     /// When the latest request arrived.
     arrival_time: Cell<Instant>,
 }
@@ -93,9 +98,10 @@ pub struct SessionServer {
     links: RefCell<LinkTable>,
     /// A closed slot stays until its request has stopped, so that a retry can wait for that.
     slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
-    /// The slots that have an admitted request or a transaction block.
+    /// The slots that have an admitted request, a transaction block or advisory locks.
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
+    drain: RefCell<Option<Drain>>,
     request_counter: metrics::Counter,
     refusal_counter: metrics::Counter,
     activity: RefCell<ActivityMeter>,
@@ -111,6 +117,7 @@ impl SessionServer {
             slots: RefCell::default(),
             active_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
+            drain: RefCell::default(),
             request_counter: metrics::counter!("celldb_compute_requests_total"),
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
             activity: RefCell::default(),
@@ -164,16 +171,6 @@ impl SessionServer {
         }
     }
 
-    /// Counts the sessions in `scope` that have an open transaction or a running request.
-    pub fn count_open_transactions(&self, scope: HoldScope) -> usize {
-        self.active_slots
-            .borrow()
-            .values()
-            .filter(|slot| scope.contains(slot.attachment.group, slot.attachment.database.get_id()))
-            .filter(|slot| slot.has_open_work.get())
-            .count()
-    }
-
     /// Fails the running statements of `database` with 53200.
     pub fn cancel_for_memory_shortage(&self, database: DatabaseId) {
         let error = sql_error!(OUT_OF_MEMORY, "the compute node is nearly out of memory")
@@ -208,6 +205,10 @@ impl SessionServer {
         let active_slots: Vec<_> = self.active_slots.borrow().values().cloned().collect();
         for slot in active_slots {
             slot.attachment.handle_tick();
+            if !slot.attachment.is_running() {
+                // This tells the gateway if a closed database has taken the session's locks with it.
+                slot.attachment.check_open().ok();
+            }
             self.remove_if_finished(&slot);
         }
         self.activity.borrow_mut().handle_tick();
@@ -241,7 +242,10 @@ impl SessionServer {
         self.detach_closed_links();
         let Some(link) = link else { return };
         match envelope.body {
-            ToCompute::Ping => link.send(ToGateway::Pong(self.directory.list_served_groups())),
+            ToCompute::Ping => link.send(ToGateway::Pong {
+                served_groups: self.directory.list_served_groups(),
+                covered_groups: self.directory.list_covered_groups(),
+            }),
             ToCompute::Fragment(id, fragment) => link.add_fragment(id, &fragment),
             ToCompute::Request(id, request) => self.handle_request(&link, id, request),
             ToCompute::Acknowledge(id, reply_count) => {
@@ -305,13 +309,20 @@ impl SessionServer {
             Job { sequence: request.sequence, data, arrival_round, restoration, is_refused: false };
         let is_continuation = session.has_open_transaction();
         let job = QueuedJob { slot, session, job, predecessor };
-        if is_continuation
-            || (job.can_start() && self.queue.borrow_mut().try_bypass(group, database))
-        {
+        if is_continuation {
+            return self.start_job(Admission { job, is_refused: false });
+        }
+        let Some(job) = self.defer_long_job(job) else { return };
+        if job.can_start() && self.queue.borrow_mut().try_bypass(group, database) {
             self.start_job(Admission { job, is_refused: false });
         } else {
-            self.queue.borrow_mut().push(group, database, job);
+            self.queue_job(job);
         }
+    }
+
+    fn queue_job(&self, job: QueuedJob) {
+        let (group, database) = (job.slot.attachment.group, job.slot.attachment.database.get_id());
+        self.queue.borrow_mut().push(group, database, job);
     }
 
     fn create_slot(
@@ -342,7 +353,7 @@ impl SessionServer {
             key,
             attachment,
             session,
-            has_open_work: Cell::new(false),
+            work: WorkTimer::default(),
             arrival_time: Cell::new(Instant::now()),
         }))
     }
@@ -352,7 +363,7 @@ impl SessionServer {
         job.is_refused = admission.is_refused;
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
-        slot.has_open_work.set(true);
+        slot.work.begin_work();
         if !slot.attachment.is_closed() {
             self.active_slots.borrow_mut().insert(slot.key, Rc::clone(&slot));
         }
@@ -374,8 +385,10 @@ impl SessionServer {
         let latency = slot.arrival_time.get().elapsed();
         self.activity.borrow_mut().record_request(slot.attachment.database.get_id(), latency);
         slot.attachment.finish_request(session.get_idle_timeout());
-        slot.has_open_work.set(session.has_open_transaction());
-        if session.is_idle() {
+        if !session.has_open_transaction() {
+            slot.work.end_work();
+        }
+        if session.is_idle() && !slot.attachment.engine.has_session_locks() {
             remove_slot(&self.active_slots, slot);
         }
         slot.session.set(Some(session));

@@ -12,7 +12,7 @@ use celldb_engine::{Database, DatabaseLog, Engine, EngineOptions};
 use celldb_gateway::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOptions};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{HOLD_TIMEOUT, ServedGroup, SessionId, SessionState, count_ticks};
-use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, NodeId};
+use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
 use celldb_session::{DatabaseDirectory, EventSource, MessageSender, SessionServer};
 use celldb_transport::Event;
 use rand::rngs::StdRng;
@@ -68,7 +68,12 @@ impl Gateway {
             gateway: node,
             boot: BootId(node.0.into()),
             compute_nodes: COMPUTE_NODES.into(),
-            peer_gateways: GATEWAYS.into_iter().filter(|&peer| peer != node).collect(),
+            zone: ZoneId(node.0 as u8),
+            peer_gateways: GATEWAYS
+                .into_iter()
+                .filter(|&peer| peer != node)
+                .map(|peer| (peer, ZoneId(peer.0 as u8)))
+                .collect(),
             silence_tick_count: count_ticks(CellSettings::default().get_failure_timeout()),
             hold_tick_count: count_ticks(HOLD_TIMEOUT),
         });
@@ -142,6 +147,10 @@ impl DatabaseDirectory for Directory {
             committed_lsn: database.get_log().get_committed_lsn(),
         };
         self.served.borrow().iter().map(describe).collect()
+    }
+
+    fn list_covered_groups(&self) -> Vec<GroupId> {
+        self.served.borrow().iter().map(|_| GROUP).collect()
     }
 
     fn open_database(

@@ -344,3 +344,76 @@ fn a_restored_statement_notices_a_changed_result_type() {
             .await;
     });
 }
+
+#[test]
+fn an_idle_holder_of_advisory_locks_is_told_when_they_are_lost() {
+    let faults: [fn(&SimulatedCell); 3] = [
+        |cell| cell.fail_over(false),
+        |cell| cell.get_owner().server.drop_group(GROUP),
+        |cell| cell.network.set_cut(GATEWAYS[0], COMPUTE_NODES[0], true),
+    ];
+    for inject_fault in faults {
+        run_scenario(async |cell| {
+            let mut holder = Client::connect(&cell, 0).await;
+            holder.query("SELECT pg_advisory_lock(1)").await;
+            sleep_millis(5000).await;
+            assert_eq!(holder.count_unread_replies(), 0);
+            inject_fault(&cell);
+            Client::connect(&cell, 1).await.query("SELECT pg_advisory_lock(1)").await;
+            assert_eq!(holder.count_unread_replies(), 1);
+            assert_eq!(holder.receive().await, "FATAL 08006");
+        });
+    }
+}
+
+#[test]
+fn an_isolated_gateway_ends_its_sessions_with_their_true_outcomes() {
+    run_scenario(async |cell| {
+        let (mut sent, mut idle) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 0).await);
+        for peer in [GATEWAYS[1], COMPUTE_NODES[0]] {
+            cell.network.set_cut(GATEWAYS[0], peer, true);
+        }
+        let start_time = Instant::now();
+        assert_eq!(sent.query("INSERT INTO items VALUES (1)").await, "FATAL 08007");
+        assert_eq!(idle.receive().await, "FATAL 57P03");
+        assert!(
+            start_time.elapsed() < Duration::from_secs(2),
+            "{:?} of virtual time",
+            start_time.elapsed()
+        );
+    });
+}
+
+#[test]
+fn a_drain_ends_overlapping_long_transactions_without_delaying_short_ones() {
+    run_scenario(async |cell| {
+        let run_long_transactions = async |delay_millis| {
+            let mut client = Client::connect(&cell, 0).await;
+            sleep_millis(delay_millis).await;
+            loop {
+                client.query("BEGIN; SELECT * FROM items").await;
+                sleep_millis(3000).await;
+                client.check_queries(&[("COMMIT", "COMMIT; idle")]).await;
+            }
+        };
+        let mut payer = connect_with_table(&cell).await;
+        let run_short_transactions = async {
+            loop {
+                let query = payer.query("SELECT * FROM items");
+                tokio::time::timeout(Duration::from_millis(200), query).await.unwrap();
+            }
+        };
+        let hand_off = async {
+            let (server, scope) = (&cell.get_owner().server, HoldScope::Group(GROUP));
+            sleep_millis(7500).await;
+            assert!(!server.hold_requests(scope).wait_until_idle().await);
+            sleep_millis(200).await;
+            assert!(server.drain_and_hold_requests(scope).await.wait_until_idle().await);
+        };
+        tokio::select! {
+            _ = async { tokio::join!(run_long_transactions(0), run_long_transactions(1000), run_long_transactions(2000), run_short_transactions) } => {}
+            () = hand_off => {}
+        }
+    });
+}

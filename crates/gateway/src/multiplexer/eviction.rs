@@ -1,0 +1,66 @@
+//! The part of the multiplexer that ends sessions without waiting for their next request.
+
+use celldb_protocol::GroupId;
+use celldb_protocol::session::SessionId;
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+
+use super::Multiplexer;
+use super::session::{Binding, Hold, Session};
+
+impl Multiplexer {
+    /// Returns the groups whose clients must use another gateway.
+    pub fn list_cut_off_groups(&self) -> Vec<GroupId> {
+        self.reachability.list_cut_off_groups()
+    }
+
+    /// Fails with 57P03, on which drivers try their next host, if `group` is cut off.
+    pub fn check_reachability(&self, group: GroupId) -> SqlResult<()> {
+        if self.reachability.is_cut_off(group) { Err(create_cut_off_error()) } else { Ok(()) }
+    }
+
+    pub(super) fn end_cut_off_sessions(&mut self) {
+        let groups = self.list_cut_off_groups();
+        if groups.is_empty() {
+            return;
+        }
+        let is_cut_off = |session: &&Session| {
+            session.hold != Some(Hold::Moved) && groups.binary_search(&session.group).is_ok()
+        };
+        let mut ids: Vec<_> =
+            self.sessions.values().filter(is_cut_off).map(|session| session.id.session).collect();
+        ids.sort_unstable();
+        ids.into_iter().for_each(|id| self.abort_session(id, create_cut_off_error()));
+    }
+
+    /// An idle holder of advisory locks acts on them without sending anything, so it must learn at
+    /// once that they are gone. A session with a request learns it from the next owner.
+    pub(super) fn end_sessions_with_lost_locks(&mut self) {
+        let has_lost_locks = |id: &SessionId| {
+            let session = &self.sessions[id];
+            session.request.is_none()
+                && !session.binding.is_some_and(|binding| self.is_current(session.group, binding))
+        };
+        let ids: Vec<_> = self.lock_holders.iter().copied().filter(has_lost_locks).collect();
+        for id in ids {
+            let error = sql_error!(
+                CONNECTION_FAILURE,
+                "the advisory locks of the session were lost in a takeover"
+            );
+            self.abort_session(id, error);
+        }
+    }
+
+    /// A silent link does not count, because the owner releases its locks after the same timeout.
+    fn is_current(&self, group: GroupId, binding: Binding) -> bool {
+        self.routes.get(&group).is_some_and(|route| route.owner.epoch == binding.epoch)
+            && self
+                .links
+                .get(&binding.epoch.node)
+                .is_some_and(|link| link.is_live() && link.id.generation == binding.link_generation)
+    }
+}
+
+fn create_cut_off_error() -> SqlError {
+    sql_error!(CANNOT_CONNECT_NOW, "this gateway is cut off from the owner of the database")
+        .with_hint("Connect to a gateway in another zone.")
+}

@@ -1,0 +1,95 @@
+//! Decides when a gateway sends the clients of a group to other gateways (I12).
+//!
+//! Closing a connection leaves its commit in doubt, so a gateway does that only if another gateway
+//! may do better. None can while
+//! - a reachable compute node *covers* the group: it serves it, or knows that nobody does; or
+//! - a gateway of every other zone is in contact, because these relay to whatever they reach.
+//!
+//! See `journal/partial-partitions.md`.
+
+use std::collections::BTreeMap;
+
+use celldb_protocol::{GroupId, ZoneId};
+
+/// How many failure timeouts a group may stay uncovered if no other zone is in contact.
+const ISOLATED_TIMEOUT_FACTOR: f64 = 1.5;
+/// Likewise if one is. The missing zone is then probably dark, and the owner merely busy.
+const CONNECTED_TIMEOUT_FACTOR: f64 = 8.0;
+
+/// A state machine without I/O or clocks. A tick is one heartbeat interval.
+#[derive(Clone, Debug)]
+pub struct Reachability {
+    silence_tick_count: u64,
+    /// Per other zone, when one of its gateways last showed that messages pass both ways.
+    contact_ticks: BTreeMap<ZoneId, u64>,
+    coverage_ticks: BTreeMap<GroupId, u64>,
+    now: u64,
+}
+
+impl Reachability {
+    pub fn new(other_zones: impl IntoIterator<Item = ZoneId>, silence_tick_count: u32) -> Self {
+        Self {
+            silence_tick_count: silence_tick_count.into(),
+            contact_ticks: other_zones.into_iter().map(|zone| (zone, 0)).collect(),
+            coverage_ticks: BTreeMap::new(),
+            now: 0,
+        }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.now += 1;
+    }
+
+    pub fn record_contact(&mut self, zone: ZoneId) {
+        self.contact_ticks.entry(zone).and_modify(|tick| *tick = self.now);
+    }
+
+    pub fn record_coverage(&mut self, groups: impl IntoIterator<Item = GroupId>) {
+        self.coverage_ticks.extend(groups.into_iter().map(|group| (group, self.now)));
+    }
+
+    pub fn is_cut_off(&self, group: GroupId) -> bool {
+        let is_silent = |tick: &&u64| self.now - **tick > self.silence_tick_count;
+        let factor = match self.contact_ticks.values().filter(is_silent).count() {
+            0 => return false,
+            count if count == self.contact_ticks.len() => ISOLATED_TIMEOUT_FACTOR,
+            _ => CONNECTED_TIMEOUT_FACTOR,
+        };
+        let uncovered_tick_count = self.now - self.coverage_ticks.get(&group).unwrap_or(&0);
+        uncovered_tick_count as f64 > factor * self.silence_tick_count as f64
+    }
+
+    /// Includes `group` in [`list_cut_off_groups`](Self::list_cut_off_groups) even if it is never covered.
+    pub fn add_group(&mut self, group: GroupId) {
+        self.coverage_ticks.entry(group).or_default();
+    }
+
+    /// Returns the groups in ascending order.
+    pub fn list_cut_off_groups(&self) -> Vec<GroupId> {
+        self.coverage_ticks.keys().copied().filter(|group| self.is_cut_off(*group)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the first tick at which group 1 is cut off.
+    fn find_cut_off_tick(zones_in_contact: &[u8], covered_group: u16) -> Option<u32> {
+        let mut reachability = Reachability::new([ZoneId(1), ZoneId(2)], 6);
+        (1..1000).find(|_| {
+            reachability.handle_tick();
+            zones_in_contact.iter().for_each(|zone| reachability.record_contact(ZoneId(*zone)));
+            reachability.record_coverage([GroupId(covered_group)]);
+            reachability.is_cut_off(GroupId(1))
+        })
+    }
+
+    #[test]
+    fn group_is_cut_off_only_if_another_gateway_may_do_better() {
+        assert_eq!(find_cut_off_tick(&[], 1), None);
+        assert_eq!(find_cut_off_tick(&[1, 2], 2), None);
+        assert_eq!(find_cut_off_tick(&[1], 2), Some(49));
+        assert_eq!(find_cut_off_tick(&[0], 2), Some(10));
+    }
+}

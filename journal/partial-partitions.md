@@ -1,0 +1,31 @@
+# A gateway that clients reach but its cell does not
+
+A zone that lost its links to the other zones stopped a third of the databases. The other zones took its groups over within a second, but its gateway kept accepting logins and held each request for 30 s. TCP timeouts in the drivers do not fire, because the gateway's kernel answers. The reconnect then went to the same gateway.
+
+## When to give up
+
+Holding a request is what gives a client the true outcome of its commit. Closing the connection loses that, so a needless refusal has a price.
+
+| Rule | Problem |
+|---|---|
+| Shorten the hold to 2 s | The repair after a zone plus one node takes longer, and no other gateway would do better |
+| Give up when no other zone is heard | A cell whose other two gateways have crashed would lose its last one |
+| Give up when the owner's link is silent | The isolated zone's own compute nodes still answer, and still list their former groups |
+| Give up when no reachable compute node covers the group | An owner whose event loop is late would cost all its clients their connections |
+| The last rule, but only if some zone's gateways are out of contact | Chosen |
+
+The rules were compared by these counterexamples, not by measurements. With one zone out of contact, that zone is most likely dark and the survivors are at their busiest, so the wait is 4.8 s instead of 0.9 s.
+
+## How to refuse
+
+libpq tries the next host after 57P03, but not after a connection that closes during the start-up. A refused TCP connection is the one signal that every driver with several hosts acts on, so an isolated gateway closes its port.
+
+## Clients that go dark
+
+A dark application server kept a row lock for 33 s. With an unacknowledged reply it kept an advisory lock for 15 minutes, because Linux sends no keepalive probe while it retransmits. `TCP_USER_TIMEOUT` bounds both, but also ends a live client whose receive window stays closed, such as an export into a slow pipe. So keepalive handles idle connections, and a sample of `TCP_INFO` each second handles the others.
+
+The first version of that sample also required that no ACK had arrived for a second. A one-way partition defeated it: the client's own retransmissions carry ACKs, although they acknowledge nothing new. The kernel's counters of unanswered retransmissions and probes are enough.
+
+## Cancellations
+
+A gateway that did not have the session forwarded the CancelRequest and closed the connection at once, so the client's next statement could overtake it. Waiting for an acknowledgement closes that race only until the wait times out. Asking for the request's number first closes it for any delay.
