@@ -7,20 +7,11 @@ use rustc_hash::FxHashMap;
 use crate::locks::{Lock, LockTarget, are_conflicting};
 
 const MAX_TARGET_COUNT: usize = 4096;
-/// The modes that can be held at a commit, in the order of their declaration.
-const MODES: [LockMode; 6] = [
-    LockMode::KeyShare,
-    LockMode::Share,
-    LockMode::BlindUpdate,
-    LockMode::NoKeyUpdate,
-    LockMode::Update,
-    LockMode::Delete,
-];
 
 #[derive(Default)]
 pub(crate) struct RecentCommits {
-    /// For each of [`MODES`], the last commit that held the target in that mode.
-    targets: FxHashMap<LockTarget, [Lsn; MODES.len()]>,
+    /// For each of [`LockMode::ALL`], the last commit that held the target in that mode.
+    targets: FxHashMap<LockTarget, [Lsn; LockMode::ALL.len()]>,
     /// Commits up to this LSN are forgotten, and count as having held every lock.
     horizon: Lsn,
 }
@@ -30,7 +21,7 @@ impl RecentCommits {
     pub fn has_conflict(&self, lock: Lock, snapshot_lsn: Lsn) -> bool {
         snapshot_lsn < self.horizon
             || self.targets.get(&lock.target).is_some_and(|lsns| {
-                let mut commits = MODES.into_iter().zip(lsns);
+                let mut commits = LockMode::ALL.into_iter().zip(lsns);
                 commits.any(|(mode, &lsn)| lsn > snapshot_lsn && are_conflicting(mode, lock.mode))
             })
     }

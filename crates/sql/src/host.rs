@@ -15,11 +15,29 @@ pub enum LockMode {
     /// neither `WHERE` nor `RETURNING` reads them. Two such updates may commit in either order.
     BlindUpdate,
     NoKeyUpdate,
+    /// A `NoKeyUpdate` that removes a key from a partial or an expression index that is unique. No
+    /// foreign key can refer to such a key.
+    KeyRemoval,
     Update,
-    /// An `Update` by a statement that deletes the row or changes one of its unique keys.
+    /// An `Update` by a statement that deletes the row or changes any other unique key.
     Delete,
-    /// Waits for a `Delete` of a row whose key a statement has found taken. It is not held afterwards.
+    /// Waits for a `KeyRemoval` or a `Delete` of a row whose key a statement has found taken. It is
+    /// not held afterwards.
     KeyProbe,
+}
+
+impl LockMode {
+    /// In the order of declaration, so that `mode as usize` is an index into it.
+    pub const ALL: [Self; 8] = [
+        Self::KeyShare,
+        Self::Share,
+        Self::BlindUpdate,
+        Self::NoKeyUpdate,
+        Self::KeyRemoval,
+        Self::Update,
+        Self::Delete,
+        Self::KeyProbe,
+    ];
 }
 
 /// Identifies a row by the catalog id of its table and its SQLite rowid.

@@ -1,0 +1,211 @@
+//! The lock table of one database: FIFO queues, upgrades and deadlock detection.
+//!
+//! - LOCK-1: two owners never hold one target in conflicting modes.
+//! - LOCK-2: a request is queued only while a holder or an earlier waiter blocks it.
+
+mod deadlock;
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use celldb_sql::{AdvisoryKey, KeyId, LockMode, RowId};
+use celldb_sql_types::{SqlResult, sql_error};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::interrupt::Interrupt;
+use deadlock::{Cycle, CycleSearch};
+use queue::{LockQueue, Request};
+
+/// Most waits end sooner than this, and never pay for a search of the wait-for graph. The interval
+/// doubles up to the maximum, which bounds the cost of long queues.
+const FIRST_DEADLOCK_CHECK: Duration = Duration::from_millis(20);
+const MAX_DEADLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(640);
+/// The capacity that the table keeps when it becomes empty.
+const IDLE_CAPACITY: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum LockTarget {
+    /// Ordinary writers hold it in `Share` mode, and an exclusive transaction in `Update` mode.
+    Database,
+    Row(RowId),
+    Key(KeyId),
+    Advisory(AdvisoryKey),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Lock {
+    pub target: LockTarget,
+    pub mode: LockMode,
+}
+
+/// Returns whether two owners cannot hold the modes together. This is PostgreSQL's table for row
+/// locks, with `BlindUpdate` as a `NoKeyUpdate` that is compatible with itself. `KeyRemoval` and
+/// `Delete` are a `NoKeyUpdate` and an `Update` that also conflict with `KeyProbe`.
+pub(crate) fn are_conflicting(left: LockMode, right: LockMode) -> bool {
+    use LockMode::{BlindUpdate, Delete, KeyProbe, KeyRemoval, KeyShare, Share, Update};
+    match (left, right) {
+        (KeyProbe, other) | (other, KeyProbe) => matches!(other, KeyRemoval | Delete),
+        (Update | Delete, _) | (_, Update | Delete) => true,
+        (KeyShare, _) | (_, KeyShare) | (Share, Share) | (BlindUpdate, BlindUpdate) => false,
+        _ => true,
+    }
+}
+
+/// A session, as the lock table sees it.
+#[derive(Default)]
+pub(crate) struct LockOwner {
+    /// The request on which the session is blocked. It is freed when it leaves its queue.
+    awaited: RefCell<Weak<Request>>,
+    granted: Notify,
+}
+
+impl LockOwner {
+    fn get_awaited_request(&self) -> Option<Rc<Request>> {
+        self.awaited.borrow().upgrade()
+    }
+}
+
+/// An owner holds each (target, mode) at most once; callers count repeated acquisitions.
+#[derive(Default)]
+pub(crate) struct LockTable {
+    queues: RefCell<FxHashMap<LockTarget, LockQueue>>,
+    /// Increases with each change that can close a cycle of the wait-for graph.
+    graph_version: Cell<u64>,
+}
+
+/// The result of a request that does not wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Acquisition {
+    Granted,
+    AlreadyHeld,
+    Blocked,
+}
+
+impl LockTable {
+    pub fn is_held(&self, owner: &Rc<LockOwner>, lock: Lock) -> bool {
+        let queues = self.queues.borrow();
+        queues
+            .get(&lock.target)
+            .is_some_and(|queue| queue.get_held_modes(owner).contains(lock.mode))
+    }
+
+    pub fn try_acquire(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {
+        self.request_lock(owner, lock, |_, _| {})
+    }
+
+    /// Queues a request without waiting for it. Later conflicting requests wait behind it.
+    pub fn enqueue(&self, owner: &Rc<LockOwner>, lock: Lock) {
+        self.request_lock(owner, lock, |queue, request| _ = queue.add_waiter(request));
+    }
+
+    /// Queues a request that is blocked, and adds its edges to the wait-for graph.
+    fn begin_wait(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {
+        self.request_lock(owner, lock, |queue, request| {
+            owner.awaited.replace(Rc::downgrade(queue.add_waiter(request)));
+            self.graph_version.update(|version| version + 1);
+        })
+    }
+
+    fn request_lock(
+        &self,
+        owner: &Rc<LockOwner>,
+        lock: Lock,
+        handle_blocked: impl FnOnce(&mut LockQueue, Request),
+    ) -> Acquisition {
+        let mut queues = self.queues.borrow_mut();
+        let queue = queues.entry(lock.target).or_default();
+        let held_modes = queue.get_held_modes(owner);
+        let request = Request { owner: owner.clone(), lock, held_modes: Cell::new(held_modes) };
+        if held_modes.contains(lock.mode) {
+            Acquisition::AlreadyHeld
+        } else if queue.is_grantable(&request) {
+            queue.grant_request(&request);
+            Acquisition::Granted
+        } else {
+            handle_blocked(queue, request);
+            Acquisition::Blocked
+        }
+    }
+
+    /// Blocks until `owner` holds `lock`. On failure, the request is withdrawn.
+    pub fn wait_for_lock(
+        &self,
+        owner: &Rc<LockOwner>,
+        lock: Lock,
+        timeout: Option<Duration>,
+        interrupt: &Interrupt,
+    ) -> SqlResult<()> {
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        // A blind update lock can be revoked between its grant and the owner's wake-up.
+        while self.begin_wait(owner, lock) == Acquisition::Blocked {
+            let result = interrupt.wait(self.wait_for_grant(owner, deadline)).flatten();
+            result.inspect_err(|_| self.release(owner, lock))?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_grant(
+        &self,
+        owner: &Rc<LockOwner>,
+        deadline: Option<Instant>,
+    ) -> SqlResult<()> {
+        let (mut check_interval, mut checked_version) = (FIRST_DEADLOCK_CHECK, None);
+        while owner.get_awaited_request().is_some() {
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Err(sql_error!(
+                    LOCK_NOT_AVAILABLE,
+                    "canceling statement due to lock timeout"
+                ));
+            }
+            let next_check = Instant::now() + check_interval;
+            let wake_time = deadline.map_or(next_check, |deadline| deadline.min(next_check));
+            if tokio::time::timeout_at(wake_time, owner.granted.notified()).await.is_err() {
+                let version = self.graph_version.get();
+                if checked_version.replace(version) != Some(version) {
+                    self.resolve_deadlock(owner)?;
+                }
+                check_interval = (check_interval * 2).min(MAX_DEADLOCK_CHECK_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `owner` is in a cycle of holders. A cycle that exists only because of the order of a
+    /// queue is broken by granting one request out of order.
+    fn resolve_deadlock(&self, owner: &Rc<LockOwner>) -> SqlResult<()> {
+        let mut queues = self.queues.borrow_mut();
+        match CycleSearch::new(&queues).find_cycle(owner) {
+            None => {}
+            Some(Cycle::Deadlock) => {
+                return Err(sql_error!(DEADLOCK_DETECTED, "deadlock detected"));
+            }
+            Some(Cycle::QueueOrder(request)) => {
+                let entry = queues.entry(request.lock.target);
+                entry.and_modify(|queue| queue.grant_out_of_order(&request));
+                self.graph_version.update(|version| version + 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases `lock`, or withdraws the request for it. Neither has to exist.
+    pub fn release(&self, owner: &Rc<LockOwner>, lock: Lock) {
+        let mut queues = self.queues.borrow_mut();
+        let Some(queue) = queues.get_mut(&lock.target) else { return };
+        queue.remove_entry(owner, lock.mode);
+        if queue.has_waiters() {
+            self.graph_version.update(|version| version + 1);
+        } else if !queue.has_holders() {
+            queues.remove(&lock.target);
+            if queues.is_empty() {
+                queues.shrink_to(IDLE_CAPACITY);
+            }
+        }
+    }
+}
