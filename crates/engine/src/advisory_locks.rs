@@ -1,5 +1,8 @@
 //! Counts a session's advisory locks, which are reentrant and have two lifetimes.
 
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+
 use celldb_sql::{AdvisoryKey, LockMode};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
@@ -11,6 +14,16 @@ const MAX_LOCK_COUNT: usize = 65_536;
 pub(crate) fn create_advisory_lock(key: AdvisoryKey, is_shared: bool) -> Lock {
     let mode = if is_shared { LockMode::Share } else { LockMode::Update };
     Lock { target: LockTarget::Advisory(key), mode }
+}
+
+/// Returns whether the count of `key` was positive. `counts` holds no zero.
+pub(crate) fn decrement_count<Key: Eq + Hash>(counts: &mut FxHashMap<Key, u64>, key: Key) -> bool {
+    match counts.entry(key) {
+        Entry::Vacant(_) => return false,
+        Entry::Occupied(entry) if *entry.get() == 1 => _ = entry.remove(),
+        Entry::Occupied(entry) => *entry.into_mut() -= 1,
+    }
+    true
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,13 +53,8 @@ impl AdvisoryLocks {
         *self.counts.entry((lock, scope)).or_default() += 1;
     }
 
-    /// Returns whether the count was positive.
-    pub fn remove_lock(&mut self, lock: Lock, scope: LockScope) -> bool {
-        let Some(count) = self.counts.remove(&(lock, scope)) else { return false };
-        if count > 1 {
-            self.counts.insert((lock, scope), count - 1);
-        }
-        true
+    pub fn remove_lock(&mut self, lock: Lock, scope: LockScope) {
+        decrement_count(&mut self.counts, (lock, scope));
     }
 
     pub fn remove_session_locks(&mut self) -> Vec<Lock> {
@@ -54,11 +62,16 @@ impl AdvisoryLocks {
         removed.map(|((lock, _), _)| lock).collect()
     }
 
-    pub fn has_lock(&self, lock: Lock, scope: LockScope) -> bool {
-        self.counts.contains_key(&(lock, scope))
+    pub fn list_session_locks(&self) -> impl Iterator<Item = Lock> {
+        self.counts.keys().filter(|(_, scope)| *scope == LockScope::Session).map(|&(lock, _)| lock)
     }
 
-    pub fn has_session_locks(&self) -> bool {
-        self.counts.keys().any(|(_, scope)| *scope == LockScope::Session)
+    pub fn get_count(&self, lock: Lock, scope: LockScope) -> u64 {
+        self.counts.get(&(lock, scope)).copied().unwrap_or(0)
+    }
+
+    /// Returns whether the session holds `lock` in either scope.
+    pub fn has_lock(&self, lock: Lock) -> bool {
+        self.get_count(lock, LockScope::Session) + self.get_count(lock, LockScope::Transaction) > 0
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::OnceCell;
 
 use crate::connection::{Connection, SchemaFingerprint};
 use crate::engine::EngineState;
-use crate::header::{Header, Position};
+use crate::header::{Header, Position, SequenceMove};
 use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
 use crate::memory::MemoryBudget;
@@ -195,13 +195,13 @@ impl DatabaseState {
     }
 
     /// Appends the writes of `connection`, and leaves it without a snapshot. Returns `None` if that
-    /// snapshot is no longer the head, or if `has_locks` is false, after the last wait for a page.
+    /// snapshot is no longer the head, or if `confirm` returns `false`. Nothing yields after `confirm`.
     pub fn try_commit(
         &self,
         connection: &Connection,
         receipt: Option<&Receipt>,
         interrupt: &Interrupt,
-        has_locks: impl FnOnce() -> bool,
+        confirm: impl FnOnce() -> SqlResult<bool>,
     ) -> SqlResult<Option<Lsn>> {
         connection.begin_writing()?;
         let mut new_schema = None;
@@ -223,11 +223,11 @@ impl DatabaseState {
         let replaced = snapshot.fetch_replaced_pages(&overlay, interrupt)?;
 
         // Nothing below yields.
-        if !snapshot.is_head() || !has_locks() {
+        interrupt.check_cancellation()?;
+        if !snapshot.is_head() || !confirm()? {
             return Ok(None);
         }
         drop(snapshot);
-        interrupt.check_cancellation()?;
         let header =
             new_schema.map(|schema| self.header.borrow().with_schema(schema, &connection.catalog));
         let encoded_header = header.as_ref().map(Header::encode);
@@ -241,7 +241,17 @@ impl DatabaseState {
         Ok(Some(lsn))
     }
 
-    pub fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {
+    pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {
+        self.header.borrow().get_sequence_position(sequence)
+    }
+
+    pub fn undo_sequence_move(&self, sequence_move: &SequenceMove) -> SqlResult<()> {
+        self.header
+            .borrow_mut()
+            .undo_sequence_move(sequence_move, |header| self.append_header(header))
+    }
+
+    pub fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<SequenceMove> {
         self.header.borrow_mut().advance_sequence(sequence, |header| self.append_header(header))
     }
 

@@ -37,6 +37,38 @@ pub struct EngineOptions {
     pub time_slice: Duration,
     /// Timeout of a wait for the database lock in a session that has no `lock_timeout`.
     pub database_lock_timeout: Duration,
+    pub escalation: EscalationThresholds,
+}
+
+/// When a writer queues for the exclusive database lock. No answer depends on these values.
+#[derive(Clone, Copy, Debug)]
+pub struct EscalationThresholds {
+    /// The number of its row, key and advisory locks.
+    pub lock_count: usize,
+    /// With this many locks, about 200 bytes each, it also waits for the database lock.
+    pub max_lock_count: usize,
+    /// The size of its changed pages. At most a sixteenth of `max_transaction_bytes` applies.
+    pub overlay_bytes: usize,
+    /// The size of its history.
+    pub history_bytes: usize,
+    /// The total size of the histories that it has replayed. Otherwise a long transaction would do
+    /// quadratic work on a busy database.
+    pub replay_bytes: usize,
+    /// How often it is overtaken in one statement or commit.
+    pub attempt_count: u32,
+}
+
+impl Default for EscalationThresholds {
+    fn default() -> Self {
+        Self {
+            lock_count: 20_000,
+            max_lock_count: 1_000_000,
+            overlay_bytes: 64 << 20,
+            history_bytes: 4 << 20,
+            replay_bytes: 16 << 20,
+            attempt_count: 4,
+        }
+    }
 }
 
 impl Default for EngineOptions {
@@ -53,6 +85,7 @@ impl Default for EngineOptions {
             max_idle_connections: 512,
             time_slice: Duration::from_micros(500),
             database_lock_timeout: Duration::from_secs(60),
+            escalation: EscalationThresholds::default(),
         }
     }
 }

@@ -42,6 +42,22 @@ pub(crate) struct Position {
     pub is_called: bool,
 }
 
+impl Position {
+    /// Returns the position after one `nextval`, whose result is its `value`.
+    pub fn advance(self, sequence: &Sequence) -> SqlResult<Self> {
+        compute_next_value(sequence, self).map(|value| Self { value, is_called: true })
+    }
+}
+
+/// Consecutive calls of `nextval` and `setval` by one session.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SequenceMove {
+    pub state_id: u32,
+    pub from: Position,
+    pub to: Position,
+    pub has_setval: bool,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct SequenceState {
     /// Where the next owner continues. No value past it has been returned.
@@ -52,17 +68,14 @@ struct SequenceState {
 
 #[derive(Clone, Copy, Debug)]
 struct Reservation {
-    last_value: i64,
+    position: Position,
     size: i64,
     is_ascending: bool,
 }
 
 impl SequenceState {
     fn get_position(&self) -> Position {
-        self.reservation.map_or(self.logged, |reserved| Position {
-            value: reserved.last_value,
-            is_called: true,
-        })
+        self.reservation.map_or(self.logged, |reserved| reserved.position)
     }
 }
 
@@ -119,7 +132,11 @@ impl Header {
                 "a database can have at most {MAX_SEQUENCE_COUNT} sequences"
             ));
         }
-        self.log_state(sequence, SequenceState { logged: position, reservation: None }, append)
+        self.log_state(
+            sequence.state_id,
+            SequenceState { logged: position, reservation: None },
+            append,
+        )
     }
 
     /// Implements `nextval`. It calls `append` only when the logged reservation is used up.
@@ -127,19 +144,21 @@ impl Header {
         &mut self,
         sequence: &Sequence,
         append: impl FnOnce(&[u8]) -> SqlResult<()>,
-    ) -> SqlResult<i64> {
-        let state = self.find_state(sequence)?;
-        let value = compute_next_value(sequence, state.get_position())?;
+    ) -> SqlResult<SequenceMove> {
+        let (state_id, state) = (sequence.state_id, self.find_state(sequence)?);
+        let from = state.get_position();
+        let position @ Position { value, .. } = from.advance(sequence)?;
+        let sequence_move = SequenceMove { state_id, from, to: position, has_setval: false };
         let is_ascending = sequence.increment > 0;
         let is_reserved = |reserved: &Reservation| match (reserved.is_ascending, is_ascending) {
-            (true, true) => reserved.last_value < value && value <= state.logged.value,
-            (false, false) => reserved.last_value > value && value >= state.logged.value,
+            (true, true) => (from.value..=state.logged.value).contains(&value),
+            (false, false) => (state.logged.value..=from.value).contains(&value),
             _ => false,
         };
         if let Some(reserved) = state.reservation.filter(is_reserved) {
-            let reservation = Some(Reservation { last_value: value, ..reserved });
-            self.sequences.insert(sequence.state_id, SequenceState { reservation, ..state });
-            return Ok(value);
+            let reservation = Some(Reservation { position, ..reserved });
+            self.sequences.insert(state_id, SequenceState { reservation, ..state });
+            return Ok(sequence_move);
         }
         let size = state
             .reservation
@@ -152,8 +171,36 @@ impl Header {
             value: (i128::from(value) + step_count * increment) as i64,
             is_called: true,
         };
-        let reservation = Some(Reservation { last_value: value, size, is_ascending });
-        self.log_state(sequence, SequenceState { logged, reservation }, append).map(|()| value)
+        let reservation = Some(Reservation { position, size, is_ascending });
+        self.log_state(state_id, SequenceState { logged, reservation }, append)?;
+        Ok(sequence_move)
+    }
+
+    /// Returns whether the sequence is where `sequence_move` has left it.
+    pub fn is_last_move(&self, sequence_move: &SequenceMove) -> bool {
+        let state = self.sequences.get(&sequence_move.state_id);
+        state.is_some_and(|state| state.get_position() == sequence_move.to)
+    }
+
+    /// Undoes `sequence_move`, whose values nobody has seen, unless another move has followed it.
+    pub fn undo_sequence_move(
+        &mut self,
+        sequence_move: &SequenceMove,
+        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let SequenceMove { state_id, from, has_setval, .. } = *sequence_move;
+        if !self.is_last_move(sequence_move) {
+            return Ok(());
+        }
+        match self.sequences.get_mut(&state_id).and_then(|state| state.reservation.as_mut()) {
+            _ if has_setval => {
+                self.log_state(state_id, SequenceState { logged: from, reservation: None }, append)?
+            }
+            Some(reservation) => reservation.position = from,
+            // Another session has called `setval` with the same value.
+            None => {}
+        }
+        Ok(())
     }
 
     /// Implements `txid_current`, as `nextval` of a sequence that no catalog lists.
@@ -165,7 +212,7 @@ impl Header {
         self.sequences
             .entry(TRANSACTION_IDS.state_id)
             .or_insert(SequenceState { logged, reservation: None });
-        self.advance_sequence(&TRANSACTION_IDS, append)
+        Ok(self.advance_sequence(&TRANSACTION_IDS, append)?.to.value)
     }
 
     fn find_state(&self, sequence: &Sequence) -> SqlResult<SequenceState> {
@@ -180,12 +227,12 @@ impl Header {
 
     fn log_state(
         &mut self,
-        sequence: &Sequence,
+        state_id: u32,
         state: SequenceState,
         append: impl FnOnce(&[u8]) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let mut header = self.clone();
-        header.sequences.insert(sequence.state_id, state);
+        header.sequences.insert(state_id, state);
         append(&header.encode()).map(|()| *self = header)
     }
 }

@@ -5,17 +5,19 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
-use celldb_sql::catalog::Sequence;
 use celldb_sql::{RaiseLevel, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone};
-use rustc_hash::FxHashMap;
 
 use crate::advisory_locks::{AdvisoryLocks, LockScope};
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::locks::{Acquisition, Lock, LockOwner, LockTarget};
 use crate::preemption::run_preemptible;
+use crate::session_changes::{SequenceValues, SessionChanges};
 use crate::{Transaction, TransactionOptions};
+
+/// Restores the settings that a session had when this was created.
+pub type SettingsRestorer = Box<dyn FnOnce()>;
 
 /// The settings and the identity of a client connection.
 pub trait SessionContext {
@@ -32,6 +34,8 @@ pub trait SessionContext {
     fn describe_settings(&self) -> Vec<SettingDescription>;
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
+    /// Precedes the first `set_setting` of a run that may be discarded.
+    fn save_settings(self: Rc<Self>) -> SettingsRestorer;
     fn send_notice(&self, notice: SqlError);
     /// Sends the `message` of `RAISE` to the client with the severity `level`.
     fn send_raised(&self, level: RaiseLevel, message: SqlError);
@@ -46,9 +50,10 @@ pub(crate) struct SessionState {
     pub context: Rc<dyn SessionContext>,
     pub interrupt: Rc<Interrupt>,
     pub lock_owner: Rc<LockOwner>,
-    advisory_locks: RefCell<AdvisoryLocks>,
-    /// The results of `currval`, by sequence id, and of `lastval`, under `None`.
-    sequence_values: RefCell<FxHashMap<Option<u32>, i64>>,
+    pub advisory_locks: RefCell<AdvisoryLocks>,
+    pub sequence_values: RefCell<SequenceValues>,
+    /// What the kept runs have changed since [`Session::set_restart_point`].
+    pub changes: RefCell<SessionChanges>,
     visible_lsn: Cell<Lsn>,
 }
 
@@ -61,6 +66,7 @@ impl Session {
             lock_owner: Rc::default(),
             advisory_locks: RefCell::default(),
             sequence_values: RefCell::default(),
+            changes: RefCell::default(),
             visible_lsn: Cell::default(),
         }))
     }
@@ -98,13 +104,30 @@ impl Session {
 
     /// Returns whether the session holds advisory locks, which do not survive a takeover.
     pub fn has_session_locks(&self) -> bool {
-        self.0.advisory_locks.borrow().has_session_locks()
+        self.0.advisory_locks.borrow().list_session_locks().next().is_some()
+    }
+
+    /// Marks the state of sequences and advisory locks from which a transaction may run again.
+    pub fn set_restart_point(&self) {
+        self.0.changes.take();
+    }
+
+    /// Returns `false` if another session may have acted on a change since the restart point.
+    pub fn can_restore_restart_point(&self) -> bool {
+        self.0.changes.borrow().is_reversible(&self.0)
+    }
+
+    /// Undoes what a rollback does not. It requires
+    /// [`can_restore_restart_point`](Self::can_restore_restart_point).
+    pub fn restore_restart_point(&self) -> SqlResult<()> {
+        self.0.changes.take().undo(&self.0)
     }
 
     /// Releases the session's advisory locks and forgets its `currval` results.
     pub fn reset(&self) {
         self.0.release_session_locks();
         self.0.sequence_values.take();
+        self.set_restart_point();
     }
 }
 
@@ -128,10 +151,6 @@ impl SessionState {
         Ok(Acquisition::Granted)
     }
 
-    pub fn has_advisory_lock(&self, lock: Lock, scope: LockScope) -> bool {
-        self.advisory_locks.borrow().has_lock(lock, scope)
-    }
-
     pub fn acquire_advisory_lock(
         &self,
         lock: Lock,
@@ -146,33 +165,20 @@ impl SessionState {
         Ok(is_acquired)
     }
 
-    /// Returns whether the session held `lock` in `scope`.
-    pub fn release_advisory_lock(&self, lock: Lock, scope: LockScope) -> bool {
-        let was_held = self.advisory_locks.borrow_mut().remove_lock(lock, scope);
+    pub fn release_advisory_lock(&self, lock: Lock, scope: LockScope) {
+        self.advisory_locks.borrow_mut().remove_lock(lock, scope);
         self.release_if_unused(lock);
-        was_held
     }
 
-    pub fn release_session_locks(&self) {
+    fn release_session_locks(&self) {
         let locks = self.advisory_locks.borrow_mut().remove_session_locks();
         locks.into_iter().for_each(|lock| self.release_if_unused(lock));
     }
 
     fn release_if_unused(&self, lock: Lock) {
-        if !self.has_advisory_lock(lock, LockScope::Session)
-            && !self.has_advisory_lock(lock, LockScope::Transaction)
-        {
+        if !self.advisory_locks.borrow().has_lock(lock) {
             self.database.locks.release(&self.lock_owner, lock);
         }
-    }
-
-    /// Returns `currval`, or `lastval` if `sequence` is `None`.
-    pub fn get_sequence_value(&self, sequence: Option<&Sequence>) -> Option<i64> {
-        self.sequence_values.borrow().get(&sequence.map(|sequence| sequence.id)).copied()
-    }
-
-    pub fn set_sequence_value(&self, sequence: Option<&Sequence>, value: i64) {
-        self.sequence_values.borrow_mut().insert(sequence.map(|sequence| sequence.id), value);
     }
 }
 

@@ -238,6 +238,10 @@ impl SessionContext for TestContext {
         Err(SqlError::unsupported(name))
     }
 
+    fn save_settings(self: Rc<Self>) -> crate::SettingsRestorer {
+        Box::new(|| {})
+    }
+
     fn send_notice(&self, _notice: SqlError) {}
 
     fn send_raised(&self, _level: celldb_sql::RaiseLevel, message: SqlError) {

@@ -1,9 +1,10 @@
 //! The part of a session that SQL functions can reach while a statement runs.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_engine::SessionContext;
+use celldb_engine::{SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::SessionState;
 use celldb_sql::{RaiseLevel, SettingDescription};
@@ -95,6 +96,15 @@ impl SessionContext for Context {
             self.has_new_time_zone.set(true);
         }
         Ok(new_value.unwrap_or_default())
+    }
+
+    fn save_settings(self: Rc<Self>) -> SettingsRestorer {
+        let values = Rc::clone(self.settings.borrow().get_values());
+        let has_new_time_zone = self.has_new_time_zone.get();
+        Box::new(move || {
+            self.settings.borrow_mut().restore_values(values);
+            self.has_new_time_zone.set(has_new_time_zone);
+        })
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {

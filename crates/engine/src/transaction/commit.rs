@@ -2,10 +2,10 @@
 
 use celldb_sql_types::{SqlError, SqlResult};
 
-use super::host::RunMode;
+use super::attempts::Attempts;
+use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
-
 use crate::{MAX_RECEIPT_RESULT_SIZE, Receipt};
 
 impl Transaction {
@@ -28,47 +28,52 @@ impl Transaction {
         }
         let session = self.context.session.clone();
         session.interrupt.wait(session.database.log.wait_for_capacity())??;
-        let mut attempt_count = 0;
+        let mut attempts = Attempts::default();
         loop {
             while let Some(lock) = self.context.locks.find_revoked_lock() {
                 self.context.locks.acquire_lock(lock, true)?;
             }
-            let workspace = self.get_workspace();
-            workspace.is_valid &= workspace.snapshot_lsn == session.database.store.get_head().lsn;
+            let (_, workspace) = self.split_workspace();
+            workspace.is_valid &= workspace.is_on_head(&session);
             self.update_workspace()?;
-            if let Some(workspace) = &self.workspace
-                && try_commit(&self.context, workspace, receipt)?
-            {
-                return Ok(());
-            }
-            self.get_workspace().is_valid = false;
-            self.count_attempt(&mut attempt_count);
+            let (context, workspace) = self.split_workspace();
+            let Some(checks) = try_commit(context, workspace, receipt)? else { return Ok(()) };
+            attempts.add_attempt(context, checks.discard(context, workspace)?)?;
         }
     }
 }
 
-/// Returns `false` if the transaction was overtaken while it waited for a page or a lock.
+/// Runs the deferred checks and triggers, whose effects are kept together with the commit. Returns
+/// their run if the transaction was overtaken while it waited for a page or a lock.
 fn try_commit(
     context: &TransactionContext,
     workspace: &Workspace,
     receipt: Option<&Receipt>,
-) -> SqlResult<bool> {
+) -> SqlResult<Option<FinishedRun<()>>> {
+    assert!(workspace.is_valid, "TXN-1 violated: the overlay does not match the history");
     let TransactionContext { session, locks, .. } = context;
-    let (database, connection) = (&session.database, &workspace.connection);
-    let inputs = &mut context.create_inputs();
-    let (result, is_stale) = workspace.use_host(context, RunMode::Original, inputs, |host| {
-        connection.sql.check_deferred_constraints(&connection.catalog, host)
-    });
-    if is_stale && !result.as_ref().is_err_and(super::is_transient) {
-        return Ok(false);
+    let connection = &workspace.connection;
+    let checks =
+        workspace.run_function(context, RunKind::Original, &context.create_inputs(), |run| {
+            connection.sql.check_deferred_constraints(&connection.catalog, run)
+        });
+    if checks.is_stale(context) {
+        return Ok(Some(checks));
     }
-    result.inspect_err(|_| inputs.send_notices(&*session.context))?;
-    let has_locks = || locks.find_revoked_lock().is_none();
-    let Some(lsn) = database.try_commit(connection, receipt, &session.interrupt, has_locks)? else {
-        return Ok(false);
+    if checks.result.is_err() {
+        return checks.keep(context)?.0.map(|()| None);
+    }
+    let mut pending_checks = Some(checks);
+    let confirm = || {
+        let has_locks = locks.find_revoked_lock().is_none();
+        let checks = pending_checks.take_if(|checks| has_locks && !checks.is_stale(context));
+        Ok(checks.map(|checks| checks.keep(context)).transpose()?.is_some())
     };
-    inputs.send_notices(&*session.context);
-    locks.publish_commit(lsn);
-    session.observe_database();
-    Ok(true)
+    if let Some(lsn) =
+        session.database.try_commit(connection, receipt, &session.interrupt, confirm)?
+    {
+        locks.publish_commit(lsn);
+        session.observe_database();
+    }
+    Ok(pending_checks)
 }

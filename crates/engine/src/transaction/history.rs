@@ -1,11 +1,9 @@
 //! What a transaction has done, in a form that can be repeated on a newer snapshot.
 
-use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use celldb_sql::{CommandTag, Plan, RowSink};
+use celldb_sql::{CommandTag, Plan};
 use celldb_sql_types::{SqlResult, Value};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use super::inputs::Inputs;
 use super::row_changes::RowChange;
@@ -21,7 +19,8 @@ pub(super) enum SavepointCommand {
 #[derive(PartialEq)]
 pub(super) struct Outcome {
     pub result: SqlResult<CommandTag>,
-    pub row_hash: u64,
+    /// Covers the rows and the notices.
+    pub output_hash: u64,
 }
 
 pub(super) struct RecordedStatement {
@@ -35,7 +34,7 @@ pub(super) struct RecordedStatement {
 
 pub(super) enum Step {
     /// A statement of a serializable transaction.
-    Statement(RecordedStatement),
+    Statement(Box<RecordedStatement>),
     /// The effect of a statement of a READ COMMITTED transaction.
     RowChanges(Vec<RowChange>),
     Savepoint(SavepointCommand),
@@ -45,7 +44,9 @@ impl Step {
     fn get_size(&self) -> usize {
         let content_size = match self {
             Self::Statement(statement) => {
-                estimate_size(&statement.parameters) + statement.inputs.get_size()
+                size_of::<RecordedStatement>()
+                    + estimate_size(&statement.parameters)
+                    + statement.inputs.get_size()
             }
             Self::RowChanges(changes) => changes.iter().map(RowChange::get_size).sum(),
             Self::Savepoint(_) => 0,
@@ -99,34 +100,6 @@ impl History {
                 Step::Savepoint(_) => {}
             }
         }
-    }
-}
-
-/// Hashes the rows of a statement and passes them on.
-pub(super) struct HashingSink<'a> {
-    hasher: Xxh3Default,
-    output: Option<&'a mut dyn RowSink>,
-    fetch_limit: u64,
-}
-
-impl<'a> HashingSink<'a> {
-    pub fn new(output: Option<&'a mut dyn RowSink>, fetch_limit: u64) -> Self {
-        Self { hasher: Xxh3Default::new(), output, fetch_limit }
-    }
-
-    pub fn get_row_hash(&self) -> u64 {
-        self.hasher.finish()
-    }
-}
-
-impl RowSink for HashingSink<'_> {
-    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        row.hash(&mut self.hasher);
-        self.output.as_mut().map_or(Ok(()), |output| output.write_row(row))
-    }
-
-    fn get_fetch_limit(&self) -> u64 {
-        self.fetch_limit
     }
 }
 

@@ -1,9 +1,7 @@
 //! The transaction and the session, as one run of one statement sees them.
 
-use std::cell::{Cell, RefCell};
 use std::time::{Duration, SystemTime};
 
-use celldb_protocol::Lsn;
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
     AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SettingDescription,
@@ -12,198 +10,122 @@ use celldb_sql::{
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
 
-use super::inputs::{CALL_SIZE, Call, Inputs, Reply};
-use super::row_changes::InsertedRows;
+use super::inputs::{AmbientSettings, Call, Reply};
+use super::run::Run;
 use super::{Isolation, TransactionContext};
-use crate::advisory_locks::{LockScope, create_advisory_lock};
-use crate::connection::Connection;
+use crate::advisory_locks::create_advisory_lock;
 use crate::header::Position;
 use crate::locks::{Lock, LockTarget};
-use crate::vfs::VfsHandle;
-
-/// A writer whose overlay has this part of its limit, 64 MiB, queues for the database lock.
-const ESCALATION_OVERLAY_DIVISOR: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum RunMode {
-    /// The client has seen nothing of the statement yet.
-    Original,
-    Replay,
-    /// Replays a statement whose writes were rolled back, and whose locks were released.
-    ReplayWithoutLocks,
-}
-
-/// Something after which a function expects to see what other transactions have committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Wait {
-    AdvisoryLock,
-    Sleep,
-}
-
-pub(super) struct StatementHost<'a> {
-    pub transaction: &'a TransactionContext,
-    pub mode: RunMode,
-    pub connection: &'a Connection,
-    pub inputs: RefCell<&'a mut Inputs>,
-    pub inserted_rows: &'a InsertedRows,
-    pub snapshot_lsn: Lsn,
-    pub vfs: &'a VfsHandle,
-    /// Whether the statement has locked something that changed after its snapshot. It runs on, to
-    /// collect its other locks, and then runs again.
-    pub is_stale: Cell<bool>,
-    /// The last wait that ended with a newer version than the snapshot.
-    pub last_wait: Cell<Option<Wait>>,
-    /// The zone that `set_config` has selected during this run.
-    pub new_time_zone: RefCell<Option<TimeZone>>,
-}
 
 pub(super) fn read_clock() -> Timestamp {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Timestamp::from_unix_micros(unix_time.as_micros() as i64)
 }
 
-impl StatementHost<'_> {
-    /// Lets a transaction that holds the database lock stage pages, and makes a large one queue for it.
-    pub fn prepare_staging(&self) {
-        let view = self.connection.get_view();
-        if view.get_overlay_bytes() > self.get_max_transaction_bytes() / ESCALATION_OVERLAY_DIVISOR
-        {
-            self.transaction.locks.request_exclusive_access();
-        }
-        if self.transaction.is_pinned_at(self.snapshot_lsn) {
-            view.enable_staging();
-        }
-    }
-
-    /// Keeps the memory of a long statement bounded. If the head has moved before the statement got the
-    /// database lock, it fails as a stale one, and its next run can stage pages.
-    fn limit_memory(&self) -> SqlResult<()> {
-        let (locks, max_bytes) = (&self.transaction.locks, self.get_max_transaction_bytes());
-        let byte_count = self.connection.get_view().get_overlay_bytes();
-        if byte_count > max_bytes / 4 * 3 {
-            locks.lock_database_exclusively(true)?;
-        }
-        self.prepare_staging();
-        if self.transaction.is_pinned_at(self.snapshot_lsn) {
-            self.connection.vfs.stop_recording();
-        } else if locks.is_exclusive() && byte_count > max_bytes / ESCALATION_OVERLAY_DIVISOR {
-            self.is_stale.set(true);
-            return Err(SqlError::internal("the statement must run again on the newest version"));
-        }
-        Ok(())
-    }
-
-    fn get_max_transaction_bytes(&self) -> usize {
-        self.transaction.session.database.engine.options.max_transaction_bytes
-    }
-
-    /// Returns the recorded reply to `call`, or records the result of `perform`.
-    fn make_call(
+impl Run<'_> {
+    /// Records the result of `perform` in an original run, and returns that result in a replay.
+    fn make_call<T: Reply>(
         &self,
         call: Call,
-        perform: impl FnOnce() -> SqlResult<Reply>,
-    ) -> SqlResult<Reply> {
-        let mut inputs = self.inputs.borrow_mut();
-        if let Some(reply) = inputs.find_reply(&call) {
-            return reply;
-        }
-        if self.mode != RunMode::Original {
-            return inputs.reject_call();
+        perform: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        if !self.is_original() {
+            return self.inputs.replay_call(&call);
         }
         let reply = perform();
-        let max_size = self.get_max_transaction_bytes() / 4;
-        let is_pinned = self.transaction.is_pinned_at(self.snapshot_lsn);
-        inputs.record_call(call, reply.clone(), if is_pinned { 0 } else { max_size / CALL_SIZE });
+        let TransactionContext { session, options, .. } = self.transaction;
+        if options.isolation == Isolation::Serializable && !self.is_pinned() {
+            let max_size = session.database.engine.options.max_transaction_bytes / 4;
+            self.inputs.record_call(call, reply.clone(), max_size);
+        }
         reply
     }
 
-    fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
-        let locks = &self.transaction.locks;
-        let is_acquired =
-            self.mode == RunMode::ReplayWithoutLocks || locks.acquire_lock(lock, should_wait)?;
-        if is_acquired
-            && self.mode != RunMode::ReplayWithoutLocks
-            && locks.is_stale(lock, self.snapshot_lsn)
-        {
-            self.is_stale.set(true);
+    fn acquire_advisory_lock(
+        &self,
+        lock: Lock,
+        is_transaction_scoped: bool,
+        should_wait: bool,
+    ) -> SqlResult<bool> {
+        let TransactionContext { session, locks, .. } = self.transaction;
+        self.effects.borrow_mut().should_refresh = true;
+        let was_held = session.advisory_locks.borrow().has_lock(lock);
+        let is_held =
+            self.request_lock(should_wait, |should_wait| match is_transaction_scoped {
+                true => locks.acquire_advisory_lock(lock, should_wait),
+                false => self.effects.borrow_mut().acquire_session_lock(session, lock, should_wait),
+            })?;
+        locks.release_retained_lock(lock);
+        // Commits do not publish session-level locks, so this applies even without a wait.
+        if is_held && !was_held {
+            self.may_follow_newer_holder.set(self.is_behind_head());
         }
-        Ok(is_acquired)
+        Ok(is_held)
     }
 
-    fn record_wait(&self, wait: Wait) {
-        if self.snapshot_lsn != self.transaction.session.database.store.get_head().lsn {
-            self.last_wait.set(Some(wait));
+    /// Returns whether the session held `lock`.
+    fn release_advisory_lock(&self, lock: Lock) -> bool {
+        let TransactionContext { session, locks, .. } = self.transaction;
+        if self.is_stale() {
+            locks.retain_advisory_lock(lock);
         }
+        self.effects.borrow_mut().release_session_lock(session, lock)
     }
 
     fn perform_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool> {
-        let TransactionContext { session, locks, should_refresh, .. } = self.transaction;
-        match request {
+        let was_held = match request {
             AdvisoryRequest::Lock { key, is_shared, is_transaction_scoped, should_wait } => {
                 let lock = create_advisory_lock(key, is_shared);
-                // The client expects its next statement to see the work of the previous holder.
-                should_refresh.set(true);
-                let was_held = [LockScope::Session, LockScope::Transaction]
-                    .into_iter()
-                    .any(|scope| session.has_advisory_lock(lock, scope));
-                let is_held = match is_transaction_scoped {
-                    true => locks.acquire_advisory_lock(lock, should_wait),
-                    false => session.acquire_advisory_lock(lock, LockScope::Session, should_wait),
-                }?;
-                if is_held && !was_held {
-                    self.record_wait(Wait::AdvisoryLock);
-                }
-                Ok(is_held)
+                return self.acquire_advisory_lock(lock, is_transaction_scoped, should_wait);
             }
-            AdvisoryRequest::Unlock { key, is_shared } => Ok(session
-                .release_advisory_lock(create_advisory_lock(key, is_shared), LockScope::Session)),
+            AdvisoryRequest::Unlock { key, is_shared } => {
+                self.release_advisory_lock(create_advisory_lock(key, is_shared))
+            }
             AdvisoryRequest::UnlockAll => {
-                session.release_session_locks();
-                Ok(true)
+                let advisory_locks = &self.transaction.session.advisory_locks;
+                let locks: Vec<_> = advisory_locks.borrow().list_session_locks().collect();
+                locks.into_iter().for_each(|lock| while self.release_advisory_lock(lock) {});
+                true
             }
-        }
+        };
+        self.publish_if_final().map(|()| was_held)
     }
 }
 
-impl Host for StatementHost<'_> {
+impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
         self.transaction.start_time
     }
 
     fn get_statement_time(&self) -> Timestamp {
-        self.inputs.borrow().statement_time
+        self.inputs.statement_time
     }
 
     fn get_clock_time(&self) -> Timestamp {
-        let reply = self.make_call(Call::GetClockTime, || Ok(Reply::from_integer(read_clock().0)));
-        Timestamp(reply.unwrap_or_default().integer)
+        Timestamp(self.make_call(Call::GetClockTime, || Ok(read_clock().0)).unwrap_or_default())
     }
 
     fn fill_random(&self, buffer: &mut [u8]) {
         let reply = self.make_call(Call::FillRandom { length: buffer.len() }, || {
             rand::rng().fill_bytes(buffer);
-            Ok(Reply { bytes: (&*buffer).into(), ..Reply::default() })
+            Ok(buffer.to_vec())
         });
-        if let Ok(reply) = reply {
-            buffer.copy_from_slice(&reply.bytes);
+        if let Ok(bytes) = reply {
+            buffer.copy_from_slice(&bytes);
         }
     }
 
     fn sleep(&self, duration: Duration) -> SqlResult<()> {
-        match self.mode {
-            RunMode::Original => {
-                self.transaction.session.interrupt.wait(tokio::time::sleep(duration))?;
-                self.record_wait(Wait::Sleep);
-                Ok(())
-            }
-            RunMode::Replay | RunMode::ReplayWithoutLocks => Ok(()),
+        if self.is_original() {
+            self.stop_if_stale()?;
+            self.transaction.session.interrupt.wait(tokio::time::sleep(duration))?;
+            self.has_slept_past_commit.set(self.is_behind_head());
         }
+        Ok(())
     }
 
     fn check_interrupt(&self) -> SqlResult<()> {
-        if self.mode == RunMode::Original && self.transaction.locks.is_writer() {
-            self.limit_memory()?;
-        }
+        self.escalate_if_large()?;
         self.transaction.session.interrupt.check()
     }
 
@@ -212,10 +134,7 @@ impl Host for StatementHost<'_> {
     }
 
     fn get_time_zone(&self) -> TimeZone {
-        self.new_time_zone
-            .borrow()
-            .clone()
-            .unwrap_or_else(|| self.inputs.borrow().time_zone.clone())
+        self.settings.borrow().time_zone.clone()
     }
 
     fn get_database_name(&self) -> String {
@@ -231,18 +150,19 @@ impl Host for StatementHost<'_> {
     }
 
     fn searches_user_schema(&self) -> bool {
-        // The setting may have changed since the original run, which has checked it.
-        self.mode != RunMode::Original || self.transaction.session.context.searches_user_schema()
+        self.settings.borrow().searches_user_schema
     }
 
     fn get_setting(&self, name: &str) -> Option<String> {
         let context = &self.transaction.session.context;
         let call = Call::GetSetting { name: name.to_owned() };
-        self.make_call(call, || Ok(Reply::from_text(context.get_setting(name)))).ok()?.into_text()
+        self.make_call(call, || Ok(context.get_setting(name))).ok()?
     }
 
     fn describe_settings(&self) -> Vec<SettingDescription> {
-        self.transaction.session.context.describe_settings()
+        let context = &self.transaction.session.context;
+        self.make_call(Call::DescribeSettings, || Ok(context.describe_settings()))
+            .unwrap_or_default()
     }
 
     fn get_transaction_id(&self) -> SqlResult<i64> {
@@ -256,96 +176,75 @@ impl Host for StatementHost<'_> {
     }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
-        let context = &self.transaction.session.context;
-        let call = Call::SetSetting { name: name.to_owned(), value: value.map(str::to_owned) };
-        let reply = self.make_call(call, || {
-            context.set_setting(name, value, is_local).map(Some).map(Reply::from_text)
+        let session = &self.transaction.session;
+        let call =
+            Call::SetSetting { name: name.to_owned(), value: value.map(str::to_owned), is_local };
+        let (new_value, settings) = self.make_call(call, || {
+            let new_value =
+                self.effects.borrow_mut().set_setting(session, name, value, is_local)?;
+            Ok((new_value, AmbientSettings::from_context(&*session.context)))
         })?;
-        let new_value = reply.into_text().unwrap_or_default();
-        if name.eq_ignore_ascii_case("timezone") {
-            self.new_time_zone.replace(Some(TimeZone::parse_setting(&new_value)?));
-        }
+        self.settings.replace(settings);
         Ok(new_value)
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {
-        if self.mode == RunMode::Original {
-            self.inputs.borrow_mut().add_notice((Some(level), message));
-        }
+        self.effects.borrow_mut().add_notice(Some(level), message);
     }
 
     fn send_notice(&self, notice: SqlError) {
-        if self.mode == RunMode::Original {
-            self.inputs.borrow_mut().add_notice((None, notice));
-        }
+        self.effects.borrow_mut().add_notice(None, notice);
     }
 
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {
-        let session = &self.transaction.session;
-        let reply = self.make_call(Call::AdvanceSequence { id: sequence.id }, || {
-            self.transaction.check_writable("nextval()")?;
-            let value = session.database.advance_sequence(sequence);
-            session.observe_database();
-            value.map(Reply::from_integer)
-        })?;
-        if self.mode == RunMode::Original {
-            session.set_sequence_value(Some(sequence), reply.integer);
-            session.set_sequence_value(None, reply.integer);
-        }
-        Ok(reply.integer)
+        self.make_call(Call::AdvanceSequence { id: sequence.id }, || {
+            self.check_writable("nextval()")?;
+            self.effects.borrow_mut().advance_sequence(&self.transaction.session, sequence)
+        })
     }
 
     fn set_sequence(&self, sequence: &Sequence, value: i64, is_called: bool) -> SqlResult<()> {
-        let session = &self.transaction.session;
-        let reply = self.make_call(Call::SetSequence { id: sequence.id, value, is_called }, || {
-            self.transaction.check_writable("setval()")?;
-            session.database.set_sequence_position(sequence, Position { value, is_called })?;
-            session.observe_database();
-            if is_called {
-                session.set_sequence_value(Some(sequence), value);
-            }
-            Ok(Reply::default())
-        });
-        reply.map(drop)
+        self.make_call(Call::SetSequence { id: sequence.id, value, is_called }, || {
+            self.check_writable("setval()")?;
+            let (session, position) = (&self.transaction.session, Position { value, is_called });
+            self.effects.borrow_mut().set_sequence_position(session, sequence, position);
+            self.publish_if_final()
+        })
     }
 
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)> {
-        let session = &self.transaction.session;
-        let reply = self.make_call(Call::GetSequenceState { id: sequence.id }, || {
-            session.observe_database();
-            let Position { value, is_called } =
-                session.database.header.borrow().get_sequence_position(sequence)?;
-            Ok(Reply { flag: is_called, ..Reply::from_integer(value) })
+        let position = self.make_call(Call::GetSequenceState { id: sequence.id }, || {
+            self.effects.borrow_mut().get_sequence_position(&self.transaction.session, sequence)
         })?;
-        Ok((reply.integer, reply.flag))
+        Ok((position.value, position.is_called))
     }
 
     fn get_session_sequence_value(&self, sequence: Option<&Sequence>) -> Option<i64> {
-        let call = Call::GetSessionSequenceValue { id: sequence.map(|sequence| sequence.id) };
-        let reply = self.make_call(call, || {
-            let value = self.transaction.session.get_sequence_value(sequence);
-            Ok(Reply { flag: value.is_some(), ..Reply::from_integer(value.unwrap_or(0)) })
-        });
-        reply.ok().filter(|reply| reply.flag).map(|reply| reply.integer)
+        let id = sequence.map(|sequence| sequence.id);
+        let connection = &self.workspace.connection;
+        // After a change of schema, the catalog may lack a sequence that this run has created.
+        let may_exist = |&id: &u32| {
+            connection.schema.is_none() || connection.catalog.find_sequence(id).is_some()
+        };
+        let read_value = || {
+            let values = self.transaction.session.sequence_values.borrow();
+            Ok(id.or(values.last_sequence_id.filter(may_exist)).and_then(|id| values.get_value(id)))
+        };
+        self.make_call(Call::GetSessionSequenceValue { id }, read_value).ok()?
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {
-        // The transaction may have become read-only since the original run.
-        if self.mode == RunMode::Original {
-            self.transaction.check_writable(command)
-        } else {
-            Ok(())
-        }
+        self.inputs.check_writable(command)?;
+        self.begin_writing()
     }
 
     fn needs_locks(&self) -> bool {
         // A replay must skip the rows that `SKIP LOCKED` skipped, whatever it has locked since.
-        self.mode != RunMode::Original || !self.transaction.locks.is_exclusive()
+        !self.is_original() || !self.is_pinned()
     }
 
     fn lock_row(&self, row: RowId, mode: LockMode, policy: WaitPolicy) -> SqlResult<bool> {
-        // No other transaction sees the row, and its rowid may be in use for one of theirs.
-        if self.inserted_rows.contains(row) {
+        if self.is_own_row(row) {
             return Ok(true);
         }
         let mode = match (mode, self.transaction.options.isolation) {
@@ -354,10 +253,10 @@ impl Host for StatementHost<'_> {
         };
         let lock = Lock { target: LockTarget::Row(row), mode };
         if policy == WaitPolicy::SkipLocked {
-            let unskipped_rows = &mut self.inputs.borrow_mut().unskipped_rows;
-            let is_available = self.mode == RunMode::Original || unskipped_rows.contains(&row);
+            let unskipped_rows = &self.inputs.unskipped_rows;
+            let is_available = self.is_original() || unskipped_rows.borrow().contains(&row);
             let is_acquired = is_available && self.acquire_lock(lock, false)?;
-            unskipped_rows.extend(is_acquired.then_some(row));
+            unskipped_rows.borrow_mut().extend(is_acquired.then_some(row));
             return Ok(is_acquired);
         }
         match self.acquire_lock(lock, policy == WaitPolicy::Wait)? {
@@ -374,51 +273,24 @@ impl Host for StatementHost<'_> {
     fn create_lock_mark(&self) -> LockMark {
         LockMark {
             lock_count: self.transaction.locks.get_lock_count(),
-            write_count: self.vfs.get_recorded_count(),
+            write_count: self.workspace.connection.vfs.get_recorded_count(),
         }
     }
 
     fn release_later_locks(&self, mark: LockMark) {
-        // A stale run is discarded, and the next one must not queue for these locks again.
-        if self.mode == RunMode::Original && self.is_stale.get() {
-            return;
-        }
         // Without their locks, a rebase must not copy these rows over newer versions.
-        self.vfs.truncate_recording(mark.write_count);
-        if self.transaction.locks.get_lock_count() > mark.lock_count {
-            self.transaction.locks.release_later_locks(mark.lock_count);
+        self.workspace.connection.vfs.truncate_recording(mark.write_count);
+        match self.is_stale() {
+            true => self.transaction.locks.retain_later_locks(mark.lock_count),
+            false => self.transaction.locks.release_later_locks(mark.lock_count),
         }
     }
 
     fn refresh_snapshot(&self) -> SqlResult<()> {
-        match (self.last_wait.take(), self.transaction.options.isolation) {
-            (Some(Wait::AdvisoryLock), _) if !self.inputs.borrow().is_streamed => {
-                self.is_stale.set(true)
-            }
-            (Some(_), Isolation::ReadCommitted) => {
-                return Err(SqlError::unsupported(
-                    "reading a table in a function at READ COMMITTED, after another transaction has committed during this wait,",
-                ));
-            }
-            _ => {}
-        }
-        Ok(())
+        self.require_new_snapshot()
     }
 
     fn handle_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool> {
-        if let AdvisoryRequest::Lock { key, is_shared, is_transaction_scoped: true, .. } = request
-            && self.mode == RunMode::Original
-        {
-            let lock = create_advisory_lock(key, is_shared);
-            match self.transaction.session.has_advisory_lock(lock, LockScope::Transaction) {
-                true => _ = self.transaction.locks.acquire_advisory_lock(lock, false)?,
-                // A handler may have released the lock that a recorded reply stands for.
-                false => self.inputs.borrow_mut().discard_unused_calls(),
-            }
-        }
-        let reply = self.make_call(Call::Advisory(request), || {
-            self.perform_advisory_request(request).map(|flag| Reply { flag, ..Reply::default() })
-        });
-        reply.map(|reply| reply.flag)
+        self.make_call(Call::Advisory(request), || self.perform_advisory_request(request))
     }
 }

@@ -1,14 +1,17 @@
-//! What a statement obtains from outside its snapshot, recorded so that a replay obtains the same.
+//! What one run obtains from outside its snapshot, recorded so that a replay obtains the same.
+//!
+//! Each original run has its own inputs, so nothing that a discarded run obtained is used again.
 
-use celldb_sql::{AdvisoryRequest, RaiseLevel, RowId};
-use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
+use std::any::Any;
+use std::cell::RefCell;
+
+use celldb_sql::{AdvisoryRequest, RowId, SettingDescription};
+use celldb_sql_types::{SqlResult, TimeZone, Timestamp};
 use rustc_hash::FxHashSet;
 
-use super::create_serialization_error;
+use super::{check_writable, create_serialization_error};
 use crate::SessionContext;
-
-/// The session drops any further notices of one statement too.
-const MAX_NOTICE_COUNT: usize = 1000;
+use crate::header::Position;
 
 /// Identifies a call that is not deterministic, or whose effect must not be repeated.
 #[derive(Clone, Debug, PartialEq)]
@@ -16,7 +19,8 @@ pub(super) enum Call {
     GetClockTime,
     FillRandom { length: usize },
     GetSetting { name: String },
-    SetSetting { name: String, value: Option<String> },
+    DescribeSettings,
+    SetSetting { name: String, value: Option<String>, is_local: bool },
     AdvanceSequence { id: u32 },
     SetSequence { id: u32, value: i64, is_called: bool },
     GetSequenceState { id: u32 },
@@ -24,128 +28,141 @@ pub(super) enum Call {
     Advisory(AdvisoryRequest),
 }
 
-/// The result of a [`Call`]. Each call uses the fields that it needs.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Reply {
-    pub integer: i64,
-    pub flag: bool,
-    pub bytes: Box<[u8]>,
+/// The result of a [`Call`].
+pub(super) trait Reply: Any + Clone {
+    fn get_heap_size(&self) -> usize {
+        0
+    }
 }
 
-impl Reply {
-    pub fn from_integer(integer: i64) -> Self {
-        Self { integer, ..Self::default() }
-    }
+impl Reply for () {}
+impl Reply for bool {}
+impl Reply for i64 {}
+impl Reply for Option<i64> {}
+impl Reply for Position {}
 
-    pub fn from_text(text: Option<String>) -> Self {
+impl Reply for Vec<u8> {
+    fn get_heap_size(&self) -> usize {
+        self.len()
+    }
+}
+
+impl Reply for Option<String> {
+    fn get_heap_size(&self) -> usize {
+        self.as_ref().map_or(0, String::len)
+    }
+}
+
+impl Reply for (String, AmbientSettings) {
+    /// The call holds the value too.
+    fn get_heap_size(&self) -> usize {
+        2 * self.0.len()
+    }
+}
+
+impl Reply for Vec<SettingDescription> {
+    fn get_heap_size(&self) -> usize {
+        self.iter().map(|setting| size_of_val(setting) + setting.value.len()).sum()
+    }
+}
+
+/// The settings that are read too often to record each call.
+#[derive(Clone)]
+pub(super) struct AmbientSettings {
+    pub time_zone: TimeZone,
+    pub searches_user_schema: bool,
+}
+
+impl AmbientSettings {
+    pub fn from_context(context: &dyn SessionContext) -> Self {
         Self {
-            flag: text.is_some(),
-            bytes: text.unwrap_or_default().into_bytes().into(),
-            integer: 0,
+            time_zone: context.get_time_zone(),
+            searches_user_schema: context.searches_user_schema(),
         }
     }
-
-    pub fn into_text(self) -> Option<String> {
-        self.flag.then(|| String::from_utf8_lossy(&self.bytes).into_owned())
-    }
 }
 
-/// The approximate memory of one recorded call.
-pub(super) const CALL_SIZE: usize = size_of::<(Call, SqlResult<Reply>)>() + 32;
-
-/// A message for the client, with its level if it comes from `RAISE`.
-type Notice = (Option<RaiseLevel>, SqlError);
-
-pub(super) struct Inputs {
-    pub statement_time: Timestamp,
-    pub time_zone: TimeZone,
-    /// The rows that `SKIP LOCKED` did not skip. A replay skips all others.
-    pub unskipped_rows: FxHashSet<RowId>,
-    /// The number of rows after which a query stops.
-    pub fetch_limit: u64,
-    /// Whether the rows go to the client as they are produced, so that the statement cannot run again.
-    pub is_streamed: bool,
-    /// The notices of the current run. The client receives only those of the final one.
-    notices: Vec<Notice>,
-    calls: Vec<(Call, SqlResult<Reply>)>,
+#[derive(Default)]
+struct Recording {
+    /// Each with its `SqlResult<impl Reply>`.
+    calls: Vec<(Call, Box<dyn Any>)>,
+    size: usize,
     next_index: usize,
     /// Whether the last run has made calls that are not the recorded ones.
     has_diverged: bool,
 }
 
+pub(super) struct Inputs {
+    pub statement_time: Timestamp,
+    pub settings: AmbientSettings,
+    is_read_only: bool,
+    /// The number of rows after which a query stops.
+    pub fetch_limit: u64,
+    /// The rows that `SKIP LOCKED` did not skip. A replay skips all others.
+    pub unskipped_rows: RefCell<FxHashSet<RowId>>,
+    recording: RefCell<Recording>,
+}
+
 impl Inputs {
-    pub fn new(statement_time: Timestamp, time_zone: TimeZone) -> Self {
-        let (unskipped_rows, calls) = Default::default();
+    pub fn new(
+        statement_time: Timestamp,
+        context: &dyn SessionContext,
+        is_read_only: bool,
+    ) -> Self {
         Self {
             statement_time,
-            time_zone,
-            unskipped_rows,
+            settings: AmbientSettings::from_context(context),
+            is_read_only,
             fetch_limit: u64::MAX,
-            is_streamed: false,
-            notices: Vec::new(),
-            calls,
-            next_index: 0,
-            has_diverged: false,
+            unskipped_rows: RefCell::default(),
+            recording: RefCell::default(),
         }
     }
 
-    /// Prepares for another run of the statement.
-    pub fn rewind(&mut self) {
-        self.next_index = 0;
-        self.has_diverged = false;
-        self.notices.clear();
+    /// Fails if the transaction was read-only during the original run.
+    pub fn check_writable(&self, command: &str) -> SqlResult<()> {
+        check_writable(self.is_read_only, command)
     }
 
-    pub fn add_notice(&mut self, notice: Notice) {
-        if self.notices.len() < MAX_NOTICE_COUNT {
-            self.notices.push(notice);
+    /// Prepares for a replay.
+    pub fn rewind(&self) {
+        let recording = &mut *self.recording.borrow_mut();
+        (recording.next_index, recording.has_diverged) = (0, false);
+    }
+
+    /// Appends one call, unless the recording already has `max_size` bytes.
+    pub fn record_call<T: Reply>(&self, call: Call, reply: SqlResult<T>, max_size: usize) {
+        let recording = &mut *self.recording.borrow_mut();
+        if recording.size >= max_size {
+            recording.has_diverged = true;
+            return;
         }
+        let reply_size = size_of_val(&reply) + reply.as_ref().map_or(0, T::get_heap_size);
+        recording.size += size_of::<(Call, Box<dyn Any>)>() + reply_size;
+        recording.calls.push((call, Box::new(reply)));
+        recording.next_index += 1;
     }
 
-    pub fn send_notices(&mut self, context: &dyn SessionContext) {
-        for notice in std::mem::take(&mut self.notices) {
-            match notice {
-                (Some(level), message) => context.send_raised(level, message),
-                (None, notice) => context.send_notice(notice),
-            }
-        }
-    }
-
-    /// Returns the recorded reply, if `call` is the next recorded call.
-    pub fn find_reply(&mut self, call: &Call) -> Option<SqlResult<Reply>> {
-        let (_, reply) =
-            self.calls.get(self.next_index).filter(|(recorded, _)| recorded == call)?;
-        self.next_index += 1;
-        Some(reply.clone())
-    }
-
-    /// Replaces the rest of the recording with one call, unless it already has `max_call_count`.
-    pub fn record_call(&mut self, call: Call, reply: SqlResult<Reply>, max_call_count: usize) {
-        self.discard_unused_calls();
-        if self.calls.len() < max_call_count {
-            self.calls.push((call, reply));
-            self.next_index += 1;
-        } else {
-            self.has_diverged = true;
-        }
-    }
-
-    /// Rejects a call that a replay makes but the original run did not.
-    pub fn reject_call(&mut self) -> SqlResult<Reply> {
-        self.has_diverged = true;
-        Err(create_serialization_error())
-    }
-
-    pub fn discard_unused_calls(&mut self) {
-        self.calls.truncate(self.next_index);
+    /// Returns the recorded reply. Fails unless `call` is the next recorded call.
+    pub fn replay_call<T: Reply>(&self, call: &Call) -> SqlResult<T> {
+        let Recording { calls, next_index, has_diverged, .. } = &mut *self.recording.borrow_mut();
+        let recorded = calls.get(*next_index).filter(|(recorded, _)| recorded == call);
+        let Some(reply) = recorded.and_then(|(_, reply)| reply.downcast_ref::<SqlResult<T>>())
+        else {
+            *has_diverged = true;
+            return Err(create_serialization_error());
+        };
+        *next_index += 1;
+        reply.clone()
     }
 
     /// Returns whether the last run has made exactly the recorded calls.
     pub fn is_exact(&self) -> bool {
-        !self.has_diverged && self.next_index == self.calls.len()
+        let recording = self.recording.borrow();
+        !recording.has_diverged && recording.next_index == recording.calls.len()
     }
 
     pub fn get_size(&self) -> usize {
-        self.calls.len() * CALL_SIZE + self.unskipped_rows.len() * size_of::<RowId>()
+        self.recording.borrow().size + self.unskipped_rows.borrow().len() * size_of::<RowId>()
     }
 }

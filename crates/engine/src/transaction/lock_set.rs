@@ -1,4 +1,4 @@
-//! The locks of one transaction.
+//! The locks of one transaction, and its locking mode.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -14,23 +14,26 @@ use crate::session::SessionState;
 
 const SHARED_DATABASE: Lock = Lock { target: LockTarget::Database, mode: LockMode::Share };
 const EXCLUSIVE_DATABASE: Lock = Lock { target: LockTarget::Database, mode: LockMode::Update };
-/// With this many row locks, a transaction queues for the exclusive database lock and goes on.
-const ESCALATION_LOCK_COUNT: usize = 20_000;
-/// With this many, about 200 MiB, it waits for that lock.
-const MAX_LOCK_COUNT: usize = 1_000_000;
 
+/// How a transaction is protected from the others. Only the transaction itself changes its mode, so
+/// a grant that happens while it is suspended changes nothing about the work in progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum DatabaseAccess {
-    None,
-    Shared,
-    ExclusiveRequested,
-    /// No other transaction writes or locks rows, so the head cannot move.
-    Exclusive,
+pub(super) enum LockingMode {
+    /// It has written nothing, and holds only advisory locks.
+    Reading,
+    /// It shares the database lock, locks rows and keys, and records its history.
+    Optimistic,
+    /// It has requested the exclusive database lock, and works like an `Optimistic` one whether or
+    /// not that has been granted: its snapshot may be behind the head.
+    Queued,
+    /// It holds the exclusive database lock and its snapshot is the head, which therefore cannot
+    /// move. It needs no row locks and no history. This mode lasts until the transaction ends.
+    Pinned,
 }
 
 pub(super) struct LockSet {
     session: Rc<SessionState>,
-    database_access: Cell<DatabaseAccess>,
+    mode: Cell<LockingMode>,
     /// All but the database locks, in order of acquisition.
     locks: RefCell<Vec<Lock>>,
     /// The blind update locks that have not been upgraded. Another transaction may revoke them.
@@ -42,75 +45,107 @@ pub(super) struct LockSet {
 
 impl LockSet {
     pub fn new(session: Rc<SessionState>) -> Self {
-        let database_access = Cell::new(DatabaseAccess::None);
         Self {
             session,
-            database_access,
+            mode: Cell::new(LockingMode::Reading),
             locks: RefCell::default(),
             blind_locks: RefCell::default(),
             retained_locks: RefCell::default(),
         }
     }
 
-    pub fn is_writer(&self) -> bool {
-        self.database_access.get() != DatabaseAccess::None
+    pub fn get_mode(&self) -> LockingMode {
+        self.mode.get()
     }
 
-    pub fn is_exclusive(&self) -> bool {
-        if self.database_access.get() == DatabaseAccess::ExclusiveRequested
-            && self.is_held(EXCLUSIVE_DATABASE)
+    pub fn is_pinned(&self) -> bool {
+        self.mode.get() == LockingMode::Pinned
+    }
+
+    /// Must precede any write or row lock. Like the other requests, it returns whether the lock is
+    /// held, which it always is if `should_wait`.
+    pub fn lock_database_shared(&self, should_wait: bool) -> SqlResult<bool> {
+        if self.mode.get() == LockingMode::Reading
+            && self.session.acquire_lock(SHARED_DATABASE, should_wait)? != Acquisition::Blocked
         {
-            self.database_access.set(DatabaseAccess::Exclusive);
+            self.mode.set(LockingMode::Optimistic);
         }
-        self.database_access.get() == DatabaseAccess::Exclusive
+        Ok(self.mode.get() != LockingMode::Reading)
     }
 
-    /// Must precede any write or row lock.
-    pub fn lock_database_shared(&self) -> SqlResult<()> {
-        if !self.is_writer() {
-            self.session.acquire_lock(SHARED_DATABASE, true)?;
-            self.database_access.set(DatabaseAccess::Shared);
-        }
-        Ok(())
-    }
-
-    /// Returns whether the lock is held, which it always is if `should_wait`.
     pub fn lock_database_exclusively(&self, should_wait: bool) -> SqlResult<bool> {
-        if !self.is_exclusive()
-            && self.session.acquire_lock(EXCLUSIVE_DATABASE, should_wait)? != Acquisition::Blocked
-        {
-            self.database_access.set(DatabaseAccess::Exclusive);
+        // A failed wait withdraws an earlier request too.
+        let withdraw = |_: &_| self.mode.update(|mode| mode.min(LockingMode::Optimistic));
+        let acquisition = self.session.acquire_lock(EXCLUSIVE_DATABASE, should_wait);
+        let is_held = acquisition.inspect_err(withdraw)? != Acquisition::Blocked;
+        if is_held {
+            self.mode.update(|mode| mode.max(LockingMode::Queued));
         }
-        Ok(self.is_exclusive())
+        Ok(is_held)
     }
 
     /// Makes a writer queue for the exclusive lock without waiting. New writers wait behind it, so
     /// the head moves at most once more for each open one. Waiting here could deadlock two large
     /// transactions that PostgreSQL would run side by side.
-    pub fn request_exclusive_access(&self) {
-        if self.database_access.get() == DatabaseAccess::Shared {
+    pub fn queue_for_database_lock(&self) {
+        if self.mode.get() == LockingMode::Optimistic {
             self.session.database.locks.enqueue(&self.session.lock_owner, EXCLUSIVE_DATABASE);
-            self.database_access.set(DatabaseAccess::ExclusiveRequested);
+            self.mode.set(LockingMode::Queued);
         }
     }
 
-    /// Locks a row or a key. Returns whether the lock is held, which it always is if `should_wait`.
+    /// Returns whether the exclusive lock has been granted, so that a rebase leads to `Pinned`.
+    pub fn has_database_lock(&self) -> bool {
+        self.mode.get() >= LockingMode::Queued && self.is_held(EXCLUSIVE_DATABASE)
+    }
+
+    /// The only transition to `Pinned`. Returns whether the transaction is in that mode.
+    pub fn try_pin(&self, snapshot_lsn: Lsn) -> bool {
+        let head_lsn = self.session.database.store.get_head().lsn;
+        if self.is_pinned() {
+            assert_eq!(
+                snapshot_lsn, head_lsn,
+                "TXN-6 violated: the head has left a pinned snapshot"
+            );
+        } else if snapshot_lsn == head_lsn && self.has_database_lock() {
+            self.mode.set(LockingMode::Pinned);
+        }
+        self.is_pinned()
+    }
+
+    /// Locks a row or a key.
     pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
-        match self.get_lock_count() {
-            MAX_LOCK_COUNT.. => _ = self.lock_database_exclusively(true)?,
-            ESCALATION_LOCK_COUNT.. => self.request_exclusive_access(),
-            _ => {}
+        match self.mode.get() {
+            LockingMode::Reading => panic!("TXN-4 violated: a reader requests {lock:?}"),
+            LockingMode::Optimistic | LockingMode::Queued => {}
+            LockingMode::Pinned => return Ok(true),
         }
-        if self.is_exclusive() {
-            return Ok(true);
+        let was_retained = self.remove_retained_lock(lock);
+        match self.session.acquire_lock(lock, should_wait)? {
+            Acquisition::Blocked => return Ok(false),
+            _ if lock.mode == LockMode::KeyProbe => self.release_lock(lock),
+            Acquisition::AlreadyHeld if !was_retained => {}
+            Acquisition::AlreadyHeld | Acquisition::Granted => self.add_lock(lock),
         }
-        let acquisition = self.session.acquire_lock(lock, should_wait)?;
-        if lock.mode == LockMode::KeyProbe {
-            self.session.database.locks.release(&self.session.lock_owner, lock);
-        } else if self.remove_retained_lock(lock) || acquisition == Acquisition::Granted {
-            self.add_lock(lock);
+        Ok(true)
+    }
+
+    /// Takes a transaction-level advisory lock.
+    pub fn acquire_advisory_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
+        if !self.remove_retained_lock(lock) {
+            if self.has_advisory_lock(lock) {
+                return Ok(true);
+            }
+            if !self.session.acquire_advisory_lock(lock, LockScope::Transaction, should_wait)? {
+                return Ok(false);
+            }
         }
-        Ok(acquisition != Acquisition::Blocked)
+        self.add_lock(lock);
+        Ok(true)
+    }
+
+    fn has_advisory_lock(&self, lock: Lock) -> bool {
+        self.session.advisory_locks.borrow().get_count(lock, LockScope::Transaction) > 0
     }
 
     fn add_lock(&self, lock: Lock) {
@@ -120,44 +155,74 @@ impl LockSet {
         }
     }
 
+    fn release_lock(&self, lock: Lock) {
+        match lock.target {
+            LockTarget::Advisory(_) => {
+                self.session.release_advisory_lock(lock, LockScope::Transaction)
+            }
+            _ => self.session.database.locks.release(&self.session.lock_owner, lock),
+        }
+    }
+
+    pub fn get_lock_count(&self) -> usize {
+        self.locks.borrow().len()
+    }
+
+    /// Releases all but the first `lock_count` locks. The database lock stays.
+    pub fn release_later_locks(&self, lock_count: usize) {
+        self.remove_later_locks(lock_count, |lock| self.release_lock(lock));
+    }
+
+    /// Moves all but the first `lock_count` locks to `retained_locks`.
+    pub fn retain_later_locks(&self, lock_count: usize) {
+        self.remove_later_locks(lock_count, |lock| {
+            _ = self.retained_locks.borrow_mut().insert(lock)
+        });
+    }
+
+    fn remove_later_locks(&self, lock_count: usize, handle_lock: impl FnMut(Lock)) {
+        let mut locks = self.locks.borrow_mut();
+        if lock_count < locks.len() {
+            locks.drain(lock_count..).for_each(handle_lock);
+            // A removed lock may have been the upgrade or the renewal of a blind lock that remains.
+            let remaining = locks.iter().filter(|lock| lock.mode == LockMode::BlindUpdate);
+            self.blind_locks.replace(remaining.copied().collect());
+        }
+    }
+
+    /// Keeps a session-level advisory lock held for the next run, after the session has released it.
+    pub fn retain_advisory_lock(&self, lock: Lock) {
+        let advisory_locks = &self.session.advisory_locks;
+        if advisory_locks.borrow().has_lock(lock) && !self.has_advisory_lock(lock) {
+            advisory_locks.borrow_mut().add_lock(lock, LockScope::Transaction);
+            self.retained_locks.borrow_mut().insert(lock);
+        }
+    }
+
     fn remove_retained_lock(&self, lock: Lock) -> bool {
         let mut retained_locks = self.retained_locks.borrow_mut();
         !retained_locks.is_empty() && retained_locks.remove(&lock)
     }
 
-    /// Moves all but the first `lock_count` locks to `retained_locks`.
-    pub fn retain_later_locks(&self, lock_count: usize) {
-        self.retained_locks.borrow_mut().extend(self.locks.borrow_mut().drain(lock_count..));
+    /// Releases `lock` if it is a retained one.
+    pub fn release_retained_lock(&self, lock: Lock) {
+        if self.remove_retained_lock(lock) {
+            self.release_lock(lock);
+        }
     }
 
-    /// Ends a statement. It keeps the locks that only its discarded runs have requested.
-    pub fn restore_retained_locks(&self) {
+    /// Releases the locks that only discarded runs have requested.
+    pub fn release_retained_locks(&self) {
         if !self.retained_locks.borrow().is_empty() {
-            self.retained_locks.take().into_iter().for_each(|lock| self.add_lock(lock));
+            self.retained_locks.take().into_iter().for_each(|lock| self.release_lock(lock));
         }
-    }
-
-    pub fn acquire_advisory_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
-        if self.session.has_advisory_lock(lock, LockScope::Transaction) {
-            if self.remove_retained_lock(lock) {
-                self.add_lock(lock);
-            }
-            return Ok(true);
-        }
-        let is_acquired =
-            self.session.acquire_advisory_lock(lock, LockScope::Transaction, should_wait)?;
-        if is_acquired {
-            self.locks.borrow_mut().push(lock);
-        }
-        Ok(is_acquired)
     }
 
     /// Returns whether a commit after `snapshot_lsn` may have changed what `lock` protects.
     pub fn is_stale(&self, lock: Lock, snapshot_lsn: Lsn) -> bool {
         let database = &self.session.database;
         snapshot_lsn != database.store.get_head().lsn
-            && (self.is_exclusive()
-                || database.recent_commits.borrow().has_conflict(lock, snapshot_lsn))
+            && database.recent_commits.borrow().has_conflict(lock, snapshot_lsn)
     }
 
     /// Turns the blind update locks into ordinary ones, before a query can show the client their
@@ -181,34 +246,24 @@ impl LockSet {
     /// Returns a blind update lock that another transaction has revoked.
     pub fn find_revoked_lock(&self) -> Option<Lock> {
         let blind_locks = self.blind_locks.borrow();
-        blind_locks.iter().copied().find(|&lock| !self.is_exclusive() && !self.is_held(lock))
-    }
-
-    pub fn get_lock_count(&self) -> usize {
-        self.locks.borrow().len()
-    }
-
-    /// Releases all but the first `lock_count` locks. The database lock stays.
-    pub fn release_later_locks(&self, lock_count: usize) {
-        let mut locks = self.locks.borrow_mut();
-        for lock in locks.drain(lock_count..) {
-            match lock.target {
-                LockTarget::Advisory(_) => {
-                    self.session.release_advisory_lock(lock, LockScope::Transaction);
-                }
-                _ => self.session.database.locks.release(&self.session.lock_owner, lock),
-            }
-        }
-        // A released lock may have been the upgrade or the renewal of a blind lock that remains.
-        let remaining = locks.iter().filter(|lock| lock.mode == LockMode::BlindUpdate);
-        self.blind_locks.replace(remaining.copied().collect());
+        blind_locks.iter().copied().find(|&lock| !self.is_pinned() && !self.is_held(lock))
     }
 
     /// Tells transactions on older snapshots which rows the commit at `lsn` may have changed.
     pub fn publish_commit(&self, lsn: Lsn) {
+        assert_ne!(self.mode.get(), LockingMode::Reading, "TXN-4 violated: a reader has committed");
+        debug_assert!(
+            self.is_pinned()
+                || self
+                    .locks
+                    .borrow()
+                    .iter()
+                    .all(|&lock| self.is_held(lock) || lock.mode == LockMode::BlindUpdate),
+            "TXN-4 violated: a lock was lost before the commit at LSN {lsn}"
+        );
         let database = &self.session.database;
         let mut recent_commits = database.recent_commits.borrow_mut();
-        match database.store.get_oldest_snapshot_lsn().filter(|_| !self.is_exclusive()) {
+        match database.store.get_oldest_snapshot_lsn().filter(|_| !self.is_pinned()) {
             Some(oldest_snapshot_lsn) => {
                 recent_commits.add_commit(lsn, &self.locks.borrow(), oldest_snapshot_lsn)
             }
@@ -223,14 +278,13 @@ impl LockSet {
 
 impl Drop for LockSet {
     fn drop(&mut self) {
-        self.restore_retained_locks();
+        self.release_retained_locks();
         self.release_later_locks(0);
-        let SessionState { database, lock_owner, .. } = &*self.session;
-        if self.database_access.get() > DatabaseAccess::Shared {
-            database.locks.release(lock_owner, EXCLUSIVE_DATABASE);
+        if self.mode.get() >= LockingMode::Queued {
+            self.release_lock(EXCLUSIVE_DATABASE);
         }
-        if self.is_writer() {
-            database.locks.release(lock_owner, SHARED_DATABASE);
+        if self.mode.get() >= LockingMode::Optimistic {
+            self.release_lock(SHARED_DATABASE);
         }
     }
 }

@@ -12,14 +12,22 @@
 //! - TXN-3: a statement that locks a row or key that has changed since the snapshot is discarded
 //!   and runs again after a rebase, so writers of one row queue instead of failing.
 //! - TXN-4: a transaction holds all its locks when it commits, so no rebase finds a locked row changed.
+//! - TXN-5: all effects of one run of a statement are kept or discarded together ([`effects`]), and
+//!   a run that the client or another session may have acted on is never discarded ([`run`]).
+//! - TXN-6: a transaction works without row locks and history only in the `Pinned` mode
+//!   ([`lock_set`]), in which its snapshot is the head and the head cannot move.
 
+mod attempts;
 mod commit;
+mod effects;
 mod history;
 mod host;
 mod inputs;
 mod lock_set;
+mod output;
 mod rebase;
 mod row_changes;
+mod run;
 mod savepoints;
 mod statement;
 mod workspace;
@@ -27,7 +35,6 @@ mod workspace;
 use std::cell::Cell;
 use std::rc::Rc;
 
-use celldb_protocol::Lsn;
 use celldb_sql::WaitPolicy;
 use celldb_sql::catalog::Catalog;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
@@ -73,23 +80,7 @@ struct TransactionContext {
 
 impl TransactionContext {
     fn create_inputs(&self) -> Inputs {
-        Inputs::new(self.start_time, self.session.context.get_time_zone())
-    }
-
-    /// Returns whether the snapshot is the head and nobody else can move that, so that the
-    /// transaction needs no history.
-    fn is_pinned_at(&self, snapshot_lsn: Lsn) -> bool {
-        self.locks.is_exclusive() && snapshot_lsn == self.session.database.store.get_head().lsn
-    }
-
-    fn check_writable(&self, command: &str) -> SqlResult<()> {
-        if self.options.is_read_only {
-            return Err(sql_error!(
-                READ_ONLY_SQL_TRANSACTION,
-                "cannot execute {command} in a read-only transaction"
-            ));
-        }
-        Ok(())
+        Inputs::new(self.start_time, &*self.session.context, self.options.is_read_only)
     }
 }
 
@@ -104,7 +95,8 @@ pub struct Transaction {
     has_run_statement: bool,
     /// Whether a statement has failed, and no savepoint has been restored since.
     is_failed: bool,
-    has_replayed: bool,
+    /// Whether a replay may have used a lock of a later statement for an earlier one.
+    has_reordered_locks: bool,
     /// The total size of the histories that have been replayed.
     replayed_bytes: usize,
 }
@@ -127,7 +119,7 @@ impl Transaction {
             savepoints: Vec::new(),
             has_run_statement: false,
             is_failed: false,
-            has_replayed: false,
+            has_reordered_locks: false,
             replayed_bytes: 0,
         }
     }
@@ -144,13 +136,14 @@ impl Transaction {
     /// Implements `SET TRANSACTION`.
     pub fn set_options(&mut self, options: TransactionOptions) -> SqlResult<()> {
         let current = self.context.options;
-        if self.has_run_statement && options.isolation != current.isolation {
+        let has_begun = self.has_run_statement || !self.savepoints.is_empty();
+        if has_begun && options.isolation != current.isolation {
             return Err(sql_error!(
                 ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION ISOLATION LEVEL must be called before any query"
             ));
         }
-        if self.has_run_statement && current.is_read_only && !options.is_read_only {
+        if has_begun && current.is_read_only && !options.is_read_only {
             return Err(sql_error!(
                 ACTIVE_SQL_TRANSACTION,
                 "transaction read-write mode must be set before any query"
@@ -167,9 +160,8 @@ impl Transaction {
 
     /// Returns the catalog against which to compile the next statement.
     pub fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {
-        let head_schema = self.context.session.database.header.borrow().schema;
         match &self.workspace {
-            Some(workspace) if workspace.connection.schema == Some(head_schema) => {
+            Some(workspace) if workspace.has_newest_schema(&self.context.session) => {
                 Ok(workspace.connection.catalog.clone())
             }
             _ => self.update_workspace().map(|workspace| workspace.connection.catalog.clone()),
@@ -203,6 +195,16 @@ impl Drop for Transaction {
             database.tenant.charge_running_time();
         }
     }
+}
+
+fn check_writable(is_read_only: bool, command: &str) -> SqlResult<()> {
+    if is_read_only {
+        return Err(sql_error!(
+            READ_ONLY_SQL_TRANSACTION,
+            "cannot execute {command} in a read-only transaction"
+        ));
+    }
+    Ok(())
 }
 
 fn create_serialization_error() -> SqlError {

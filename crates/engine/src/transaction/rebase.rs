@@ -4,57 +4,58 @@ use std::rc::Rc;
 
 use celldb_sql::catalog::Catalog;
 use celldb_sql::{Plan, SqlConnection, TransactionState};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
-use super::history::{RecordedStatement, SavepointCommand, Step};
-use super::host::RunMode;
+use super::attempts::Attempts;
+use super::history::{Outcome, RecordedStatement, SavepointCommand, Step};
+use super::lock_set::LockingMode;
+use super::run::{FinishedRun, Progress, RunKind};
 use super::workspace::Workspace;
 use super::{Isolation, Transaction, TransactionContext, create_serialization_error, is_transient};
 
-/// A transaction that has replayed this much history, about 50,000 small steps, queues for the
-/// database lock. Otherwise a long one would do quadratic work on a busy database.
-const ESCALATION_REPLAY_BYTES: usize = 16 << 20;
-/// A transaction that is overtaken this often in one statement or commit queues for that lock too.
-const ESCALATION_ATTEMPT_COUNT: u32 = 4;
+/// Why a replay has ended early.
+enum ReplayError {
+    /// It has locked something that changed while it ran, and must start again.
+    Stale(Progress),
+    Failed(SqlError),
+}
+
+impl From<SqlError> for ReplayError {
+    fn from(error: SqlError) -> Self {
+        Self::Failed(error)
+    }
+}
 
 impl Transaction {
     /// Returns the workspace for the next statement, after a rebase if that statement needs one.
     pub(super) fn update_workspace(&mut self) -> SqlResult<&mut Workspace> {
         let TransactionContext { session, options, locks, should_refresh, .. } = &self.context;
-        let database = &session.database;
         let needs_rebase = match &self.workspace {
             None => {
                 self.workspace = Some(Workspace::open(session)?);
                 !self.history.steps.is_empty()
             }
             Some(workspace) if !workspace.is_valid => true,
-            Some(workspace) if workspace.snapshot_lsn == database.store.get_head().lsn => false,
+            Some(workspace) if workspace.is_on_head(session) => false,
             Some(workspace) => {
                 options.isolation == Isolation::ReadCommitted
                     || !self.history.has_statements()
                     || (should_refresh.get() && !self.history.is_discarded())
-                    || locks.is_exclusive()
-                    || (locks.is_writer()
-                        && workspace.connection.schema != Some(database.header.borrow().schema))
+                    || locks.has_database_lock()
+                    || (locks.get_mode() != LockingMode::Reading
+                        && !workspace.has_newest_schema(session))
             }
         };
         if needs_rebase {
             self.rebase()?;
         }
         self.context.should_refresh.set(false);
-        Ok(self.get_workspace())
+        Ok(self.split_workspace().1)
     }
 
-    pub(super) fn get_workspace(&mut self) -> &mut Workspace {
-        self.workspace.as_mut().expect("update_workspace has opened the workspace")
-    }
-
-    /// Counts a repeated attempt, and stops new writers if there are too many.
-    pub(super) fn count_attempt(&self, attempt_count: &mut u32) {
-        *attempt_count += 1;
-        if *attempt_count >= ESCALATION_ATTEMPT_COUNT {
-            self.context.locks.request_exclusive_access();
-        }
+    /// Borrows the context together with the workspace, which must be open.
+    pub(super) fn split_workspace(&mut self) -> (&TransactionContext, &mut Workspace) {
+        (&self.context, self.workspace.as_mut().expect("update_workspace has opened the workspace"))
     }
 
     fn rebase(&mut self) -> SqlResult<()> {
@@ -65,43 +66,46 @@ impl Transaction {
             )
             .with_detail("It is too large to replay."));
         }
-        let mut attempt_count = 0;
-        while !self.replay_history()? {
-            self.count_attempt(&mut attempt_count);
+        let mut attempts = Attempts::default();
+        while let Err(error) = self.replay_history() {
+            match error {
+                ReplayError::Stale(progress) => attempts.add_attempt(&self.context, progress)?,
+                ReplayError::Failed(error) => return Err(error),
+            }
         }
-        self.get_workspace().is_valid = true;
+        self.split_workspace().1.is_valid = true;
         Ok(())
     }
 
-    /// Returns `false` if the replay has locked something that changed while it ran.
-    fn replay_history(&mut self) -> SqlResult<bool> {
+    fn replay_history(&mut self) -> Result<(), ReplayError> {
         let Self { context, workspace: Some(workspace), history, savepoints, .. } = self else {
-            return Ok(true);
+            return Ok(());
         };
         workspace.reset(&context.session)?;
         if history.steps.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
-        context.session.database.engine.replay_count.update(|count| count + 1);
-        self.has_replayed = true;
+        let engine = &context.session.database.engine;
+        engine.replay_count.update(|count| count + 1);
         self.replayed_bytes += history.get_size();
-        if self.replayed_bytes > ESCALATION_REPLAY_BYTES {
-            context.locks.request_exclusive_access();
+        if self.replayed_bytes > engine.options.escalation.replay_bytes {
+            context.locks.queue_for_database_lock();
         }
         // Replayed statements rebuild the state of deferred constraints, and row changes do not.
         let is_serializable = context.options.isolation == Isolation::Serializable;
         if is_serializable {
             workspace.connection.sql.reset_transaction_state();
+            self.has_reordered_locks |=
+                history.has_statements() && context.locks.get_mode() != LockingMode::Reading;
         }
         let mut savepoint_states = Vec::new();
         for step in &mut history.steps {
             match step {
-                Step::Statement(statement) => {
-                    if !replay_statement(context, workspace, statement)? {
-                        return Ok(false);
-                    }
+                Step::Statement(statement) => replay_statement(context, workspace, statement)?,
+                Step::RowChanges(changes) => {
+                    let run = workspace.apply_changes(context, changes)?;
+                    finish_replay(run, context, workspace)??;
                 }
-                Step::RowChanges(changes) => workspace.apply_changes(context, changes)?,
                 Step::Savepoint(command) => {
                     workspace.apply_savepoint_command(command)?;
                     if is_serializable {
@@ -115,7 +119,7 @@ impl Transaction {
             }
         }
         savepoints.iter_mut().zip(savepoint_states).for_each(|(mark, state)| mark.state = state);
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -140,19 +144,32 @@ fn replay_statement(
     context: &TransactionContext,
     workspace: &mut Workspace,
     statement: &mut RecordedStatement,
-) -> SqlResult<bool> {
+) -> Result<(), ReplayError> {
     let RecordedStatement { plan, parameters, inputs, outcome, is_rolled_back } = statement;
     update_plan(plan, &workspace.connection.catalog).map_err(|_| create_serialization_error())?;
-    let mode = if *is_rolled_back { RunMode::ReplayWithoutLocks } else { RunMode::Replay };
-    let run = workspace.run_statement(context, mode, (plan, parameters), inputs, None)?;
-    match run.outcome.result {
-        Err(error) if is_transient(&error) => Err(error),
-        _ if run.is_stale => Ok(false),
-        _ if run.outcome != *outcome || !inputs.is_exact() => Err(create_serialization_error()),
-        _ => {
-            workspace.inserted_rows.add_inserts(&run.writes);
-            Ok(true)
-        }
+    let kind = if *is_rolled_back { RunKind::ReplayWithoutLocks } else { RunKind::Replay };
+    let (run, trace) = workspace.run_statement(context, kind, (plan, parameters), inputs, None);
+    let result = match finish_replay(run, context, workspace)? {
+        Err(error) if is_transient(&error) => return Err(error.into()),
+        result => result,
+    };
+    if *outcome != (Outcome { result, output_hash: trace.output_hash }) || !inputs.is_exact() {
+        return Err(create_serialization_error().into());
+    }
+    workspace.inserted_rows.add_inserts(&trace.writes);
+    workspace.has_changes |= trace.has_changes;
+    Ok(())
+}
+
+/// Keeps or discards `run`, and returns its result.
+fn finish_replay<T>(
+    run: FinishedRun<T>,
+    context: &TransactionContext,
+    workspace: &mut Workspace,
+) -> Result<SqlResult<T>, ReplayError> {
+    match run.is_stale(context) {
+        true => Err(ReplayError::Stale(run.discard(context, workspace)?)),
+        false => Ok(run.keep(context)?.0),
     }
 }
 

@@ -19,6 +19,8 @@ pub(super) struct SavepointMark {
     pub state: TransactionState,
     step_count: usize,
     lock_count: usize,
+    /// As in PostgreSQL, `READ ONLY` ends with the savepoint in which it was set.
+    is_read_only: bool,
 }
 
 impl Transaction {
@@ -43,6 +45,7 @@ impl Transaction {
             state,
             step_count: self.history.steps.len(),
             lock_count,
+            is_read_only: self.context.options.is_read_only,
         });
         Ok(Savepoint { depth })
     }
@@ -50,15 +53,23 @@ impl Transaction {
     /// Releases `savepoint` and all later ones, and keeps their writes.
     pub fn release_savepoint(&mut self, savepoint: Savepoint) -> SqlResult<()> {
         self.check_not_failed()?;
-        self.find_mark(savepoint)?;
+        self.context.options.is_read_only = self.find_mark(savepoint)?.is_read_only;
         self.savepoints.truncate(savepoint.depth);
         self.run_savepoint_command(SavepointCommand::Release { depth: savepoint.depth })
+    }
+
+    /// Enters the failed state, and releases the locks that any rollback would release.
+    pub fn fail(&mut self) {
+        self.is_failed = true;
+        let lock_count = self.savepoints.last().map_or(0, |mark| mark.lock_count);
+        self.context.locks.release_later_locks(lock_count);
     }
 
     /// Undoes the writes since `savepoint` and releases their row locks. `savepoint` stays valid.
     pub fn rollback_to_savepoint(&mut self, savepoint: Savepoint) -> SqlResult<()> {
         let mark = self.find_mark(savepoint)?;
         self.is_failed = true;
+        self.context.options.is_read_only = mark.is_read_only;
         self.savepoints.truncate(savepoint.depth + 1);
         self.history.mark_rolled_back(mark.step_count);
         self.context.locks.release_later_locks(mark.lock_count);
@@ -66,7 +77,7 @@ impl Transaction {
         if let Some(workspace) = &mut self.workspace {
             workspace.connection.sql.restore_transaction_state(&mark.state);
             // A replay may have taken some of the released locks for an earlier statement.
-            workspace.is_valid &= !self.has_replayed || self.history.is_discarded();
+            workspace.is_valid &= !self.has_reordered_locks || self.context.locks.is_pinned();
             if workspace.is_valid && workspace.connection.schema.is_none() {
                 self.context
                     .session

@@ -1,33 +1,32 @@
 //! A snapshot with a transaction's private writes on top, held in one SQLite connection.
 
-use std::cell::{Cell, RefCell};
-
 use celldb_protocol::Lsn;
-use celldb_sql::{Host, Plan, RowSink};
+use celldb_sql::{CommandTag, Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value};
 
 use super::TransactionContext;
-use super::history::{HashingSink, Outcome, SavepointCommand};
-use super::host::{RunMode, StatementHost};
+use super::history::SavepointCommand;
 use super::inputs::Inputs;
+use super::output::RunOutput;
 use super::row_changes::{InsertedRows, RowChange, apply_changes, capture_changes};
+use super::run::{FinishedRun, Run, RunKind};
 use crate::connection::Connection;
 use crate::preemption::run_preemptible;
 use crate::session::SessionState;
 use crate::vfs::RowWrite;
 
-/// The result of one run of a statement.
-pub(super) struct Run {
-    pub outcome: Outcome,
+/// What the history needs to know of one run of a statement.
+pub(super) struct StatementTrace {
+    pub output_hash: u64,
+    /// Empty if the transaction is pinned, except in a replay.
     pub writes: Vec<RowWrite>,
-    /// The statement has locked something that changed after the snapshot.
-    pub is_stale: bool,
+    pub has_changes: bool,
 }
 
 pub(super) struct Workspace {
     pub connection: Box<Connection>,
     pub snapshot_lsn: Lsn,
-    /// Whether a statement has changed a row or the schema, even if it was rolled back.
+    /// Whether a kept run has changed a row or the schema, even if it was rolled back.
     pub has_changes: bool,
     /// Whether the overlay has exactly the effects of the transaction's history.
     pub is_valid: bool,
@@ -73,61 +72,54 @@ impl Workspace {
         Ok(())
     }
 
-    /// Calls `function` with a host. Returns its result, and whether it locked something stale.
-    pub fn use_host<T>(
-        &self,
-        transaction: &TransactionContext,
-        mode: RunMode,
-        inputs: &mut Inputs,
-        function: impl FnOnce(&dyn Host) -> SqlResult<T>,
-    ) -> (SqlResult<T>, bool) {
-        inputs.rewind();
-        let host = StatementHost {
-            transaction,
-            mode,
-            connection: &self.connection,
-            inputs: RefCell::new(inputs),
-            inserted_rows: &self.inserted_rows,
-            snapshot_lsn: self.snapshot_lsn,
-            vfs: &self.connection.vfs,
-            is_stale: Cell::new(false),
-            last_wait: Cell::new(None),
-            new_time_zone: RefCell::default(),
-        };
-        host.prepare_staging();
-        let result = run_preemptible(&transaction.session.interrupt, || function(&host));
-        (self.connection.check_result(result), host.is_stale.get())
+    pub fn is_on_head(&self, session: &SessionState) -> bool {
+        self.snapshot_lsn == session.database.store.get_head().lsn
     }
 
-    pub fn run_statement(
-        &mut self,
+    pub fn has_newest_schema(&self, session: &SessionState) -> bool {
+        self.connection.schema == Some(session.database.header.borrow().schema)
+    }
+
+    /// Calls `function` as one run. This is the only way to evaluate SQL in the workspace.
+    pub fn run_function<T>(
+        &self,
         transaction: &TransactionContext,
-        mode: RunMode,
+        kind: RunKind,
+        inputs: &Inputs,
+        function: impl FnOnce(&Run) -> SqlResult<T>,
+    ) -> FinishedRun<T> {
+        let run = Run::new(transaction, self, kind, inputs);
+        let result = run_preemptible(&transaction.session.interrupt, || function(&run));
+        run.finish(self.connection.check_result(result))
+    }
+
+    /// `client` is `None` in a replay.
+    pub fn run_statement(
+        &self,
+        transaction: &TransactionContext,
+        kind: RunKind,
         (plan, parameters): (&Plan, &[Value]),
-        inputs: &mut Inputs,
-        output: Option<&mut dyn RowSink>,
-    ) -> SqlResult<Run> {
-        if plan.is_ddl() {
-            self.connection.schema = None;
-        }
-        let connection = &self.connection;
-        if plan.writes_rows() {
-            connection.begin_writing()?;
-            if !transaction.locks.is_exclusive() || mode != RunMode::Original {
-                connection.vfs.start_recording();
+        inputs: &Inputs,
+        client: Option<&mut dyn RowSink>,
+    ) -> (FinishedRun<CommandTag>, StatementTrace) {
+        let Connection { sql, vfs, .. } = &*self.connection;
+        let (change_count, mut output_hash) = (sql.get_sqlite().total_changes(), 0);
+        vfs.start_recording();
+        let run = self.run_function(transaction, kind, inputs, |run| {
+            assert!(!plan.is_ddl() || run.is_pinned(), "TXN-6 violated: DDL runs unpinned");
+            if run.is_original() {
+                transaction.session.interrupt.check()?;
             }
-        }
-
-        let change_count = connection.sql.get_sqlite().total_changes();
-        let mut sink = HashingSink::new(output, inputs.fetch_limit);
-        let (result, is_stale) = self.use_host(transaction, mode, inputs, |host| {
-            celldb_sql::execute(plan, &connection.sql, parameters, host, &mut sink)
+            if plan.writes_rows() {
+                self.connection.begin_writing()?;
+            }
+            let mut output = RunOutput::new(run, client.map(|client| client as _));
+            let result = celldb_sql::execute(plan, sql, parameters, run, &mut output);
+            output_hash = output.finish_hash();
+            result
         });
-        self.has_changes |=
-            plan.is_ddl() || connection.sql.get_sqlite().total_changes() != change_count;
-
-        let outcome = Outcome { result, row_hash: sink.get_row_hash() };
-        Ok(Run { outcome, writes: connection.vfs.stop_recording(), is_stale })
+        let has_changes = plan.is_ddl() || sql.get_sqlite().total_changes() != change_count;
+        (run, StatementTrace { output_hash, writes: vfs.stop_recording(), has_changes })
     }
 
     pub fn capture_changes(&mut self, writes: &[RowWrite]) -> SqlResult<Vec<RowChange>> {
@@ -139,20 +131,19 @@ impl Workspace {
         &mut self,
         transaction: &TransactionContext,
         changes: &[RowChange],
-    ) -> SqlResult<()> {
+    ) -> SqlResult<FinishedRun<()>> {
         self.connection.begin_writing()?;
         let mut inserted_rows = std::mem::take(&mut self.inserted_rows);
         let connection = &self.connection;
         // Index expressions call functions that need the catalog.
-        let (result, _) =
-            self.use_host(transaction, RunMode::Replay, &mut transaction.create_inputs(), |host| {
-                connection.sql.with_context(&connection.catalog, host, || {
-                    connection
-                        .use_sqlite(|sqlite| apply_changes(sqlite, changes, &mut inserted_rows))
-                })
-            });
+        let inputs = transaction.create_inputs();
+        let run = self.run_function(transaction, RunKind::Replay, &inputs, |run| {
+            connection.sql.with_context(&connection.catalog, run, || {
+                connection.use_sqlite(|sqlite| apply_changes(sqlite, changes, &mut inserted_rows))
+            })
+        });
         self.inserted_rows = inserted_rows;
-        result
+        Ok(run)
     }
 
     pub fn apply_savepoint_command(&mut self, command: &SavepointCommand) -> SqlResult<()> {

@@ -9,6 +9,7 @@ mod temporary_file;
 #[cfg(test)]
 mod tests;
 mod view;
+mod write_log;
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
@@ -21,32 +22,20 @@ use celldb_sql::RowId;
 use rusqlite::{OpenFlags, ffi};
 
 pub(crate) use view::View;
+use write_log::WriteLog;
+pub(crate) use write_log::{RowWrite, WriteKind};
 
 /// About 10 µs of execution.
 const INSTRUCTIONS_PER_INTERRUPT_CHECK: c_int = 1000;
 /// The sorter's minimum buffer in pages. Sorting one buffer is the longest step that cannot yield.
 const SORT_BUFFER_PAGES: c_int = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum WriteKind {
-    Insert,
-    Update,
-    Delete,
-}
-
-/// A change that SQLite has made to a row of a user table.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct RowWrite {
-    pub kind: WriteKind,
-    pub row: RowId,
-}
-
 #[repr(C)]
 struct Vfs {
     base: ffi::sqlite3_vfs,
     view: Rc<View>,
     /// `None` while row writes are not recorded.
-    row_writes: RefCell<Option<Vec<RowWrite>>>,
+    row_writes: RefCell<Option<WriteLog>>,
 }
 
 /// Owns the state behind the callbacks of one connection.
@@ -115,23 +104,28 @@ impl VfsHandle {
     }
 
     pub fn start_recording(&self) {
-        self.get_vfs().row_writes.replace(Some(Vec::new()));
+        self.get_vfs().row_writes.replace(Some(WriteLog::default()));
     }
 
     pub fn get_recorded_count(&self) -> usize {
-        self.get_vfs().row_writes.borrow().as_ref().map_or(0, Vec::len)
+        self.get_vfs().row_writes.borrow().as_ref().map_or(0, |log| log.writes.len())
+    }
+
+    /// Returns whether an insert of `row` has been recorded.
+    pub fn has_inserted(&self, row: RowId) -> bool {
+        self.get_vfs().row_writes.borrow_mut().as_mut().is_some_and(|log| log.has_insert(row))
     }
 
     /// Forgets all but the first `write_count` recorded writes.
     pub fn truncate_recording(&self, write_count: usize) {
-        if let Some(writes) = &mut *self.get_vfs().row_writes.borrow_mut() {
-            writes.truncate(write_count);
+        if let Some(log) = &mut *self.get_vfs().row_writes.borrow_mut() {
+            log.truncate(write_count);
         }
     }
 
     /// Returns the row writes since [`start_recording`](Self::start_recording), in order.
     pub fn stop_recording(&self) -> Vec<RowWrite> {
-        self.get_vfs().row_writes.take().unwrap_or_default()
+        self.get_vfs().row_writes.take().unwrap_or_default().writes
     }
 
     fn get_vfs(&self) -> &Vfs {
@@ -174,7 +168,7 @@ unsafe extern "C" fn record_row_write(
 ) {
     // SAFETY: as in `handle_progress`; `table` is a C string that is valid during the call.
     let (vfs, table) = unsafe { (&*vfs.cast::<Vfs>(), CStr::from_ptr(table)) };
-    if let Some(row_writes) = vfs.row_writes.borrow_mut().as_mut()
+    if let Some(log) = vfs.row_writes.borrow_mut().as_mut()
         && let Some(table_id) = parse_table_id(table)
     {
         let kind = match operation {
@@ -182,7 +176,7 @@ unsafe extern "C" fn record_row_write(
             ffi::SQLITE_DELETE => WriteKind::Delete,
             _ => WriteKind::Update,
         };
-        row_writes.push(RowWrite { kind, row: RowId { table_id, rowid } });
+        log.writes.push(RowWrite { kind, row: RowId { table_id, rowid } });
     }
 }
 

@@ -77,7 +77,8 @@ impl Fixture {
     }
 
     fn commit(&self, connection: Box<Connection>) -> bool {
-        let lsn = self.database.0.try_commit(&connection, None, &self.interrupt, || true).unwrap();
+        let lsn =
+            self.database.0.try_commit(&connection, None, &self.interrupt, || Ok(true)).unwrap();
         self.engine.0.pool.release_connection(connection);
         lsn.is_some()
     }

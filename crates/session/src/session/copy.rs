@@ -59,7 +59,8 @@ impl Session {
         target: &CopyTarget,
         options: &[CopyOption],
     ) -> SqlResult<Completion> {
-        let plan = compile_row_insert(target, &self.get_catalog()?)?;
+        let plan =
+            self.compile_on_locked_schema(|_, catalog| compile_row_insert(target, catalog))?;
         self.check_search_path(&plan)?;
         if self.block.get_modes().is_read_only {
             return Err(sql_error!(

@@ -34,6 +34,7 @@ use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::output::{Output, OutputMark};
 use crate::receipt::{self, ReceiptKey};
+use crate::settings::Values;
 use crate::spool::SpoolBudget;
 
 const PLAN_CACHE_BYTES: usize = 128 << 20;
@@ -70,6 +71,8 @@ pub struct Restoration {
 struct RestartPoint {
     output: OutputMark,
     statement_version: usize,
+    settings: Rc<Values>,
+    has_session_locks: bool,
 }
 
 pub struct Session {
@@ -217,7 +220,7 @@ impl Session {
     fn handle_error(&mut self, error: &SqlError, tag: u8, next_offset: u32) -> SqlResult<()> {
         self.attachment.check_open()?;
         self.copy = None;
-        if error.state != SqlState::SERIALIZATION_FAILURE || !self.restart_transaction() {
+        if error.state != SqlState::SERIALIZATION_FAILURE || !self.restart_transaction()? {
             let phase = self.output.progress.phase;
             let is_simple = matches!(phase, Phase::Query { .. } | Phase::CopyQuery { .. });
             self.report_error(error, is_simple || matches!(tag, b'Q' | b'S' | b'F'));
@@ -272,29 +275,34 @@ impl Session {
             self.restart_point = is_possible.then(|| RestartPoint {
                 output: self.output.create_mark(),
                 statement_version: self.statements.get_version(),
+                settings: Rc::clone(self.context.settings.borrow().get_values()),
+                has_session_locks: self.has_session_locks,
             });
+            self.attachment.engine.set_restart_point();
         }
     }
 
     /// After a conflict, prepares to run the transaction again under the database lock, where it
     /// cannot conflict. That is possible only if the client has seen nothing of it.
-    fn restart_transaction(&mut self) -> bool {
-        let Some(point) = self.restart_point.take() else { return false };
-        // Session locks and holdable cursors change outside the transaction.
-        let has_lasting_effects = self.has_session_locks
-            || self.attachment.engine.has_session_locks()
-            || self.portals.has_held_cursor();
+    fn restart_transaction(&mut self) -> SqlResult<bool> {
+        let Some(point) = self.restart_point.take() else { return Ok(false) };
+        // Holdable cursors change outside the transaction.
+        let has_lasting_effects =
+            !self.attachment.engine.can_restore_restart_point() || self.portals.has_held_cursor();
         let is_futile = self.block.is_exclusive || self.block.refusal.is_some();
         if is_futile || has_lasting_effects || !self.output.roll_back(point.output) {
-            return false;
+            return Ok(false);
         }
+        self.attachment.engine.restore_restart_point()?;
+        self.has_session_locks = point.has_session_locks;
+        self.context.settings.borrow_mut().restore_values(point.settings);
         metrics::counter!("celldb_compute_transaction_restarts_total").increment(1);
         self.context.discard_notices();
         self.statements.roll_back(point.statement_version);
         self.roll_back_transaction();
         self.block.is_exclusive = true;
         self.block.restore_state(self.output.progress.transaction, &mut self.output.gate);
-        true
+        Ok(true)
     }
 
     /// Adopts the state that an earlier attachment left, including a commit of this very request.

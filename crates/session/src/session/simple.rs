@@ -72,17 +72,23 @@ impl Session {
 
     /// Statements that differ only in their literals share a plan, whose parameters are returned.
     fn plan_unprepared(&mut self, text: &str) -> SqlResult<(Rc<Plan>, Vec<Value>)> {
-        let (catalog, time_context) = (self.get_catalog()?, self.get_time_context());
-        self.attachment.engine.run_preemptible(|| {
-            if let Some(query) =
-                self.shared.plans.prepare_with_literals(text, &catalog, &time_context)
-            {
-                return Ok(query);
-            }
-            let plan = self.shared.plans.prepare(text, &[], &catalog)?;
+        let (time_context, mut parameters) = (self.get_time_context(), Vec::new());
+        let plan = self.compile_on_locked_schema(|session, catalog| {
+            session.attachment.engine.run_preemptible(|| {
+                let plans = &session.shared.plans;
+                let plan;
+                (plan, parameters) = match plans.prepare_with_literals(text, catalog, &time_context)
+                {
+                    Some(query) => query,
+                    None => (plans.prepare(text, &[], catalog)?, Vec::new()),
+                };
+                Ok(plan)
+            })
+        })?;
+        if parameters.is_empty() {
             check_no_parameters(&plan)?;
-            Ok((plan, Vec::new()))
-        })
+        }
+        Ok((plan, parameters))
     }
 }
 

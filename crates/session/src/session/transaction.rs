@@ -204,12 +204,13 @@ impl TransactionBlock {
         self.transaction.take()
     }
 
-    /// Enters the failed state. Without a savepoint, the locks are released at once.
+    /// Enters the failed state. The locks since the last savepoint, or all, are released at once.
     pub fn fail(&mut self) {
         self.status = Status::Failed;
         self.has_statements = true;
-        if self.savepoints.is_empty() {
-            self.take_transaction();
+        match &mut self.transaction {
+            Some(transaction) if !self.savepoints.is_empty() => transaction.fail(),
+            _ => drop(self.take_transaction()),
         }
     }
 
@@ -242,7 +243,8 @@ impl TransactionBlock {
 
     pub fn release_savepoint(&mut self, name: &str, gate: &mut OutputGate) -> SqlResult<()> {
         let index = self.find_savepoint(name)?;
-        let savepoint = self.savepoints[index].engine;
+        let Savepoint { engine: savepoint, modes, .. } = self.savepoints[index];
+        self.context.settings.borrow_mut().transaction_modes = Some(modes);
         self.savepoints.truncate(index);
         self.access_database(gate)?.release_savepoint(savepoint)
     }
@@ -255,9 +257,7 @@ impl TransactionBlock {
         let Savepoint { engine, ref settings, modes, last_portal_id, .. } = self.savepoints[index];
         let settings = Rc::clone(settings);
         self.access_database(gate)?.rollback_to_savepoint(engine)?;
-        if modes != self.get_modes() {
-            self.set_modes(modes)?;
-        }
+        self.context.settings.borrow_mut().transaction_modes = Some(modes);
         self.context.settings.borrow_mut().roll_back_to(settings);
         self.status = Status::Explicit;
         Ok(last_portal_id)

@@ -207,6 +207,11 @@ impl Settings {
         self.transaction_modes = None;
     }
 
+    /// Undoes the changes of discarded work. Unlike a rollback, it leaves no custom setting behind.
+    pub fn restore_values(&mut self, values: Rc<Values>) {
+        self.current = values;
+    }
+
     /// As in PostgreSQL, a custom setting that was created since remains, with an empty value.
     pub fn roll_back_to(&mut self, mut values: Rc<Values>) {
         for name in self.current.session.keys() {

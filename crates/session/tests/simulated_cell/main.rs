@@ -6,6 +6,7 @@ mod client;
 mod copy;
 mod failover;
 mod faults;
+mod interleavings;
 mod log;
 mod network;
 mod protocol;

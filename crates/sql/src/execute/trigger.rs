@@ -14,6 +14,7 @@ use super::procedural::{
     Access, TriggerEvent, create_conflict_error, fire_trigger, test_trigger_condition,
 };
 use super::search::ColumnSet;
+use super::transaction_state::DeferrableEvent;
 use super::write::check_interrupt;
 use crate::SqlConnection;
 use crate::catalog::{Catalog, Object, Oid, Table, Trigger};
@@ -45,11 +46,10 @@ pub(super) struct TriggerQueue {
     budget: MemoryBudget,
 }
 
-/// The events of a transaction's deferred triggers, in firing order.
-#[derive(Clone, Default)]
-pub(crate) struct DeferredTriggers {
-    events: Vec<Rc<TriggerEvent>>,
-    budget: MemoryBudget,
+impl DeferrableEvent for TriggerEvent {
+    fn get_rows(&self) -> impl Iterator<Item = &Vec<Value>> {
+        self.old_row.iter().chain(&self.new_row)
+    }
 }
 
 fn find_trigger(catalog: &Catalog, id: Oid) -> Option<&Trigger> {
@@ -288,7 +288,7 @@ impl TriggerSet {
 }
 
 fn charge_event(budget: &mut MemoryBudget, event: &TriggerEvent) -> SqlResult<()> {
-    event.old_row.iter().chain(&event.new_row).try_for_each(|row| budget.charge(row))
+    event.get_rows().try_for_each(|row| budget.charge(row))
 }
 
 impl TriggerQueue {
@@ -322,9 +322,7 @@ impl TriggerQueue {
             let trigger = find_trigger(environment.catalog, event.trigger_id);
             let Some(trigger) = trigger.filter(|_| !self.is_replaced(&event)) else { continue };
             if connection.is_trigger_deferred(trigger) {
-                let deferred = &mut connection.transaction_state.borrow_mut().deferred_triggers;
-                charge_event(&mut deferred.budget, &event)?;
-                deferred.events.push(event);
+                connection.transaction_state.borrow_mut().deferred_triggers.push(event)?;
                 continue;
             }
             let (_, access) = fire_trigger(trigger, &event, environment)?;
@@ -339,17 +337,8 @@ impl SqlConnection {
         self.is_deferred(trigger.id, trigger.deferral.unwrap_or(Deferral::NotDeferrable))
     }
 
-    pub fn get_deferred_trigger_count(&self) -> usize {
-        self.transaction_state.borrow().deferred_triggers.events.len()
-    }
-
-    /// Forgets the events after the first `count`, which a statement that runs again has queued.
-    pub fn discard_deferred_triggers(&self, count: usize) {
-        self.transaction_state.borrow_mut().deferred_triggers.events.truncate(count);
-    }
-
     pub(crate) fn has_deferred_triggers(&self, table_id: Oid, catalog: &Catalog) -> bool {
-        let events = &self.transaction_state.borrow().deferred_triggers.events;
+        let events = &self.transaction_state.borrow().deferred_triggers;
         events
             .iter()
             .filter_map(|event| find_trigger(catalog, event.trigger_id))
@@ -357,25 +346,24 @@ impl SqlConnection {
     }
 }
 
-/// Fires the deferred triggers that are no longer deferred, or all of them for a commit. A commit
-/// may be attempted several times, so it keeps its events. These triggers cannot write rows.
+/// Fires the deferred triggers that are no longer deferred, or all of them for a commit. These
+/// triggers cannot write rows.
 pub(super) fn fire_deferred_triggers(executor: Executor, is_commit: bool) -> SqlResult<()> {
     let Executor { connection, environment } = executor;
-    let events = connection.transaction_state.borrow().deferred_triggers.events.clone();
-    let is_due = |event: &TriggerEvent| {
+    let find_due_trigger = |event: &TriggerEvent| {
         find_trigger(environment.catalog, event.trigger_id)
             .filter(|trigger| is_commit || !connection.is_trigger_deferred(trigger))
     };
-    let (due_events, later_events): (Vec<_>, Vec<_>) =
-        events.into_iter().partition(|event| is_due(event).is_some());
+    let state = &connection.transaction_state;
+    let (due_events, remaining) =
+        state.borrow().deferred_triggers.split_due(|event| find_due_trigger(event).is_some())?;
+    state.borrow_mut().deferred_triggers = remaining;
     let was_committing = connection.procedural.is_committing.replace(true);
     let result = due_events.iter().try_for_each(|event| {
-        is_due(event).map_or(Ok(()), |trigger| fire_trigger(trigger, event, environment).map(drop))
+        find_due_trigger(event)
+            .map_or(Ok(()), |trigger| fire_trigger(trigger, event, environment).map(drop))
     });
     connection.procedural.is_committing.set(was_committing);
-    if !is_commit {
-        connection.transaction_state.borrow_mut().deferred_triggers.events = later_events;
-    }
     result
 }
 

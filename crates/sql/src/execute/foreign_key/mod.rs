@@ -7,7 +7,6 @@
 mod helper;
 mod watcher;
 
-use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
@@ -18,6 +17,7 @@ use self::helper::{HelperCache, Purpose, Reference};
 pub(super) use self::watcher::KeyWatcher;
 use super::Executor;
 use super::table_writer::format_values;
+use super::transaction_state::DeferrableEvent;
 use super::trigger::{TriggerQueue, fire_deferred_triggers};
 use super::write::check_interrupt;
 use crate::catalog::{Catalog, ColumnId, ForeignKey, Oid, Table};
@@ -33,7 +33,7 @@ enum Side {
 }
 
 /// A key value that a referencing row has gained, or that a referenced row has lost.
-struct KeyEvent {
+pub(super) struct KeyEvent {
     /// The referencing table.
     table_id: Oid,
     constraint_id: Oid,
@@ -41,6 +41,12 @@ struct KeyEvent {
     key: Vec<Value>,
     /// The key that an updated referenced row has instead.
     replacement: Option<Vec<Value>>,
+}
+
+impl DeferrableEvent for KeyEvent {
+    fn get_rows(&self) -> impl Iterator<Item = &Vec<Value>> {
+        std::iter::once(&self.key).chain(&self.replacement)
+    }
 }
 
 #[derive(Default)]
@@ -63,9 +69,6 @@ impl KeyEvents {
 /// The state of foreign keys on one connection.
 #[derive(Default)]
 pub(crate) struct ForeignKeyState {
-    /// The transaction's deferred checks. Each holds only a key value and is true of a consistent
-    /// database, so it stays valid through rollbacks to savepoints.
-    deferred_events: RefCell<KeyEvents>,
     helpers: HelperCache,
 }
 
@@ -93,12 +96,6 @@ impl ConstraintTiming {
     }
 }
 
-impl ForeignKeyState {
-    pub(super) fn discard_deferred_checks(&self) {
-        self.deferred_events.take();
-    }
-}
-
 impl SqlConnection {
     pub(super) fn is_deferred(&self, constraint_id: Oid, deferral: Deferral) -> bool {
         let overrides = &self.transaction_state.borrow().constraints.overrides;
@@ -110,8 +107,7 @@ impl SqlConnection {
         }
     }
 
-    /// Checks the deferred constraints, as a transaction must before it commits. The checks stay
-    /// pending until [`SqlConnection::reset_transaction_state`].
+    /// Checks the deferred constraints, as a transaction must before it commits.
     pub fn check_deferred_constraints(
         &self,
         catalog: &Rc<Catalog>,
@@ -148,15 +144,17 @@ pub(super) fn set_constraints(
 }
 
 fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> SqlResult<()> {
-    let events = executor.connection.foreign_keys.deferred_events.borrow();
-    for (count, event) in (1..).zip(&events.queue) {
+    // The transaction may have dropped the constraint since.
+    let find_due_reference = |event: &KeyEvent| {
+        Reference::find(executor, event).filter(|reference| is_due(reference.constraint))
+    };
+    let state = &executor.connection.transaction_state;
+    let (due_events, remaining) =
+        state.borrow().deferred_checks.split_due(|event| find_due_reference(event).is_some())?;
+    state.borrow_mut().deferred_checks = remaining;
+    for (count, event) in (1..).zip(&due_events) {
         check_interrupt(executor, count)?;
-        // The transaction may have dropped the constraint since.
-        if let Some(reference) =
-            Reference::find(executor, event).filter(|reference| is_due(reference.constraint))
-        {
-            check_key(reference, event)?;
-        }
+        find_due_reference(event).map_or(Ok(()), |reference| check_key(reference, event))?;
     }
     Ok(())
 }
@@ -187,18 +185,14 @@ pub(super) fn process_events(
                     .is_deferred(reference.constraint.id, reference.constraint.deferral) =>
             {
                 let (written_table, _) = reference.get_side(event.side);
-                connection
-                    .transaction_state
-                    .borrow_mut()
-                    .constraints
-                    .unchecked_writes
-                    .insert((event.constraint_id, written_table.id));
-                connection.foreign_keys.deferred_events.borrow_mut().push(event)?;
+                let state = &mut *connection.transaction_state.borrow_mut();
+                state.constraints.unchecked_writes.insert((event.constraint_id, written_table.id));
+                state.deferred_checks.push(Rc::new(event))?;
             }
             ReferentialAction::NoAction
                 if is_copy && reference.table.id == reference.referenced_table.id =>
             {
-                connection.foreign_keys.deferred_events.borrow_mut().push(event)?;
+                connection.transaction_state.borrow_mut().deferred_checks.push(Rc::new(event))?;
             }
             ReferentialAction::NoAction => check_key(reference, &event)?,
             ReferentialAction::Restrict => check_unreferenced(reference, &event)?,

@@ -1,0 +1,118 @@
+//! The changes of a session that no rollback undoes: sequences and session-level advisory locks.
+//!
+//! The server undoes them when it discards work of which the client has seen nothing, which is one
+//! run of a statement or one attempt of a transaction.
+
+use celldb_sql_types::SqlResult;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::advisory_locks::{LockScope, decrement_count};
+use crate::header::SequenceMove;
+use crate::locks::Lock;
+use crate::session::SessionState;
+
+/// The results of `currval` and `lastval`.
+#[derive(Clone, Default)]
+pub(crate) struct SequenceValues {
+    values: SmallVec<[(u32, i64); 4]>,
+    /// The sequence of the last `nextval`.
+    pub last_sequence_id: Option<u32>,
+}
+
+impl SequenceValues {
+    pub fn get_value(&self, sequence_id: u32) -> Option<i64> {
+        self.values.iter().find(|(id, _)| *id == sequence_id).map(|&(_, value)| value)
+    }
+
+    pub fn set_value(&mut self, sequence_id: u32, value: i64) {
+        match self.values.iter_mut().find(|(id, _)| *id == sequence_id) {
+            Some((_, old_value)) => *old_value = value,
+            None => self.values.push((sequence_id, value)),
+        }
+    }
+}
+
+/// An undo log, whose size is bounded by the numbers of sequences and of held advisory locks.
+#[derive(Default)]
+pub(crate) struct SessionChanges {
+    /// The values before the first change.
+    previous_values: Option<SequenceValues>,
+    /// For each sequence, the last moves between which no other session has moved it.
+    sequence_moves: SmallVec<[SequenceMove; 1]>,
+    /// The acquisitions of advisory locks that have not been released.
+    acquired_locks: FxHashMap<Lock, u64>,
+    is_irreversible: bool,
+}
+
+impl SessionChanges {
+    pub fn update_values(
+        &mut self,
+        session: &SessionState,
+        update: impl FnOnce(&mut SequenceValues),
+    ) {
+        let mut values = session.sequence_values.borrow_mut();
+        self.previous_values.get_or_insert_with(|| values.clone());
+        update(&mut values);
+    }
+
+    pub fn add_sequence_move(&mut self, next: SequenceMove) {
+        match self.sequence_moves.iter_mut().find(|last| last.state_id == next.state_id) {
+            None => self.sequence_moves.push(next),
+            Some(last) if last.to == next.from => {
+                (last.to, last.has_setval) = (next.to, last.has_setval || next.has_setval);
+            }
+            Some(last) => self.is_irreversible |= std::mem::replace(last, next).has_setval,
+        }
+    }
+
+    pub fn add_acquisition(&mut self, lock: Lock) {
+        *self.acquired_locks.entry(lock).or_default() += 1;
+    }
+
+    pub fn has_acquisition(&self, lock: Lock) -> bool {
+        self.acquired_locks.contains_key(&lock)
+    }
+
+    /// Another session may take `lock` at once, so the release of an earlier acquisition is final.
+    pub fn release_lock(&mut self, session: &SessionState, lock: Lock) {
+        self.is_irreversible |= !decrement_count(&mut self.acquired_locks, lock);
+        session.release_advisory_lock(lock, LockScope::Session);
+    }
+
+    pub fn append(&mut self, later: Self) {
+        let Self { previous_values, sequence_moves, acquired_locks, is_irreversible } = later;
+        if self.previous_values.is_none() {
+            self.previous_values = previous_values;
+        }
+        sequence_moves.into_iter().for_each(|next| self.add_sequence_move(next));
+        for (lock, count) in acquired_locks {
+            *self.acquired_locks.entry(lock).or_default() += count;
+        }
+        self.is_irreversible |= is_irreversible;
+    }
+
+    /// Returns `false` if another session may have acted on a `setval` or on a released lock.
+    pub fn is_reversible(&self, session: &SessionState) -> bool {
+        let header = session.database.header.borrow();
+        let is_reversible = |last: &SequenceMove| !last.has_setval || header.is_last_move(last);
+        !self.is_irreversible && self.sequence_moves.iter().all(is_reversible)
+    }
+
+    /// Undoes the changes. The values of `nextval` become a gap if another session has a later one.
+    pub fn undo(self, session: &SessionState) -> SqlResult<()> {
+        assert!(self.is_reversible(session), "TXN-5 violated: discarded work has lasting effects");
+        let Self { previous_values, sequence_moves, acquired_locks, is_irreversible: _ } = self;
+        if let Some(values) = previous_values {
+            session.sequence_values.replace(values);
+        }
+        for (lock, count) in acquired_locks {
+            (0..count).for_each(|_| session.release_advisory_lock(lock, LockScope::Session));
+        }
+        sequence_moves.iter().try_for_each(|last| session.database.undo_sequence_move(last))
+    }
+
+    pub fn list_acquired_locks(&self) -> impl Iterator<Item = Lock> {
+        self.acquired_locks.keys().copied()
+    }
+}

@@ -1,0 +1,320 @@
+//! One run of a statement on one snapshot, and the decision whether it counts.
+//!
+//! ```text
+//!              its snapshot is too old
+//! Tentative ---------------------------> Stale ---> discarded, and the statement runs again
+//!     |
+//!     | it ends, or an effect leaves it
+//!     v
+//!   Final ---> kept
+//! ```
+
+use std::cell::{Cell, RefCell};
+
+use celldb_sql::RowId;
+use celldb_sql_types::{SqlError, SqlResult};
+
+use super::effects::Effects;
+use super::inputs::{AmbientSettings, Inputs};
+use super::lock_set::LockingMode;
+use super::output::RowBuffer;
+use super::workspace::Workspace;
+use super::{Isolation, TransactionContext, create_serialization_error, is_transient};
+use crate::locks::Lock;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RunKind {
+    /// The client has seen nothing of the statement yet.
+    Original,
+    /// An original run of a query that locks no row. Its first effect makes it final.
+    Streamed,
+    Replay,
+    /// Replays a statement whose writes were rolled back, and whose locks were released.
+    ReplayWithoutLocks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RunState {
+    Tentative,
+    /// The run goes on, to collect the free locks that the next run is likely to need. What it
+    /// computes is outdated, so it stops instead of waiting for anything.
+    Stale(Progress),
+    Final,
+}
+
+/// The number of locks that the transaction held when a run became stale.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Progress(usize);
+
+/// The [`Host`](celldb_sql::Host) of a running statement.
+pub(super) struct Run<'a> {
+    pub transaction: &'a TransactionContext,
+    pub workspace: &'a Workspace,
+    pub kind: RunKind,
+    pub inputs: &'a Inputs,
+    pub effects: RefCell<Effects>,
+    /// `inputs.settings`, with the changes that `set_config` has made during the run.
+    pub settings: RefCell<AmbientSettings>,
+    state: Cell<RunState>,
+    /// Whether the previous holder of one of the run's locks may have seen a newer version.
+    pub may_follow_newer_holder: Cell<bool>,
+    /// Whether a `pg_sleep` has ended with a newer version than the snapshot.
+    pub has_slept_past_commit: Cell<bool>,
+    has_failed_wait: Cell<bool>,
+}
+
+/// A run that has ended. Nothing may yield before it is kept or discarded, unless
+/// [`is_stale`](Self::is_stale) is called again.
+#[must_use]
+pub(super) struct FinishedRun<T> {
+    pub result: SqlResult<T>,
+    state: RunState,
+    /// Whether `result` is the error of a lock timeout, a deadlock or a cancelled wait.
+    has_wait_error: bool,
+    effects: Effects,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(
+        transaction: &'a TransactionContext,
+        workspace: &'a Workspace,
+        kind: RunKind,
+        inputs: &'a Inputs,
+    ) -> Self {
+        inputs.rewind();
+        let run = Self {
+            transaction,
+            workspace,
+            kind,
+            inputs,
+            effects: RefCell::new(Effects::new(transaction, &workspace.connection.sql)),
+            settings: RefCell::new(inputs.settings.clone()),
+            state: Cell::new(RunState::Tentative),
+            may_follow_newer_holder: Cell::new(false),
+            has_slept_past_commit: Cell::new(false),
+            has_failed_wait: Cell::new(false),
+        };
+        if run.is_large() {
+            transaction.locks.queue_for_database_lock();
+        }
+        run.try_pin();
+        run
+    }
+
+    pub fn finish<T>(self, result: SqlResult<T>) -> FinishedRun<T> {
+        let has_wait_error = self.has_failed_wait.get() && result.as_ref().is_err_and(is_transient);
+        // PostgreSQL checks constraints on the newest version, where the statement may succeed.
+        let violates_constraint = |error: &SqlError| error.state.as_str().starts_with("23");
+        if self.may_follow_newer_holder.get() && result.as_ref().is_err_and(violates_constraint) {
+            self.mark_stale();
+        }
+        if !self.is_original() {
+            self.effects.borrow_mut().clear_notices();
+        }
+        FinishedRun {
+            result,
+            state: self.state.get(),
+            has_wait_error,
+            effects: self.effects.into_inner(),
+        }
+    }
+
+    pub fn is_original(&self) -> bool {
+        matches!(self.kind, RunKind::Original | RunKind::Streamed)
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.transaction.locks.is_pinned()
+    }
+
+    pub fn is_stale(&self) -> bool {
+        matches!(self.state.get(), RunState::Stale(_))
+    }
+
+    pub fn is_behind_head(&self) -> bool {
+        !self.workspace.is_on_head(&self.transaction.session)
+    }
+
+    /// Returns `false` if the run is already final.
+    fn mark_stale(&self) -> bool {
+        assert!(self.is_behind_head(), "TXN-3 violated: a run on the head is stale");
+        if self.state.get() == RunState::Tentative {
+            self.state.set(RunState::Stale(Progress(self.transaction.locks.get_lock_count())));
+        }
+        self.is_stale()
+    }
+
+    pub fn stop_if_stale(&self) -> SqlResult<()> {
+        match self.is_stale() {
+            true => Err(SqlError::internal("the statement must run again on the newest version")),
+            false => Ok(()),
+        }
+    }
+
+    /// Makes the run final if it is not expected to become stale. Returns whether it is final.
+    pub fn try_finalize(&self) -> bool {
+        if self.state.get() == RunState::Tentative
+            && (self.kind == RunKind::Streamed || self.is_pinned())
+            && !self.effects.borrow().has_sequence_conflict(&self.transaction.session)
+        {
+            self.state.set(RunState::Final);
+        }
+        self.state.get() == RunState::Final
+    }
+
+    /// Follows each effect that other sessions can see.
+    pub fn publish_if_final(&self) -> SqlResult<()> {
+        match self.try_finalize() {
+            true => self.effects.borrow_mut().publish_shared_effects(&self.transaction.session),
+            false => Ok(()),
+        }
+    }
+
+    /// Calls `acquire`, whose argument says whether it may wait. Returns whether the lock is held.
+    pub fn request_lock(
+        &self,
+        should_wait: bool,
+        acquire: impl Fn(bool) -> SqlResult<bool>,
+    ) -> SqlResult<bool> {
+        let is_acquired = acquire(false)?;
+        if is_acquired || !should_wait {
+            return Ok(is_acquired);
+        }
+        self.stop_if_stale()?;
+        // A single run would not hold these yet, so they must not take part in a deadlock.
+        self.transaction.locks.release_retained_locks();
+        acquire(true).inspect_err(|_| self.has_failed_wait.set(true))?;
+        self.may_follow_newer_holder.set(self.is_behind_head());
+        Ok(true)
+    }
+
+    /// Takes the shared database lock, for a write that the plan has not announced.
+    pub fn begin_writing(&self) -> SqlResult<()> {
+        let TransactionContext { session, locks, .. } = self.transaction;
+        if locks.get_mode() == LockingMode::Reading {
+            self.request_lock(true, |should_wait| locks.lock_database_shared(should_wait))?;
+            if !self.workspace.has_newest_schema(session) {
+                self.mark_stale();
+                self.stop_if_stale()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Locks a row or a key. Returns whether the lock is held, which it always is if `should_wait`.
+    pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
+        if self.kind == RunKind::ReplayWithoutLocks {
+            return Ok(true);
+        }
+        let locks = &self.transaction.locks;
+        self.begin_writing()?;
+        self.escalate_if_large()?;
+        let is_acquired =
+            self.request_lock(should_wait, |should_wait| locks.acquire_lock(lock, should_wait))?;
+        if is_acquired && locks.is_stale(lock, self.workspace.snapshot_lsn) && !self.mark_stale() {
+            return Err(create_serialization_error());
+        }
+        Ok(is_acquired)
+    }
+
+    /// Returns whether the transaction has inserted `row`. No other transaction sees such a row, and
+    /// its rowid may be in use for one of theirs, so it must not be locked.
+    pub fn is_own_row(&self, row: RowId) -> bool {
+        self.workspace.inserted_rows.contains(row)
+            || self.workspace.connection.vfs.has_inserted(row)
+    }
+
+    /// Implements [`Host::refresh_snapshot`](celldb_sql::Host::refresh_snapshot).
+    pub fn require_new_snapshot(&self) -> SqlResult<()> {
+        let follows_holder = self.may_follow_newer_holder.get();
+        if self.is_original()
+            && (follows_holder || self.has_slept_past_commit.get())
+            && !(follows_holder && self.mark_stale())
+            && self.transaction.options.isolation == Isolation::ReadCommitted
+        {
+            return Err(SqlError::unsupported(
+                "reading a table in a function at READ COMMITTED, after another transaction has committed during this wait,",
+            ));
+        }
+        Ok(())
+    }
+
+    fn is_large(&self) -> bool {
+        let options = &self.transaction.session.database.engine.options;
+        self.transaction.locks.get_lock_count() >= options.escalation.lock_count
+            || self.workspace.connection.get_view().get_overlay_bytes()
+                > options.escalation.overlay_bytes.min(options.max_transaction_bytes / 16)
+    }
+
+    fn is_at_size_limit(&self) -> bool {
+        let options = &self.transaction.session.database.engine.options;
+        self.transaction.locks.get_lock_count() >= options.escalation.max_lock_count
+            || self.workspace.connection.get_view().get_overlay_bytes()
+                > options.max_transaction_bytes / 4 * 3
+    }
+
+    /// Keeps the memory of a large writer bounded, by pinning it. If the head has moved before it got
+    /// the database lock, the run stops as a stale one, and the next run is pinned.
+    pub fn escalate_if_large(&self) -> SqlResult<()> {
+        let locks = &self.transaction.locks;
+        if !matches!(locks.get_mode(), LockingMode::Optimistic | LockingMode::Queued)
+            || self.kind == RunKind::Streamed
+            || !self.is_large()
+        {
+            return Ok(());
+        }
+        locks.queue_for_database_lock();
+        if self.is_at_size_limit() {
+            self.request_lock(true, |should_wait| locks.lock_database_exclusively(should_wait))?;
+        }
+        if locks.has_database_lock() && !self.try_pin() {
+            self.mark_stale();
+            self.stop_if_stale()?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the transaction is pinned. It then stages pages, and records no more writes.
+    fn try_pin(&self) -> bool {
+        let Workspace { connection, snapshot_lsn, .. } = self.workspace;
+        let is_pinned = self.transaction.locks.try_pin(*snapshot_lsn);
+        if is_pinned {
+            connection.get_view().enable_staging();
+            if self.is_original() {
+                connection.vfs.stop_recording();
+            }
+        }
+        is_pinned
+    }
+}
+
+impl<T> FinishedRun<T> {
+    /// Returns whether the run must be discarded.
+    pub fn is_stale(&self, transaction: &TransactionContext) -> bool {
+        matches!(self.state, RunState::Stale(_))
+            || self.effects.has_sequence_conflict(&transaction.session)
+    }
+
+    /// Makes the effects permanent. Returns the result of the run, and the rows to send.
+    pub fn keep(self, transaction: &TransactionContext) -> SqlResult<(SqlResult<T>, RowBuffer)> {
+        assert!(!self.is_stale(transaction), "TXN-3 violated: a stale run is kept");
+        Ok((self.result, self.effects.keep(transaction)?))
+    }
+
+    /// Undoes the effects, and invalidates the overlay. Fails if the statement must not run again.
+    pub fn discard(
+        self,
+        transaction: &TransactionContext,
+        workspace: &mut Workspace,
+    ) -> SqlResult<Progress> {
+        assert_ne!(self.state, RunState::Final, "TXN-5 violated: a final run is discarded");
+        workspace.is_valid = false;
+        self.effects.discard(transaction, &workspace.connection.sql)?;
+        transaction.session.interrupt.check_cancellation()?;
+        match (self.result, self.state) {
+            (Err(error), _) if self.has_wait_error => Err(error),
+            (_, RunState::Stale(progress)) => Ok(progress),
+            _ => Ok(Progress::default()),
+        }
+    }
+}
