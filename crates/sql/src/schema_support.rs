@@ -1,23 +1,48 @@
 //! What data definition statements need from the binder.
 
-use celldb_sql_parser::ast;
-use celldb_sql_types::SqlResult;
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{self, TriggerOperation};
+use celldb_sql_parser::{parse_expression, parse_query};
+use celldb_sql_types::{SqlError, SqlResult, TimeContext};
 
 use crate::ResultColumn;
-use crate::bind::{Binder, Clause, Parameters, Usage};
-use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
+use crate::bind::{Binder, Clause, Parameters, Recording};
+use crate::catalog::{Bindings, Catalog, Column, StoredBody, StoredExpr, Table, Trigger};
+use crate::deparse::{Style, add_conversions, format_expression};
 use crate::lower;
 use crate::tree::Expr;
 
-/// What a view's query returns and uses.
+/// What the query of a view or of `CREATE TABLE AS` returns.
 pub(crate) struct QueryDescription {
     pub columns: Vec<ResultColumn>,
-    /// The relations and enums that the query names itself.
-    pub object_ids: Vec<Oid>,
-    pub table_columns: Vec<(Oid, ColumnId)>,
     pub uses_search_path: bool,
     /// A column may be an array of a domain, which is described as one of the base type.
     pub has_nominal_array: bool,
+}
+
+/// An expression over the columns of a table, from a statement or from the catalog.
+pub(crate) trait TableExpr {
+    fn get_parts(&self) -> (&ast::Expr, Rc<Bindings>);
+
+    fn bind(&self, table: &Table, clause: Clause, catalog: &Catalog) -> SqlResult<Expr> {
+        let (expr, bindings) = self.get_parts();
+        let mut binder = create_binder(catalog);
+        binder.bindings = bindings;
+        binder.bind_table_expression(expr, Some(table), clause)
+    }
+}
+
+impl TableExpr for ast::Expr {
+    fn get_parts(&self) -> (&ast::Expr, Rc<Bindings>) {
+        (self, Rc::default())
+    }
+}
+
+impl TableExpr for StoredExpr {
+    fn get_parts(&self) -> (&ast::Expr, Rc<Bindings>) {
+        (&self.expr, Rc::clone(&self.bindings))
+    }
 }
 
 fn create_binder(catalog: &Catalog) -> Binder<'_> {
@@ -26,45 +51,89 @@ fn create_binder(catalog: &Catalog) -> Binder<'_> {
 
 /// Binds an expression over the columns of `table`. A bare literal stays untyped.
 pub(crate) fn bind_table_expression(
-    expr: &ast::Expr,
+    expr: &impl TableExpr,
     table: &Table,
     catalog: &Catalog,
 ) -> SqlResult<Expr> {
-    create_binder(catalog).bind_table_expression(expr, Some(table), Clause::Definition)
-}
-
-/// Binds an expression over the columns of `table`, and returns what it names.
-pub(crate) fn find_usage(expr: &ast::Expr, table: &Table, catalog: &Catalog) -> SqlResult<Usage> {
-    let mut binder = create_binder(catalog);
-    binder.bind_table_expression(expr, Some(table), Clause::Definition)?;
-    Ok(binder.findings.usage)
-}
-
-/// Returns the objects that a stored expression over the columns of `table` names.
-pub(crate) fn find_used_objects(expr: &ast::Expr, table: &Table, catalog: &Catalog) -> Vec<Oid> {
-    let mut binder = create_binder(catalog);
-    // An expression that no longer binds still depends on what it named before the error.
-    binder.bind_table_expression(expr, Some(table), Clause::Definition).ok();
-    Vec::from_iter(binder.findings.usage.object_ids)
+    expr.bind(table, Clause::Definition, catalog)
 }
 
 /// Binds a check or an index predicate.
 pub(crate) fn bind_table_condition(
-    expr: &ast::Expr,
+    expr: &impl TableExpr,
     table: &Table,
     catalog: &Catalog,
 ) -> SqlResult<Expr> {
-    create_binder(catalog).bind_table_expression(expr, Some(table), Clause::Check)
+    expr.bind(table, Clause::Check, catalog)
 }
 
 /// Binds an expression over the columns of `table`, and casts it for storage in `column`.
 pub(crate) fn bind_column_value(
-    expr: &ast::Expr,
+    expr: &impl TableExpr,
     table: &Table,
     column: &Column,
     catalog: &Catalog,
 ) -> SqlResult<Expr> {
     create_binder(catalog).coerce_to_column(bind_table_expression(expr, table, catalog)?, column)
+}
+
+fn record<T>(
+    catalog: &Catalog,
+    bind: impl FnOnce(&mut Binder) -> SqlResult<T>,
+) -> SqlResult<Recording> {
+    Recording::create(catalog, Parameters::default(), bind)
+}
+
+pub(crate) fn record_expression(
+    expr: &ast::Expr,
+    table: &Table,
+    catalog: &Catalog,
+) -> SqlResult<Recording> {
+    record(catalog, |binder| binder.bind_table_expression(expr, Some(table), Clause::Definition))
+}
+
+pub(crate) fn record_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<Recording> {
+    record(catalog, |binder| binder.bind_typed_query(query))
+}
+
+/// Also checks that `condition` uses only the rows that the events of `trigger` have.
+pub(crate) fn record_trigger_condition(
+    trigger: &Trigger,
+    condition: &StoredBody,
+    catalog: &Catalog,
+) -> SqlResult<Recording> {
+    let has_row = |missing_in| trigger.is_per_row && !trigger.operations.contains(&missing_in);
+    let rows =
+        [("old", has_row(TriggerOperation::Insert)), ("new", has_row(TriggerOperation::Delete))];
+    let table = catalog.get_table(trigger.table_id)?;
+    if let ast::QueryBody::Select(select) = parse_query(&condition.text)?.body
+        && let [ast::SelectItem::Expr { expr, .. }] = &select.items[..]
+    {
+        return record(catalog, |binder| binder.check_trigger_condition(expr, table, rows));
+    }
+    Err(SqlError::unsupported("this condition of a trigger"))
+}
+
+/// Returns the stored form of `expr`, which is canonical but for its calls of the user's functions.
+/// Without a `context`, its time literals get no values.
+pub(crate) fn create_stored_expression(
+    expr: &ast::Expr,
+    table: &Table,
+    catalog: &Catalog,
+    context: Option<&dyn TimeContext>,
+) -> SqlResult<StoredExpr> {
+    let store = |expr: &ast::Expr| -> SqlResult<_> {
+        let stored = StoredExpr::try_from(format_expression(expr, Style::Full)?)?;
+        let recording = record_expression(&stored.expr, table, catalog)?;
+        let bindings = match context {
+            Some(context) => recording.finish(context)?,
+            None => Rc::new(recording.bindings),
+        };
+        Ok(StoredExpr { bindings, ..stored })
+    };
+    let stored = store(expr)?;
+    let text = add_conversions(&stored.text, &stored.bindings, catalog)?;
+    if text == stored.text { Ok(stored) } else { store(&parse_expression(&text)?) }
 }
 
 /// Returns the SQLite text of an expression from this module, with unqualified column names.
@@ -82,12 +151,6 @@ pub(crate) fn describe_query(query: &ast::Query, catalog: &Catalog) -> SqlResult
     let columns = binder.bind_typed_query(query)?.columns;
     let has_nominal_array =
         columns.iter().any(|column| binder.may_be_nominal_array(column.get_type()));
-    let usage = binder.findings.usage;
-    Ok(QueryDescription {
-        has_nominal_array,
-        columns,
-        object_ids: Vec::from_iter(usage.object_ids),
-        table_columns: Vec::from_iter(usage.table_columns),
-        uses_search_path: usage.uses_search_path,
-    })
+    let uses_search_path = binder.findings.usage.uses_search_path;
+    Ok(QueryDescription { columns, uses_search_path, has_nominal_array })
 }

@@ -1,5 +1,6 @@
 //! Planning and running of statements, for both protocols.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -53,18 +54,24 @@ impl Session {
         FixedTimeContext { time_zone: self.context.get_time_zone(), transaction_time }
     }
 
-    /// Fixes the parameter types and the result columns of `command`.
+    /// Fixes the parameter types, the result columns and the values of the literals of `command`.
     pub(super) fn prepare_statement(
         &mut self,
         text: &str,
         command: Command,
         mut parameter_types: Vec<Type>,
     ) -> SqlResult<Rc<PreparedStatement>> {
-        let mut plan = None;
-        if let Some(query_text) = command.find_query_text(text) {
+        let (mut plan, mut text) = (None, Cow::Borrowed(text));
+        if let Some(query_text) = command.find_query_text(&text) {
             let catalog = self.get_catalog()?;
             let plan = plan.insert(self.prepare_plan(query_text, &parameter_types, &catalog)?);
             parameter_types = plan.get_described_types().to_vec();
+            if matches!(command, Command::Data) && plan.has_implicit_conversions() {
+                let context = self.get_time_context();
+                let write_conversions = || plan.write_conversions(&text, &context);
+                text = self.attachment.engine.run_preemptible(write_conversions)?.into();
+                *plan = self.prepare_plan(&text, &parameter_types, &catalog)?;
+            }
         } else if let Some(index) =
             parameter_types.iter().position(|&data_type| data_type == Type::Unknown)
         {

@@ -1,5 +1,6 @@
 //! The extended query protocol.
 
+use bytes::Bytes;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, EmptyMessage};
@@ -44,15 +45,16 @@ impl Session {
         };
         let text =
             ByteRange { offset: name.offset + name.length + 1, length: parse.text.len() as u32 };
-        let (parameter_oids, description_hash) =
-            (statement.list_parameter_oids().collect(), statement.description_hash);
+        let change = if *statement.text == *parse.text {
+            let (parameter_oids, description_hash) =
+                (statement.list_parameter_oids().collect(), statement.description_hash);
+            StateChange::Parse { name, text, parameter_oids, description_hash }
+        } else {
+            let name = Bytes::copy_from_slice(parse.name.as_bytes());
+            StateChange::Prepare { name, statement: statement.save() }
+        };
         self.statements.insert(parse.name, statement)?;
-        self.output.progress.changes.push(StateChange::Parse {
-            name,
-            text,
-            parameter_oids,
-            description_hash,
-        });
+        self.output.progress.changes.push(change);
         backend::write_empty(&mut self.output.buffer, EmptyMessage::ParseComplete);
         Ok(())
     }

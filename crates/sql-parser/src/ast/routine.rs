@@ -20,6 +20,8 @@ pub struct CreateFunction {
     pub search_path: Option<Vec<String>>,
     pub language: Language,
     pub body: String,
+    /// `body` is `SELECT` and the expression of a `RETURN` clause.
+    pub has_return_clause: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

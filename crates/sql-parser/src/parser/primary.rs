@@ -61,10 +61,11 @@ impl Parser<'_> {
         while self.is_at_any(&["[", "."]) {
             self.increase_height()?;
 
-            let position = operand.position;
+            let mut position = operand.position;
             let kind = if self.accept_sequence(&[".", "*"]) {
                 ExprKind::AllFields(Box::new(operand))
             } else if self.accept(".") {
+                position = self.get_position();
                 ExprKind::Field { operand: Box::new(operand), name: self.parse_label()? }
             } else {
                 self.parse_subscript(Box::new(operand))?

@@ -46,6 +46,7 @@ impl Parser<'_> {
             search_path: None,
             language: Language::Sql,
             body: String::new(),
+            has_return_clause: false,
         };
         if self.accept_sequence(&["returns", "table"]) {
             let columns = self.parse_parenthesized_list(Self::parse_parameter)?.into_iter();
@@ -86,7 +87,7 @@ impl Parser<'_> {
             } else if self.accept("as") {
                 body = Some(self.parse_string()?);
             } else if self.accept("return") {
-                // PostgreSQL would bind its tables now, but a body is stored as text.
+                // Only the printer of views can follow a change of the tables in a query.
                 if (0..)
                     .map(|distance| self.peek_symbol(distance))
                     .take(self.tokens.len() - self.index)
@@ -98,6 +99,7 @@ impl Parser<'_> {
                         .with_hint("Write the body as a string after AS."));
                 }
                 body = Some(format!("SELECT {}", self.parse_with_text(Self::parse_expression)?.1));
+                function.has_return_clause = true;
                 language = language.or(Some(Language::Sql));
             } else if let Some(volatility) = self.accept_choice(VOLATILITIES) {
                 function.volatility = volatility;

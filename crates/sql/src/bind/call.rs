@@ -7,7 +7,7 @@ use celldb_sql_types::{
 };
 
 use super::{Binder, Clause};
-use crate::catalog::{USER_SCHEMA, check_schema_exists};
+use crate::catalog::{BoundCall, USER_SCHEMA, check_schema_exists};
 use crate::routine::enumeration::resolve_enum_function;
 use crate::routine::{Builtin, Callee, Routine, SESSION_FUNCTIONS, has_side_effect, internal};
 use crate::system_catalog;
@@ -76,6 +76,15 @@ fn resolve(name: &str, types: &[Type]) -> SqlResult<Resolution> {
     })
 }
 
+/// Returns the parameter types of the built-in function that accepts arguments of `types`.
+pub(crate) fn find_built_in_signature(name: &str, types: &[Type]) -> Option<Vec<Type>> {
+    match resolve(name, types).ok()? {
+        Resolution::Local(callee) => Some(callee.argument_types),
+        Resolution::Library(resolved) => Some(resolved.argument_types),
+        Resolution::Cast(_) => None,
+    }
+}
+
 pub(super) fn create_undefined_error(name: &str, types: &[Type]) -> SqlError {
     let types: Vec<_> = types.iter().map(Type::to_string).collect();
     sql_error!(UNDEFINED_FUNCTION, "function {name}({}) does not exist", types.join(", "))
@@ -104,6 +113,9 @@ impl Binder<'_> {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
         }
         check_schema_exists(&call.name)?;
+        if call.name.schema.is_none() {
+            self.record_call(call.name.position, BoundCall::BuiltIn);
+        }
         if name == "pg_typeof" && arguments.len() == 1 {
             return self.bind_type_of(arguments);
         }

@@ -187,6 +187,9 @@ impl Binder<'_> {
         if expr.data_type != Type::Unknown || target == Type::Unknown {
             return Ok(expr);
         }
+        if let Some(Value::Text(text)) = expr.as_constant() {
+            self.record_literal(text, target, expr.position)?;
+        }
         let value = match &expr.kind {
             ExprKind::Parameter(index) => return self.parameters.infer_type(*index, target),
             ExprKind::Constant(Value::Null) => Value::Null,
@@ -196,9 +199,6 @@ impl Binder<'_> {
                 let oid = system_catalog::parse_object_name(name, target, self.catalog)?;
                 self.findings.usage.uses_search_path |=
                     system_catalog::needs_search_path(name, oid);
-                if self.catalog.get_object(oid).is_some() {
-                    self.findings.usage.object_ids.insert(oid);
-                }
                 Value::Int(oid.into())
             }
             ExprKind::Constant(_) if is_object_name(target) => return Ok(expr),
@@ -206,6 +206,7 @@ impl Binder<'_> {
                 let context = CompileContext::new(self.catalog);
                 let value = cast_value(text.clone(), Type::Unknown, target, &context)?;
                 if context.is_session_dependent() {
+                    self.findings.usage.has_implicit_conversions = true;
                     return Ok(expr);
                 }
                 value

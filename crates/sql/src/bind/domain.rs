@@ -64,7 +64,7 @@ impl Binder<'_> {
                 origin: None,
             };
             let (condition, size) = self.measure(|binder| {
-                binder.bind_definition(|binder| {
+                binder.bind_definition(&check.condition.bindings, |binder| {
                     binder.enter_scope(Clause::Check, |binder| {
                         binder.add_namespace(Namespace {
                             ranges: Vec::new(),

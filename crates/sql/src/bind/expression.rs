@@ -49,13 +49,13 @@ impl Binder<'_> {
     /// Every arm is a single call, which keeps the stack frame of this recursion small.
     fn bind_syntax(&mut self, syntax: &Syntax, position: ast::Position) -> SqlResult<Expr> {
         match syntax {
-            Syntax::Literal(literal) => self.bind_literal(literal),
+            Syntax::Literal(literal) => self.bind_literal(literal, position),
             Syntax::Parameter(number) => self.parameters.bind_reference(*number),
             Syntax::AllFields(_) => {
                 Err(SqlError::unsupported("expanding a row value with .* in this position"))
             }
             Syntax::Column { table, name } => {
-                self.bind_column_at(table.as_ref(), name, position).map(|column| column.expr)
+                self.bind_column(table.as_ref(), name, position).map(|column| column.expr)
             }
             Syntax::WholeRow(name) => self.bind_whole_row(name),
             Syntax::Default => {
@@ -93,7 +93,7 @@ impl Binder<'_> {
             Syntax::Slice { operand, lower, upper } => {
                 self.bind_slice(operand, lower.as_deref(), upper.as_deref())
             }
-            Syntax::Field { operand, name } => self.bind_field(operand, name),
+            Syntax::Field { operand, name } => self.bind_field(operand, name, position),
             Syntax::Cast { operand, type_name } => self.bind_cast(operand, type_name),
             Syntax::Collate(operand) => self.bind_collate(operand),
             Syntax::Case { operand, branches, otherwise } => self.bind_conditionally(|binder| {
@@ -135,9 +135,7 @@ impl Binder<'_> {
         guard
     }
 
-    fn bind_literal(&mut self, literal: &Literal) -> SqlResult<Expr> {
-        let create_untyped =
-            |text: &String| Expr::from_constant(Value::Text(text.clone()), Type::Unknown);
+    fn bind_literal(&mut self, literal: &Literal, position: ast::Position) -> SqlResult<Expr> {
         Ok(match literal {
             Literal::Null => Expr::from_constant(Value::Null, Type::Unknown),
             Literal::Boolean(value) => Expr::from_constant(Value::Bool(*value), Type::Bool),
@@ -145,8 +143,10 @@ impl Binder<'_> {
                 Expr::from_constant(Value::Int(*value), Type::Int4)
             }
             Literal::Integer(value) => Expr::from_integer(*value),
-            Literal::Numeric(digits) => self.coerce(create_untyped(digits), Type::Numeric)?,
-            Literal::String(text) => create_untyped(text),
+            Literal::Numeric(digits) => {
+                self.coerce(self.bind_string(digits, position), Type::Numeric)?
+            }
+            Literal::String(text) => self.bind_string(text, position),
         })
     }
 
@@ -362,9 +362,8 @@ impl Binder<'_> {
     }
 
     fn bind_cast(&mut self, operand: &ast::Expr, type_name: &ast::TypeName) -> SqlResult<Expr> {
+        let type_name = &*self.bind_type_name(type_name);
         let (target, type_modifier) = self.catalog.resolve_base_type(type_name)?;
-        self.record_type(target);
-        self.findings.usage.uses_search_path |= self.catalog.needs_search_path(type_name);
         let operand = match (&operand.kind, target.get_element_type()) {
             (Syntax::Array(elements), element_type @ Some(_)) => {
                 self.bind_array(elements, element_type)?
@@ -374,7 +373,6 @@ impl Binder<'_> {
         let Some(domain) = self.catalog.find_domain(type_name) else {
             return self.cast(operand, target, type_modifier, CastContext::Explicit);
         };
-        self.findings.usage.object_ids.insert(domain.id);
         self.cast_to_domain(operand, domain, CastContext::Explicit)
     }
 
@@ -413,7 +411,7 @@ impl Binder<'_> {
         }
         let mut otherwise = match otherwise {
             Some(otherwise) => self.bind_expr(otherwise)?,
-            None => self.bind_literal(&Literal::Null)?,
+            None => Expr::from_constant(Value::Null, Type::Unknown),
         };
         // PostgreSQL gives the ELSE result the first say in the common type.
         let mut all_results: Vec<_> = std::iter::once(&mut otherwise).chain(&mut results).collect();

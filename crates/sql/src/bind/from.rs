@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, Alias, JoinCondition, JoinKind, QualifiedName};
-use celldb_sql_parser::parse_type_name;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_function, sql_error};
 
 use super::call::{check_plain_call, create_internal_call, create_undefined_error, get_types};
@@ -13,7 +12,9 @@ use super::rewrite::create_function_item;
 use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
 use super::{Binder, Clause, Locate, NameUse};
 use crate::ResultColumn;
-use crate::catalog::{Oid, Relation, Sequence, Table, ValueType, View, get_row_type_oid};
+use crate::catalog::{
+    Oid, Relation, Sequence, Table, ValueType, View, get_row_type_oid, get_row_type_owner,
+};
 use crate::routine::{Callee, Routine, internal};
 use crate::system_catalog::{self, SystemRelation};
 use crate::tree::{Expr, ExprKind, Field, FromItem, Join, Query, QueryBody, Select, SourceId};
@@ -36,7 +37,8 @@ pub(super) fn create_range(
         source,
         kind,
         columns: columns.collect(),
-        added_columns: Vec::new(),
+        row_fields: None,
+        relation_id: None,
         row_type_oid: None,
         is_nullable: false,
     }
@@ -75,20 +77,20 @@ impl Binder<'_> {
         &mut self,
         item: &ast::FromItem,
     ) -> SqlResult<(FromItem, Namespace)> {
-        let ((item, mut range), alias) = match item {
+        let ((item, mut range), alias, position) = match item {
             ast::FromItem::Join(join) => return self.descend(|binder| binder.bind_join(join)),
             ast::FromItem::Table { name, alias } => {
-                (self.bind_relation(name).locate(name.position)?, alias)
+                (self.bind_relation(name).locate(name.position)?, alias, name.position)
             }
             ast::FromItem::Subquery { query, alias, is_lateral } => {
-                (self.bind_derived_table(query, *is_lateral)?, alias)
+                (self.bind_derived_table(query, *is_lateral)?, alias, ast::Position::default())
             }
             ast::FromItem::Function { call, alias, has_ordinality, column_types } => {
                 self.set_clause(Clause::FromFunction);
                 let result = match alias {
-                    Some(alias) if !column_types.is_empty() && !has_ordinality => {
-                        self.bind_json_records(call, &alias.column_names, column_types)
-                    }
+                    Some(alias) if !column_types.is_empty() && !has_ordinality => self
+                        .bind_column_definitions(&alias.column_names, column_types)
+                        .and_then(|columns| self.bind_json_records(call, &columns)),
                     Some(_) if !column_types.is_empty() => {
                         Err(SqlError::unsupported("WITH ORDINALITY with a column definition list"))
                     }
@@ -97,22 +99,18 @@ impl Binder<'_> {
                     }
                     _ => self.bind_from_function(call, alias.as_ref(), *has_ordinality),
                 };
-                (result.locate(call.name.position)?, alias)
+                (result.locate(call.name.position)?, alias, call.name.position)
             }
         };
-        if let Some(Alias { name, column_names }) = alias {
-            range.name.clone_from(name);
-            rename_columns(
-                range.columns.iter_mut().map(|column| &mut column.name),
-                column_names,
-                name,
-            )?;
-        }
+        self.name_range(&mut range, alias.as_ref(), position)?;
         self.count_nodes(range.columns.len())?;
         Ok((item, range.into()))
     }
 
     fn bind_relation(&mut self, name: &QualifiedName) -> SqlResult<(FromItem, Range)> {
+        if let Some(relation) = self.find_bound_relation(name.position) {
+            return self.bind_user_relation(relation, name);
+        }
         if let Some(reference) = self.bind_common_table_reference(name)? {
             return Ok(reference);
         }
@@ -125,31 +123,34 @@ impl Binder<'_> {
                 columns,
             ));
         }
-        let relation = self.catalog.resolve_relation(name)?;
-        self.findings.usage.object_ids.insert(relation.get_id());
         self.findings.usage.uses_search_path |= name.schema.is_none();
-        match relation {
+        self.bind_user_relation(self.catalog.resolve_relation(name)?, name)
+    }
+
+    /// `name` is what the text calls `relation`.
+    fn bind_user_relation(
+        &mut self,
+        relation: Relation,
+        name: &QualifiedName,
+    ) -> SqlResult<(FromItem, Range)> {
+        self.findings.usage.object_ids.insert(relation.get_id());
+        let (item, range) = match relation {
             Relation::Table(table) => {
                 let id = self.allocate_source_id();
                 self.record_table_scan(table);
                 self.queried_table_ids.insert(table.id);
-                let mut range = Range::from_table(table, &table.name, id);
-                if let Some((_, last_id)) =
-                    self.last_column_ids.iter().find(|(id, _)| *id == table.id)
-                {
-                    range.added_columns = range
-                        .columns
-                        .split_off(table.columns.partition_point(|column| column.id <= *last_id));
-                }
-                Ok((FromItem::Table { id, table_id: table.id }, range))
+                (FromItem::Table { id, table_id: table.id }, Range::from_table(table, "", id))
             }
-            Relation::View(view) => self.bind_view(view),
-            Relation::Sequence(Sequence { id, name, .. }) => {
+            Relation::View(view) => self.bind_view(view)?,
+            Relation::Sequence(sequence) => {
                 let routine = Routine::Builtin(&internal::SEQUENCE_STATE);
-                Ok(self.bind_computed_relation(routine, *id, name, Sequence::COLUMNS))
+                self.bind_computed_relation(routine, sequence.id, "", Sequence::COLUMNS)
             }
-            Relation::Index(..) => Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index")),
-        }
+            Relation::Index(..) => {
+                return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
+            }
+        };
+        Ok((item, Range { name: name.name.clone(), relation_id: Some(relation.get_id()), ..range }))
     }
 
     pub(super) fn record_table_scan(&mut self, table: &Table) {
@@ -184,8 +185,7 @@ impl Binder<'_> {
     }
 
     fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {
-        let mut query = self.bind_definition(|binder| {
-            binder.last_column_ids.clone_from(&view.last_column_ids);
+        let mut query = self.bind_definition(&view.query.bindings, |binder| {
             binder.bind_typed_query(&view.query.query)
         })?;
         for (number, (column, view_column)) in
@@ -304,9 +304,9 @@ impl Binder<'_> {
                     .collect(),
             };
         columns.extend(has_ordinality.then(|| ResultColumn::from_type("ordinality", Type::Int8)));
-        let row_type_oid = result_type
-            .nominal_oid
-            .filter(|_| result_type.data_type == Type::Record && !has_ordinality);
+        let result_oid = result_type.nominal_oid.filter(|_| result_type.data_type == Type::Record);
+        let relation_id = result_oid.map(get_row_type_owner);
+        let row_type_oid = result_oid.filter(|_| !has_ordinality);
         let kind = if columns.len() == 1 && row_type_oid.is_none() {
             RangeKind::ScalarFunction
         } else {
@@ -333,15 +333,30 @@ impl Binder<'_> {
                 Select { outputs, from: vec![item], is_barrier: true, ..Select::default() };
             item = FromItem::Subquery { id, query: Box::new(Query::from_select(select)) };
         }
-        Ok((item, Range { row_type_oid, ..create_range(function_name, id, kind, &columns) }))
+        Ok((
+            item,
+            Range { relation_id, row_type_oid, ..create_range(function_name, id, kind, &columns) },
+        ))
+    }
+
+    fn bind_column_definitions(
+        &mut self,
+        names: &[String],
+        type_names: &[ast::TypeName],
+    ) -> SqlResult<Vec<ResultColumn>> {
+        let bind_definition = |(name, type_name): (&String, _)| {
+            let type_name = self.bind_type_name(type_name);
+            let (data_type, type_modifier) = self.catalog.resolve_type(&type_name)?;
+            Ok(ResultColumn { type_modifier, ..ResultColumn::from_type(name, data_type) })
+        };
+        names.iter().zip(type_names).map(bind_definition).collect()
     }
 
     /// Binds a call with a column definition list.
     fn bind_json_records(
         &mut self,
         call: &ast::FunctionCall,
-        names: &[String],
-        type_names: &[ast::TypeName],
+        columns: &[ResultColumn],
     ) -> SqlResult<(FromItem, Range)> {
         let (document_type, is_array) = match call.name.name.as_str() {
             "json_to_record" => (Type::Json, false),
@@ -360,22 +375,17 @@ impl Binder<'_> {
         }
         let mut arguments = self.coerce_all(arguments, &[document_type])?;
         check_no_set_call(arguments.iter(), "the arguments of a function in FROM")?;
-        let (mut columns, mut options) = (Vec::new(), vec![is_array.into()]);
-        for (name, type_name) in names.iter().zip(type_names) {
-            let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
-            self.record_type(data_type);
-            self.findings.usage.uses_search_path |= self.catalog.needs_search_path(type_name);
-            arguments.push(Expr::from_constant(Value::Text(name.clone()), Type::Text));
-            columns
-                .push(ResultColumn { type_modifier, ..ResultColumn::from_type(name, data_type) });
-            options.push(type_modifier.into());
+        let mut options = vec![is_array.into()];
+        for column in columns {
+            arguments.push(Expr::from_constant(Value::Text(column.name.clone()), Type::Text));
+            options.push(column.type_modifier.into());
         }
         let column_types = columns.iter().map(|column| column.data_type).collect();
         let callee =
             Callee::from_builtin(&internal::JSON_RECORDS, get_types(&arguments), column_types);
         let id = self.allocate_source_id();
         let item = create_function_item(id, callee.with_options(options), arguments, false)?;
-        Ok((item, create_range(&call.name.name, id, RangeKind::Derived, &columns)))
+        Ok((item, create_range(&call.name.name, id, RangeKind::Derived, columns)))
     }
 
     /// Binds `json_populate_record(NULL::table, document)` or a sibling, as `json_to_record` with
@@ -386,29 +396,22 @@ impl Binder<'_> {
             [ast::Expr { kind: ast::ExprKind::Cast { operand, type_name }, .. }, _]
                 if operand.kind == ast::ExprKind::Literal(ast::Literal::Null) =>
             {
-                Some(self.catalog.resolve_value_type(type_name)?.0)
+                Some(self.catalog.resolve_value_type(&self.bind_type_name(type_name))?.0)
             }
             _ => None,
         };
         let Some(ValueType::Row(id)) = relation else {
             return Err(SqlError::unsupported(format!("{name} with another row than NULL::table")));
         };
-        self.findings.usage.object_ids.insert(id);
-        let columns = self.catalog.get_row_columns(id);
-        let names: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
-        let type_names = columns
-            .iter()
-            .map(|column| {
-                parse_type_name(&self.catalog.format_type(column.data_type, column.type_modifier))
-            })
-            .collect::<SqlResult<Vec<_>>>()?;
+        let mut columns = self.catalog.get_row_columns(id);
+        columns.iter_mut().for_each(|column| column.nominal_oid = None);
         let equivalent_call = ast::FunctionCall {
             name: QualifiedName::new(name.replace("_populate_", "_to_")),
             arguments: call.arguments[1..].to_vec(),
             ..call.clone()
         };
-        let (item, range) = self.bind_json_records(&equivalent_call, &names, &type_names)?;
-        Ok((item, Range { name: name.clone(), ..range }))
+        let (item, range) = self.bind_json_records(&equivalent_call, &columns)?;
+        Ok((item, Range { name: name.clone(), relation_id: Some(id), ..range }))
     }
 
     fn bind_parallel_unnest(&mut self, call: &ast::FunctionCall) -> SqlResult<Expr> {
@@ -497,7 +500,7 @@ impl Binder<'_> {
         let range = self.get_scope().get_ranges().find(|range| range.source == id);
         let mut outputs: Vec<_> = range
             .iter()
-            .flat_map(|range| &range.columns)
+            .flat_map(|range| range.get_row_fields())
             .map(|column| column.expr.clone())
             .collect();
         outputs.push(Expr::from_integer(1));

@@ -6,6 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::Binder;
 use super::grouping_sets::is_grouping_call;
 use super::scope::{Range, RangeKind};
+use crate::catalog::Oid;
 use crate::tree::{ColumnRef, Expr, Field, Grouping, Select};
 
 struct Keys<'a> {
@@ -74,7 +75,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn check_grouped(&self, expr: &Expr, keys: &Keys) -> SqlResult<()> {
+    fn check_grouped(&mut self, expr: &Expr, keys: &Keys) -> SqlResult<()> {
         if expr.is_aggregate() || keys.all.contains(expr) {
             return Ok(());
         }
@@ -86,14 +87,16 @@ impl Binder<'_> {
         expr.get_operands().into_iter().try_for_each(|operand| self.check_grouped(operand, keys))
     }
 
-    fn check_column(&self, column: ColumnRef, keys: &Keys) -> SqlResult<()> {
+    fn check_column(&mut self, column: ColumnRef, keys: &Keys) -> SqlResult<()> {
         let Some(range) = self.get_scope().get_ranges().find(|range| range.source == column.source)
         else {
             return Ok(());
         };
-        if keys.all.iter().any(|key| key.as_column() == Some(column))
-            || self.is_primary_key_grouped(range, keys)?
-        {
+        if keys.all.iter().any(|key| key.as_column() == Some(column)) {
+            return Ok(());
+        }
+        if let Some(index_id) = self.find_grouped_primary_key(range, keys) {
+            self.findings.usage.object_ids.insert(index_id);
             return Ok(());
         }
         let named_column =
@@ -106,16 +109,16 @@ impl Binder<'_> {
         ))
     }
 
-    fn is_primary_key_grouped(&self, range: &Range, keys: &Keys) -> SqlResult<bool> {
-        let RangeKind::Table(table_id) = range.kind else { return Ok(false) };
+    /// Returns the index of the primary key of `range`, if all its columns are among `keys`.
+    fn find_grouped_primary_key(&self, range: &Range, keys: &Keys) -> Option<Oid> {
+        let RangeKind::Table(table_id) = range.kind else { return None };
         let is_grouped = |column_id| {
             keys.common.iter().any(|key| {
                 key.source == range.source
                     && matches!(key.field, Field::Table { id, .. } if id == column_id)
             })
         };
-        let primary_key = self.catalog.get_table(table_id)?.find_primary_key();
-        let column_ids = primary_key.and_then(|index| index.get_column_ids());
-        Ok(column_ids.is_some_and(|column_ids| column_ids.into_iter().all(is_grouped)))
+        let primary_key = self.catalog.get_object(table_id)?.as_table()?.find_primary_key()?;
+        primary_key.get_column_ids()?.into_iter().all(is_grouped).then_some(primary_key.id)
     }
 }

@@ -5,6 +5,7 @@ mod call;
 mod coercion;
 mod common_table;
 mod comparison;
+mod definition;
 mod distinct_on;
 mod domain;
 mod expression;
@@ -23,6 +24,7 @@ mod parameters;
 mod query;
 mod range_frame;
 mod record;
+mod recording;
 mod rewrite;
 mod row_identifier;
 mod scope;
@@ -34,23 +36,26 @@ mod variable;
 mod volatility;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, Position};
 use celldb_sql_types::{SqlResult, Type};
 
 pub(crate) use self::volatility::check_join_filter;
+pub(crate) use call::find_built_in_signature;
 use common_table::VisibleTable;
 use limits::TreeSize;
 pub(crate) use name_use::{NameUse, QualifiedColumn};
 pub(crate) use object_name::create_object_field_error;
 pub(crate) use parameters::{Parameters, UNTYPED_LITERAL};
+pub(crate) use recording::Recording;
 pub(crate) use row_identifier::check_not_row_identifier;
 pub(crate) use scope::Clause;
 use scope::Scope;
 pub(crate) use table::check_copied_column;
 pub(crate) use variable::{Shape, Variable};
 
-use crate::catalog::{Catalog, ColumnId, Oid, TypeDescriptor};
+use crate::catalog::{Bindings, Catalog, ColumnId, Oid, TypeDescriptor};
 use crate::tree::{ColumnRef, Expr, SourceId, Statement, Step, StoredTable};
 
 pub(crate) struct Binder<'a> {
@@ -63,8 +68,8 @@ pub(crate) struct Binder<'a> {
     stored_tables: Vec<StoredTable>,
     next_source_id: SourceId,
     size: TreeSize,
-    /// The last column of each table that the view being bound can see.
-    pub last_column_ids: Vec<(Oid, ColumnId)>,
+    /// The bindings of the text that is being bound. Empty unless that is a stored definition.
+    pub bindings: Rc<Bindings>,
     /// Nonzero inside an operand that a preceding constant may leave unevaluated.
     conditional_depth: usize,
     /// The number of enclosing subqueries that are part of an expression.
@@ -128,13 +133,17 @@ impl TableUse {
 /// The catalog objects that a statement names itself, without those behind views and defaults.
 #[derive(Debug, Default)]
 pub(crate) struct Usage {
-    /// Relations, enums, functions and extensions.
+    /// Relations, types, functions and extensions.
     pub object_ids: BTreeSet<Oid>,
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
     /// The name of a user's relation, type or function has no schema.
     pub uses_search_path: bool,
+    /// See [`Plan::has_implicit_conversions`](crate::Plan::has_implicit_conversions).
+    pub has_implicit_conversions: bool,
     /// By character position. Recorded only if it is not `None`.
     pub names: Option<BTreeMap<u32, NameUse>>,
+    /// Present while a definition is bound for the first time.
+    recording: Option<Box<Recording>>,
 }
 
 impl<'a> Binder<'a> {
@@ -147,7 +156,7 @@ impl<'a> Binder<'a> {
             stored_tables: Vec::new(),
             next_source_id: SourceId::FIRST_ALLOCATED,
             size: TreeSize::default(),
-            last_column_ids: Vec::new(),
+            bindings: Rc::default(),
             conditional_depth: 0,
             subquery_depth: 0,
             marked_sources: Vec::new(),
@@ -209,38 +218,6 @@ impl<'a> Binder<'a> {
         let id = self.next_source_id;
         self.next_source_id = SourceId(id.0 + 1);
         id
-    }
-
-    /// Runs `bind` on a definition from the catalog, which sees no name of the statement. The
-    /// positions in its errors would refer to another text, so they are removed.
-    fn bind_definition<T>(&mut self, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
-        use std::mem::take;
-        let outer = (
-            take(&mut self.scopes),
-            take(&mut self.visible_tables),
-            take(&mut self.findings.usage),
-            take(&mut self.last_column_ids),
-            self.conditional_depth,
-        );
-        self.conditional_depth += 1;
-        let result = bind(self);
-        (
-            self.scopes,
-            self.visible_tables,
-            self.findings.usage,
-            self.last_column_ids,
-            self.conditional_depth,
-        ) = outer;
-        result.map_err(|mut error| {
-            error.position = None;
-            error
-        })
-    }
-
-    fn record_type(&mut self, data_type: Type) {
-        if let Type::Enum(id) = data_type.get_element_type().unwrap_or(data_type) {
-            self.findings.usage.object_ids.insert(id);
-        }
     }
 
     /// Returns the name of `data_type` for an error message.

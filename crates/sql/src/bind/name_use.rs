@@ -20,7 +20,7 @@ pub(crate) struct QualifiedColumn {
     /// `None` if no qualified name has the same meaning, as for a column that `FULL JOIN` merges.
     pub range_name: Option<String>,
     pub name: String,
-    /// The range has another column of this name.
+    /// The name, with its qualifier if it has one, does not identify the column.
     pub is_ambiguous: bool,
 }
 
@@ -54,8 +54,10 @@ impl Binder<'_> {
         QualifiedColumn {
             range_name: range.map(|range| range.name.clone()),
             name: column.name.clone(),
-            is_ambiguous: range
-                .is_some_and(|range| find_column(range.columns.iter(), &column.name).is_err()),
+            is_ambiguous: match range {
+                Some(range) => find_column(range.columns.iter(), &column.name).is_err(),
+                None => self.find_visible_column(&column.name).is_err(),
+            },
         }
     }
 }

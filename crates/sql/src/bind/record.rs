@@ -41,17 +41,28 @@ impl Binder<'_> {
         self.bind_fields(fields)?.into_iter().map(|value| self.resolve_unknown(value)).collect()
     }
 
-    pub(super) fn bind_field(&mut self, operand: &ast::Expr, name: &str) -> SqlResult<Expr> {
+    pub(super) fn bind_field(
+        &mut self,
+        operand: &ast::Expr,
+        name: &str,
+        position: ast::Position,
+    ) -> SqlResult<Expr> {
         match &operand.kind {
-            Syntax::WholeRow(table) => return Ok(self.bind_column(Some(table), name)?.expr),
+            Syntax::WholeRow(table) => {
+                return Ok(self.bind_column(Some(table), name, position)?.expr);
+            }
             Syntax::Column { table: None, name: table }
                 if self.find_visible_column(table)?.is_none() =>
             {
-                return Ok(self.bind_column(Some(&ast::QualifiedName::new(table)), name)?.expr);
+                return Ok(self
+                    .bind_column(Some(&ast::QualifiedName::new(table)), name, position)?
+                    .expr);
             }
             _ => {}
         }
         let record = self.bind_expr(operand)?;
+        let row_type_oid = record.nominal_oid.filter(|_| record.data_type == Type::Record);
+        let name = self.bind_field_name(row_type_oid.map(get_row_type_owner), name, position);
         let columns = self.find_record_fields(&record);
         let index = columns.iter().position(|(column_name, _)| column_name == name);
         let index = index.filter(|_| record.data_type == Type::Record);
@@ -75,12 +86,11 @@ impl Binder<'_> {
         };
         let record = self.bind_expr(operand)?;
         let fields = self.find_record_fields(&record);
-        // The stored text of a view could not list the fields.
-        if record.data_type != Type::Record
-            || fields.is_empty()
-            || self.findings.usage.names.is_some()
-        {
+        if record.data_type != Type::Record || fields.is_empty() {
             return Err(SqlError::unsupported("expanding this row value with .*"));
+        }
+        if let Some(recording) = self.get_recording() {
+            recording.expands_row_value = true;
         }
         let create_column = |(index, (name, descriptor))| {
             Ok(NamedColumn {

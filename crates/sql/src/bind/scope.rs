@@ -89,8 +89,11 @@ pub(super) struct Range {
     pub source: SourceId,
     pub kind: RangeKind,
     pub columns: Vec<NamedColumn>,
-    /// The columns that the table has gained since the view was created. Only its whole row has them.
-    pub added_columns: Vec<NamedColumn>,
+    /// The fields of the whole row, if an alias or a definition's bindings have renamed or hidden
+    /// some of them in `columns`.
+    pub row_fields: Option<Vec<NamedColumn>>,
+    /// The table or view whose columns the whole row starts with.
+    pub relation_id: Option<Oid>,
     /// `None` if the type of the whole row is `record`.
     pub row_type_oid: Option<Oid>,
     /// The range is on the nullable side of an outer join.
@@ -131,10 +134,29 @@ impl Range {
             source,
             kind,
             columns: columns.collect(),
-            added_columns: Vec::new(),
+            row_fields: None,
+            relation_id: Some(table.id),
             row_type_oid: Some(get_row_type_oid(table.id)),
             is_nullable: false,
         }
+    }
+
+    /// Changes what the text can name. A row type keeps its fields, as in PostgreSQL.
+    pub fn replace_columns(&mut self, columns: Vec<NamedColumn>) {
+        let keeps_fields = self.row_type_oid.is_some() || columns.len() != self.columns.len();
+        let old_columns = std::mem::replace(&mut self.columns, columns);
+        self.row_fields = keeps_fields.then_some(old_columns);
+    }
+
+    pub fn get_row_fields(&self) -> &[NamedColumn] {
+        self.row_fields.as_ref().unwrap_or(&self.columns)
+    }
+
+    /// Returns the relation of a range that is no `FROM` item.
+    fn find_row_relation(&self) -> Option<Oid> {
+        let is_row =
+            matches!(self.kind, RangeKind::Variable(_)) || self.source < SourceId::FIRST_ALLOCATED;
+        self.relation_id.filter(|_| is_row)
     }
 
     pub fn get_rowid(&self) -> Expr {
@@ -157,10 +179,9 @@ impl Namespace {
             expr.get_operands_mut().into_iter().for_each(mark_columns);
         }
         self.ranges.iter_mut().for_each(|range| range.is_nullable = true);
-        let range_columns = self
-            .ranges
-            .iter_mut()
-            .flat_map(|range| range.columns.iter_mut().chain(&mut range.added_columns));
+        let range_columns = self.ranges.iter_mut().flat_map(|range| {
+            range.columns.iter_mut().chain(range.row_fields.iter_mut().flatten())
+        });
         range_columns.chain(&mut self.columns).for_each(|column| mark_columns(&mut column.expr));
     }
 }
@@ -262,13 +283,18 @@ impl Binder<'_> {
     }
 
     /// Binds a column reference that is written at `position`.
-    pub(super) fn bind_column_at(
+    pub(super) fn bind_column(
         &mut self,
         table: Option<&QualifiedName>,
         name: &str,
         position: Position,
     ) -> SqlResult<NamedColumn> {
-        let column = self.bind_column(table, name)?;
+        let range = match table {
+            Some(table) => self.find_range(table),
+            None => self.get_scope().get_ranges().find(|range| range.source == SourceId::TARGET),
+        };
+        let name = self.bind_field_name(range.and_then(Range::find_row_relation), name, position);
+        let column = self.resolve_column(table, name)?;
         if table.is_none() {
             self.record_name_use(position, |binder| {
                 NameUse::Column(binder.qualify_column(&column))
@@ -277,7 +303,7 @@ impl Binder<'_> {
         Ok(column)
     }
 
-    pub(super) fn bind_column(
+    fn resolve_column(
         &mut self,
         table: Option<&QualifiedName>,
         name: &str,
@@ -307,15 +333,11 @@ impl Binder<'_> {
         }
     }
 
-    /// Returns the range `name` with all columns of its whole row, and records their use.
+    /// Returns the range `name` with all columns of its whole row, which depends on none of them.
     pub(super) fn use_whole_range(&mut self, name: &QualifiedName) -> SqlResult<Range> {
         let mut range = self.resolve_range(name)?.clone();
-        range.columns.append(&mut range.added_columns);
+        range.columns = range.row_fields.take().unwrap_or(range.columns);
         self.count_nodes(range.columns.len())?;
-        self.findings
-            .usage
-            .table_columns
-            .extend(range.columns.iter().filter_map(|column| column.origin));
         Ok(range)
     }
 
@@ -352,6 +374,21 @@ impl Binder<'_> {
         }
     }
 
+    fn list_range_columns(
+        &mut self,
+        name: &QualifiedName,
+        position: Position,
+    ) -> SqlResult<Vec<NamedColumn>> {
+        let range = self.resolve_range(name)?;
+        let mut columns = range.columns.clone();
+        if let Some(relation_id) = range.find_row_relation()
+            && let Some(names) = self.bind_field_names(relation_id, None, position)
+        {
+            columns.retain(|column| names.contains(&column.name.as_str()));
+        }
+        Ok(columns)
+    }
+
     pub(super) fn expand_star(
         &mut self,
         table: Option<&QualifiedName>,
@@ -359,7 +396,7 @@ impl Binder<'_> {
     ) -> SqlResult<Vec<NamedColumn>> {
         let scope = self.get_scope();
         let columns: Vec<_> = match table {
-            Some(table) => self.resolve_range(table)?.columns.clone(),
+            Some(table) => self.list_range_columns(table, position)?,
             None if scope.namespaces.is_empty() => {
                 return Err(sql_error!(
                     SYNTAX_ERROR,

@@ -148,7 +148,7 @@ impl Binder<'_> {
         let (expr, origin) = match &syntax.kind {
             Syntax::Column { table, name } => {
                 let column = self
-                    .bind_column_at(table.as_ref(), name, syntax.position)
+                    .bind_column(table.as_ref(), name, syntax.position)
                     .locate(syntax.position)?;
 
                 (column.expr, column.origin)

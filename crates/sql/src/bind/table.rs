@@ -42,16 +42,12 @@ impl Binder<'_> {
         rows: [(&str, bool); 2],
     ) -> SqlResult<()> {
         let sources = [SourceId::TARGET, SourceId::EXCLUDED];
-        let mut names_column = false;
-        condition.clone().visit_mut(&mut |node| names_column |= matches!(&node.kind, ast::ExprKind::Column { name, .. } if table.find_column(name).is_some()));
         let bound = self.enter_scope(Clause::Check, |binder| {
             for ((name, _), source) in rows.into_iter().zip(sources) {
                 binder.add_namespace(Range::from_table(table, name, source).into())?;
             }
             binder.bind_condition(condition, "WHEN")
         })?;
-        // A whole row depends on no single column.
-        self.findings.usage.table_columns.retain(|_| names_column);
         match rows.into_iter().zip(sources).find(|&((_, exists), source)| {
             !exists && bound.references(|column| column.source == source)
         }) {
@@ -69,7 +65,9 @@ impl Binder<'_> {
         table: Option<&Table>,
         clause: Clause,
     ) -> SqlResult<Expr> {
-        self.bind_definition(|binder| binder.bind_table_expression(&stored.expr, table, clause))
+        self.bind_definition(&stored.bindings, |binder| {
+            binder.bind_table_expression(&stored.expr, table, clause)
+        })
     }
 
     /// Returns the value of `column` in a row that does not set it. That of a generated column is

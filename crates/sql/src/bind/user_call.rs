@@ -5,11 +5,11 @@ use celldb_sql_types::{
     CastContext, SqlError, SqlResult, Type, resolve_function, select_overload, sql_error,
 };
 
-use super::call::{check_plain_call, create_undefined_error, get_types};
+use super::call::{check_plain_call, create_undefined_error, find_built_in_signature, get_types};
 use super::expression::get_declared_columns;
 use super::{Binder, Clause};
 use crate::catalog::{
-    Function, FunctionResult, Object, TypeDescriptor, ValueType, is_in_user_schema,
+    BoundCall, Function, FunctionResult, Object, Oid, TypeDescriptor, ValueType, is_in_user_schema,
 };
 use crate::routine::{Callee, extension, internal, is_advisory_function};
 use crate::tree::Expr;
@@ -40,6 +40,13 @@ impl<'a> Candidate<'a> {
         });
         is_complete.then_some(Self { function, input_indexes, types })
     }
+
+    fn describe_call(&self, argument_types: &[Type]) -> BoundCall {
+        let casts = self.types.iter().zip(argument_types).map(|(&target, &source)| {
+            (source != target && target != Type::Record).then_some(ValueType::Scalar(target))
+        });
+        BoundCall::User { function_id: self.function.id, argument_casts: casts.collect() }
+    }
 }
 
 impl<'a> Binder<'a> {
@@ -49,10 +56,22 @@ impl<'a> Binder<'a> {
         if !is_in_user_schema(&call.name) {
             return Ok(None);
         }
-        let functions: Vec<_> =
-            self.catalog.get_functions().filter(|function| function.name == *name).collect();
+        let (functions, is_bound): (Vec<_>, _) =
+            match self.bindings.calls.get(&call.name.position.0) {
+                Some(BoundCall::BuiltIn) => return Ok(None),
+                Some(BoundCall::Extension) => (Vec::new(), true),
+                Some(BoundCall::User { function_id, .. }) => {
+                    (vec![self.catalog.get_function(*function_id)?], true)
+                }
+                None => (
+                    self.catalog.get_functions().filter(|other| other.name == *name).collect(),
+                    false,
+                ),
+            };
         if functions.is_empty() {
-            return self.bind_extension_call(call);
+            let Some(extension) = self.find_extension_with(call) else { return Ok(None) };
+            let arguments = self.bind_arguments(call)?;
+            return self.bind_extension_call(call, extension, arguments).map(Some);
         }
         let mut arguments = self.bind_exprs(&call.arguments)?;
         for (_, argument) in &call.named_arguments {
@@ -63,13 +82,14 @@ impl<'a> Binder<'a> {
             functions.into_iter().filter_map(|function| Candidate::new(function, call)).collect();
         let signatures: Vec<_> = candidates.iter().map(|candidate| &candidate.types[..]).collect();
         let index = select_overload(&signatures, &types);
-        let may_be_built_in = call.name.schema.is_none() && call.named_arguments.is_empty();
-        let built_in = resolve_function(name, &types).ok().filter(|_| may_be_built_in);
+        let may_be_built_in =
+            !is_bound && call.name.schema.is_none() && call.named_arguments.is_empty();
+        let built_in = find_built_in_signature(name, &types).filter(|_| may_be_built_in);
         // A built-in function comes first in the search path, so only a closer match beats it.
         let is_closer = |index: &usize| {
             built_in.as_ref().is_none_or(|built_in| {
-                select_overload(&[&built_in.argument_types, signatures[*index]], &types) == Some(1)
-                    && built_in.argument_types != signatures[*index]
+                select_overload(&[built_in, signatures[*index]], &types) == Some(1)
+                    && built_in != signatures[*index]
             })
         };
         match index.filter(is_closer) {
@@ -78,6 +98,8 @@ impl<'a> Binder<'a> {
             {
                 check_plain_call(call)?;
                 self.findings.usage.uses_search_path |= call.name.schema.is_none();
+                self.findings.usage.has_implicit_conversions |= candidates[index].types != types;
+                self.record_call(call.name.position, candidates[index].describe_call(&types));
                 self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
             }
             None if built_in.is_some() => self.bind_built_in_call(call, arguments).map(Some),
@@ -87,7 +109,11 @@ impl<'a> Binder<'a> {
             {
                 Err(sql_error!(AMBIGUOUS_FUNCTION, "function {name} is not unique"))
             }
-            _ => Err(create_undefined_error(name, &types)),
+            _ if !call.named_arguments.is_empty() => Err(create_undefined_error(name, &types)),
+            _ if let Some(extension) = self.find_extension_with(call) => {
+                self.bind_extension_call(call, extension, arguments).map(Some)
+            }
+            _ => self.bind_built_in_call(call, arguments).map(Some),
         }
     }
 
@@ -201,20 +227,29 @@ impl<'a> Binder<'a> {
         columns.map(|column| (column.name.clone(), column.get_type())).collect()
     }
 
-    fn bind_extension_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
+    /// Returns the id and the content of the installed extension that has the function of `call`.
+    fn find_extension_with(
+        &self,
+        call: &ast::FunctionCall,
+    ) -> Option<(Oid, &'static extension::ExtensionDefinition)> {
         let name = &call.name.name;
         let mut extensions = self.catalog.get_extensions().filter_map(|installed| {
             Some((installed.id, extension::find_extension(&installed.name)?))
         });
-        let Some((id, extension)) = extensions.find(|(_, extension)| extension.has_function(name))
-        else {
-            return Ok(None);
-        };
-        if call.name.schema.is_none() && resolve_function(name, &[]).is_ok() {
-            return Ok(None);
-        }
+        extensions
+            .find(|(_, extension)| extension.has_function(name))
+            .filter(|_| call.name.schema.is_some() || resolve_function(name, &[]).is_err())
+    }
+
+    fn bind_extension_call(
+        &mut self,
+        call: &ast::FunctionCall,
+        (id, extension): (Oid, &'static extension::ExtensionDefinition),
+        arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        let name = &call.name.name;
         check_plain_call(call)?;
-        let arguments = self.bind_arguments(call)?;
+        self.record_call(call.name.position, BoundCall::Extension);
         let function = extension.functions.iter().find(|function| function.builtin.name == name);
         let function = function.ok_or_else(|| {
             SqlError::unsupported(format!("the function {name} of {}", extension.name))
@@ -230,6 +265,6 @@ impl<'a> Binder<'a> {
             get_types(&arguments),
             vec![function.result_type],
         );
-        Ok(Some(Expr::from_call(callee, arguments)))
+        Ok(Expr::from_call(callee, arguments))
     }
 }

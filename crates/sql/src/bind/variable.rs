@@ -95,6 +95,7 @@ impl Binder<'_> {
                         RangeKind::Variable(*first_index),
                     );
                     range.columns = fields.collect();
+                    range.relation_id = relation_id;
                     range.row_type_oid = relation_id.map(get_row_type_oid);
                 }
                 Shape::Row { .. } => {}

@@ -1,14 +1,14 @@
 //! The dependency graph of a catalog, which decides what a `DROP` removes or refuses.
 
 use celldb_sql_types::Type;
+use serde::{Deserialize, Serialize};
 
-use super::{Catalog, ColumnId, Object, Oid, Reference, Relation, StoredExpr, Table, ValueType};
-use crate::schema_support::find_used_objects;
+use super::{Bindings, Catalog, ColumnId, Object, Oid, Relation, Table, ValueType};
 
-/// Anything that can be dropped. All but `Object` belong to the table in their first field.
+/// Anything that can be dropped. All but `Object` belong to the object in their first field.
 ///
-/// Items are dropped in the order of the variants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Items are dropped in the order of the variants, which is also part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Item {
     ForeignKey(Oid, Oid),
     Check(Oid, Oid),
@@ -49,10 +49,17 @@ pub(crate) struct Dependency {
 }
 
 impl Catalog {
+    /// Returns the object or the index that has the OID `id`, or that defines the type with it.
+    pub(crate) fn find_item(&self, id: Oid) -> Option<Item> {
+        let owner_id = id - id % 2;
+        match self.get_object(owner_id) {
+            Some(_) => Some(Item::Object(owner_id)),
+            None => self.find_relation_by_id(id).map(Item::from),
+        }
+    }
+
     pub(crate) fn get_dependencies(&self) -> Vec<Dependency> {
-        let has_functions =
-            self.get_functions().next().is_some() || self.get_extensions().next().is_some();
-        let mut graph = GraphBuilder { catalog: self, has_functions, dependencies: Vec::new() };
+        let mut graph = GraphBuilder::default();
         for object in self.get_objects() {
             let item = Item::Object(object.get_id());
             match object {
@@ -61,11 +68,7 @@ impl Catalog {
                     graph.add_indexes(table);
                     graph.add_constraints(table);
                 }
-                Object::View(view) => {
-                    let objects = view.object_ids.iter().map(|&id| Item::Object(id));
-                    let columns = view.table_columns.iter().map(|&(t, c)| Item::Column(t, c));
-                    graph.add(item, objects.chain(columns), false);
-                }
+                Object::View(view) => graph.add_definition(item, &view.query.bindings),
                 Object::Sequence(sequence) => {
                     let owner = sequence.owner.map(|o| Item::Column(o.table_id, o.column_id));
                     graph.add(item, owner, true);
@@ -81,10 +84,11 @@ impl Catalog {
                         types.filter_map(ValueType::get_object_id).map(Item::Object),
                         false,
                     );
-                    for default in
-                        function.parameters.iter().flat_map(|parameter| &parameter.default)
+                    let defaults = function.parameters.iter().flat_map(|input| &input.default);
+                    for bindings in
+                        defaults.map(|default| &default.bindings).chain(&function.body.bindings)
                     {
-                        graph.add_expression(item, &Table::default(), default);
+                        graph.add_definition(item, bindings);
                     }
                 }
                 Object::Domain(domain) => {
@@ -93,22 +97,22 @@ impl Catalog {
                         ValueType::Scalar(domain.data_type).get_object_id().map(Item::Object),
                         false,
                     );
-                    for expression in
-                        domain.checks.iter().map(|check| &check.condition).chain(&domain.default)
-                    {
-                        graph.add_expression(item, &domain.create_scope(), expression);
+                    if let Some(default) = &domain.default {
+                        graph.add_definition(item, &default.bindings);
+                    }
+                    for check in &domain.checks {
+                        let check_item = Item::Check(domain.id, check.id);
+                        graph.add(check_item, [item], true);
+                        graph.add_definition(check_item, &check.condition.bindings);
                     }
                 }
                 Object::Trigger(trigger) => {
-                    let object_ids =
-                        trigger.condition_object_ids.iter().chain([&trigger.function_id]);
-                    let column_ids = trigger.column_ids.iter().chain(&trigger.condition_column_ids);
-                    graph.add(item, object_ids.map(|&id| Item::Object(id)), false);
-                    graph.add(
-                        item,
-                        column_ids.map(|&id| Item::Column(trigger.table_id, id)),
-                        false,
-                    );
+                    let columns =
+                        trigger.column_ids.iter().map(|&id| Item::Column(trigger.table_id, id));
+                    graph.add(item, columns.chain([Item::Object(trigger.function_id)]), false);
+                    for bindings in trigger.condition.iter().flat_map(|body| &body.bindings) {
+                        graph.add_definition(item, bindings);
+                    }
                     graph.add(item, [Item::Object(trigger.table_id)], true);
                 }
                 Object::Enum(_) | Object::Extension(_) => {}
@@ -118,13 +122,12 @@ impl Catalog {
     }
 }
 
-struct GraphBuilder<'a> {
-    catalog: &'a Catalog,
-    has_functions: bool,
+#[derive(Default)]
+struct GraphBuilder {
     dependencies: Vec<Dependency>,
 }
 
-impl GraphBuilder<'_> {
+impl GraphBuilder {
     fn add(&mut self, dependent: Item, items: impl IntoIterator<Item = Item>, is_automatic: bool) {
         let create_dependency = |referenced| Dependency { dependent, referenced, is_automatic };
         self.dependencies.extend(items.into_iter().map(create_dependency));
@@ -136,22 +139,8 @@ impl GraphBuilder<'_> {
         self.add(dependent, columns.chain([Item::Object(table.id)]), true);
     }
 
-    /// Adds the relations, enums, functions and extensions that `expression` uses.
-    fn add_expression(&mut self, dependent: Item, table: &Table, expression: &StoredExpr) {
-        let catalog = self.catalog;
-        let items = expression.references.iter().filter_map(|reference| match reference {
-            Reference::Column(_) => None,
-            Reference::Type(name) => Some(Item::Object(catalog.find_enum_by_name(name)?.id)),
-            Reference::Relation(name) => catalog.find_relation(name).map(Item::from),
-        });
-        self.add(dependent, items, false);
-        if self.has_functions {
-            self.add(
-                dependent,
-                find_used_objects(&expression.expr, table, catalog).into_iter().map(Item::Object),
-                false,
-            );
-        }
+    fn add_definition(&mut self, dependent: Item, bindings: &Bindings) {
+        self.add(dependent, bindings.dependencies.iter().copied(), false);
     }
 
     fn add_columns(&mut self, table: &Table) {
@@ -167,10 +156,10 @@ impl GraphBuilder<'_> {
             if column.is_generated() {
                 let operands = table.get_used_column_ids(expression).into_iter();
                 self.add(item, operands.map(|id| Item::Column(table.id, id)), false);
-                self.add_expression(item, table, expression);
+                self.add_definition(item, &expression.bindings);
             } else {
                 self.add_member(Item::Default(table.id, column.id), table, &[column.id]);
-                self.add_expression(Item::Default(table.id, column.id), table, expression);
+                self.add_definition(Item::Default(table.id, column.id), &expression.bindings);
             }
         }
     }
@@ -181,7 +170,7 @@ impl GraphBuilder<'_> {
             self.add_member(item, table, &table.get_index_column_ids(index));
             index
                 .get_expressions()
-                .for_each(|expression| self.add_expression(item, table, expression));
+                .for_each(|expression| self.add_definition(item, &expression.bindings));
         }
     }
 
@@ -189,7 +178,7 @@ impl GraphBuilder<'_> {
         for check in &table.checks {
             let item = Item::Check(table.id, check.id);
             self.add_member(item, table, &table.get_used_column_ids(&check.condition));
-            self.add_expression(item, table, &check.condition);
+            self.add_definition(item, &check.condition.bindings);
         }
         for key in &table.foreign_keys {
             let item = Item::ForeignKey(table.id, key.id);

@@ -3,6 +3,7 @@
 //! A [`Catalog`] is an immutable value. It is stored in the database that it describes, so it
 //! commits, rolls back and replicates with the data. Every object belongs to the schema `public`.
 
+mod bindings;
 mod dependency;
 mod domain;
 mod object;
@@ -11,6 +12,7 @@ mod storage;
 mod stored_text;
 mod table;
 mod type_descriptor;
+mod upgrade;
 
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
@@ -19,16 +21,18 @@ use celldb_sql_parser::ast::{QualifiedName, TypeName};
 use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
+pub(crate) use bindings::{Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange};
 pub(crate) use dependency::{Dependency, Item};
 pub use domain::Domain;
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 pub use routine::{Extension, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType};
 pub use storage::CatalogCache;
 use storage::Entry;
-pub use stored_text::{Reference, StoredExpr, StoredQuery};
+pub use stored_text::{StoredExpr, StoredQuery};
 pub use table::{Check, Column, ColumnDefault, ForeignKey, Index, IndexKey, IndexKeyValue};
 pub use table::{Constraint, KeyConstraint, Table};
 pub(crate) use type_descriptor::{TypeDescriptor, get_row_type_oid, get_row_type_owner};
+use upgrade::{LegacyConditionUsage, LegacyViewUsage};
 
 /// Identifies an object, index or constraint within its database. Clients see it as the OID.
 pub type Oid = u32;

@@ -1,10 +1,15 @@
 //! The kinds of object in a catalog.
 
+use std::rc::Rc;
+
 use celldb_sql_parser::ast::ObjectKind;
 use celldb_sql_types::{EnumType, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnId, Domain, Extension, Function, Index, Oid, StoredQuery, Table, Trigger};
+use super::{
+    Bindings, ColumnId, Domain, Extension, Function, Index, LegacyViewUsage, Oid, StoredExpr,
+    StoredQuery, Table, Trigger,
+};
 
 /// The unit in which a catalog is stored. The order of the variants is part of the disk format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +64,37 @@ impl Object {
 
     pub fn as_trigger(&self) -> Option<&Trigger> {
         if let Self::Trigger(trigger) = self { Some(trigger) } else { None }
+    }
+
+    /// Returns the defaults, the checks and the expressions of indexes.
+    pub(crate) fn get_expressions_mut(&mut self) -> Vec<&mut StoredExpr> {
+        match self {
+            Self::Table(table) => table.get_expressions_mut(),
+            Self::Domain(Domain { checks, default, .. }) => {
+                checks.iter_mut().map(|check| &mut check.condition).chain(default).collect()
+            }
+            Self::Function(Function { parameters, .. }) => {
+                parameters.iter_mut().flat_map(|parameter| &mut parameter.default).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the bindings of all definitions, in an order that is part of the disk format.
+    pub(super) fn get_bindings_mut(&mut self) -> Vec<&mut Rc<Bindings>> {
+        match self {
+            Self::View(view) => vec![&mut view.query.bindings],
+            Self::Trigger(Trigger { condition, .. }) => {
+                condition.iter_mut().map(|body| body.bindings.get_or_insert_default()).collect()
+            }
+            Self::Function(Function { parameters, body, .. }) => {
+                let defaults = parameters.iter_mut().flat_map(|parameter| &mut parameter.default);
+                defaults.map(|default| &mut default.bindings).chain(&mut body.bindings).collect()
+            }
+            _ => {
+                self.get_expressions_mut().into_iter().map(|stored| &mut stored.bindings).collect()
+            }
+        }
     }
 
     /// Returns the object itself if it is a relation, followed by its indexes.
@@ -125,13 +161,7 @@ pub struct View {
     pub name: String,
     pub columns: Vec<ViewColumn>,
     pub query: StoredQuery,
-    /// The relations and enums that `query` uses.
-    pub object_ids: Vec<Oid>,
-    /// The table columns that `query` uses.
-    pub table_columns: Vec<(Oid, ColumnId)>,
-    /// [`Table::last_column_id`] of each table when the view was created. `query` does not see
-    /// the columns that were added later.
-    pub last_column_ids: Vec<(Oid, ColumnId)>,
+    pub(crate) legacy_usage: LegacyViewUsage,
     pub comment: Option<String>,
 }
 

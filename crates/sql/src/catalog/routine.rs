@@ -1,15 +1,18 @@
 //! Functions, triggers and extensions.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use celldb_sql_parser::ast::procedural::Body;
+use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation};
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_parser::parse_body;
 use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, ColumnId, Object, Oid, StoredExpr, TypeDescriptor};
+use super::{
+    Bindings, Catalog, ColumnId, LegacyConditionUsage, Object, Oid, StoredExpr, TypeDescriptor,
+};
 use crate::ResultColumn;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,25 +146,15 @@ pub struct Trigger {
     pub operations: Vec<TriggerOperation>,
     /// `UPDATE OF`. Empty for all columns.
     pub column_ids: Vec<ColumnId>,
-    /// `WHEN`, after [`Trigger::CONDITION_PREFIX`].
+    /// `WHEN`, after [`StoredBody::EXPRESSION_PREFIX`].
     pub condition: Option<StoredBody>,
-    pub condition_column_ids: Vec<ColumnId>,
-    /// The functions and enums that `condition` uses.
-    pub condition_object_ids: Vec<Oid>,
+    pub(crate) legacy_usage: LegacyConditionUsage,
     /// Present for a constraint trigger.
     pub deferral: Option<Deferral>,
     pub function_id: Oid,
     pub arguments: Vec<String>,
     pub is_enabled: bool,
     pub comment: Option<String>,
-}
-
-impl Trigger {
-    pub const CONDITION_PREFIX: &str = "SELECT ";
-
-    pub fn get_condition_text(&self) -> Option<&str> {
-        self.condition.as_ref()?.text.strip_prefix(Self::CONDITION_PREFIX)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,9 +173,23 @@ pub struct StoredBody {
     pub tree: Body,
     /// The keywords and identifiers in `text`.
     words: BTreeSet<String>,
+    /// Present for the expression of `RETURN` or `WHEN`. As in PostgreSQL, the names in a body that
+    /// is written as a string are resolved when it runs.
+    pub(crate) bindings: Option<Rc<Bindings>>,
 }
 
 impl StoredBody {
+    /// Makes a body of the expression of `RETURN` or `WHEN`.
+    pub const EXPRESSION_PREFIX: &str = "SELECT ";
+
+    /// Returns the query that is the whole body.
+    pub(crate) fn find_query(&self) -> Option<&Embedded> {
+        match &self.tree.block.instructions[..] {
+            [Instruction::ReturnQuery(Command::Static(query))] => Some(query),
+            _ => None,
+        }
+    }
+
     pub fn has_word(&self, word: &str) -> bool {
         self.words.contains(word)
     }
@@ -199,7 +206,7 @@ impl TryFrom<(Language, String)> for StoredBody {
             }
             other => other.err().map(Err),
         });
-        Ok(Self { language, tree, words: words.collect::<SqlResult<_>>()?, text })
+        Ok(Self { language, tree, words: words.collect::<SqlResult<_>>()?, text, bindings: None })
     }
 }
 
@@ -286,7 +293,9 @@ impl Catalog {
                             .map(|view| view.id),
                     );
                 }
-                Some(Object::View(view)) => pending_ids.extend(&view.object_ids),
+                Some(Object::View(view)) => {
+                    pending_ids.extend(view.query.bindings.list_object_ids())
+                }
                 _ => {}
             }
         }

@@ -14,11 +14,12 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Catalog, ColumnId, Object, Oid};
+use super::{Bindings, Catalog, ColumnId, Object, Oid};
 
-const FORMAT_VERSION: u8 = 2;
-/// Version 1 has only tables, views, sequences and enums, and no [`Addition`]. A catalog that needs
-/// no more keeps it, so that nodes of the previous release can read it during an upgrade.
+/// Version 1 has only tables, views, sequences and enums, and no [`Addition`]. Version 2 has no
+/// [`Bindings`].
+const FORMAT_VERSION: u8 = 3;
+const FIRST_BOUND_FORMAT_VERSION: u8 = 3;
 const OLDEST_FORMAT_VERSION: u8 = 1;
 const HEADER_ID: Oid = 0;
 const RECENT_CATALOG_COUNT: usize = 8;
@@ -37,7 +38,7 @@ struct Header {
 #[derive(Debug)]
 pub(super) struct Entry {
     pub object: Object,
-    /// The hash and the size of the object's row. `None` if the running statement has changed it.
+    /// The hash and the size of the object's row. `None` if the row must be written.
     fingerprint: Option<(u128, usize)>,
 }
 
@@ -94,7 +95,7 @@ impl CatalogCache {
     /// Returns the catalog in the current snapshot of `connection`. It reads only the header if an
     /// equal catalog is in use, and decodes only the objects that no catalog in use has.
     pub fn load(&self, connection: &Connection) -> SqlResult<Rc<Catalog>> {
-        let Some(Header { hash, next_id }) = read_header(connection)? else {
+        let Some((version, Header { hash, next_id })) = read_header(connection)? else {
             return self.catalogs.find_or_create(0, || Ok(Catalog::default()));
         };
         if let Some(catalog) = self.catalogs.find(hash) {
@@ -111,6 +112,9 @@ impl CatalogCache {
                     })
                 })?);
             }
+            if version < FIRST_BOUND_FORMAT_VERSION {
+                catalog.bind_legacy_definitions()?;
+            }
             Ok(catalog)
         })?;
         let mut recent_catalogs = self.recent_catalogs.borrow_mut();
@@ -120,7 +124,8 @@ impl CatalogCache {
     }
 }
 
-fn read_header(connection: &Connection) -> SqlResult<Option<Header>> {
+/// Also returns the format version.
+fn read_header(connection: &Connection) -> SqlResult<Option<(u8, Header)>> {
     let query = "SELECT 1 FROM sqlite_schema WHERE name = 'catalog'";
     if connection.query_row(query, [], |_| Ok(())).optional().map_err(convert_error)?.is_none() {
         return Ok(None);
@@ -129,9 +134,7 @@ fn read_header(connection: &Connection) -> SqlResult<Option<Header>> {
     let bytes: Vec<u8> =
         connection.query_row(query, [HEADER_ID], |row| row.get(0)).map_err(convert_error)?;
     match bytes.as_slice() {
-        [OLDEST_FORMAT_VERSION..=FORMAT_VERSION, header @ ..] => {
-            decode(header, HEADER_ID).map(Some)
-        }
+        [OLDEST_FORMAT_VERSION..=FORMAT_VERSION, ..] => decode(&bytes, HEADER_ID).map(Some),
         [version, ..] => Err(sql_error!(
             DATA_CORRUPTED,
             "the catalog has format version {version}, expected at most {FORMAT_VERSION}"
@@ -148,6 +151,9 @@ fn read_object_rows(connection: &Connection) -> rusqlite::Result<Vec<(Oid, Vec<u
 impl Catalog {
     /// Writes the difference between `self` and `previous`, the catalog that is stored.
     pub(crate) fn save(&self, previous: &Catalog, connection: &Connection) -> SqlResult<()> {
+        if !self.is_edited && self.objects.len() == previous.objects.len() {
+            return Ok(());
+        }
         let (mut changed_rows, mut total_size) = (Vec::new(), 0);
         let mut content = self.next_id.to_le_bytes().to_vec();
         for (&id, entry) in &self.objects {
@@ -163,9 +169,6 @@ impl Catalog {
             content.extend(hash.to_le_bytes());
             total_size += size;
         }
-        if changed_rows.is_empty() && self.objects.len() == previous.objects.len() {
-            return Ok(());
-        }
         if total_size > MAX_CATALOG_BYTES {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
@@ -173,18 +176,7 @@ impl Catalog {
             ));
         }
         let header = Header { hash: compute_hash(&content), next_id: self.next_id };
-        let is_old_kind = |object: &Object| {
-            matches!(
-                object,
-                Object::Table(_) | Object::View(_) | Object::Sequence(_) | Object::Enum(_)
-            ) && list_additions(object).is_empty()
-        };
-        let version = if self.get_objects().all(is_old_kind) {
-            OLDEST_FORMAT_VERSION
-        } else {
-            FORMAT_VERSION
-        };
-        changed_rows.push((HEADER_ID, encode(&(version, header))?));
+        changed_rows.push((HEADER_ID, encode(&(FORMAT_VERSION, header))?));
         let removed_ids = previous.objects.keys().filter(|id| !self.objects.contains_key(id));
         write_rows(connection, removed_ids.copied(), changed_rows).map_err(convert_error)
     }
@@ -224,11 +216,15 @@ enum Addition {
     /// The columns of a view are numbered from 1.
     ColumnDomain(ColumnId, Oid),
     SearchPath(Vec<String>),
+    /// The body of the function has bindings.
+    BoundBody,
+    /// In the order of [`Object::get_bindings_mut`].
+    Bindings(Vec<Bindings>),
 }
 
 fn list_additions(object: &Object) -> Vec<Addition> {
     let describe_domain = |id, domain_id: Option<Oid>| Some(Addition::ColumnDomain(id, domain_id?));
-    match object {
+    let mut additions = match object {
         Object::Table(table) => {
             let indexes =
                 table.indexes.iter().filter(|index| index.options != IndexOptions::default());
@@ -246,10 +242,25 @@ fn list_additions(object: &Object) -> Vec<Addition> {
             .filter_map(|(id, column)| describe_domain(id, column.domain_id))
             .collect(),
         Object::Function(function) => {
-            Vec::from_iter(function.search_path.clone().map(Addition::SearchPath))
+            let bound_body = function.body.bindings.as_ref().map(|_| Addition::BoundBody);
+            function
+                .search_path
+                .clone()
+                .map(Addition::SearchPath)
+                .into_iter()
+                .chain(bound_body)
+                .collect()
         }
         _ => Vec::new(),
-    }
+    };
+    let bindings: Vec<_> = object
+        .clone()
+        .get_bindings_mut()
+        .into_iter()
+        .map(|shared| Bindings::clone(shared))
+        .collect();
+    additions.extend((!bindings.is_empty()).then_some(Addition::Bindings(bindings)));
+    additions
 }
 
 /// Returns `None` if `object` has no such property.
@@ -267,6 +278,15 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
         }
         (Object::Function(function), Addition::SearchPath(schemas)) => {
             function.search_path = Some(schemas);
+        }
+        (Object::Function(function), Addition::BoundBody) => {
+            function.body.bindings = Some(Rc::default());
+        }
+        (object, Addition::Bindings(list)) => {
+            let mut list = list.into_iter();
+            for bindings in object.get_bindings_mut() {
+                *bindings = Rc::new(list.next()?);
+            }
         }
         _ => return None,
     }

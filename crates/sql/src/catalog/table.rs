@@ -9,7 +9,7 @@ use celldb_sql_parser::ast::{Deferral, IndexMethod, IndexOptions, ReferentialAct
 use celldb_sql_types::{SqlError, SqlResult, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnId, Oid, Reference, StoredExpr};
+use super::{ColumnId, Oid, StoredExpr};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -68,11 +68,7 @@ impl Table {
 
     /// Returns the columns that `expression` uses, in order of first use.
     pub fn get_used_column_ids(&self, expression: &StoredExpr) -> Vec<ColumnId> {
-        let find_column = |reference: &Reference| match reference {
-            Reference::Column(name) => Some(self.find_column(name)?.id),
-            _ => None,
-        };
-        expression.references.iter().filter_map(find_column).collect()
+        expression.column_names.iter().filter_map(|name| Some(self.find_column(name)?.id)).collect()
     }
 
     /// Returns the columns that `index` uses in any way.

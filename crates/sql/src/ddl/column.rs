@@ -1,15 +1,13 @@
 //! Column definitions, `ADD COLUMN` and `ALTER COLUMN`.
 
 use celldb_sql_parser::ast::{self, ColumnChange, ColumnDefinition, Expr, TypeName};
-use celldb_sql_parser::{quote_identifier, quote_literal};
+use celldb_sql_parser::parse_expression;
 use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, sql_error};
 
 use super::SchemaEditor;
 use super::naming::{check_column_name, create_missing_column_error};
 use crate::bind::check_not_row_identifier;
-use crate::catalog::{
-    Column, ColumnDefault, ColumnId, Oid, Sequence, SequenceOwner, StoredExpr, Table,
-};
+use crate::catalog::{Column, ColumnDefault, ColumnId, Oid, SequenceOwner, StoredExpr, Table};
 use crate::schema_support::bind_table_expression;
 
 /// PostgreSQL's limit, which also counts dropped columns.
@@ -69,9 +67,7 @@ impl SchemaEditor<'_> {
             None if is_serial => {
                 let owner = SequenceOwner { table_id, column_id, is_identity: false };
                 let sequence_id = self.create_owned_sequence(owner, &[])?;
-                Some(ColumnDefault::Expression(create_nextval_call(
-                    self.get_sequence(sequence_id)?,
-                )?))
+                Some(ColumnDefault::Expression(self.create_nextval_call(sequence_id)?))
             }
             None => None,
             Some(ast::ColumnDefault::Expression(value)) => {
@@ -128,15 +124,17 @@ impl SchemaEditor<'_> {
         Ok(true)
     }
 
-    fn get_default_value(&self, column: &Column) -> SqlResult<Option<Expr>> {
+    fn create_nextval_call(&self, sequence_id: Oid) -> SqlResult<StoredExpr> {
+        let call = parse_expression(&format!("pg_catalog.nextval('{sequence_id}')"))?;
+        self.store_expression(&call, &Table::default(), Type::Int8)
+    }
+
+    fn get_default_value(&self, column: &Column) -> SqlResult<Option<StoredExpr>> {
         Ok(match column.default {
             Some(ColumnDefault::Identity { sequence_id, .. }) => {
-                Some(create_nextval_call(self.get_sequence(sequence_id)?)?.expr)
+                Some(self.create_nextval_call(sequence_id)?)
             }
-            _ => column
-                .get_expression()
-                .or(self.catalog.find_domain_default(column))
-                .map(|stored| stored.expr.clone()),
+            _ => column.get_expression().or(self.catalog.find_domain_default(column)).cloned(),
         })
     }
 
@@ -294,8 +292,4 @@ fn find_serial_type(type_name: &TypeName) -> Option<Type> {
         ("bigserial" | "serial8", None) => Some(Type::Int8),
         _ => None,
     }
-}
-
-fn create_nextval_call(sequence: &Sequence) -> SqlResult<StoredExpr> {
-    format!("nextval({}::regclass)", quote_literal(&quote_identifier(&sequence.name))).try_into()
 }

@@ -6,7 +6,7 @@ use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 use super::SchemaEditor;
 use super::column::check_column_type;
 use super::expression::create_column_reference;
-use crate::catalog::{Column, ColumnDefault, ColumnId, Object, Oid, Table};
+use crate::catalog::{Column, ColumnDefault, ColumnId, Dependency, Item, Object, Oid, Table};
 use crate::schema_support::{bind_column_value, bind_table_condition};
 
 impl SchemaEditor<'_> {
@@ -50,8 +50,19 @@ impl SchemaEditor<'_> {
     }
 
     fn check_type_is_changeable(&self, table: &Table, column: &Column) -> SqlResult<()> {
-        self.check_unused_by_views(table.id, Some(column.id), "changing the type of a column")?;
-        self.check_unused_by_triggers(table.id, column.id, "changing the type of a column")?;
+        let item = Item::Column(table.id, column.id);
+        let is_definition = |dependency: &Dependency| {
+            dependency.referenced == item
+                && !dependency.is_automatic
+                && matches!(dependency.dependent, Item::Object(_))
+        };
+        if let Some(dependency) = self.catalog.get_dependencies().into_iter().find(is_definition) {
+            let user = self.describe_item(dependency.dependent);
+            return Err(SqlError::unsupported(format!(
+                "changing the type of a column that {user} uses"
+            ))
+            .with_hint(format!("Drop {user} first, and create it again afterwards.")));
+        }
         let generated_columns = table.columns.iter().filter(|other| other.is_generated());
         let mut expressions = generated_columns.filter_map(Column::get_expression);
         if expressions.any(|expression| table.get_used_column_ids(expression).contains(&column.id))
@@ -61,7 +72,7 @@ impl SchemaEditor<'_> {
             ));
         }
         let Some(default) = column.get_expression() else { return Ok(()) };
-        bind_column_value(&default.expr, table, column, &self.catalog).map(|_| ()).map_err(|_| {
+        bind_column_value(default, table, column, &self.catalog).map(|_| ()).map_err(|_| {
             sql_error!(
                 DATATYPE_MISMATCH,
                 "default for column \"{}\" cannot be cast automatically to type {}",
@@ -80,7 +91,7 @@ impl SchemaEditor<'_> {
             }
         }
         for check in &table.checks {
-            bind_table_condition(&check.condition.expr, table, &self.catalog)?;
+            bind_table_condition(&check.condition, table, &self.catalog)?;
         }
         table.indexes.iter().try_for_each(|index| self.check_index(table, index))
     }

@@ -140,12 +140,11 @@ impl SchemaEditor<'_> {
         };
         check_index_can_be_key(&table.indexes[position])?;
         if name != index_name {
-            self.check_relation_name(name)?;
+            self.rename_relation(table.indexes[position].id, name)?;
         }
-        check_constraint_name(table, name)?;
+        check_constraint_name(self.get_table(table_id)?, name)?;
         let constraint = self.create_key_constraint(table_id, is_primary)?;
         self.catalog.update_table(table_id, |table| {
-            table.indexes[position].name = name.to_owned();
             table.indexes[position].constraint = Some(constraint);
             Ok(())
         })?;

@@ -110,6 +110,14 @@ impl SchemaEditor<'_> {
 
     /// A dropped column stays in SQLite until the table is rebuilt, so no row is written.
     fn remove_member(&mut self, item: Item) -> SqlResult<()> {
+        if let (Some(Object::Domain(domain)), Item::Check(_, id)) =
+            (self.catalog.get_object(item.get_object_id()), item)
+        {
+            let mut domain = domain.clone();
+            domain.checks.retain(|check| check.id != id);
+            self.catalog.put_object(Object::Domain(domain));
+            return Ok(());
+        }
         let mut table = self.get_table(item.get_object_id())?.clone();
         match item {
             Item::ForeignKey(_, id) => table.foreign_keys.retain(|key| key.id != id),
@@ -134,7 +142,7 @@ impl SchemaEditor<'_> {
         self.rebuild_sqlite_table(table, None)
     }
 
-    fn describe_item(&self, item: Item) -> String {
+    pub(super) fn describe_item(&self, item: Item) -> String {
         let describe_relation = |relation: Relation| {
             format!("{} {}", relation.get_kind().get_name(), relation.get_name())
         };
@@ -143,6 +151,10 @@ impl SchemaEditor<'_> {
                 Some(format!("type {}", user_enum.definition.name))
             }
             (Some(Object::Function(function)), _) => Some(format!("function {}", function.name)),
+            (Some(Object::Domain(domain)), Item::Check(_, id)) => {
+                let check = domain.checks.iter().find(|check| check.id == id);
+                check.map(|check| format!("constraint {}", check.name))
+            }
             (Some(Object::Domain(domain)), _) => Some(format!("type {}", domain.name)),
             (Some(Object::Trigger(trigger)), _) => Some(format!("trigger {}", trigger.name)),
             (Some(Object::Extension(extension)), _) => {

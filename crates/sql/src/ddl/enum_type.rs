@@ -1,11 +1,11 @@
 //! `CREATE TYPE ... AS ENUM` and `ALTER TYPE`.
 
-use celldb_sql_parser::ast::{AlterAction, EnumNeighbor, ExprKind, Literal, QualifiedName};
-use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, Type, sql_error};
+use celldb_sql_parser::ast::{AlterAction, EnumNeighbor, QualifiedName};
+use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, Type};
 
 use super::naming::check_creation_schema;
 use super::{SchemaEditor, create_missing_error};
-use crate::catalog::{Enum, Object, Oid, Reference, Trigger, ValueType, is_in_user_schema};
+use crate::catalog::{Enum, Object, is_in_user_schema};
 
 impl SchemaEditor<'_> {
     pub(super) fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> SqlResult<()> {
@@ -41,7 +41,6 @@ impl SchemaEditor<'_> {
         action: &AlterAction,
     ) -> SqlResult<()> {
         let mut user_enum = self.resolve_enum(name)?.clone();
-        let reference = Reference::Type(name.name.clone());
         match action {
             AlterAction::AddEnumLabel { label, if_not_exists, neighbor } => {
                 let position = match neighbor {
@@ -62,86 +61,14 @@ impl SchemaEditor<'_> {
                 new_labels.extend(labels.map(|label| (user_enum.id, label.rank)));
             }
             AlterAction::RenameEnumLabel { label, new_label } => {
-                self.check_unused_by_views(user_enum.id, None, "renaming a label of an enum")?;
-                self.check_unused_by_code(user_enum.id, &reference)?;
                 user_enum.definition.rename_label(label, new_label)?;
-                self.rename_label_constants(&reference, label, new_label)?;
             }
             AlterAction::Rename(new_name) => {
                 self.check_user_type_name(new_name)?;
-                self.check_unused_by_views(user_enum.id, None, "renaming an enum")?;
-                self.check_unused_by_code(user_enum.id, &reference)?;
                 user_enum.definition.name.clone_from(new_name);
-                self.rewrite_expressions(None, &reference, |node| {
-                    if let ExprKind::Cast { type_name, .. } = node {
-                        type_name.name.name.clone_from(new_name);
-                    }
-                })?;
             }
             _ => {}
         }
-        self.catalog.put_object(Object::Enum(user_enum));
-        Ok(())
-    }
-
-    /// Refuses a renaming that a trigger's condition or a parameter's default would not follow.
-    fn check_unused_by_code(&self, id: Oid, reference: &Reference) -> SqlResult<()> {
-        let mut defaults = self
-            .catalog
-            .get_functions()
-            .flat_map(|function| &function.parameters)
-            .flat_map(|parameter| &parameter.default);
-        let has_column = |trigger: &Trigger| {
-            let columns = self
-                .catalog
-                .get_table(trigger.table_id)
-                .into_iter()
-                .flat_map(|table| &table.columns);
-            columns
-                .filter(|column| trigger.condition_column_ids.contains(&column.id))
-                .any(|column| column.data_type == Type::Enum(id))
-        };
-        if self
-            .catalog
-            .get_domains()
-            .any(|domain| ValueType::Scalar(domain.data_type).get_object_id() == Some(id))
-            || defaults.any(|default| default.references.contains(reference))
-            || self
-                .catalog
-                .get_triggers()
-                .any(|trigger| trigger.condition_object_ids.contains(&id) || has_column(trigger))
-        {
-            return Err(SqlError::unsupported(
-                "renaming an enum or a label that a domain, a trigger's condition or a parameter's default uses",
-            ));
-        }
-        Ok(())
-    }
-
-    fn rename_label_constants(
-        &mut self,
-        reference: &Reference,
-        label: &str,
-        new_label: &str,
-    ) -> SqlResult<()> {
-        let mut is_in_array = false;
-        self.rewrite_expressions(None, reference, |node| {
-            if let ExprKind::Cast { operand, type_name } = node
-                && let ExprKind::Literal(Literal::String(text)) = &mut operand.kind
-            {
-                is_in_array |= type_name.is_array && text != "{}";
-                if !type_name.is_array && text == label {
-                    new_label.clone_into(text);
-                }
-            }
-        })?;
-        if is_in_array {
-            return Err(sql_error!(
-                FEATURE_NOT_SUPPORTED,
-                "renaming a label of an enum that has an array constant in a table \
-                 definition is not supported"
-            ));
-        }
-        Ok(())
+        self.put_renamed_object(Object::Enum(user_enum))
     }
 }

@@ -8,7 +8,7 @@ use crate::catalog::{Column, ColumnDefault, StoredExpr, Table, check_search_path
 use crate::deparse::Canonicalizer;
 
 use crate::schema_support::{
-    bind_column_value, bind_table_condition, bind_table_expression, find_usage,
+    bind_column_value, bind_table_condition, bind_table_expression, record_expression,
 };
 
 impl SchemaEditor<'_> {
@@ -19,7 +19,7 @@ impl SchemaEditor<'_> {
         table: &Table,
         literal_type: Type,
     ) -> SqlResult<StoredExpr> {
-        let uses_search_path = find_usage(expr, table, &self.catalog)?.uses_search_path;
+        let uses_search_path = record_expression(expr, table, &self.catalog)?.uses_search_path;
         check_search_path(uses_search_path, || self.host.searches_user_schema())?;
         let environment = &self.create_environment();
         Canonicalizer { table, environment }.create_stored(expr, literal_type)
@@ -79,7 +79,7 @@ impl SchemaEditor<'_> {
         table: &Table,
         context: &str,
     ) -> SqlResult<()> {
-        let bound = bind_table_expression(&stored.expr, table, &self.catalog)?;
+        let bound = bind_table_expression(stored, table, &self.catalog)?;
         // Replacing the function would silently invalidate the stored values.
         if bound.contains(&|node| {
             node.get_callee().is_some_and(|callee| callee.get_user_function_id().is_some())

@@ -1,6 +1,8 @@
 //! `CREATE FUNCTION` and `CREATE EXTENSION`, and the statements that name an existing function,
 //! trigger, extension or domain.
 
+use std::rc::Rc;
+
 use celldb_sql_parser::ast::{
     CodeObject, CreateFunction, Language, ParameterDefinition, ParameterMode, QualifiedName,
     TypeName,
@@ -9,12 +11,12 @@ use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type,
 
 use super::SchemaEditor;
 use super::naming::{check_creation_schema, find_duplicate};
-use crate::bind::check_not_row_identifier;
+use crate::bind::{Recording, check_not_row_identifier};
 use crate::catalog::{
-    Column, Domain, Extension, Function, FunctionResult, Item, Object, Oid, Parameter, Table,
-    Trigger, ValueType, is_in_user_schema,
+    Bindings, Column, Domain, Extension, Function, FunctionResult, Item, Object, Oid, Parameter,
+    Table, Trigger, ValueType, check_search_path, is_in_user_schema,
 };
-use crate::execute::check_sql_function;
+use crate::execute::{check_sql_function, record_return_clause};
 use crate::routine::extension::find_extension;
 
 /// PostgreSQL's limit.
@@ -64,6 +66,10 @@ impl SchemaEditor<'_> {
             }
             None => (self.catalog.allocate_id()?, None),
         };
+        if definition.has_return_clause {
+            let recording = record_return_clause(&function, &self.create_environment());
+            function.body.bindings = Some(self.finish_body_recording(recording)?);
+        }
         let id = function.id;
         self.catalog.put_object(Object::Function(function));
         if definition.language == Language::Sql
@@ -72,6 +78,20 @@ impl SchemaEditor<'_> {
             check_sql_function(self.catalog.get_function(id)?, &self.create_environment())?;
         }
         Ok(())
+    }
+
+    /// Returns the bindings of the expression of `RETURN` or `WHEN`.
+    pub(super) fn finish_body_recording(
+        &self,
+        recording: SqlResult<Recording>,
+    ) -> SqlResult<Rc<Bindings>> {
+        // A position would refer to the stored text, not to the statement.
+        let recording = recording.map_err(|mut error| {
+            error.position = None;
+            error
+        })?;
+        check_search_path(recording.uses_search_path, || self.host.searches_user_schema())?;
+        recording.finish(&self.create_environment())
     }
 
     /// Calls are resolved by base types, which must therefore tell the overloads apart.

@@ -112,7 +112,7 @@ impl SchemaEditor<'_> {
             let data_type = match &key.value {
                 IndexKeyValue::Column(id) => table.get_column(*id)?.data_type,
                 IndexKeyValue::Expression(stored) => {
-                    bind_table_expression(&stored.expr, table, &self.catalog)?.data_type
+                    bind_table_expression(stored, table, &self.catalog)?.data_type
                 }
             };
             match (method, key.operator_class.as_deref(), data_type) {

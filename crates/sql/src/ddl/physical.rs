@@ -1,15 +1,14 @@
 //! The SQLite tables and indexes behind the catalog. No text from the client reaches SQLite.
 
-use celldb_sql_parser::ast::Expr;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 use rusqlite::Connection;
 use rusqlite::types::Value;
 
 use super::SchemaEditor;
-use crate::catalog::{Column, ColumnId, Index, IndexKeyValue, Oid, Table};
+use crate::catalog::{Column, ColumnId, Index, IndexKeyValue, Oid, StoredExpr, Table};
 use crate::schema_support::{
-    bind_column_value, bind_table_condition, bind_table_expression, lower_table_condition,
-    lower_table_expression,
+    TableExpr, bind_column_value, bind_table_condition, bind_table_expression,
+    lower_table_condition, lower_table_expression,
 };
 
 impl SchemaEditor<'_> {
@@ -53,7 +52,7 @@ impl SchemaEditor<'_> {
             let (value, data_type) = match &key.value {
                 IndexKeyValue::Column(id) => (format!("c{id}"), table.get_column(*id)?.data_type),
                 IndexKeyValue::Expression(stored) => {
-                    let bound = bind_table_expression(&stored.expr, table, &self.catalog)?;
+                    let bound = bind_table_expression(stored, table, &self.catalog)?;
                     (
                         format!("({})", lower_table_expression(&bound, &self.catalog)?),
                         bound.data_type,
@@ -73,7 +72,7 @@ impl SchemaEditor<'_> {
         let kind = if index.is_unique { "UNIQUE INDEX" } else { "INDEX" };
         let mut filter = String::new();
         if let Some(predicate) = &index.predicate {
-            let bound = bind_table_condition(&predicate.expr, table, &self.catalog)?;
+            let bound = bind_table_condition(predicate, table, &self.catalog)?;
             filter = format!(" WHERE {}", lower_table_condition(&bound, &self.catalog)?);
         }
         let declare = |prefix, keys: Vec<String>| {
@@ -102,7 +101,7 @@ impl SchemaEditor<'_> {
         &self,
         table: &Table,
         column: &Column,
-        value: Option<&Expr>,
+        value: Option<&StoredExpr>,
     ) -> SqlResult<bool> {
         let mut statement =
             format!("ALTER TABLE t{} ADD COLUMN {}", table.id, declare_column(column));
@@ -117,7 +116,7 @@ impl SchemaEditor<'_> {
     /// Returns the stored form of `value` as a SQLite constant, or `None` if it is null.
     fn evaluate_literal(
         &self,
-        value: &Expr,
+        value: &StoredExpr,
         table: &Table,
         column: &Column,
     ) -> SqlResult<Option<String>> {
@@ -140,7 +139,7 @@ impl SchemaEditor<'_> {
         &self,
         table: &Table,
         column: &Column,
-        value: &Expr,
+        value: &StoredExpr,
     ) -> SqlResult<()> {
         let value = self.lower_column_value(value, table, column)?;
         self.run_sqlite(&format!("UPDATE t{} SET c{} = {value}", table.id, column.id))
@@ -149,7 +148,7 @@ impl SchemaEditor<'_> {
     /// Returns the SQLite expression for `value`, over the rows of `table`, converted for `column`.
     pub(super) fn lower_column_value(
         &self,
-        value: &Expr,
+        value: &impl TableExpr,
         table: &Table,
         column: &Column,
     ) -> SqlResult<String> {

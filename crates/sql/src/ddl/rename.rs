@@ -1,8 +1,9 @@
 //! Renames relations, columns and constraints, in stored expressions too.
 
-use celldb_sql_parser::ast::{ExprKind, Literal};
-use celldb_sql_parser::quote_identifier;
-use celldb_sql_types::{SqlError, SqlResult};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use celldb_sql_types::SqlResult;
 
 use super::SchemaEditor;
 use super::constraint::resolve_constraint;
@@ -11,16 +12,14 @@ use super::naming::{
     create_missing_column_error,
 };
 use crate::catalog::{
-    ColumnId, Constraint, Object, Oid, Reference, Relation, Sequence, Table, View,
+    ColumnId, Constraint, Object, Oid, Relation, Sequence, StoredExpr, Table, View,
 };
-use crate::deparse::{Style, format_expression};
+use crate::deparse::update_names;
 
 impl SchemaEditor<'_> {
     pub(super) fn rename_relation(&mut self, id: Oid, new_name: &str) -> SqlResult<()> {
         self.check_relation_name(new_name)?;
-        self.check_unused_by_views(id, None, "renaming a relation")?;
         let Some(relation) = self.catalog.find_relation_by_id(id) else { return Ok(()) };
-        let reference = Reference::Relation(relation.get_name().to_owned());
         let name = new_name.to_owned();
         let object = match relation {
             Relation::Table(table) => {
@@ -45,13 +44,7 @@ impl SchemaEditor<'_> {
                 Object::Table(table)
             }
         };
-        self.catalog.put_object(object);
-        self.rewrite_expressions(None, &reference, |node| {
-            if let ExprKind::Cast { operand, .. } = node {
-                operand.kind =
-                    ExprKind::Literal(Literal::String(quote_identifier(new_name).into()));
-            }
-        })
+        self.put_renamed_object(object)
     }
 
     pub(super) fn rename_column(
@@ -60,25 +53,10 @@ impl SchemaEditor<'_> {
         column_id: ColumnId,
         new_name: &str,
     ) -> SqlResult<()> {
-        let table = self.get_table(table_id)?;
-        check_column_name(table, new_name)?;
-        self.check_unused_by_views(table_id, Some(column_id), "renaming a column")?;
-        self.check_unused_by_triggers(table_id, column_id, "renaming a column")?;
-        // The new name could capture a name in a view that does not use this column.
-        let is_affected = |view: &&View| {
-            view.object_ids.contains(&table_id) && view.query.may_resolve_name(new_name)
-        };
-        if let Some(view) = self.catalog.get_views().find(is_affected) {
-            return Err(SqlError::unsupported(format!(
-                "a new column name that view \"{}\" uses",
-                view.name
-            )));
-        }
-        let reference = Reference::Column(table.get_column(column_id)?.name.clone());
-        self.update_column(table_id, column_id, |column| new_name.clone_into(&mut column.name))?;
-        self.rewrite_expressions(Some(table_id), &reference, |node| {
-            *node = ExprKind::Column { table: None, name: new_name.to_owned() };
-        })
+        let mut table = self.get_table(table_id)?.clone();
+        check_column_name(&table, new_name)?;
+        new_name.clone_into(&mut table.get_column_mut(column_id)?.name);
+        self.put_renamed_object(Object::Table(table))
     }
 
     pub(super) fn rename_view_column(
@@ -87,7 +65,6 @@ impl SchemaEditor<'_> {
         name: &str,
         new_name: &str,
     ) -> SqlResult<()> {
-        self.check_unused_by_views(view.id, None, "renaming a column of a view")?;
         let find_index = |name| view.columns.iter().position(|column| column.name == name);
         let index =
             find_index(name).ok_or_else(|| create_missing_column_error(&view.name, name))?;
@@ -120,30 +97,25 @@ impl SchemaEditor<'_> {
         })
     }
 
-    /// Applies `change` to each node that is `reference`, in the stored expressions of the table
-    /// `table_id` or of all tables. SQLite's indexes use ids, so they do not change.
-    pub(super) fn rewrite_expressions(
-        &mut self,
-        table_id: Option<Oid>,
-        reference: &Reference,
-        mut change: impl FnMut(&mut ExprKind),
-    ) -> SqlResult<()> {
-        let tables =
-            self.catalog.get_tables().filter(|table| table_id.is_none_or(|id| id == table.id));
-        for mut table in tables.cloned().collect::<Vec<_>>() {
-            let mut expressions = table.get_expressions_mut();
-            expressions.retain(|stored| stored.references.contains(reference));
-            let is_changed = !expressions.is_empty();
-            for stored in expressions {
-                stored.expr.visit_mut(&mut |node| {
-                    if Reference::from_node(node).as_ref() == Some(reference) {
-                        change(&mut node.kind);
-                    }
-                });
-                *stored = format_expression(&stored.expr, Style::Full)?.try_into()?;
+    /// Stores `object`, and writes its new names into the stored expressions that use it. Other
+    /// definitions get their current names when they are printed.
+    pub(super) fn put_renamed_object(&mut self, object: Object) -> SqlResult<()> {
+        let renamed_id = object.get_id();
+        self.catalog.put_object(object);
+        let dependencies = self.catalog.get_dependencies().into_iter();
+        let dependent_ids: BTreeSet<_> = dependencies
+            .filter(|dependency| dependency.referenced.get_object_id() == renamed_id)
+            .map(|dependency| dependency.dependent.get_object_id())
+            .collect();
+        for id in dependent_ids {
+            let Some(mut dependent) = self.catalog.get_object(id).cloned() else { continue };
+            for stored in dependent.get_expressions_mut() {
+                let text = update_names(&stored.text, &stored.bindings, &self.catalog)?;
+                let bindings = Rc::new(stored.bindings.relocate(&stored.text, &text));
+                *stored = StoredExpr { bindings, ..text.try_into()? };
             }
-            if is_changed {
-                self.catalog.put_object(Object::Table(table));
+            if self.catalog.get_object(id) != Some(&dependent) {
+                self.catalog.put_object(dependent);
             }
         }
         Ok(())

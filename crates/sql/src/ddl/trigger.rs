@@ -1,13 +1,12 @@
 //! `CREATE TRIGGER`, and the changes of a table that concern its triggers.
 
 use celldb_sql_parser::ast::{CreateTrigger, Language, TriggerOperation};
-use celldb_sql_parser::parse_expression;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
 use super::column::resolve_column_ids;
-use crate::bind::{Binder, Parameters};
-use crate::catalog::{ColumnId, FunctionResult, Object, Oid, Relation, Table, Trigger};
+use crate::catalog::{FunctionResult, Object, Oid, Relation, StoredBody, Table, Trigger};
+use crate::schema_support::record_trigger_condition;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_trigger(&mut self, definition: &CreateTrigger) -> SqlResult<()> {
@@ -51,8 +50,7 @@ impl SchemaEditor<'_> {
             operations: operations.clone(),
             column_ids: resolve_column_ids(table, &definition.columns)?,
             condition: None,
-            condition_column_ids: Vec::new(),
-            condition_object_ids: Vec::new(),
+            legacy_usage: Default::default(),
             deferral,
             function_id: function.id,
             arguments: definition.arguments.clone(),
@@ -60,36 +58,18 @@ impl SchemaEditor<'_> {
             comment,
         };
         if let Some(condition) = &definition.condition {
-            self.set_trigger_condition(&mut trigger, table, condition)?;
+            trigger.condition = Some(self.store_trigger_condition(&trigger, condition)?);
         }
         self.catalog.put_object(Object::Trigger(trigger));
         Ok(())
     }
 
-    fn set_trigger_condition(
-        &self,
-        trigger: &mut Trigger,
-        table: &Table,
-        text: &str,
-    ) -> SqlResult<()> {
-        let has_row = |missing_in| trigger.is_per_row && !trigger.operations.contains(&missing_in);
-        let rows = [
-            ("old", has_row(TriggerOperation::Insert)),
-            ("new", has_row(TriggerOperation::Delete)),
-        ];
-        let mut binder = Binder::new(&self.catalog, Parameters::default());
-        binder.check_trigger_condition(&parse_expression(text)?, table, rows).map_err(
-            |mut error| {
-                error.position = None;
-                error
-            },
-        )?;
-        let usage = binder.findings.usage;
-        trigger.condition_column_ids = usage.table_columns.into_iter().map(|(_, id)| id).collect();
-        trigger.condition_object_ids = Vec::from_iter(usage.object_ids);
-        trigger.condition =
-            Some((Language::Sql, format!("{}({text})", Trigger::CONDITION_PREFIX)).try_into()?);
-        Ok(())
+    fn store_trigger_condition(&self, trigger: &Trigger, text: &str) -> SqlResult<StoredBody> {
+        let text = format!("{}({text})", StoredBody::EXPRESSION_PREFIX);
+        let mut condition = StoredBody::try_from((Language::Sql, text))?;
+        let recording = record_trigger_condition(trigger, &condition, &self.catalog);
+        condition.bindings = Some(self.finish_body_recording(recording)?);
+        Ok(condition)
     }
 
     pub(super) fn resolve_trigger(&self, table: &Table, name: &str) -> SqlResult<&Trigger> {
@@ -122,22 +102,5 @@ impl SchemaEditor<'_> {
             self.catalog.put_object(Object::Trigger(Trigger { is_enabled, ..trigger }));
         }
         Ok(())
-    }
-
-    /// Refuses `operation` on a column that a `WHEN` condition names, because that is stored as text.
-    pub(super) fn check_unused_by_triggers(
-        &self,
-        table_id: Oid,
-        column_id: ColumnId,
-        operation: &str,
-    ) -> SqlResult<()> {
-        let trigger = self.catalog.get_triggers().find(|trigger| {
-            trigger.table_id == table_id && trigger.condition_column_ids.contains(&column_id)
-        });
-        trigger.map_or(Ok(()), |Trigger { name, .. }| {
-            Err(SqlError::unsupported(format!(
-                "{operation} that the condition of trigger \"{name}\" uses"
-            )))
-        })
     }
 }

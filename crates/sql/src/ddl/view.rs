@@ -5,8 +5,8 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::column::check_column_type;
 use super::{SchemaEditor, create_wrong_kind_error};
-use crate::catalog::{ColumnId, Object, Oid, Relation, View, ViewColumn};
-use crate::deparse::expand_view_query;
+use crate::catalog::{Bindings, Object, Oid, Relation, StoredQuery, View, ViewColumn};
+use crate::schema_support::record_query;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_view(&mut self, definition: &CreateView) -> SqlResult<()> {
@@ -25,10 +25,13 @@ impl SchemaEditor<'_> {
                 comment: None,
             });
         }
+        let mut query = StoredQuery::try_from(text.clone())?;
+        query.bindings =
+            record_query(&query.query, &self.catalog)?.finish(&self.create_environment())?;
         let (id, comment) = match self.catalog.resolve_relation(name).ok().filter(|_| *is_replacing)
         {
             Some(Relation::View(old_view)) => {
-                self.check_replacement(old_view, &mut columns, &description.object_ids)?;
+                self.check_replacement(old_view, &mut columns, &query.bindings)?;
                 (old_view.id, old_view.comment.clone())
             }
             Some(relation) => return Err(create_wrong_kind_error(relation, ObjectKind::View)),
@@ -38,19 +41,8 @@ impl SchemaEditor<'_> {
                 (self.catalog.allocate_id()?, None)
             }
         };
-        let tables =
-            description.object_ids.iter().filter_map(|&id| self.catalog.get_object(id)?.as_table());
-        let mut view = View {
-            id,
-            name: name.name.clone(),
-            columns,
-            query: text.clone().try_into()?,
-            last_column_ids: tables.map(|table| (table.id, table.last_column_id)).collect(),
-            object_ids: description.object_ids,
-            table_columns: description.table_columns,
-            comment,
-        };
-        view.query = expand_view_query(&view, &self.catalog)?.try_into()?;
+        let (name, legacy_usage) = (name.name.clone(), Default::default());
+        let view = View { id, name, columns, query, legacy_usage, comment };
         self.catalog.put_object(Object::View(view));
         Ok(())
     }
@@ -60,7 +52,7 @@ impl SchemaEditor<'_> {
         &self,
         old_view: &View,
         columns: &mut [ViewColumn],
-        object_ids: &[Oid],
+        bindings: &Bindings,
     ) -> SqlResult<()> {
         for (column, old_column) in columns.iter_mut().zip(&old_view.columns) {
             column.comment.clone_from(&old_column.comment);
@@ -72,44 +64,23 @@ impl SchemaEditor<'_> {
                 old_view.name
             ));
         }
-        if self.is_reachable(old_view.id, object_ids) {
+        if self.is_reachable(old_view.id, bindings) {
             return Err(SqlError::unsupported("a view that uses itself"));
-        }
-        if columns.len() > old_view.columns.len() {
-            self.check_unused_by_views(old_view.id, None, "adding columns to a view")?;
         }
         Ok(())
     }
 
-    /// Returns whether `id` is one of `object_ids`, or is used by a view among them at any depth.
-    fn is_reachable(&self, id: Oid, object_ids: &[Oid]) -> bool {
+    /// Returns whether `id` is a dependency of `bindings`, or of a view among them at any depth.
+    fn is_reachable(&self, id: Oid, bindings: &Bindings) -> bool {
         let mut visited_ids = std::collections::HashSet::new();
-        let mut pending_ids = object_ids.to_vec();
+        let mut pending_ids: Vec<_> = bindings.list_object_ids().collect();
         while let Some(next_id) = pending_ids.pop() {
             if visited_ids.insert(next_id)
                 && let Some(Object::View(view)) = self.catalog.get_object(next_id)
             {
-                pending_ids.extend(&view.object_ids);
+                pending_ids.extend(view.query.bindings.list_object_ids());
             }
         }
         visited_ids.contains(&id)
-    }
-
-    /// Refuses `operation` if a view uses the object, or its column `column_id`. A view is stored
-    /// as text, so the names and types that it refers to must not change.
-    pub(super) fn check_unused_by_views(
-        &self,
-        object_id: Oid,
-        column_id: Option<ColumnId>,
-        operation: &str,
-    ) -> SqlResult<()> {
-        let view = self.catalog.get_views().find(|view| match column_id {
-            Some(column_id) => view.table_columns.contains(&(object_id, column_id)),
-            None => view.object_ids.contains(&object_id),
-        });
-        view.map_or(Ok(()), |View { name, .. }| {
-            Err(SqlError::unsupported(format!("{operation} that view \"{name}\" uses"))
-                .with_hint("Drop the view first, and create it again afterwards."))
-        })
     }
 }

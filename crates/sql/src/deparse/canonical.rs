@@ -12,9 +12,10 @@ use celldb_sql_types::{
 };
 
 use super::{Style, format_expression};
-use crate::catalog::{StoredExpr, Table};
+use crate::bind::find_built_in_signature;
+use crate::catalog::{BoundCall, StoredExpr, Table};
 use crate::environment::Environment;
-use crate::schema_support::bind_table_expression;
+use crate::schema_support::{bind_table_expression, create_stored_expression, record_expression};
 use crate::system_catalog::{format_object_name, parse_object_name};
 
 /// Expanding nested `BETWEEN` doubles the size of an expression at each level.
@@ -47,7 +48,12 @@ impl Canonicalizer<'_> {
         if is_untyped(&expr) {
             self.coerce(&mut expr, Type::Unknown, literal_type)?;
         }
-        format_expression(&expr, Style::Full)?.try_into()
+        create_stored_expression(
+            &expr,
+            self.table,
+            self.environment.catalog,
+            Some(self.environment),
+        )
     }
 
     fn get_type(&self, expr: &Expr) -> SqlResult<Type> {
@@ -238,10 +244,22 @@ impl Canonicalizer<'_> {
         Ok(ExprKind::QuantifiedArray { operator, quantifier, left, array }.into())
     }
 
+    fn is_built_in(&self, call: &FunctionCall) -> SqlResult<bool> {
+        let expr = ExprKind::Function(Box::new(call.clone())).into();
+        let calls = record_expression(&expr, self.table, self.environment.catalog)?.bindings.calls;
+        Ok(matches!(calls.get(&call.name.position.0), None | Some(BoundCall::BuiltIn)))
+    }
+
     fn coerce_arguments(&self, call: &mut FunctionCall) -> SqlResult<()> {
+        let is_built_in = self.is_built_in(call)?;
         let name = call.name.name.as_str();
         let arguments: Vec<_> = call.arguments.iter_mut().collect();
         let sources = self.get_types(&arguments)?;
+        if !is_built_in {
+            // The schema is kept only where a built-in function would hide the one that is meant.
+            call.name.schema.take_if(|_| find_built_in_signature(name, &sources).is_none());
+            return Ok(());
+        }
         let targets = match name {
             "nextval" | "currval" | "setval" => vec![Type::Regclass],
             "current_setting" => vec![Type::Text],

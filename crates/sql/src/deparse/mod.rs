@@ -1,11 +1,14 @@
 //! Turns expressions, constraints and other objects into the text that PostgreSQL prints for them.
 
+mod bound_text;
 mod canonical;
 mod definition;
 mod printer;
 mod routine;
+mod token_editor;
 mod view;
 
+pub(crate) use bound_text::{add_conversions, update_names};
 pub(crate) use canonical::Canonicalizer;
 pub(crate) use definition::{
     format_constraint, format_domain_check, format_index, format_index_key, get_key_name,
@@ -13,6 +16,6 @@ pub(crate) use definition::{
 pub(crate) use printer::{Style, format_expression};
 pub(crate) use routine::{
     format_function, format_function_arguments, format_function_result, format_trigger,
-    format_trigger_action,
+    format_trigger_action, format_trigger_condition,
 };
-pub(crate) use view::{expand_view_query, format_view};
+pub(crate) use view::format_view;

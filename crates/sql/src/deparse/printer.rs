@@ -6,6 +6,8 @@ use celldb_sql_parser::ast::{
 use celldb_sql_parser::{quote_identifier, quote_literal};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type};
 
+use crate::catalog::USER_SCHEMA;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Style {
     /// Every operation is in parentheses. This is the stored form.
@@ -142,7 +144,8 @@ impl Style {
     /// The parser qualifies a function with `pg_catalog` if it was written in special syntax.
     fn format_call(self, call: &FunctionCall) -> SqlResult<String> {
         let mut arguments = self.format_each(&call.arguments)?;
-        let special_name = if call.name.schema.is_some() { call.name.name.as_str() } else { "" };
+        let is_system_call = call.name.schema.as_deref() == Some("pg_catalog");
+        let special_name = if is_system_call { call.name.name.as_str() } else { "" };
         let trim_side = match special_name {
             "btrim" => Some("BOTH"),
             "ltrim" => Some("LEADING"),
@@ -172,7 +175,9 @@ impl Style {
                         self.format(value)?
                     ));
                 }
-                format!("{}({})", quote_identifier(&call.name.name), arguments.join(", "))
+                let schema = call.name.schema.iter().filter(|&schema| schema == USER_SCHEMA);
+                let names = schema.chain([&call.name.name]).map(|name| quote_identifier(name));
+                format!("{}({})", names.collect::<Vec<_>>().join("."), arguments.join(", "))
             }
         })
     }

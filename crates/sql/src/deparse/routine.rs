@@ -5,9 +5,10 @@ use celldb_sql_parser::{quote_identifier, quote_literal};
 use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Volatility};
 
 use super::Style;
+use super::bound_text::BoundText;
 use super::definition::format_columns;
 use crate::catalog::{
-    Catalog, Function, FunctionResult, Parameter, Trigger, USER_SCHEMA, ValueType,
+    Catalog, Function, FunctionResult, Parameter, StoredBody, Trigger, USER_SCHEMA, ValueType,
 };
 
 fn format_value_type(value_type: ValueType, catalog: &Catalog) -> String {
@@ -85,7 +86,22 @@ pub(crate) fn format_function_result(function: &Function, catalog: &Catalog) -> 
     }
 }
 
-pub(crate) fn format_function(function: &Function, catalog: &Catalog) -> String {
+/// Returns the expression of `RETURN` or `WHEN`, or `None` for a body that is written as a string.
+fn format_bound_body(body: &StoredBody, catalog: &Catalog) -> SqlResult<Option<String>> {
+    let Some(bindings) = &body.bindings else { return Ok(None) };
+    let text = BoundText::new(&body.text, bindings, catalog)?.format()?;
+    Ok(text.strip_prefix(StoredBody::EXPRESSION_PREFIX).map(str::to_owned))
+}
+
+fn quote_body(body: &str) -> String {
+    let mut tag = "$function".to_owned();
+    while body.contains(&tag) {
+        tag.push('x');
+    }
+    format!("{tag}${body}{tag}$")
+}
+
+pub(crate) fn format_function(function: &Function, catalog: &Catalog) -> SqlResult<String> {
     let volatility = match function.volatility {
         Volatility::Immutable => " IMMUTABLE",
         Volatility::Stable => " STABLE",
@@ -97,17 +113,24 @@ pub(crate) fn format_function(function: &Function, catalog: &Catalog) -> String 
         let schemas: Vec<_> = schemas.iter().map(|schema| quote_literal(schema)).collect();
         options += &format!(" SET search_path TO {}\n", schemas.join(", "));
     }
-    let (body, mut tag) = (&function.body.text, "$function".to_owned());
-    while body.contains(&tag) {
-        tag.push('x');
-    }
-    format!(
-        "CREATE OR REPLACE FUNCTION {USER_SCHEMA}.{}({})\n RETURNS {}\n LANGUAGE {}\n{options}AS {tag}${body}{tag}$\n",
+    let body = match format_bound_body(&function.body, catalog)? {
+        Some(expression) => format!("RETURN {expression}"),
+        None => format!("AS {}", quote_body(&function.body.text)),
+    };
+    Ok(format!(
+        "CREATE OR REPLACE FUNCTION {USER_SCHEMA}.{}({})\n RETURNS {}\n LANGUAGE {}\n{options}{body}\n",
         quote_identifier(&function.name),
         format_function_arguments(function, catalog, true),
         format_function_result(function, catalog),
         function.body.language.get_name()
-    )
+    ))
+}
+
+pub(crate) fn format_trigger_condition(
+    trigger: &Trigger,
+    catalog: &Catalog,
+) -> SqlResult<Option<String>> {
+    trigger.condition.as_ref().map_or(Ok(None), |condition| format_bound_body(condition, catalog))
 }
 
 /// Returns `EXECUTE FUNCTION name(arguments)`.
@@ -146,8 +169,7 @@ pub(crate) fn format_trigger(
         if style == Style::Full { format!("{USER_SCHEMA}.") } else { String::new() },
         quote_identifier(&table.name),
         if trigger.is_per_row { "ROW" } else { "STATEMENT" },
-        trigger
-            .get_condition_text()
+        format_trigger_condition(trigger, catalog)?
             .map(|condition| format!("WHEN {condition} "))
             .unwrap_or_default(),
         format_trigger_action(trigger, catalog)?

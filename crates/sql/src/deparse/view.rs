@@ -1,51 +1,199 @@
-//! Expands the text of a view, so that it keeps its meaning when its tables gain columns: `*` and
-//! `NATURAL` become lists of columns, and column names get qualifiers. All other text is kept.
+//! Prints a view as a query that has its meaning in the current catalog.
+//!
+//! `*` and `NATURAL` become lists of columns, and column names get qualifiers. A relation that has
+//! changed gets an alias with the names that the text knows. All other text is kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
-use celldb_sql_parser::lexer::{Lexer, Token, TokenKind};
-use celldb_sql_types::{SqlError, SqlResult, quote_identifier};
+use celldb_sql_types::{SqlResult, check_interrupt, quote_identifier};
 
+use super::bound_text::BoundText;
+use super::token_editor::TokenEditor;
 use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn};
-use crate::catalog::{Catalog, View};
+use crate::catalog::{BoundRange, Catalog, ColumnId, USER_SCHEMA, View};
 
-/// Replacement texts, by the index of the token that each replaces.
-type Edits = BTreeMap<usize, String>;
-
-/// Returns the expanded query of `view`. Expanding it again changes nothing.
-pub(crate) fn expand_view_query(view: &View, catalog: &Catalog) -> SqlResult<String> {
-    let mut binder = Binder::new(catalog, Parameters::default());
-    binder.last_column_ids.clone_from(&view.last_column_ids);
-    binder.findings.usage.names = Some(BTreeMap::new());
-    binder.bind_typed_query(&view.query.query)?;
-
-    let text = &view.query.text;
-    let tokens: Vec<_> = Lexer::new(text).collect::<SqlResult<_>>()?;
-    let mut editor =
-        TokenEditor { text, tokens: &tokens, edits: Edits::new(), conditions: Vec::new() };
-    for (position, name_use) in binder.findings.usage.names.unwrap_or_default() {
-        let index = editor.find_token(position)?;
-        match name_use {
-            NameUse::Column(column) if column.range_name.is_some() => {
-                editor.replace_token(index, format_column(&column))
-            }
-            NameUse::Column(_) => {}
-            NameUse::Star(columns) => editor.expand_star(index, &columns),
-            NameUse::NaturalJoin { end, column_names } => {
-                editor.replace_token(index, String::new());
-                editor
-                    .conditions
-                    .push((editor.find_token(end.0)?, format_join_condition(&column_names)));
-            }
-        }
-    }
-    Ok(editor.apply_edits())
+struct ViewPrinter<'a> {
+    text: BoundText<'a>,
+    /// The names that a column must not have if its relation has gained it after the view's creation.
+    used_names: BTreeSet<String>,
+    /// No list of names can replace a `*`, so the relations must not show their later columns.
+    has_star: bool,
 }
 
 /// Returns the result of `pg_get_viewdef`.
 pub(crate) fn format_view(view: &View, catalog: &Catalog) -> SqlResult<String> {
-    // Earlier releases stored the text as it was written.
-    Ok(format!(" {};", expand_view_query(view, catalog)?))
+    let text = BoundText::new(&view.query.text, &view.query.bindings, catalog)?;
+    let used_names = text.editor.list_identifiers().map(str::to_owned).collect();
+    let mut printer = ViewPrinter { text, used_names, has_star: false };
+    let name_uses = list_name_uses(view, catalog)?;
+    for (&position, name_use) in &name_uses {
+        printer.write_name_use(printer.text.editor.find_token(position)?, name_use);
+    }
+    for (&position, range) in &view.query.bindings.ranges {
+        printer.write_range(printer.text.editor.find_token(position)?, range);
+    }
+    // A condition follows the alias that its right operand may have received.
+    let editor = &mut printer.text.editor;
+    for name_use in name_uses.values() {
+        if let NameUse::NaturalJoin { end, column_names } = name_use {
+            editor.insert_after(editor.find_token(end.0)?, &format_join_condition(column_names));
+        }
+    }
+    Ok(format!(" {};", printer.text.format()?))
+}
+
+fn list_name_uses(view: &View, catalog: &Catalog) -> SqlResult<BTreeMap<u32, NameUse>> {
+    let mut binder = Binder::new(catalog, Parameters::default());
+    binder.bindings = Rc::clone(&view.query.bindings);
+    binder.findings.usage.names = Some(BTreeMap::new());
+    match binder.bind_typed_query(&view.query.query) {
+        Ok(_) => Ok(binder.findings.usage.names.unwrap_or_default()),
+        // A catalog of version 1 or 2 can hold an invalid view, which is printed as it is stored.
+        Err(_) => check_interrupt().map(|()| BTreeMap::new()),
+    }
+}
+
+impl ViewPrinter<'_> {
+    fn write_name_use(&mut self, index: usize, name_use: &NameUse) {
+        let editor = &mut self.text.editor;
+        match name_use {
+            NameUse::Column(column) => editor.replace_tokens(index..=index, format_column(column)),
+            NameUse::Star(columns) => self.expand_star(index, columns),
+            NameUse::NaturalJoin { column_names, .. } => {
+                editor.replace_tokens(index..=index, String::new());
+                self.used_names.extend(column_names.iter().cloned());
+            }
+        }
+    }
+
+    /// `index` is the first token of `*` or `range.*`, or the name in `TABLE name`.
+    fn expand_star(&mut self, index: usize, columns: &[QualifiedColumn]) {
+        if columns.is_empty() || columns.iter().any(|column| column.is_ambiguous) {
+            self.has_star = true;
+            return;
+        }
+        let merged_columns = columns.iter().filter(|column| column.range_name.is_none());
+        self.used_names.extend(merged_columns.map(|column| column.name.clone()));
+        let list = columns.iter().map(format_column).collect::<Vec<_>>().join(", ");
+        let editor = &mut self.text.editor;
+        match find_relation_start(editor, index).checked_sub(1) {
+            Some(keyword) if editor.get_symbol(keyword) == "table" => {
+                editor.replace_tokens(keyword..=keyword, format!("SELECT {list} FROM"))
+            }
+            _ => editor.replace_tokens(index..=editor.find_name_end(index), list),
+        }
+    }
+
+    /// `index` is the first token of the name of the relation or the function.
+    fn write_range(&mut self, index: usize, range: &BoundRange) {
+        let catalog = self.text.catalog;
+        let Some(relation) = catalog.find_relation_by_id(range.relation_id) else { return };
+        let mut columns = catalog.list_columns(range.relation_id);
+        let ordinality = (BoundRange::ORDINALITY_ID, "ordinality");
+        columns.extend(find_bound_name(range, ordinality.0).map(|_| ordinality));
+        let aliases = self.choose_column_aliases(range, &columns);
+
+        let editor = &mut self.text.editor;
+        let tokens = RangeTokens::find(editor, index, range.has_alias);
+        let is_renamed =
+            !tokens.is_call && editor.get_identifier(tokens.name) != Some(relation.get_name());
+        let needs_subquery = self.has_star
+            && !tokens.is_call
+            && columns.iter().any(|&(id, _)| find_bound_name(range, id).is_none());
+        let has_column_aliases = tokens.end != tokens.alias.unwrap_or(tokens.source_end);
+        if !is_renamed && !needs_subquery && !has_column_aliases && aliases.is_empty() {
+            return;
+        }
+        let range_name = editor.get_identifier(tokens.alias.unwrap_or(tokens.name));
+        let mut alias = quote_identifier(range_name.unwrap_or_default()).into_owned();
+        let mut source = format!("{USER_SCHEMA}.{}", quote_identifier(relation.get_name()));
+        if needs_subquery {
+            source = format!("(SELECT {} FROM {source})", format_bound_columns(range, &columns));
+        } else if !aliases.is_empty() {
+            alias += &format!("({})", format_names(&aliases));
+        }
+        if is_renamed || needs_subquery {
+            editor.replace_tokens(tokens.start..=tokens.source_end, source);
+        }
+        match tokens.alias {
+            Some(alias_index) => editor.replace_tokens(alias_index..=tokens.end, alias),
+            None => editor.insert_after(tokens.source_end, &format!(" {alias}")),
+        }
+    }
+
+    /// Returns the shortest list of aliases that gives the current `columns` of `range` the names
+    /// that the text knows, and the other columns names that it does not use.
+    fn choose_column_aliases(
+        &self,
+        range: &BoundRange,
+        columns: &[(ColumnId, &str)],
+    ) -> Vec<String> {
+        let is_unused = |name: &String| {
+            !self.used_names.contains(name) && range.columns.iter().all(|(_, other)| other != name)
+        };
+        let choose_alias = |&(id, name): &(ColumnId, &str)| {
+            let substitutes = (1..).map(|number| format!("column{id}_{number}"));
+            let mut candidates = [name.to_owned()].into_iter().chain(substitutes);
+            find_bound_name(range, id).cloned().or_else(|| candidates.find(is_unused))
+        };
+        let mut aliases: Vec<_> = columns.iter().filter_map(choose_alias).collect();
+        let last_change = aliases.iter().zip(columns).rposition(|(alias, (_, name))| alias != name);
+        aliases.truncate(last_change.map_or(0, |index| index + 1));
+        aliases
+    }
+}
+
+/// The token indexes of a `FROM` item: `source [[AS] alias [(columns)]]`.
+struct RangeTokens {
+    start: usize,
+    /// The name of the relation or the function, after its schema.
+    name: usize,
+    is_call: bool,
+    source_end: usize,
+    alias: Option<usize>,
+    end: usize,
+}
+
+impl RangeTokens {
+    fn find(editor: &TokenEditor, index: usize, has_alias: bool) -> Self {
+        let (start, name) = (find_relation_start(editor, index), editor.find_name_end(index));
+        let call_end = editor.skip_list(name);
+        let is_call = call_end != name;
+        let source_end = match (editor.get_symbol(call_end + 1), editor.get_symbol(call_end + 2)) {
+            ("with", "ordinality") => call_end + 2,
+            ("*", _) => name + 1,
+            (")", _) if start + 2 == index => name + 1,
+            _ => call_end,
+        };
+        let alias = has_alias
+            .then(|| source_end + 1 + usize::from(editor.get_symbol(source_end + 1) == "as"));
+        let end = alias.map_or(source_end, |alias| editor.skip_list(alias));
+        Self { start, name, is_call, source_end, alias, end }
+    }
+}
+
+/// Returns the index of the `ONLY` of the relation whose name starts at `index`, or else `index`.
+fn find_relation_start(editor: &TokenEditor, index: usize) -> usize {
+    match [2, 1].map(|distance| editor.get_symbol(index.wrapping_sub(distance))) {
+        ["only", "("] => index - 2,
+        [_, "only"] => index - 1,
+        _ => index,
+    }
+}
+
+fn find_bound_name(range: &BoundRange, id: ColumnId) -> Option<&String> {
+    let index = range.columns.binary_search_by_key(&id, |&(bound_id, _)| bound_id).ok()?;
+    Some(&range.columns[index].1)
+}
+
+/// Returns a select list that turns the current `columns` into those of `range`.
+fn format_bound_columns(range: &BoundRange, columns: &[(ColumnId, &str)]) -> String {
+    let outputs = columns.iter().filter_map(|&(id, name)| {
+        let alias = quote_identifier(find_bound_name(range, id)?);
+        Some(format!("{} AS {alias}", quote_identifier(name)))
+    });
+    outputs.collect::<Vec<_>>().join(", ")
 }
 
 fn format_column(column: &QualifiedColumn) -> String {
@@ -53,78 +201,13 @@ fn format_column(column: &QualifiedColumn) -> String {
     names.map(|name| quote_identifier(name)).collect::<Vec<_>>().join(".")
 }
 
+fn format_names(names: &[String]) -> String {
+    names.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", ")
+}
+
 fn format_join_condition(column_names: &[String]) -> String {
-    let names: Vec<_> = column_names.iter().map(|name| quote_identifier(name)).collect();
-    if names.is_empty() { " ON true".to_owned() } else { format!(" USING ({})", names.join(", ")) }
-}
-
-struct TokenEditor<'a> {
-    text: &'a str,
-    tokens: &'a [Token<'a>],
-    edits: Edits,
-    /// Join conditions, each with the index of the token that it follows.
-    conditions: Vec<(usize, String)>,
-}
-
-impl TokenEditor<'_> {
-    fn find_token(&self, position: u32) -> SqlResult<usize> {
-        let index = self.tokens.binary_search_by_key(&position, |token| token.position);
-        index.map_err(|_| {
-            SqlError::internal(format!("the view has no token at position {position}"))
-        })
-    }
-
-    fn replace_token(&mut self, index: usize, text: String) {
-        self.edits.insert(index, text);
-    }
-
-    /// `index` is the first token of `*` or `range.*`, or the name in `TABLE name`.
-    fn expand_star(&mut self, index: usize, columns: &[QualifiedColumn]) {
-        // Only a subquery can repeat a name, and its columns never change.
-        if columns.is_empty() || columns.iter().any(|column| column.is_ambiguous) {
-            return;
-        }
-        let list = columns.iter().map(format_column).collect::<Vec<_>>().join(", ");
-        let is_word =
-            |index: &usize, word: &str| self.tokens[*index].kind == TokenKind::Word(word.into());
-        let keyword_index = (0..index).rev().find(|index| !is_word(index, "only"));
-        if let Some(keyword_index) = keyword_index.filter(|index| is_word(index, "table")) {
-            return self.replace_token(keyword_index, format!("SELECT {list} FROM"));
-        }
-        let qualifier_length = self.tokens[index..]
-            .iter()
-            .take_while(|token| token.kind != TokenKind::Operator("*"))
-            .count();
-        (index..index + qualifier_length)
-            .for_each(|index| self.replace_token(index, String::new()));
-        self.replace_token(index + qualifier_length, list);
-    }
-
-    fn apply_edits(self) -> String {
-        let (mut output, mut copied_length) = (String::new(), 0);
-        for (index, token) in self.tokens.iter().enumerate() {
-            output += &self.text[copied_length..token.start];
-            copied_length = token.end;
-            let original = &self.text[token.start..token.end];
-            let replacement = self.edits.get(&index).map_or(original, String::as_str);
-            // `SELECT*FROM t` needs spaces around the list.
-            let is_word_character =
-                |character: char| character.is_alphanumeric() || "_\"".contains(character);
-            let is_list = original == "*" && replacement != original;
-            if is_list && output.ends_with(is_word_character) {
-                output.push(' ');
-            }
-            output += replacement;
-            if is_list && self.text[token.end..].starts_with(is_word_character) {
-                output.push(' ');
-            }
-            output.extend(
-                self.conditions
-                    .iter()
-                    .filter(|(end, _)| *end == index)
-                    .map(|(_, text)| text.as_str()),
-            );
-        }
-        output
+    match column_names {
+        [] => " ON true".to_owned(),
+        _ => format!(" USING ({})", format_names(column_names)),
     }
 }

@@ -25,6 +25,7 @@ pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
 pub(crate) use procedural::{
     CallHistory, ProceduralState, call_for_rows, call_for_value, check_sql_function,
+    record_return_clause,
 };
 pub(crate) use program::Program;
 pub(crate) use transaction_state::SequenceChange;

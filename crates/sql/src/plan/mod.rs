@@ -1,7 +1,9 @@
 //! Compiled statements.
 
+mod preparation;
 mod row_insert;
 
+use std::cell::OnceCell;
 use std::fmt;
 use std::rc::Rc;
 
@@ -9,7 +11,7 @@ use celldb_sql_parser::ast::{self, CopyTarget, Deferral, Definition, QualifiedNa
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
-use crate::bind::{Binder, Parameters, TableUse};
+use crate::bind::{Binder, Parameters, Recording, TableUse};
 use crate::catalog::{Catalog, Oid, TypeDescriptor};
 use crate::ddl;
 use crate::execute::Program;
@@ -94,6 +96,9 @@ pub struct Plan {
     has_effects_per_row: bool,
     needs_literals: bool,
     uses_search_path: bool,
+    has_implicit_conversions: bool,
+    /// Computed by the first [`Plan::write_conversions`].
+    recording: OnceCell<Box<Recording>>,
 }
 
 /// What a plan is compiled from.
@@ -149,6 +154,8 @@ impl Plan {
             calls_locking_function: false,
             has_effects_per_row: false,
             needs_literals: false,
+            has_implicit_conversions: false,
+            recording: OnceCell::new(),
             uses_search_path: get_object_names(&statement).iter().any(|name| name.schema.is_none()),
         };
         let command = match &*statement {
@@ -205,6 +212,7 @@ impl Plan {
             calls_locking_function: findings.calls_locking_function,
             has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),
             uses_search_path: findings.usage.uses_search_path,
+            has_implicit_conversions: findings.usage.has_implicit_conversions,
             needs_literals: findings.needs_literals,
             ..create(PlanKind::Program(program), command, writes_rows)
         })

@@ -55,7 +55,7 @@ pub(super) fn get_index_columns(
             Ok(Column::new(number, name, *data_type, *type_modifier))
         }
         IndexKeyValue::Expression(stored) => {
-            let bound = bind_table_expression(&stored.expr, table, catalog)?;
+            let bound = bind_table_expression(stored, table, catalog)?;
             Ok(Column::new(
                 number,
                 get_key_name(&stored.expr),

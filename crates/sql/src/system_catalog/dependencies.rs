@@ -4,7 +4,7 @@
 use super::SystemRelation;
 use super::definition::define_relation;
 use super::relations::{PG_CLASS_OID, get_class_oid};
-use crate::catalog::{Catalog, ColumnId, Oid, View};
+use crate::catalog::{Catalog, ColumnId, Item, Oid, View};
 
 const PG_REWRITE_OID: Oid = 2618;
 
@@ -19,19 +19,16 @@ struct Dependency {
 fn get_view_dependencies(view: &View, catalog: &Catalog) -> Vec<Dependency> {
     let create =
         |referenced, kind| Dependency { dependent: (PG_REWRITE_OID, view.id), referenced, kind };
-    let has_used_column = |id| view.table_columns.iter().any(|&(table_id, _)| table_id == id);
+    let items = &view.query.bindings.dependencies;
+    let has_used_column =
+        |id| items.iter().any(|item| matches!(item, Item::Column(table_id, _) if *table_id == id));
     let get_class = |id| catalog.get_object(id).map_or(PG_CLASS_OID, get_class_oid);
-    let objects = view
-        .object_ids
-        .iter()
-        .filter(|&&id| !has_used_column(id))
-        .map(|&id| (get_class(id), id, 0));
-    let columns = view
-        .table_columns
-        .iter()
-        .filter(|(id, _)| view.object_ids.contains(id))
-        .map(|&(table_id, column_id)| (PG_CLASS_OID, table_id, column_id));
-    let used_items = objects.chain(columns).map(|referenced| create(referenced, "n"));
+    let used = items.iter().filter_map(|item| match *item {
+        Item::Object(id) if !has_used_column(id) => Some((get_class(id), id, 0)),
+        Item::Column(id, column_id) => Some((PG_CLASS_OID, id, column_id)),
+        _ => None,
+    });
+    let used_items = used.map(|referenced| create(referenced, "n"));
     used_items.chain([create((PG_CLASS_OID, view.id, 0), "i")]).collect()
 }
 

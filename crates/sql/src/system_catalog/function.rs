@@ -58,7 +58,8 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("pg_get_triggerdef", &[OidType], Text, get_trigger_definition),
     define("pg_get_triggerdef", &[OidType, Bool], Text, get_trigger_definition),
     define("pg_get_functiondef", &[OidType], Text, |catalog, _, oid| {
-        describe_function(catalog, oid, format_function)
+        let function = catalog.get_function(get_oid(oid)).ok();
+        Ok(function.map(|function| format_function(function, catalog)).transpose()?.into_value())
     }),
     define("pg_get_function_result", &[OidType], Text, |catalog, _, oid| {
         describe_function(catalog, oid, format_function_result)

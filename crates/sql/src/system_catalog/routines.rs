@@ -9,7 +9,7 @@ use crate::catalog::{
     Catalog, Function, FunctionResult, Oid, Parameter, Trigger, USER_SCHEMA, ValueType,
     get_row_type_oid,
 };
-use crate::deparse::format_trigger_action;
+use crate::deparse::{format_trigger_action, format_trigger_condition};
 use crate::routine::extension::find_extension;
 
 pub(super) const PG_PROC_OID: Oid = 1255;
@@ -133,7 +133,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         proargnames: [Text] = list_parameters(function, |p| !p.name.is_empty(), |p| &p.name),
         proargdefaults: Text,
         protrftypes: [Oid],
-        prosrc: Text = &function.body.text,
+        prosrc: Text = if function.body.bindings.is_some() { "" } else { &function.body.text },
         probin: Text,
         prosqlbody: Text,
         proconfig: [Text],
@@ -169,7 +169,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         tgattr: Int2Vector = format_vector(&trigger.column_ids),
         tgargs: Bytea =
             Value::Bytea(trigger.arguments.iter().flat_map(|text| text.bytes().chain([0])).collect()),
-        tgqual: Text = trigger.get_condition_text(),
+        tgqual: Text = format_trigger_condition(trigger, catalog)?,
         tgoldtable: Name,
         tgnewtable: Name,
     }),
@@ -194,7 +194,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         event_object_schema: Name = USER_SCHEMA,
         event_object_table: Name = &catalog.get_table(trigger.table_id)?.name,
         action_order: Int4 = get_firing_order(trigger, operation, catalog),
-        action_condition: Varchar = trigger.get_condition_text(),
+        action_condition: Varchar = format_trigger_condition(trigger, catalog)?,
         action_statement: Varchar = format_trigger_action(trigger, catalog)?,
         action_orientation: Varchar = if trigger.is_per_row { "ROW" } else { "STATEMENT" },
         action_timing: Varchar = if trigger.is_before { "BEFORE" } else { "AFTER" },

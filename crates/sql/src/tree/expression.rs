@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{FrameExclusion, FrameUnit};
+use celldb_sql_parser::ast::{FrameExclusion, FrameUnit, Position};
 use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility};
 
 use super::{Query, SourceId};
@@ -16,6 +16,8 @@ pub(crate) struct Expr {
     pub type_modifier: i32,
     /// See [`TypeDescriptor::nominal_oid`].
     pub nominal_oid: Option<Oid>,
+    /// Where an untyped string literal is written. Other expressions have no position.
+    pub position: Position,
 }
 
 /// Expressions that compute the same value are equal, whatever their `nominal_oid`.
@@ -246,7 +248,13 @@ macro_rules! list_operands {
 
 impl Expr {
     pub fn new(kind: ExprKind, data_type: Type) -> Self {
-        Self { kind, data_type, type_modifier: NO_TYPMOD, nominal_oid: None }
+        Self {
+            kind,
+            data_type,
+            type_modifier: NO_TYPMOD,
+            nominal_oid: None,
+            position: Position::default(),
+        }
     }
 
     pub fn from_descriptor(kind: ExprKind, descriptor: TypeDescriptor) -> Self {

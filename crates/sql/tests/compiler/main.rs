@@ -13,3 +13,4 @@ mod plan_cache;
 mod schema;
 mod side_effects;
 mod subquery_joins;
+mod upgrade;

@@ -51,19 +51,9 @@ fn keeps_the_stored_format() {
 }
 
 #[test]
-fn uses_format_version_2_only_while_it_needs_it() {
-    let query = "SELECT hex(substr(definition, 1, 1)) FROM catalog WHERE id = 0";
-    let mut database =
-        Database::new(&format!("{SCHEMA}; CREATE FUNCTION f() RETURNS int RETURN 1"));
-    assert_eq!(query_sqlite::<String>(&database, query), "02");
-    database.run("DROP FUNCTION f").unwrap();
-    assert_eq!(query_sqlite::<String>(&database, query), "01");
-}
-
-#[test]
 fn refuses_an_unknown_format_and_a_damaged_object() {
     for (change, expected_message) in [
-        ("definition = x'03' WHERE id = 0", "the catalog has format version 3, expected at most 2"),
+        ("definition = x'04' WHERE id = 0", "the catalog has format version 4, expected at most 3"),
         ("definition = x'03' WHERE id = 16384", "catalog row 16384 is invalid"),
     ] {
         let database = Database::new(SCHEMA);

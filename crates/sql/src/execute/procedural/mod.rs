@@ -29,10 +29,10 @@ pub(super) use self::trigger_call::{TriggerEvent, fire_trigger, test_trigger_con
 pub(super) use self::undo::RowOperation;
 use self::undo::UndoLog;
 use crate::ResultColumn;
-use crate::bind::Shape;
+use crate::bind::{Recording, Shape};
 use crate::catalog::{
-    Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, USER_SCHEMA, ValueType,
-    check_search_path,
+    Bindings, Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, USER_SCHEMA,
+    ValueType, check_search_path,
 };
 use crate::environment::Environment;
 use crate::routine::{Callee, has_null};
@@ -122,6 +122,8 @@ struct Interpreter<'a> {
     cache_key: Option<BodyKey>,
     own_statements: RefCell<StatementCache>,
     name_priority: NamePriority,
+    /// See [`StoredBody::bindings`](crate::catalog::StoredBody::bindings).
+    bindings: Option<Rc<Bindings>>,
     is_volatile: bool,
     frame: Frame,
     result_kind: ResultKind,
@@ -144,6 +146,7 @@ impl<'a> Interpreter<'a> {
             cache_key,
             own_statements: RefCell::default(),
             name_priority: body.name_priority,
+            bindings: None,
             is_volatile: true,
             frame: Frame::default(),
             result_kind: ResultKind::Nothing,
@@ -175,6 +178,7 @@ impl<'a> Interpreter<'a> {
                 FunctionResult::Outputs => ResultKind::Outputs,
             },
             result_columns: function.get_columns(caller.catalog).into(),
+            bindings: function.body.bindings.clone(),
             returns_set: function.returns_set,
             is_sql: function.body.language == Language::Sql,
             ..Self::new(caller, &function.body.tree, Some((function.id, 0)))
@@ -320,4 +324,16 @@ pub(crate) fn check_sql_function(function: &Function, environment: &Environment)
     let arguments = vec![Value::Null; function.get_inputs().count()];
     Interpreter::for_function(environment, function, &arguments)?
         .check_sql_body(&function.body.tree)
+}
+
+/// Binds the expression of `CREATE FUNCTION ... RETURN`.
+pub(crate) fn record_return_clause(
+    function: &Function,
+    environment: &Environment,
+) -> SqlResult<Recording> {
+    let query = function.body.find_query().ok_or_else(|| {
+        sql_error!(INVALID_FUNCTION_DEFINITION, "RETURN is valid only in the language sql")
+    })?;
+    let arguments = vec![Value::Null; function.get_inputs().count()];
+    Interpreter::for_function(environment, function, &arguments)?.record_bindings(query)
 }

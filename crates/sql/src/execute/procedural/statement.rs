@@ -14,8 +14,8 @@ use rustc_hash::FxHashMap;
 
 use super::frame::Frame;
 use super::{BodyKey, Interpreter, ResultKind};
-use crate::bind::{Binder, Parameters, Shape, TableUse, Variable};
-use crate::catalog::{CatalogCache, Domain, TypeDescriptor, USER_SCHEMA};
+use crate::bind::{Binder, Parameters, Recording, Shape, TableUse, Variable};
+use crate::catalog::{Bindings, CatalogCache, Domain, TypeDescriptor, USER_SCHEMA};
 use crate::environment::Environment;
 use crate::execute::evaluate::Inputs;
 use crate::execute::{Executor, Program};
@@ -145,9 +145,11 @@ impl Interpreter<'_> {
         statement: &Statement,
         parameter_types: &[Type],
         variables: &[Variable],
+        bindings: Option<&Rc<Bindings>>,
     ) -> SqlResult<Compiled> {
         let catalog = self.get_catalog();
         let mut binder = Binder::new(catalog, Parameters::new(parameter_types));
+        binder.bindings = bindings.cloned().unwrap_or_default();
         let bound = binder
             .bind_with_variables(statement, variables, self.name_priority)
             .map_err(remove_position)?;
@@ -168,7 +170,7 @@ impl Interpreter<'_> {
             columns: bound.main.get_columns().into(),
             program: Program::new(bound, Vec::new(), catalog)?,
             tables: binder.findings.tables,
-            uses_search_path: binder.findings.usage.uses_search_path,
+            uses_search_path: binder.findings.usage.uses_search_path && bindings.is_none(),
             has_effects_per_row: binder.findings.has_effects_per_row,
         })
     }
@@ -176,16 +178,24 @@ impl Interpreter<'_> {
     fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Rc<Compiled>> {
         let variables = &self.frame.variables;
         self.find_or_insert((self.cache_key, embedded.id), variables, || {
-            let get_type = |input: &Variable| {
-                if let Shape::Scalar(descriptor) = input.shape {
-                    descriptor.data_type
-                } else {
-                    Type::Record
-                }
-            };
-            let input_types: Vec<_> =
-                variables[..self.frame.numbered_count].iter().map(get_type).collect();
-            self.compile(&embedded.statement, &input_types, variables)
+            let bindings = self.bindings.as_ref();
+            self.compile(&embedded.statement, &self.list_input_types(), variables, bindings)
+        })
+    }
+
+    /// Returns the types of the variables that have a number.
+    fn list_input_types(&self) -> Vec<Type> {
+        let get_type = |input: &Variable| match input.shape {
+            Shape::Scalar(descriptor) => descriptor.data_type,
+            Shape::Row { .. } => Type::Record,
+        };
+        self.frame.variables[..self.frame.numbered_count].iter().map(get_type).collect()
+    }
+
+    pub(super) fn record_bindings(&self, query: &Embedded) -> SqlResult<Recording> {
+        let parameters = Parameters::new(&self.list_input_types());
+        Recording::create(self.get_catalog(), parameters, |binder| {
+            binder.bind_with_variables(&query.statement, &self.frame.variables, self.name_priority)
         })
     }
 
@@ -196,7 +206,7 @@ impl Interpreter<'_> {
                 "SELECT $1::{USER_SCHEMA}.{}",
                 quote_identifier(&domain.name)
             ))?;
-            self.compile(&Statement::Query(Box::new(query)), &[domain.data_type], &[])
+            self.compile(&Statement::Query(Box::new(query)), &[domain.data_type], &[], None)
         })?;
         self.run_compiled(&compiled, std::slice::from_ref(value), RowLimit::Keep(0)).map(drop)
     }
@@ -308,7 +318,7 @@ impl Interpreter<'_> {
         for parsed in parse_statements(&text).map_err(remove_position)? {
             outcome = match &parsed.statement {
                 statement if is_data_statement(statement) => self.run_compiled(
-                    &self.compile(statement, &types, &frame.variables)?,
+                    &self.compile(statement, &types, &frame.variables, None)?,
                     &frame.values,
                     row_limit,
                 )?,

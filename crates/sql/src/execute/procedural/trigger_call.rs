@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::TriggerOperation;
-use celldb_sql_parser::ast::procedural::{Command, Instruction};
 use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::{Access, Interpreter, ResultKind};
@@ -40,12 +39,11 @@ pub(in crate::execute) fn test_trigger_condition(
     environment: &Environment,
 ) -> SqlResult<bool> {
     let Some(condition) = &trigger.condition else { return Ok(true) };
-    let [Instruction::ReturnQuery(Command::Static(query))] = &condition.tree.block.instructions[..]
-    else {
-        return Ok(true);
+    let Some(query) = condition.find_query() else { return Ok(true) };
+    let mut interpreter = Interpreter {
+        bindings: condition.bindings.clone(),
+        ..Interpreter::new(environment, &condition.tree, Some((trigger.id, trigger.table_id)))
     };
-    let mut interpreter =
-        Interpreter::new(environment, &condition.tree, Some((trigger.id, trigger.table_id)));
     interpreter.declare_rows(
         trigger.table_id,
         &environment.catalog.get_row_columns(trigger.table_id).into(),

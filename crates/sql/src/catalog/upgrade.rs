@@ -1,0 +1,114 @@
+//! Gives [`Bindings`] to the definitions in a catalog of version 1 or 2, which stored only text.
+//!
+//! Each definition keeps the meaning that its names have when the catalog is loaded, which is the
+//! meaning that the previous release gave it. The next schema change saves the result. The session
+//! that created a definition is unknown, so its time literals still follow the session that uses it.
+
+use std::mem::take;
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlResult, check_interrupt};
+use serde::{Deserialize, Serialize};
+
+use super::{Bindings, Catalog, ColumnId, Item, Object, Oid, Table, Trigger, View};
+use crate::schema_support::{create_stored_expression, record_query, record_trigger_condition};
+
+/// What a view used in versions 1 and 2. It is empty after the upgrade.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LegacyViewUsage {
+    object_ids: Vec<Oid>,
+    table_columns: Vec<(Oid, ColumnId)>,
+    /// The last column of each table that the view can see.
+    last_column_ids: Vec<(Oid, ColumnId)>,
+}
+
+/// What the condition of a trigger used in version 2. It is empty after the upgrade.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LegacyConditionUsage {
+    column_ids: Vec<ColumnId>,
+    object_ids: Vec<Oid>,
+}
+
+impl Catalog {
+    pub(super) fn bind_legacy_definitions(&mut self) -> SqlResult<()> {
+        // A view is bound after those that it uses, which may come later in the catalog.
+        let mut views: Vec<_> = self.get_views().cloned().collect();
+        while !views.is_empty() {
+            let is_ready = |view: &View| {
+                views.iter().all(|other| !view.legacy_usage.object_ids.contains(&other.id))
+            };
+            let mut view = views.remove(views.iter().position(is_ready).unwrap_or_default());
+            self.bind_legacy_view(&mut view)?;
+            self.put_object(Object::View(view));
+        }
+        for mut trigger in self.get_triggers().cloned().collect::<Vec<_>>() {
+            self.bind_legacy_trigger(&mut trigger)?;
+            self.put_object(Object::Trigger(trigger));
+        }
+        for mut object in self.get_objects().cloned().collect::<Vec<_>>() {
+            let scope = match &object {
+                Object::Table(table) => table.clone(),
+                Object::Domain(domain) => domain.create_scope(),
+                Object::Function(_) => Table::default(),
+                _ => continue,
+            };
+            for stored in object.get_expressions_mut() {
+                let bound = create_stored_expression(&stored.expr, &scope, self, None);
+                if let Some(bound) = skip_invalid(bound)? {
+                    *stored = bound;
+                }
+            }
+            self.put_object(object);
+        }
+        // The upgrade is a function of the content that the hash stands for.
+        self.is_edited = false;
+        Ok(())
+    }
+
+    fn bind_legacy_view(&self, view: &mut View) -> SqlResult<()> {
+        let usage = take(&mut view.legacy_usage);
+        let mut visible_catalog = std::borrow::Cow::Borrowed(self);
+        for (table_id, last_id) in usage.last_column_ids {
+            if self.get_table(table_id)?.last_column_id > last_id {
+                visible_catalog.to_mut().update_table(table_id, |table| {
+                    table.columns.retain(|column| column.id <= last_id);
+                    Ok(())
+                })?;
+            }
+        }
+        // A view or a function that the query uses may need the later columns.
+        let recording = record_query(&view.query.query, &visible_catalog)
+            .or_else(|_| record_query(&view.query.query, self));
+        let bindings = skip_invalid(recording)?.map_or_else(
+            || create_unbound(usage.object_ids, usage.table_columns),
+            |recording| recording.bindings,
+        );
+        view.query.bindings = Rc::new(bindings);
+        Ok(())
+    }
+
+    fn bind_legacy_trigger(&self, trigger: &mut Trigger) -> SqlResult<()> {
+        let (usage, table_id) = (take(&mut trigger.legacy_usage), trigger.table_id);
+        let Some(mut condition) = trigger.condition.take() else { return Ok(()) };
+        let columns = usage.column_ids.into_iter().map(|id| (table_id, id)).collect();
+        let recording = skip_invalid(record_trigger_condition(trigger, &condition, self))?;
+        let bindings = recording
+            .map_or_else(|| create_unbound(usage.object_ids, columns), |found| found.bindings);
+        condition.bindings = Some(Rc::new(bindings));
+        trigger.condition = Some(condition);
+        Ok(())
+    }
+}
+
+/// Returns `None` for a definition that a schema change has broken. It must not keep the rest of
+/// the catalog from loading.
+fn skip_invalid<T>(result: SqlResult<T>) -> SqlResult<Option<T>> {
+    result.map(Some).or_else(|_| check_interrupt().map(|()| None))
+}
+
+/// Returns bindings with which a definition is resolved by name at each use, as it was before.
+fn create_unbound(object_ids: Vec<Oid>, columns: Vec<(Oid, ColumnId)>) -> Bindings {
+    let columns = columns.into_iter().map(|(table_id, id)| Item::Column(table_id, id));
+    let dependencies = object_ids.into_iter().map(Item::Object).chain(columns).collect();
+    Bindings { dependencies, ..Bindings::default() }
+}

@@ -1,0 +1,120 @@
+//! Writes the [`Bindings`] of a text into it, so that it has the same meaning without them.
+
+use celldb_sql_parser::{quote_identifier, quote_literal};
+use celldb_sql_types::{NO_TYPMOD, SqlResult};
+
+use super::token_editor::TokenEditor;
+use crate::catalog::{Bindings, BoundCall, BoundLiteral, Catalog, USER_SCHEMA, ValueType};
+use crate::system_catalog::format_object_name;
+
+pub(super) struct BoundText<'a> {
+    pub editor: TokenEditor<'a>,
+    pub bindings: &'a Bindings,
+    pub catalog: &'a Catalog,
+}
+
+/// Returns `text` with the current names of its fields, types, labels and objects. Only `*` is
+/// replaced by more than one token.
+pub(crate) fn update_names(
+    text: &str,
+    bindings: &Bindings,
+    catalog: &Catalog,
+) -> SqlResult<String> {
+    let mut text = BoundText::new(text, bindings, catalog)?;
+    text.write_names()?;
+    Ok(text.editor.apply_edits())
+}
+
+/// Returns `text` with the values of its time literals, and with explicit casts for the arguments
+/// of the user's functions.
+pub(crate) fn add_conversions(
+    text: &str,
+    bindings: &Bindings,
+    catalog: &Catalog,
+) -> SqlResult<String> {
+    let mut text = BoundText::new(text, bindings, catalog)?;
+    text.write_literals(|literal| matches!(literal, BoundLiteral::Time(_)))?;
+    for (&position, call) in &bindings.calls {
+        text.write_argument_casts(text.editor.find_token(position)?, call);
+    }
+    Ok(text.editor.apply_edits())
+}
+
+impl<'a> BoundText<'a> {
+    pub fn new(text: &'a str, bindings: &'a Bindings, catalog: &'a Catalog) -> SqlResult<Self> {
+        Ok(Self { editor: TokenEditor::new(text)?, bindings, catalog })
+    }
+
+    /// Returns the text with all bindings but its ranges written into it.
+    pub fn format(mut self) -> SqlResult<String> {
+        self.write_names()?;
+        self.write_overloaded_calls()?;
+        Ok(self.editor.apply_edits())
+    }
+
+    fn write_names(&mut self) -> SqlResult<()> {
+        let Self { editor, bindings, catalog } = self;
+        for (&position, &id) in &bindings.types {
+            let end = editor.find_name_end(editor.find_token(position)?);
+            if let Some(name) = catalog.find_type_name(id) {
+                editor.replace_tokens(end..=end, quote_identifier(name).into());
+            }
+        }
+        for (&position, fields) in &bindings.fields {
+            let start = editor.find_token(position)?;
+            let end = editor.find_name_end(start);
+            let qualifiers = (start..end).filter_map(|index| editor.get_identifier(index));
+            let separator = qualifiers
+                .fold(", ".to_owned(), |text, name| format!("{text}{}.", quote_identifier(name)));
+            let names = catalog.get_field_names(fields).into_iter().map(quote_identifier);
+            editor.replace_tokens(end..=end, names.collect::<Vec<_>>().join(&separator));
+        }
+        self.write_literals(|_| true)
+    }
+
+    fn write_literals(&mut self, is_selected: fn(&BoundLiteral) -> bool) -> SqlResult<()> {
+        let Self { editor, bindings, catalog } = self;
+        for (&position, literal) in bindings.literals.iter().filter(|entry| is_selected(entry.1)) {
+            let index = editor.find_token(position)?;
+            let text = literal.format(catalog, |oid, kind| format_object_name(oid, kind, catalog));
+            editor.replace_tokens(index..=index, quote_literal(&text));
+        }
+        Ok(())
+    }
+
+    /// Makes explicit the calls that another function of the user's could capture.
+    fn write_overloaded_calls(&mut self) -> SqlResult<()> {
+        for (&position, call) in &self.bindings.calls {
+            let start = self.editor.find_token(position)?;
+            let name = self.editor.get_identifier(self.editor.find_name_end(start));
+            let is_overloaded = self.catalog.get_functions().any(|other| {
+                Some(other.name.as_str()) == name
+                    && !matches!(call, BoundCall::User { function_id, .. } if *function_id == other.id)
+            });
+            match call {
+                _ if !is_overloaded => {}
+                BoundCall::BuiltIn => self.editor.insert_before(start, "pg_catalog."),
+                _ => self.write_argument_casts(start, call),
+            }
+        }
+        Ok(())
+    }
+
+    /// `start` is the first token of `call`.
+    fn write_argument_casts(&mut self, start: usize, call: &BoundCall) {
+        let BoundCall::User { argument_casts, .. } = call else { return };
+        let Self { editor, catalog, .. } = self;
+        let arguments = editor.split_list(editor.find_name_end(start) + 1);
+        for (tokens, cast) in arguments.into_iter().zip(argument_casts) {
+            let Some(target) = *cast else { continue };
+            let is_named = matches!(editor.get_symbol(tokens.start + 1), "=>" | ":=");
+            editor.insert_before(tokens.start + if is_named { 2 } else { 0 }, "(");
+            editor.insert_after(tokens.end - 1, &format!(")::{}", format_target(target, catalog)));
+        }
+    }
+}
+
+fn format_target(target: ValueType, catalog: &Catalog) -> String {
+    let name = catalog.format_type(target.get_type(), NO_TYPMOD);
+    if target.get_object_id().is_some() { format!("{USER_SCHEMA}.{name}") } else { name }
+}

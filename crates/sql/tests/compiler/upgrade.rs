@@ -1,0 +1,106 @@
+//! Databases whose catalogs have format version 1 or 2.
+
+use celldb_sql::catalog::CatalogCache;
+use celldb_sql_types::SqlState;
+use tempfile::NamedTempFile;
+
+use crate::database::Database;
+
+const VERSION_1: &[u8] = include_bytes!("fixtures/catalog_1.sqlite");
+const VERSION_2: &[u8] = include_bytes!("fixtures/catalog_2.sqlite");
+
+fn open_fixture(bytes: &[u8]) -> (Database, NamedTempFile) {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    let mut database = Database::from_sqlite(rusqlite::Connection::open(&file).unwrap(), "");
+    database.catalog = CatalogCache::default().load(database.connection.get_sqlite()).unwrap();
+    (database, file)
+}
+
+fn get_format_version(database: &Database) -> u8 {
+    let query = "SELECT unicode(substr(definition, 1, 1)) FROM catalog WHERE id = 0";
+    database.connection.get_sqlite().query_row(query, [], |row| row.get(0)).unwrap()
+}
+
+#[track_caller]
+fn assert_failure(database: &mut Database, statement: &str, expected_state: SqlState) {
+    assert_eq!(database.run(statement).unwrap_err().state, expected_state, "{statement}");
+}
+
+#[test]
+fn writes_the_new_version_with_the_first_schema_change() {
+    for (bytes, version) in [(VERSION_1, 1), (VERSION_2, 2)] {
+        let (mut database, _file) = open_fixture(bytes);
+        database.run("ANALYZE; DROP TABLE IF EXISTS missing").unwrap();
+        assert_eq!(get_format_version(&database), version);
+
+        let objects: Vec<_> = database.catalog.get_objects().cloned().collect();
+        database.run("CREATE TABLE added (); DROP TABLE added").unwrap();
+        assert_eq!(get_format_version(&database), 3);
+        assert!(database.catalog.get_objects().eq(&objects));
+    }
+}
+
+#[test]
+fn binds_the_definitions_of_version_1() {
+    let (mut database, _file) = open_fixture(VERSION_1);
+    let query = "SELECT o.id, doubled, name, p.* FROM open_invoices o, names, parities p";
+    assert_eq!(database.run(query).unwrap(), ["1,100,a,1,1"]);
+    database
+        .run(
+            "ALTER TYPE status RENAME VALUE 'open' TO 'new';
+             ALTER SEQUENCE accounts_id_seq RENAME TO numbers;
+             ALTER TABLE invoices RENAME cents TO amount;
+             ALTER TABLE invoices RENAME TO bills",
+        )
+        .unwrap();
+    assert_eq!(database.run(query).unwrap(), ["1,100,a,1,1"]);
+    let insert = "INSERT INTO bills (id, amount) VALUES (2, 4) RETURNING state, doubled";
+    assert_eq!(database.run(insert).unwrap(), ["new,8"]);
+    for statement in
+        ["INSERT INTO accounts (name) VALUES ('A')", "UPDATE bills SET account_id = 1 WHERE id = 2"]
+    {
+        assert_failure(&mut database, statement, SqlState::UNIQUE_VIOLATION);
+    }
+    database.run("ALTER TABLE accounts DROP CONSTRAINT accounts_pkey CASCADE").unwrap();
+    assert_failure(&mut database, "TABLE names", SqlState::UNDEFINED_TABLE);
+}
+
+/// The time zone of the session that created the view is not stored.
+#[test]
+fn gives_no_value_to_an_old_time_literal() {
+    let (mut database, _file) = open_fixture(VERSION_1);
+    let definition = database.run("SELECT pg_get_viewdef('due_invoices')").unwrap().concat();
+    assert!(definition.ends_with(">= '2025-01-01';"), "{definition}");
+}
+
+#[test]
+fn lists_and_drops_an_invalid_view() {
+    let (mut database, _file) = open_fixture(VERSION_1);
+    let query = "SELECT count(definition) FROM pg_views WHERE schemaname = 'public'";
+    assert_eq!(database.run(query).unwrap(), ["5"]);
+    assert_failure(&mut database, "TABLE unreadable", SqlState::AMBIGUOUS_COLUMN);
+    assert_failure(&mut database, "DROP TABLE days", SqlState::DEPENDENT_OBJECTS_STILL_EXIST);
+    database.run("DROP VIEW unreadable; DROP TABLE days").unwrap();
+}
+
+#[test]
+fn binds_the_definitions_of_version_2() {
+    let (mut database, _file) = open_fixture(VERSION_2);
+    for change in [
+        "",
+        "CREATE FUNCTION get_fee(int) RETURNS int RETURN 2",
+        "ALTER TABLE charges RENAME fee TO tax",
+    ] {
+        database.run(change).unwrap();
+        assert_eq!(database.run("TABLE fees").unwrap(), ["1,11"]);
+        assert_eq!(
+            database.run("INSERT INTO charges DEFAULT VALUES RETURNING *").unwrap(),
+            ["00000000-0000-0000-0000-000000000000,1,1,paid"]
+        );
+        assert_failure(&mut database, "DELETE FROM charges", SqlState::RAISE_EXCEPTION);
+        for statement in ["DROP FUNCTION get_fee(numeric)", "DROP EXTENSION \"uuid-ossp\""] {
+            assert_failure(&mut database, statement, SqlState::DEPENDENT_OBJECTS_STILL_EXIST);
+        }
+    }
+}
