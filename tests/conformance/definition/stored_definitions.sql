@@ -160,7 +160,7 @@ INSERT INTO invoices (net, gross, state) VALUES (10, 12, 'open');
 CREATE VIEW open_invoices AS SELECT net, invoices.gross, (s.whole).net AS field, 'open'::status, 'invoices'::regclass::text AS source
     FROM invoices, (SELECT i AS whole FROM invoices i) s WHERE state = 'open' AND state = ANY ('{open,NULL}');
 CREATE VIEW nets AS SELECT net FROM open_invoices;
-CREATE FUNCTION get_net(i invoices, expected status DEFAULT 'open', n bigint DEFAULT nextval('numbers')) RETURNS int RETURN CASE WHEN i.state = expected AND i.state = 'open' THEN i.net + ($1).net + (i).net END;
+CREATE FUNCTION get_net(i invoices, expected status DEFAULT 'open', n bigint DEFAULT nextval('numbers')) RETURNS int RETURN CASE WHEN n > 0 AND i.state = expected AND i.state = 'open' THEN i.net + ($1).net + (i).net END;
 CREATE TRIGGER reject_change BEFORE DELETE ON invoices FOR EACH ROW WHEN (OLD.net = 10 AND OLD.state = 'open') EXECUTE FUNCTION reject_change();
 ALTER TABLE invoices RENAME net TO swapped;
 ALTER TABLE invoices RENAME gross TO net;
