@@ -8,6 +8,7 @@ Scenarios:
 """
 
 import argparse
+import itertools
 import json
 import os
 import signal
@@ -17,10 +18,12 @@ import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from comparison import cold_data
 from comparison.celldb import start_celldb
 from comparison.options import create_parser
 from comparison.postgres import start_postgres
@@ -48,6 +51,9 @@ def run_bench(arguments: argparse.Namespace, system: RunningSystem, *options: st
     # saturation throughput is measured with a timeout that none reaches.
     timeout_seconds = 40 if arguments.scenario == "hot-tenant" else 2
     command += [f"--request-timeout={timeout_seconds}", *options]
+    if arguments.cold:
+        device_path = arguments.data_dir or tempfile.gettempdir()
+        command += [*cold_data.BENCH_OPTIONS, f"--device-of={device_path}"]
     urls = "\n".join(system.urls)
     result = subprocess.run(command, input=urls, text=True, capture_output=True, check=False)
     if not result.stdout:
@@ -70,12 +76,20 @@ def get_cpu_us(report: Report) -> float:
     return float(sum(report["server_cpu_us"].values()))
 
 
+def get_costs(report: Report) -> Figures:
+    figures = {"CPU µs per request": get_cpu_us(report)}
+    if counts := report["counts_per_request"]:
+        operation_count = counts["device_reads"] + counts["device_writes"]
+        figures["device operations per 1,000 requests"] = 1000 * operation_count
+    return figures
+
+
 def measure_cost(bench: Bench, rate: float) -> Figures:
     reports = [bench(f"--rate={rate}", f"--pool-size={size}") for size in SALE_POOL_SIZES]
     reports = [report for report in reports if report["passed"]]
     if not reports:
         sys.exit(f"requests failed at --rate {rate}; choose a lower rate")
-    return {"CPU µs per request": min(map(get_cpu_us, reports))}
+    return get_costs(min(reports, key=get_cpu_us))
 
 
 def measure_sustained_rate(bench: Bench, first_rate: float) -> Figures:
@@ -87,7 +101,7 @@ def measure_sustained_rate(bench: Bench, first_rate: float) -> Figures:
         report = next((report for report in reports if report["meets_latency_objective"]), None)
         if report:
             figures["sustained requests/s"] = rate
-            figures["CPU µs per request"] = get_cpu_us(report)
+            figures.update(get_costs(report))
         return report is not None
 
     low, high = first_rate, first_rate * 2
@@ -120,22 +134,38 @@ def measure_hot_tenant(bench: Bench) -> Figures:
 
 
 def start_system(
-    arguments: argparse.Namespace, name: str, directory: Path
+    arguments: argparse.Namespace, name: str, directory: Path, is_limited: bool
 ) -> AbstractContextManager[RunningSystem]:
     database_count = 1 if arguments.scenario == "hot-tenant" else arguments.databases
     deployment = Deployment(directory, arguments.server_cpus, database_count, arguments.cache_mib)
+    if is_limited:
+        limit_mib = cold_data.compute_limit_mib(database_count * arguments.history)
+        deployment = replace(deployment, cold_limit_mib=max(1, limit_mib))
     if name == "postgres":
         return start_postgres(deployment, arguments.postgres_bin, arguments.base_port)
-    has_zone_down = arguments.scenario == "rate"
+    has_zone_down = arguments.scenario == "rate" and is_limited == arguments.cold
     port = arguments.base_port + 10
     return start_celldb(deployment, arguments.celldb, port, has_zone_down=has_zone_down)
 
 
-def measure_system(arguments: argparse.Namespace, name: str) -> Figures:
-    with (
-        tempfile.TemporaryDirectory(dir=arguments.data_dir) as directory,
-        start_system(arguments, name, Path(directory).resolve()) as system,
-    ):
+def create_directory(arguments: argparse.Namespace, stack: ExitStack) -> Path:
+    return Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.data_dir))).resolve()
+
+
+def load_cold_data(arguments: argparse.Namespace, name: str, stack: ExitStack) -> Path:
+    """Loads with large caches. All runs of the system then share the returned directory."""
+    directory = create_directory(arguments, stack)
+    with start_system(arguments, name, directory, is_limited=False) as system:
+        run_bench(arguments, system, *cold_data.LOAD_OPTIONS)
+    return directory
+
+
+def measure_system(
+    arguments: argparse.Namespace, name: str, cold_directory: Path | None
+) -> Figures:
+    with ExitStack() as stack:
+        directory = cold_directory or create_directory(arguments, stack)
+        system = stack.enter_context(start_system(arguments, name, directory, bool(cold_directory)))
 
         def bench(*options: str) -> Report:
             return run_bench(arguments, system, *options)
@@ -170,11 +200,15 @@ def parse_arguments() -> argparse.Namespace:
     last_cpu = max(os.sched_getaffinity(0))
     add("--relay-cpu", type=int, default=last_cpu, help="for the zone delay; default: %(default)s")
     add("--databases", type=int, default=200, help="default: %(default)s")
-    add("--history", type=int, default=1000, help="payments per database; default: %(default)s")
+    add("--cold", action="store_true", help="cold data; needs PostgreSQL 16 or later")
+    add("--history", type=int, help="mean payments per database; default: 1000, or 4500 if cold")
     add("--cache-mib", type=int, default=4096, help="per server process; default: %(default)s")
     add("--rate", type=float, default=10_000, help="fixed or first rate; default: %(default)s")
     add("--duration", type=float, default=20, help="seconds per run; default: %(default)s")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.history is None:
+        arguments.history = cold_data.MEAN_HISTORY if arguments.cold else 1000
+    return arguments
 
 
 def main() -> None:
@@ -185,10 +219,14 @@ def main() -> None:
         start_zone_delay(0.001, arguments.relay_cpu)
         print(f"Measured round trip between zones: {measure_round_trip_ms():.2f} ms\n")
     results: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-    for repeat in range(1, arguments.repeats + 1):
-        for name in arguments.systems:
+    with ExitStack() as stack:
+        directories = {
+            name: load_cold_data(arguments, name, stack) if arguments.cold else None
+            for name in arguments.systems
+        }
+        for repeat, name in itertools.product(range(1, arguments.repeats + 1), arguments.systems):
             print(f"{name}, run {repeat} of {arguments.repeats}", file=sys.stderr)
-            for figure, value in measure_system(arguments, name).items():
+            for figure, value in measure_system(arguments, name, directories[name]).items():
                 results[figure][name].append(value)
     print_table(results)
 

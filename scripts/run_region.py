@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the sale and its faults on a region of many hosts. See docs/region.md.
 
-The steps start, create, run and remove act on every host, through --remote-shell. With --host they
+All steps but configure and report act on every host, through --remote-shell. With --host they
 act only on this machine, as that host.
 """
 
@@ -14,20 +14,23 @@ import shlex
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
 from multihost.host import Host
-from multihost.layout import ROLES, Layout, place_region, plan_cell
+from multihost.layout import LOADING_CONFIG_NAME, ROLES, Layout, place_region, plan_cell
 from multihost.network import ShellNetwork
 from multihost.report import format_report, list_violations
 from multihost.results import Results, get_result_path
-from multihost.runner import run_host
+from multihost.runner import load_cold_data, run_host
 from multihost.scenarios import ISOLATION, SCENARIOS, Run
 
 HOST_STEPS = {
     "start": "start the nodes that are not running, and wait until the region is healthy",
     "create": "create the databases",
+    "load": "load cold data",
+    "restart": "restart the nodes with the small caches of cold data",
     "run": "run a scenario; with --host, write that host's results to standard output",
     "remove": "kill the nodes and delete their data",
 }
@@ -40,6 +43,7 @@ def add_configure_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rate-per-cell", type=int, default=40_000, help="requests/s at peak")
     for role in ROLES:
         parser.add_argument(f"--{role}-nodes", type=int, help="per zone [default: celldb plan's]")
+    parser.add_argument("--cold", action="store_true", help="needs `load` and `restart` once")
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--data-directory", default="/var/tmp/celldb-region", help="on each host")
 
@@ -96,7 +100,9 @@ def configure_region(arguments: argparse.Namespace) -> None:
     zones, nodes, clients = place_region(
         arguments.hosts, arguments.cells, counts, arguments.base_port
     )
-    layout = Layout(zones, nodes, clients, database_count, rate, arguments.data_directory)
+    layout = Layout(
+        zones, nodes, clients, database_count, rate, arguments.data_directory, arguments.cold
+    )
     layout.save(arguments.directory, settings)
     print(f"nodes per zone and cell: {counts}; hosts: {len(layout.list_hosts())}")
 
@@ -106,14 +112,18 @@ def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
         raise ValueError(f"--host {arguments.host} is not in the layout")
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    host = Host(arguments.host, layout, arguments.celldb, arguments.directory / "region.toml")
+    is_loading = layout.is_cold and arguments.step == "start"
+    config_path = arguments.directory / (LOADING_CONFIG_NAME if is_loading else "region.toml")
+    host = Host(arguments.host, layout, arguments.celldb, config_path)
     if arguments.step != "run":
-        steps = {
-            "start": host.start_nodes,
-            "create": host.create_databases,
-            "remove": host.remove_nodes,
+        steps: dict[str, Callable[[Host], None]] = {
+            "start": Host.start_nodes,
+            "create": Host.create_databases,
+            "load": load_cold_data,
+            "restart": Host.restart_for_cold_data,
+            "remove": Host.remove_nodes,
         }
-        steps[arguments.step]()
+        steps[arguments.step](host)
         return
     run = Run(
         scenario=arguments.scenario,

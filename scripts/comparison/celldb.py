@@ -5,10 +5,11 @@ import os
 import re
 import signal
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
+from .cold_data import divide_limit, evict_kernel_cache
 from .system import Deployment, RunningSystem, run_command, run_server, wait_until
 
 DOWN_ZONE = "c"
@@ -54,6 +55,14 @@ def freeze_owner(deployment: Deployment, executable: Path, database_name: str) -
             os.kill(pid, signal.SIGCONT)
 
 
+def limit_caches(config_path: Path, limit_mib: int) -> None:
+    text = config_path.read_text()
+    counts = (text.count(f'role = "{role}"') for role in ["compute", "log"])
+    for name, value in divide_limit(limit_mib, *counts).items():
+        text = re.sub(rf"{name} = \d+", f"{name} = {value}", text)
+    config_path.write_text(text)
+
+
 @contextmanager
 def start_celldb(
     deployment: Deployment, executable: Path, port: int, *, has_zone_down: bool
@@ -65,13 +74,25 @@ def start_celldb(
     """
     data_directory = deployment.directory / "region"
     command: list[str | Path] = [executable, "dev", "--data-dir", data_directory]
-    command += [f"--base-port={port}", f"--cache-mib={deployment.cache_mib}"]
-    command += ["--distinct-addresses"]
-    with run_server(command, deployment.cpus, deployment.directory / "dev.log", signal.SIGTERM):
+    command += [f"--base-port={port}", "--distinct-addresses"]
+    url_path, log_path = deployment.directory / "urls.txt", deployment.directory / "dev.log"
+    if deployment.cold_limit_mib:
+        limit_caches(data_directory / "region.toml", deployment.cold_limit_mib)
+        (data_directory / "nodes.json").unlink(missing_ok=True)
+    else:
+        command.append(f"--cache-mib={deployment.cache_mib}")
+    with run_server(command, deployment.cpus, log_path, signal.SIGTERM), ExitStack() as stack:
         wait_until((data_directory / "nodes.json").exists, "nodes.json from celldb dev")
         nodes = list_nodes(deployment)
         names = [f"tenant{index}" for index in range(deployment.database_count)]
-        urls = create_databases(deployment, executable, names)
+        if deployment.cold_limit_mib:
+            urls = url_path.read_text().split()
+            run_celldb(deployment, executable, "status", "--wait=1800")
+            directories = [node["data_dir"] for node in nodes if node["role"] == "log"]
+            stack.enter_context(evict_kernel_cache(executable, directories))
+        else:
+            urls = create_databases(deployment, executable, names)
+            url_path.write_text("\n".join(urls))
         if has_zone_down:
             for node in nodes:
                 if node["zone"] == DOWN_ZONE:

@@ -5,7 +5,7 @@ import secrets
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -13,11 +13,12 @@ from .system import Deployment, RunningSystem, run_command, run_server, wait_unt
 
 REPLICATION_HOST = "127.0.4.1"
 """The primary's address for standbys. The zone delay applies to its packets."""
+MAX_DATABASE_COUNT = 1000
+"""Further tenants get a schema each instead, because an empty database takes 7 MB."""
 STANDBYS = ["standby1", "standby2"]
 SETTINGS = f"""
 listen_addresses = '127.0.0.1, {REPLICATION_HOST}'
 unix_socket_directories = ''
-max_connections = 1500
 effective_cache_size = 16GB
 wal_buffers = 64MB
 wal_sync_method = fdatasync
@@ -34,8 +35,8 @@ log_min_messages = fatal
 """
 # The workloads authenticate as they do on celldb.
 ACCESS_RULES = """
-host all application 127.0.0.0/8 scram-sha-256
 host all,replication postgres 127.0.0.0/8 trust
+host all all 127.0.0.0/8 scram-sha-256
 """
 # PostgreSQL refuses to run as root.
 USER = "nobody" if os.geteuid() == 0 else None
@@ -44,7 +45,7 @@ USER = "nobody" if os.geteuid() == 0 else None
 @contextmanager
 def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterator[RunningSystem]:
     """Starts the three servers on `port` and the two following ports."""
-    directory = deployment.directory
+    directory, limit_mib = deployment.directory, deployment.cold_limit_mib
     if USER:
         shutil.chown(directory, USER)
     url_prefix = f"postgres://postgres@127.0.0.1:{port}/"
@@ -64,21 +65,28 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
         def start_server(name: str, server_port: int) -> str:
             command: list[str | Path] = [binaries / "postgres", "-D", directory / name]
             command += [f"--port={server_port}", f"--cluster-name={name}"]
+            if limit_mib:
+                # Direct I/O, from PostgreSQL 16 on, keeps the pages out of the kernel's cache.
+                buffer_mib = max(1, limit_mib * 3 // 4 if name == "primary" else limit_mib // 8)
+                command += [f"--shared-buffers={buffer_mib}MB", "--debug-io-direct=data"]
             log_path = directory / f"{name}.log"
             server = run_server(command, deployment.cpus, log_path, signal.SIGQUIT, USER)
             return f"{name}={stack.enter_context(server).pid}"
 
-        run_program(
-            "initdb", "-Upostgres", "-Atrust", "--locale=C", "-EUTF8", directory / "primary"
-        )
-        with (directory / "primary/postgresql.conf").open("a") as settings:
-            settings.write(f"{SETTINGS}shared_buffers = {deployment.cache_mib}MB\n")
-        (directory / "primary/pg_hba.conf").write_text(ACCESS_RULES)
+        if not limit_mib:
+            run_program(
+                "initdb", "-Upostgres", "-Atrust", "--locale=C", "-EUTF8", directory / "primary"
+            )
+            with (directory / "primary/postgresql.conf").open("a") as settings:
+                settings.write(f"{SETTINGS}shared_buffers = {deployment.cache_mib}MB\n")
+                settings.write(f"max_connections = {max(1500, 2 * deployment.database_count)}\n")
+            (directory / "primary/pg_hba.conf").write_text(ACCESS_RULES)
         server_pids = [start_server("primary", port)]
         wait_until(is_accepting_connections, "connection to the primary")
         for standby_port, name in enumerate(STANDBYS, port + 1):
             source = f"--dbname=postgres://postgres@{REPLICATION_HOST}:{port}"
-            run_program("pg_basebackup", source, "-R", "-cfast", "-D", directory / name)
+            if not limit_mib:
+                run_program("pg_basebackup", source, "-R", "-cfast", "-D", directory / name)
             server_pids.append(start_server(name, standby_port))
         count_standbys = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"
         wait_until(lambda: run_sql(count_standbys) == "2", "quorum of standbys")
@@ -87,8 +95,18 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
             for pid in run_sql("SELECT pid FROM pg_stat_replication").split():
                 os.setpriority(os.PRIO_PROCESS, int(pid), -15)
         names = [f"tenant{index}" for index in range(deployment.database_count)]
-        run_sql(*(f"CREATE DATABASE {name}" for name in names), "CHECKPOINT")
-        password = secrets.token_hex()
-        run_sql(f"CREATE USER application SUPERUSER PASSWORD '{password}'")
-        urls = [f"postgres://application:{password}@127.0.0.1:{port}/{name}" for name in names]
-        yield RunningSystem(urls, server_pids)
+        url_path = directory / "urls.txt"
+        if not limit_mib:
+            url_path.write_text("\n".join(create_tenants(run_sql, names, port)))
+        yield RunningSystem(url_path.read_text().split(), server_pids)
+
+
+def create_tenants(run_sql: Callable[..., str], names: list[str], port: int) -> list[str]:
+    password = secrets.token_hex()
+    if len(names) > MAX_DATABASE_COUNT:
+        template = "CREATE USER {0} PASSWORD '{1}'; CREATE SCHEMA AUTHORIZATION {0}"
+        run_sql(*(template.format(name, password) for name in names))
+        return [f"postgres://{name}:{password}@127.0.0.1:{port}/postgres" for name in names]
+    run_sql(*(f"CREATE DATABASE {name}" for name in names), "CHECKPOINT")
+    run_sql(f"CREATE USER application SUPERUSER PASSWORD '{password}'")
+    return [f"postgres://application:{password}@127.0.0.1:{port}/{name}" for name in names]

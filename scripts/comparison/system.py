@@ -19,6 +19,8 @@ class Deployment:
     cpus: str
     database_count: int
     cache_mib: int
+    cold_limit_mib: int | None = None
+    """Replaces `cache_mib` by a limit for all servers together. The data must be loaded."""
 
 
 @dataclass(frozen=True)

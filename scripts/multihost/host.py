@@ -84,6 +84,12 @@ class Host:
         for node, config_path in zip(self.nodes, config_paths, strict=True):
             self.start_node(node, config_path)
 
+    def restart_for_cold_data(self) -> None:
+        """Control's host waits until the log nodes have verified their pages."""
+        self.restart_nodes([self.config_path] * len(self.nodes))
+        if self.runs_control:
+            self.run_celldb("status", "--wait=1800")
+
     def remove_nodes(self) -> None:
         """Kills the nodes and deletes their data. Their log files stay."""
         self.kill_nodes()

@@ -10,6 +10,9 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
+from comparison import cold_data
+
+LOADING_CONFIG_NAME = "loading.toml"
 ROLES = ["log", "compute", "gateway"]
 ISOLATION_DATABASE_COUNT = 100
 
@@ -53,6 +56,7 @@ class Layout:
     databases_per_cell: int
     rate_per_cell: int
     data_directory: str
+    is_cold: bool = False
 
     @staticmethod
     def load(directory: Path) -> "Layout":
@@ -63,9 +67,21 @@ class Layout:
         """Writes layout.json, and region.toml with new secrets and the TOML `settings`."""
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "layout.json").write_text(json.dumps(asdict(self)))
-        config_path = directory / "region.toml"
-        config_path.touch(mode=0o600)
-        config_path.write_text(format_config(self, settings))
+        texts = {"region.toml": format_config(self, settings)}
+        if self.is_cold:
+            texts[LOADING_CONFIG_NAME] = texts["region.toml"]
+            header = "[cells.settings]"
+            texts["region.toml"] = texts["region.toml"].replace(
+                header, format_table(header, **self.plan_cold_caches())
+            )
+        for name, text in texts.items():
+            (directory / name).touch(mode=0o600)
+            (directory / name).write_text(text)
+
+    def plan_cold_caches(self) -> dict[str, int]:
+        limit_mib = cold_data.compute_limit_mib(self.databases_per_cell * cold_data.MEAN_HISTORY)
+        nodes = (self.find_nodes(cell=self.cells[0], role=role) for role in ["compute", "log"])
+        return cold_data.divide_limit(limit_mib, *map(len, nodes))
 
     @property
     def cells(self) -> list[str]:

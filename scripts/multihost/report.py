@@ -93,7 +93,12 @@ def describe_usage(results: Results, phase: Phase, offsets: range) -> Row:
     add_cpu("Server hosts", list_increases(servers, "busy_seconds"))
     add_cpu("Client hosts", list_increases(clients, "busy_seconds"))
     add_cpu("Stolen", list_increases(layout.list_hosts(), "stolen_seconds"))
-    row["Packets sent"] = f"{sum(list_increases(servers, 'sent_packets')) / request_count:.2f}"
+    for label, key in [
+        ("Device reads", "device_reads"),
+        ("Device writes", "device_writes"),
+        ("Packets sent", "sent_packets"),
+    ]:
+        row[label] = f"{sum(list_increases(servers, key)) / request_count:.2f}"
     cross_zone_bytes = sum(list_increases(servers, "cross_zone_bytes"))
     return row | {"Bytes between zones": f"{cross_zone_bytes / request_count:,.0f}"}
 

@@ -5,6 +5,7 @@ starts and ends on time even on a host that is cut off.
 """
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -14,6 +15,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import asdict
 from typing import Any
+
+from comparison import cold_data
 
 from .host import Host
 from .layout import TenantSet
@@ -35,15 +38,32 @@ def start_bench(
     host: Host, run: Run, tenant_set: TenantSet, arguments: list[str]
 ) -> subprocess.Popen[str]:
     """Starts this host's shard of the sale on `tenant_set`, for the whole run."""
+    options = {
+        "start-at": run.start_time,
+        "warm-up": run.warm_up_seconds,
+        "duration": run.end_offset - run.warm_up_seconds,
+    }
+    arguments = arguments + [f"--{name}={value}" for name, value in options.items()]
+    return start_shard(host, tenant_set, arguments)
+
+
+def load_cold_data(host: Host) -> None:
+    """Loads with the seeds that `run` has by default."""
+    if cell := host.layout.find_client_cell(host.name):
+        arguments = [*cold_data.BENCH_OPTIONS, *cold_data.LOAD_OPTIONS]
+        arguments += [f"--seed={1 + host.layout.cells.index(cell)}", f"--threads={os.cpu_count()}"]
+        report = wait_for_report(host, start_shard(host, host.layout.get_tenants(cell), arguments))
+        if not report["passed"]:
+            raise RuntimeError(f"the loaded data failed its audit: {report['audit']}")
+
+
+def start_shard(host: Host, tenant_set: TenantSet, arguments: list[str]) -> subprocess.Popen[str]:
     clients = host.layout.clients[tenant_set.cell]
     options = {
         "shard-index": clients.index(host.name),
         "shard-count": len(clients),
         "total-databases": tenant_set.count,
         "url-file": host.get_url_path(tenant_set),
-        "start-at": run.start_time,
-        "warm-up": run.warm_up_seconds,
-        "duration": run.end_offset - run.warm_up_seconds,
     }
     command = [str(host.executable), "bench", "--json", *arguments]
     command += [f"--{name}={value}" for name, value in options.items()]
@@ -64,6 +84,8 @@ def start_sale(host: Host, run: Run, tenant_set: TenantSet, rate: float) -> subp
     layout, cell = host.layout, tenant_set.cell
     arguments = [f"--rate={rate}", f"--seed={run.seed + layout.cells.index(cell)}"]
     arguments += ["--histograms", "--interval=1"]
+    if layout.is_cold and not tenant_set.is_routed:
+        arguments += cold_data.BENCH_OPTIONS
     if run.has_dark_zone:
         gateways = layout.find_nodes(cell=cell, role="gateway", zone=get_dark_zone(layout))
         arguments += [f"--dark-gateway={node.client_address}" for node in gateways]
@@ -129,6 +151,9 @@ def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
             network = None
         elif not network:
             network = cleanup.enter_context(NftNetwork(host).create_table())
+        if host.layout.is_cold and (nodes := host.layout.find_nodes(host=host.name, role="log")):
+            directories = map(host.layout.get_data_directory, nodes)
+            cleanup.enter_context(cold_data.evict_kernel_cache(host.executable, directories))
         tasks: dict[str, Future[Any]] = {
             "samples": pool.submit(collect_samples, host, network, run)
         }

@@ -33,6 +33,16 @@ def read_machine_counters() -> dict[str, float]:
     }
 
 
+def read_device_counters(directory: str) -> dict[str, float]:
+    """Returns nothing if `directory` is not on a block device."""
+    device = os.stat(directory).st_dev
+    with suppress(FileNotFoundError):
+        path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        fields = path.read_text().split()
+        return {"device_reads": int(fields[0]), "device_writes": int(fields[4])}
+    return {}
+
+
 def count_takeovers(node: Node) -> int:
     connection = HTTPConnection(node.host, node.port, timeout=METRICS_TIMEOUT_SECONDS)
     try:
@@ -60,4 +70,5 @@ def read_node_counters(host: Host, node: Node) -> dict[str, float]:
 def take_sample(host: Host, network_counters: dict[str, float]) -> dict[str, Any]:
     """Returns cumulative counters by node name, and the machine's under the host's name."""
     sample = {host.name: read_machine_counters() | network_counters}
+    sample[host.name] |= read_device_counters(host.layout.data_directory)
     return sample | {node.name: read_node_counters(host, node) for node in host.nodes}

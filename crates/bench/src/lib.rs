@@ -5,9 +5,11 @@
 
 mod arguments;
 mod commands;
+mod counters;
 pub mod cpu;
 pub mod faults;
 pub mod history;
+mod kernel_cache;
 pub mod postgres;
 mod progress;
 mod runtime;
@@ -16,6 +18,7 @@ mod table;
 
 pub use commands::bench::{BenchArgs, run_bench};
 pub use commands::demo::{DemoArgs, run_demo};
+pub use commands::evict::{EvictArgs, run_evict};
 pub use commands::verify::{VerifyArgs, run_verify};
 pub use runtime::run_local;
 pub use table::Incidents;

@@ -49,6 +49,9 @@ enum Command {
     Bench(celldb_bench::BenchArgs),
     /// Check client histories for strict serializability, against URLs or under injected faults
     Verify(celldb_bench::VerifyArgs),
+    /// Keep files out of the kernel's cache until standard input ends
+    #[command(hide = true)]
+    EvictCache(celldb_bench::EvictArgs),
     /// Move every database off compute nodes, for maintenance
     Drain(drain::DrainArgs),
     /// Let drained compute nodes take their databases back
@@ -83,6 +86,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Dev(arguments) => run_event_loop(dev::run(arguments)),
         Command::Demo(arguments) => celldb_bench::run_demo(arguments),
         Command::Bench(arguments) => celldb_bench::run_bench(arguments),
+        Command::EvictCache(arguments) => celldb_bench::run_evict(arguments),
         Command::Verify(arguments) => celldb_bench::run_verify(arguments),
         Command::Node(arguments) => run_event_loop(node::run(arguments)),
         Command::Db(arguments) => run_event_loop(db::run(arguments)),

@@ -30,6 +30,8 @@ pub struct CellSettings {
     pub busy_cpu_percent: u32,
     /// Page cache size of each compute node.
     pub compute_cache_mib: u64,
+    /// Page cache size of each log node.
+    pub log_cache_mib: u64,
     /// Log size on each log node at which writes are refused.
     pub log_disk_limit_mib: u64,
     /// Client connections that each gateway accepts.
@@ -71,6 +73,7 @@ impl Default for CellSettings {
             replace_delay_ms: 600_000,
             busy_cpu_percent: 95,
             compute_cache_mib: 1024,
+            log_cache_mib: 32,
             log_disk_limit_mib: 16 * 1024,
             max_client_connections: 20_000,
             max_database_connections: 2_000,
@@ -115,6 +118,10 @@ impl CellSettings {
 
     pub fn get_compute_cache_bytes(&self) -> u64 {
         self.compute_cache_mib * MIB
+    }
+
+    pub fn get_log_cache_bytes(&self) -> u64 {
+        self.log_cache_mib * MIB
     }
 
     pub fn get_log_disk_limit_bytes(&self) -> u64 {
@@ -166,6 +173,7 @@ impl CellSettings {
             ("replace_delay_ms", self.replace_delay_ms, 100..=7 * 86_400_000),
             ("busy_cpu_percent", self.busy_cpu_percent.into(), 1..=1000),
             ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),
+            ("log_cache_mib", self.log_cache_mib, 1..=1 << 24),
             ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
             ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),

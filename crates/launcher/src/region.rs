@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use celldb_config::{Address, LocalLayout, PortReservation, RegionConfig};
+use celldb_config::{Address, CellSettings, LocalLayout, PortReservation, RegionConfig};
 use celldb_control::get_status;
 use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::map::Role;
@@ -137,6 +137,13 @@ impl LocalRegion {
             self.directory.write_config(&self.config, &self.get_config_path())?;
         }
         self.directory.write_node_list(&self.list_nodes())
+    }
+
+    /// Changes the settings with which nodes start from now on, until the region is reopened.
+    pub fn override_settings(&self, edit: impl Fn(&mut CellSettings)) -> anyhow::Result<()> {
+        let mut config = self.config.clone();
+        config.cells.iter_mut().for_each(|cell| edit(&mut cell.settings));
+        self.directory.write_config(&config, &self.directory.get_launch_config_path())
     }
 
     pub fn get_config(&self) -> &RegionConfig {

@@ -48,7 +48,7 @@ pub use http::{HttpResponse, answer_http_request};
 pub use inbox::Event;
 pub use map_client::{MapClient, MapClientError};
 pub use map_subscription::MapSubscription;
-pub use monitoring::start_monitoring;
+pub use monitoring::{read_counters, start_monitoring};
 pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
 pub use process::{read_resident_bytes, record_usage};

@@ -19,7 +19,7 @@ use crate::{HttpResponse, answer_http_request, socket};
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// `/health` fails once the main event loop has not run for this long.
 const MAX_EVENT_LOOP_STALL: Duration = Duration::from_secs(5);
-const MAX_RESPONSE_BYTES: u64 = 8 << 10;
+const MAX_RESPONSE_BYTES: u64 = 64 << 10;
 const STATUS_OK: &str = "200 OK";
 
 static MONITOR: OnceLock<Monitor> = OnceLock::new();
@@ -60,11 +60,28 @@ pub fn start_monitoring(process: &Process) -> Result<(), BuildError> {
 
 /// Returns whether the process whose node port is `address` reports itself as healthy.
 pub(crate) async fn check_health(address: &Address) -> io::Result<bool> {
+    let response = send_get_request(address, "/health").await?;
+    Ok(response.lines().next().is_some_and(|status_line| status_line.ends_with(STATUS_OK)))
+}
+
+/// Returns the value of each counter in `names` that the process at `address` has.
+pub async fn read_counters(
+    address: &Address,
+    names: &[&'static str],
+) -> io::Result<Vec<(&'static str, u64)>> {
+    let parse_line = |line: &str| {
+        let name = names.iter().find(|name| line.split('{').next() == Some(name))?;
+        Some((*name, line.rsplit(' ').next()?.parse().ok()?))
+    };
+    Ok(send_get_request(address, "/metrics").await?.lines().filter_map(parse_line).collect())
+}
+
+async fn send_get_request(address: &Address, path: &str) -> io::Result<String> {
     let mut socket = socket::connect(address, None).await?;
-    socket.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
     let mut response = String::new();
     socket.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;
-    Ok(response.lines().next().is_some_and(|status_line| status_line.ends_with(STATUS_OK)))
+    Ok(response)
 }
 
 /// Waits for the first byte. No preamble of the node protocol starts like `GET`.

@@ -1,18 +1,20 @@
 //! `celldb bench`: the sale against any PostgreSQL-protocol URLs.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{anyhow, ensure};
 
 use super::{UrlArgs, print_report};
+use crate::counters::{BlockDevice, Counters};
 use crate::cpu::ServerProcess;
 use crate::run_local;
-use crate::sale::{Sale, SaleOptions, SaleReport, Shard};
+use crate::sale::{Observer, Sale, SaleOptions, SaleReport, Shard};
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "The tables bench_accounts, bench_payments and bench_ledger are replaced \
-    in every database. The exit status is 1 if a request failed or an answer was wrong.")]
+    in every database, unless --reuse finds them loaded. The exit status is 1 if a request failed or an answer was wrong.")]
 pub struct BenchArgs {
     #[command(flatten)]
     urls: UrlArgs,
@@ -22,6 +24,9 @@ pub struct BenchArgs {
     /// Count the CPU time of these local processes and their descendants
     #[arg(long, value_name = "[LABEL=]PID", value_delimiter = ',')]
     server_pid: Vec<ServerProcess>,
+    /// Count the operations of the block device that holds PATH
+    #[arg(long, value_name = "PATH")]
+    device_of: Option<PathBuf>,
     /// Print the result and the timeline as JSON
     #[arg(long)]
     json: bool,
@@ -38,6 +43,21 @@ pub struct BenchArgs {
     shard: Option<Shard>,
 }
 
+struct Servers {
+    processes: Vec<ServerProcess>,
+    device: Option<BlockDevice>,
+}
+
+impl Observer for Servers {
+    fn list_servers(&self) -> Vec<ServerProcess> {
+        self.processes.clone()
+    }
+
+    fn read_counters(&self) -> Counters {
+        self.device.as_ref().map(BlockDevice::read_counters).unwrap_or_default()
+    }
+}
+
 pub fn run_bench(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
     let urls = args.urls.read_urls()?;
     for address in &args.dark_gateway {
@@ -46,12 +66,14 @@ pub fn run_bench(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
     }
     args.options.shard = args.shard;
     args.options.keeps_histograms = args.histograms;
+    let device = args.device_of.as_deref().map(BlockDevice::find_by_file).transpose()?;
+    let mut servers = Servers { processes: args.server_pid, device };
     let report = run_local(async {
         let mut sale = Sale::prepare(args.options, urls, args.dark_gateway).await?;
         if let Some(unix_seconds) = args.start_at {
             wait_for_start(unix_seconds).await?;
         }
-        let load = sale.run_load(Instant::now(), &mut args.server_pid).await?;
+        let load = sale.run_load(Instant::now(), &mut servers).await?;
         Ok(SaleReport::new(load, sale.audit().await?))
     })?;
     print_report(&report, args.json, report.passed)

@@ -8,10 +8,13 @@ use anyhow::ensure;
 use celldb_control::status::{ActivityStatus, RegionStatus};
 use celldb_launcher::LocalNode;
 use celldb_protocol::map::Role;
+use futures_util::future::try_join;
 use serde::Serialize;
 
+use super::cold_caches::ColdCaches;
 use super::local_cell::LocalCellArgs;
 use super::print_report;
+use crate::counters::{BlockDevice, CacheCounters, Counters};
 use crate::cpu::ServerProcess;
 use crate::faults::{
     LocalCell, PROMISED_RECOVERY_TIME, PacketFilter, count_new_epochs, list_hosts,
@@ -21,6 +24,10 @@ use crate::sale::{Observer, Sale, SaleOptions, SaleReport};
 use crate::table::write_field;
 
 const MIN_DURATION: Duration = Duration::from_secs(3);
+/// A full cell.
+const COLD_DATABASE_COUNT: usize = 4000;
+/// Reopened log nodes first verify all their pages.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1800);
 /// The source address of clients on loopback.
 const CLIENT_HOST: &str = "127.0.0.1";
 
@@ -46,10 +53,11 @@ enum DemoFault {
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "The exit status is 1 if a promise is broken.",
+    mut_arg("reuse", |reuse| reuse.requires("data_dir").help("Keep the cell in DIR/celldb-demo of --data-dir, and load only the data that it lacks")),
     mut_arg("rate", |rate| rate.help("Requests per second [default: depends on the number of cores]"))
 )]
 pub struct DemoArgs {
-    /// Number of databases [default: from 300, depending on the number of cores]
+    /// Number of databases [default: from 300, depending on the number of cores; 4000 with --cold]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     databases: Option<u32>,
     /// The fault, which starts after a third of the duration
@@ -96,6 +104,7 @@ struct DemoReport {
     fault: DemoFault,
     events: Vec<Event>,
     failover: Option<Failover>,
+    cold_caches: Option<ColdCaches>,
     /// New epochs other than by handoff. Without a fault, these are spurious takeovers.
     takeover_count: u64,
     /// Groups that their owners gave away, because of load or to a node that returned.
@@ -105,6 +114,9 @@ struct DemoReport {
 impl fmt::Display for DemoReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.sale)?;
+        if let Some(caches) = &self.cold_caches {
+            write_field(formatter, "memory for pages", caches)?;
+        }
         write_field(formatter, "groups taken over", self.takeover_count)?;
         write_field(formatter, "groups handed off", self.handoff_count)?;
         let Some(failover) = &self.failover else { return Ok(()) };
@@ -132,7 +144,7 @@ impl fmt::Display for DemoReport {
             failover.recovery_seconds.map(|seconds| format!("{seconds:.1} s after the fault"));
         write_field(
             formatter,
-            "p99 back under 10 ms",
+            &format!("p99 back under {} ms", self.sale.load.options.get_latency_objective_ms()),
             recovery.as_deref().unwrap_or("not within the run"),
         )
     }
@@ -141,33 +153,51 @@ impl fmt::Display for DemoReport {
 pub fn run_demo(mut args: DemoArgs) -> anyhow::Result<ExitCode> {
     // The clients and all three zones share this machine, so the load is far below a cell's.
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let database_count =
-        args.databases.map_or((60 * core_count).clamp(300, 4000), |count| count as usize);
     let options = &mut args.options;
-    options.rate.get_or_insert((500 * core_count).min(40_000) as f64);
+    let (default_count, rate_per_core) = if options.cold {
+        (COLD_DATABASE_COUNT, 125)
+    } else {
+        ((60 * core_count).clamp(300, 4000), 500)
+    };
+    let database_count = args.databases.map_or(default_count, |count| count as usize);
+    options.rate.get_or_insert((rate_per_core * core_count).min(40_000) as f64);
     // Probes must reach every database between the fault and the end.
     options.probe_period = options.probe_period.min(options.duration / 4);
     ensure!(options.duration >= MIN_DURATION, "--duration must be at least {MIN_DURATION:?}");
     options.validate()?;
     let packet_filter =
         (args.fault == DemoFault::Partition).then(PacketFilter::create_namespace).transpose()?;
-    let run_sale = async |cell: &LocalCell| Demo { args: &args, cell }.run().await;
-    let report = run_local(args.cell.run_with_cell(
-        database_count,
-        packet_filter,
-        run_sale,
-        |report| report.sale.passed,
-    ))?;
+    let mut cell_options = args.cell.build_options(database_count, packet_filter)?;
+    cell_options.is_reused = options.reuse;
+    let cold_caches = options.cold.then(|| {
+        let payment_count = u64::from(options.history) * database_count as u64;
+        ColdCaches::plan(payment_count, &mut cell_options.layout, args.cell.cache_mib)
+    });
+    let run_sale = async |cell: &LocalCell| {
+        let device = BlockDevice::find_by_file(&cell.path).ok();
+        Demo { args: &args, cell, device, cache_counters: CacheCounters::default() }
+            .run(cold_caches)
+            .await
+    };
+    let report =
+        run_local(args.cell.run_with_cell(cell_options, run_sale, |report| report.sale.passed))?;
     print_report(&report, args.json, report.sale.passed)
 }
 
-#[derive(Clone, Copy)]
 struct Demo<'a> {
     args: &'a DemoArgs,
     cell: &'a LocalCell,
+    device: Option<BlockDevice>,
+    cache_counters: CacheCounters,
 }
 
-impl Observer for Demo<'_> {
+impl Observer for &Demo<'_> {
+    fn read_counters(&self) -> Counters {
+        let mut counters = self.device.as_ref().map(BlockDevice::read_counters).unwrap_or_default();
+        self.cache_counters.add_to(&mut counters);
+        counters
+    }
+
     fn list_servers(&self) -> Vec<ServerProcess> {
         let describe =
             |node: LocalNode| Some(ServerProcess { label: node.role.to_string(), pid: node.pid? });
@@ -176,23 +206,30 @@ impl Observer for Demo<'_> {
 }
 
 impl Demo<'_> {
-    async fn run(self) -> anyhow::Result<DemoReport> {
+    async fn run(&self, mut cold_caches: Option<ColdCaches>) -> anyhow::Result<DemoReport> {
         let victims = self.list_victims();
         let dark_gateways = victims.iter().filter(|node| node.role == Role::Gateway);
         let dark_gateways = dark_gateways.map(|node| node.address.to_string()).collect();
         let mut sale =
             Sale::prepare(self.args.options.clone(), self.cell.urls.clone(), dark_gateways).await?;
+        self.cell.wait_until_healthy_within(STARTUP_TIMEOUT).await?;
+        let evictor = cold_caches.map(|caches| caches.apply(self.cell)).transpose()?;
         let status_before = self.cell.wait_until_healthy().await?;
+        let caching_nodes = self.cell.find_nodes(|node| node.role != Role::Gateway);
+        self.cache_counters.sample_nodes(&caching_nodes).await;
         if self.args.long_log {
             let is_selected =
                 |node: &LocalNode| node.role == Role::Log && node.zone == self.args.zone;
             self.cell.freeze_nodes(&self.cell.find_nodes(is_selected))?;
         }
         let (start, mut observer) = (Instant::now(), self);
-        let (load, events) = tokio::try_join!(
-            sale.run_load(start, &mut observer),
-            self.inject_fault(start, &victims)
-        )?;
+        let (load, events) = tokio::select! {
+            result = try_join(sale.run_load(start, &mut observer), self.inject_fault(start, &victims)) => result?,
+            never = self.cache_counters.keep_sampling(&caching_nodes) => match never {},
+        };
+        if let Some((caches, evictor)) = cold_caches.as_mut().zip(evictor) {
+            caches.kernel_peak_mib = evictor.stop().map(|bytes| bytes >> 20);
+        }
         self.cell.check_no_crash()?;
         let status_after = self.cell.get_status().await?;
         let mut sale = SaleReport::new(load, sale.audit().await?);
@@ -212,6 +249,7 @@ impl Demo<'_> {
             fault: self.args.fault,
             events,
             failover,
+            cold_caches,
             takeover_count,
             handoff_count,
         })
@@ -233,7 +271,7 @@ impl Demo<'_> {
         start: Instant,
         victims: &[LocalNode],
     ) -> anyhow::Result<Vec<Event>> {
-        let Self { cell, args: DemoArgs { zone, fault, options, .. } } = self;
+        let Self { cell, args: DemoArgs { zone, fault, options, .. }, .. } = self;
         let record_event = |description: String| {
             eprintln!("------ {description}");
             Event { seconds: start.elapsed().as_secs_f64(), description }

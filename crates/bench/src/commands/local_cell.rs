@@ -19,7 +19,7 @@ pub struct LocalCellArgs {
     keep_data: bool,
     /// Page cache size of each compute node
     #[arg(long, value_name = "MIB")]
-    cache_mib: Option<u64>,
+    pub cache_mib: Option<u64>,
     /// Compute nodes in each zone [default: depends on the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=16))]
     compute_nodes: Option<u16>,
@@ -42,15 +42,13 @@ impl LocalCellArgs {
     /// The cell's directory is kept if `action` fails or `has_passed` rejects its result.
     pub async fn run_with_cell<T>(
         &self,
-        database_count: usize,
-        packet_filter: Option<PacketFilter>,
+        options: CellOptions,
         action: impl AsyncFnOnce(&LocalCell) -> anyhow::Result<T>,
         has_passed: impl Fn(&T) -> bool,
     ) -> anyhow::Result<T> {
         let run = async {
-            let mut cell =
-                LocalCell::start(self.build_options(database_count, packet_filter)?).await?;
-            let node_count = cell.find_nodes(|_| true).len();
+            let mut cell = LocalCell::start(options).await?;
+            let (node_count, database_count) = (cell.find_nodes(|_| true).len(), cell.urls.len());
             eprintln!(
                 "started {node_count} nodes in 3 zones, created {database_count} databases, stopped control"
             );
@@ -70,7 +68,7 @@ impl LocalCellArgs {
         }
     }
 
-    fn build_options(
+    pub fn build_options(
         &self,
         database_count: usize,
         packet_filter: Option<PacketFilter>,
@@ -90,6 +88,7 @@ impl LocalCellArgs {
             layout,
             database_count,
             packet_filter,
+            is_reused: false,
         })
     }
 }

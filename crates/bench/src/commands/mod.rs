@@ -1,7 +1,9 @@
 //! The subcommands, and what they share.
 
 pub mod bench;
+mod cold_caches;
 pub mod demo;
+pub mod evict;
 mod local_cell;
 pub mod verify;
 

@@ -102,10 +102,11 @@ pub fn run_verify(args: VerifyArgs) -> anyhow::Result<ExitCode> {
         let packet_filter = needs_packet_filter.then(PacketFilter::create_namespace).transpose()?;
         let verify_cell = async |cell: &LocalCell| verifier.verify_cell(cell, kinds).await;
         let database_count = args.faults.databases.into();
-        run_local(
-            args.cell
-                .run_with_cell(database_count, packet_filter, verify_cell, |report| report.passed),
-        )?
+        run_local(args.cell.run_with_cell(
+            args.cell.build_options(database_count, packet_filter)?,
+            verify_cell,
+            |report| report.passed,
+        ))?
     };
     print_report(&report, args.json, report.passed)
 }

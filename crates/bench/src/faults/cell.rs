@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use celldb_config::write_private_file;
 use celldb_control::status::RegionStatus;
 use celldb_launcher::{LaunchOptions, LocalLayout, LocalNode, LocalRegion};
 use celldb_protocol::map::Role;
@@ -16,6 +17,8 @@ use crate::postgres::DatabaseUrl;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(90);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const REUSED_DIRECTORY_NAME: &str = "celldb-demo";
+const URL_FILE_NAME: &str = "urls.txt";
 
 pub struct CellOptions {
     /// The `celldb` binary.
@@ -26,6 +29,8 @@ pub struct CellOptions {
     pub database_count: usize,
     /// Needed for network faults.
     pub packet_filter: Option<PacketFilter>,
+    /// Whether the cell has a fixed directory instead, which outlives it and is opened again.
+    pub is_reused: bool,
 }
 
 /// One cell whose control process has been killed, so that nothing can depend on it.
@@ -37,32 +42,65 @@ pub struct LocalCell {
     pub region: LocalRegion,
     pub urls: Vec<DatabaseUrl>,
     packet_filter: Option<PacketFilter>,
-    directory: TempDir,
+    pub path: PathBuf,
+    temporary_directory: Option<TempDir>,
 }
 
 impl LocalCell {
     pub async fn start(options: CellOptions) -> anyhow::Result<Self> {
-        let CellOptions { executable, parent_directory, mut layout, database_count, packet_filter } =
-            options;
-        let directory =
-            TempDir::with_prefix_in("celldb-", &parent_directory).with_context(|| {
+        let CellOptions {
+            executable,
+            parent_directory,
+            mut layout,
+            database_count,
+            packet_filter,
+            is_reused,
+        } = options;
+        let temporary_directory = (!is_reused)
+            .then(|| TempDir::with_prefix_in("celldb-", &parent_directory))
+            .transpose()
+            .with_context(|| {
                 format!("cannot create a directory in {}", parent_directory.display())
             })?;
-        layout.has_distinct_addresses |= packet_filter.is_some();
-        let launch_options =
-            LaunchOptions { layout, ..LaunchOptions::new(executable, directory.path()) };
-        let region = LocalRegion::start(launch_options).await?;
-        let names: Vec<_> = (0..database_count).map(|index| format!("tenant{index}")).collect();
-        let urls = celldb_control::create_databases(region.get_config(), None, &names).await?;
+        let path = temporary_directory
+            .as_ref()
+            .map_or(parent_directory.join(REUSED_DIRECTORY_NAME), |directory| {
+                directory.path().to_owned()
+            });
+        layout.has_distinct_addresses |= packet_filter.is_some() || is_reused;
+        let (settings, node_count) =
+            (layout.settings.clone(), layout.build_config(&path, 1).cells[0].nodes.len());
+        let launch_options = LaunchOptions { layout, ..LaunchOptions::new(executable, &path) };
+        let region = LocalRegion::spawn(launch_options, |config| {
+            let cell = &mut config.cells[0];
+            ensure!(
+                (cell.nodes.len(), cell.settings.group_count) == (node_count, settings.group_count),
+                "the cell in {} has another number of nodes or groups",
+                path.display()
+            );
+            cell.settings = settings;
+            Ok(())
+        })?;
+        region.wait_until_serving().await?;
+        region.publish_files()?;
+        let urls =
+            create_missing_databases(&region, &path.join(URL_FILE_NAME), database_count).await?;
         let urls = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
         region.kill_node(&region.get_config().control.name)?;
-        Ok(Self { stopped_threads: RefCell::default(), region, urls, packet_filter, directory })
+        Ok(Self {
+            stopped_threads: RefCell::default(),
+            region,
+            urls,
+            packet_filter,
+            path,
+            temporary_directory,
+        })
     }
 
     /// Keeps the logs and data after the cell is dropped, and returns their directory.
     pub fn keep_directory(&mut self) -> &Path {
-        self.directory.disable_cleanup(true);
-        self.directory.path()
+        self.temporary_directory.take().map(TempDir::keep);
+        &self.path
     }
 
     /// Returns the cell's nodes that satisfy `is_included`.
@@ -143,7 +181,14 @@ impl LocalCell {
     /// Waits until every replica has caught up and has been scrubbed since its last restart, so
     /// that the whole fault budget is available.
     pub async fn wait_until_healthy(&self) -> anyhow::Result<RegionStatus> {
-        let deadline = Instant::now() + HEALTH_TIMEOUT;
+        self.wait_until_healthy_within(HEALTH_TIMEOUT).await
+    }
+
+    pub async fn wait_until_healthy_within(
+        &self,
+        timeout: Duration,
+    ) -> anyhow::Result<RegionStatus> {
+        let deadline = Instant::now() + timeout;
         loop {
             self.check_no_crash()?;
             let status = self.get_status().await?;
@@ -153,12 +198,30 @@ impl LocalCell {
             }
             ensure!(
                 Instant::now() < deadline,
-                "the cell is not healthy after {HEALTH_TIMEOUT:?}: {}",
+                "the cell is not healthy after {timeout:?}: {}",
                 describe_lag(&status)
             );
             tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
         }
     }
+}
+
+/// Returns the URLs of the first `database_count` tenants. `url_path` lists those of earlier runs.
+async fn create_missing_databases(
+    region: &LocalRegion,
+    url_path: &Path,
+    database_count: usize,
+) -> anyhow::Result<Vec<String>> {
+    let mut urls: Vec<_> =
+        std::fs::read_to_string(url_path).unwrap_or_default().lines().map(str::to_owned).collect();
+    if urls.len() < database_count {
+        let names: Vec<_> =
+            (urls.len()..database_count).map(|index| format!("tenant{index}")).collect();
+        urls.extend(celldb_control::create_databases(region.get_config(), None, &names).await?);
+        write_private_file(url_path, urls.join("\n").as_bytes())?;
+    }
+    urls.truncate(database_count);
+    Ok(urls)
 }
 
 fn describe_lag(status: &RegionStatus) -> String {

@@ -10,6 +10,7 @@ mod options;
 mod recorder;
 mod report;
 mod requests;
+mod reuse;
 mod schedule;
 mod setup;
 mod shard;

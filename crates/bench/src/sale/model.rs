@@ -98,6 +98,19 @@ impl TenantModel {
         payment
     }
 
+    /// Adds the payments that earlier runs have committed, as if all had been concurrent.
+    pub fn adopt_payments(&mut self, payments: &[Payment]) {
+        let sent = self.advance_clock();
+        let confirmed = self.advance_clock();
+        for payment in payments {
+            let position = (payment.index - self.dataset.history_count) as usize;
+            self.payments.resize(position, PaymentTimes { sent, confirmed: NEVER });
+            self.payments.push(PaymentTimes { sent, confirmed });
+            self.count_sent(payment);
+            self.count_confirmed(payment);
+        }
+    }
+
     /// Records that the payment with `key` is committed, and returns it.
     pub fn confirm_payment(&mut self, key: PaymentKey) -> Result<Payment, Violation> {
         let payment = self.dataset.find_payment(key);

@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use serde::{Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Shard;
-use super::dataset::MERCHANT_COUNT;
+use super::dataset::{Dataset, MERCHANT_COUNT};
 use crate::arguments::{get_default_arguments, parse_seconds};
+
+const PAYMENTS_PER_ACCOUNT: u32 = 20;
+const MAX_HISTORY_COUNT: u32 = 1 << 30;
 
 /// The workload. The defaults define the sale, and stay the same between versions.
 #[derive(Clone, Debug, clap::Args, Serialize)]
@@ -19,15 +23,22 @@ pub struct SaleOptions {
     #[arg(long, default_value = "30", value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]
     pub duration: Duration,
-    /// Seconds of verified but unmeasured load before that
-    #[arg(long, default_value = "3", value_parser = parse_seconds)]
+    /// Seconds of verified but unmeasured load before that; 10 with --cold
+    #[arg(long, default_value = "3", default_value_if("cold", "true", "10"), value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]
     pub warm_up: Duration,
+    /// Cold data: sizes follow the traffic, with a mean --history of 4500 and an account per 20
+    /// payments, and the hot spot moves among the eight largest databases
+    #[arg(long)]
+    pub cold: bool,
+    /// Continue with the data of an earlier run with the same sizes and seed, where it exists
+    #[arg(long)]
+    pub reuse: bool,
     /// Payments loaded into each database before the run (about 450 bytes each)
-    #[arg(long, default_value_t = 100)]
+    #[arg(long, default_value_t = 100, default_value_if("cold", "true", "4500"))]
     pub history: u32,
     /// Accounts in each database
-    #[arg(long, default_value_t = 100)]
+    #[arg(long, default_value_t = 100, conflicts_with = "cold")]
     pub accounts: u32,
     /// Percentage of payments that are interactive; the others are pipelined
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u8).range(..=100))]
@@ -94,11 +105,31 @@ impl SaleOptions {
         self.warm_up + self.duration
     }
 
+    /// Returns the p99 objective for pipelined payments and for look-ups, on one machine.
+    pub fn get_latency_objective_ms(&self) -> f64 {
+        if self.cold { 20.0 } else { 10.0 }
+    }
+
+    /// Returns the data of the tenant with `index`. `mean_weight` is the mean of `1 / (index + 1)`.
+    pub(super) fn describe_dataset(&self, index: usize, mean_weight: f64) -> Dataset {
+        let cold_count = (f64::from(self.history) / mean_weight / (index + 1) as f64).ceil() as u32;
+        let (history_count, account_count) = if self.cold {
+            (
+                cold_count.min(MAX_HISTORY_COUNT),
+                (cold_count / PAYMENTS_PER_ACCOUNT).max(MERCHANT_COUNT + 1),
+            )
+        } else {
+            (self.history, self.accounts)
+        };
+        let seed = xxh3_64_with_seed(&(index as u64).to_le_bytes(), self.seed);
+        Dataset { seed, account_count, history_count, has_single_merchant: self.hot_tenant }
+    }
+
     pub fn validate(&self) -> anyhow::Result<()> {
         let rate = self.get_rate(1);
         ensure!((0.1..=1e7).contains(&rate), "--rate is {rate}; it must be from 0.1 to 10000000");
         ensure!(self.accounts > MERCHANT_COUNT, "--accounts must be greater than {MERCHANT_COUNT}");
-        ensure!(self.history <= 1 << 30, "--history must be at most {}", 1 << 30);
+        ensure!(self.history <= MAX_HISTORY_COUNT, "--history must be at most {MAX_HISTORY_COUNT}");
         for (name, value, minimum_ms) in [
             ("duration", self.duration, 100),
             ("hot-spot-period", self.hot_spot_period, 2000),

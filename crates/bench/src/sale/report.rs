@@ -9,10 +9,9 @@ use serde::Serialize;
 use super::statistics::{LatencySummary, PerKind, Statistics};
 use super::worker::Plan;
 use super::{SaleOptions, TimelineInterval};
+use crate::counters::write_counters;
 use crate::table::{Incidents, write_counts, write_field};
 
-/// The p99 objective for pipelined payments and for look-ups, on one machine.
-const LATENCY_OBJECTIVE_MS: f64 = 10.0;
 /// Longer than the default response timeout, after which the dark gateway's clients arrive with
 /// their backlog and may break the objective again.
 const RECOVERY_HOLD_TIME: Duration = Duration::from_secs(4);
@@ -32,6 +31,7 @@ pub struct LoadReport {
     /// Server CPU time per request, by process label.
     pub server_cpu_us: BTreeMap<String, f64>,
     pub client_cpu_us: f64,
+    pub counts_per_request: BTreeMap<&'static str, f64>,
     pub retries: BTreeMap<String, u64>,
     pub failures: Incidents,
     pub wrong_answers: Incidents,
@@ -52,7 +52,11 @@ impl LoadReport {
         let measured = timeline.iter().filter(|interval| period.contains(&interval.start_seconds));
         let (mut request_count, mut seconds, mut client_cpu_seconds) = (0, 0.0, 0.0);
         let mut server_cpu_us = BTreeMap::<String, f64>::new();
+        let mut counts_per_request = BTreeMap::<_, f64>::new();
         for interval in measured {
+            for (name, count) in &interval.counts {
+                *counts_per_request.entry(*name).or_default() += *count as f64;
+            }
             request_count += interval.get_payment_count() + interval.get_lookup_count();
             request_count -= interval.failure_count + interval.wrong_answer_count;
             seconds += interval.end_seconds.min(period.end) - interval.start_seconds;
@@ -63,16 +67,19 @@ impl LoadReport {
         }
         let us_per_request = 1e6 / request_count.max(1) as f64;
         server_cpu_us.values_mut().for_each(|value| *value *= us_per_request);
+        counts_per_request.values_mut().for_each(|count| *count /= request_count.max(1) as f64);
         let latency = total.latencies.summarize();
         Self {
             database_count: plan.urls.len(),
             offered_rate: options.get_rate(plan.shard.total_databases),
             achieved_rate: if seconds > 0.0 { request_count as f64 / seconds } else { 0.0 },
-            meets_latency_objective: is_within_objective(&latency) && total.failures.count == 0,
+            meets_latency_objective: is_within_objective(&latency, &options)
+                && total.failures.count == 0,
             latency,
             dark_gateway_latency: total.dark_gateway_latencies.summarize(),
             server_cpu_us,
             client_cpu_us: client_cpu_seconds * us_per_request,
+            counts_per_request,
             retries: total.retries,
             failures: total.failures,
             wrong_answers: total.wrong_answers,
@@ -95,7 +102,7 @@ impl LoadReport {
         let is_recovered = |interval: &TimelineInterval| {
             interval.end_seconds > stall_end
                 && interval.latency.get_payment_count() > 0
-                && is_within_objective(&interval.latency)
+                && is_within_objective(&interval.latency, &self.options)
         };
         let window_size =
             RECOVERY_HOLD_TIME.div_duration_f64(self.options.interval).ceil() as usize;
@@ -105,8 +112,8 @@ impl LoadReport {
     }
 }
 
-fn is_within_objective(latency: &PerKind<LatencySummary>) -> bool {
-    latency.pipelined.p99_ms.max(latency.lookup.p99_ms) <= LATENCY_OBJECTIVE_MS
+fn is_within_objective(latency: &PerKind<LatencySummary>, options: &SaleOptions) -> bool {
+    latency.pipelined.p99_ms.max(latency.lookup.p99_ms) <= options.get_latency_objective_ms()
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -167,6 +174,7 @@ impl fmt::Display for SaleReport {
             )?;
         }
         write_field(formatter, "client CPU per request", format!("{:.1} µs", load.client_cpu_us))?;
+        write_counters(formatter, &load.counts_per_request)?;
         write_counts(formatter, "retries", &load.retries)?;
         write_field(formatter, "audited rows", self.audit.row_count)?;
         self.list_incidents()

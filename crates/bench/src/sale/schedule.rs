@@ -12,6 +12,8 @@ use super::SaleOptions;
 
 /// The number of top ranks that move to other tenants in each hot-spot period.
 const MOVING_RANK_COUNT: usize = 4;
+/// With cold data, those ranks move only among this many of the largest tenants.
+const COLD_CANDIDATE_COUNT: usize = 8;
 /// The mean latency, in seconds, up to which a default pool sustains its tenant's rate.
 const POOL_LATENCY_SECONDS: f64 = 0.015;
 
@@ -45,6 +47,8 @@ pub struct Ranking {
     random: SmallRng,
     period_index: u128,
     period: Duration,
+    /// The number of top ranks from which a tenant can become hot.
+    candidate_count: usize,
     tenant_by_rank: Vec<usize>,
 }
 
@@ -54,17 +58,22 @@ impl Ranking {
             random: SmallRng::seed_from_u64(!options.seed),
             period_index: 0,
             period: options.hot_spot_period,
+            candidate_count: if options.cold {
+                COLD_CANDIDATE_COUNT.min(tenant_count)
+            } else {
+                tenant_count
+            },
             tenant_by_rank: (0..tenant_count).collect(),
         }
     }
 
     /// Returns the tenants at `offset`, busiest first. `offset` must not decrease between calls.
     pub fn advance_to(&mut self, offset: Duration) -> &[usize] {
-        let tenant_count = self.tenant_by_rank.len();
         while self.period_index < offset.as_micros() / self.period.as_micros() {
             self.period_index += 1;
-            for rank in 0..MOVING_RANK_COUNT.min(tenant_count) {
-                self.tenant_by_rank.swap(rank, self.random.random_range(rank..tenant_count));
+            for rank in 0..MOVING_RANK_COUNT.min(self.candidate_count) {
+                self.tenant_by_rank
+                    .swap(rank, self.random.random_range(rank..self.candidate_count));
             }
         }
         &self.tenant_by_rank
@@ -116,7 +125,7 @@ impl Schedule {
         self.cumulative_weights.len()
     }
 
-    fn get_total_weight(&self) -> f64 {
+    pub fn get_total_weight(&self) -> f64 {
         self.cumulative_weights[self.get_tenant_count() - 1]
     }
 
@@ -226,6 +235,19 @@ mod tests {
         assert_near(first[3], top_count / 4.0);
         assert_near(*second.iter().max().unwrap(), top_count);
         assert!(second[0] < first[0] / 3);
+    }
+
+    #[test]
+    fn cold_data_has_18_million_payments_and_its_hot_spot_among_the_largest() {
+        let options = SaleOptions { cold: true, history: 4500, ..SaleOptions::default() };
+        let mean_weight = Schedule::new(&options, 4000).get_total_weight() / 4000.0;
+        let get_size = |index| options.describe_dataset(index, mean_weight).history_count;
+        assert!((18_000_000..18_004_000).contains(&(0..4000).map(get_size).sum::<u32>()));
+        assert_near(get_size(0) as usize, 100.0 * f64::from(get_size(99)));
+        let mut ranking = Ranking::new(&options, 4000);
+        let hot_tenants =
+            (0..100).map(|period| ranking.advance_to(options.hot_spot_period * period)[0]);
+        assert!(std::collections::BTreeSet::from_iter(hot_tenants).into_iter().eq(0..8));
     }
 
     #[test]

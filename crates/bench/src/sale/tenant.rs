@@ -6,15 +6,14 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::dataset::Dataset;
 use super::model::TenantModel;
 use super::recorder::Recorder;
 use super::requests::{self, PendingPayment};
 use super::schedule::{Operation, Request};
-use super::{SaleOptions, audit, setup, sql};
-use crate::postgres::{Client, ClientOptions, DatabaseUrl, QueryError, retry_until};
+use super::{SaleOptions, audit, reuse, setup, sql};
+use crate::postgres::{Client, ClientOptions, Connection, DatabaseUrl, QueryError, retry_until};
 
 pub struct Tenant {
     pub name: String,
@@ -35,18 +34,12 @@ pub struct Tenant {
 
 impl Tenant {
     pub fn new(
-        index: usize,
+        dataset: Dataset,
         url: &DatabaseUrl,
         options: &SaleOptions,
         dark_gateways: &[String],
     ) -> Self {
-        let dataset = Dataset {
-            seed: xxh3_64_with_seed(&(index as u64).to_le_bytes(), options.seed),
-            account_count: options.accounts,
-            history_count: options.history,
-            has_single_merchant: options.hot_tenant,
-        };
-        // Not `index` itself: a server that also places databases in turn would then pair each
+        // Not the tenant's index: a server that also places databases in turn would then pair each
         // gateway with its own zone's databases, and no surviving gateway would see a takeover.
         let host_index = (dataset.seed % url.addresses.len() as u64) as usize;
         let client_options = ClientOptions {
@@ -70,17 +63,23 @@ impl Tenant {
         }
     }
 
-    /// Loads the database and opens `pool_size` connections.
+    /// Loads the database, unless `should_reuse` and it is loaded, and opens `pool_size` connections.
     pub async fn prepare(
         self: &Rc<Self>,
         pool_size: usize,
+        should_reuse: bool,
         recorder: &Rc<Recorder>,
     ) -> Result<(), QueryError> {
         let model = self.model.borrow().clone();
         let mut loader = self.prototype.create_sibling(ClientOptions::default());
-        loader
-            .run_with_retries(async |connection| setup::load_tenant(connection, &model).await)
-            .await?;
+        let load_data = async |connection: &mut Connection| {
+            if should_reuse && let Some(model) = reuse::adopt_data(connection, &model).await? {
+                self.model.replace(model);
+                return Ok(());
+            }
+            setup::load_tenant(connection, &model).await
+        };
+        loader.run_with_retries(load_data).await?;
         loader.disconnect();
         self.target_pool_size.set(pool_size);
         for _ in 0..pool_size {

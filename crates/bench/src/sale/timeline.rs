@@ -9,6 +9,7 @@ use serde::Serialize;
 use super::LoadReport;
 use super::statistics::{Latencies, LatencySummary, PerKind, Statistics};
 use super::worker::Plan;
+use crate::counters::Counters;
 use crate::cpu::{CpuMeter, ServerProcess, get_own_cpu_time};
 
 const FINISHED: usize = usize::MAX;
@@ -20,14 +21,13 @@ pub trait Observer {
         Vec::new()
     }
 
+    /// Returns cumulative counts, which are reported per request.
+    fn read_counters(&self) -> Counters {
+        Counters::new()
+    }
+
     fn handle_interval(&mut self, interval: &TimelineInterval) {
         eprintln!("{interval}");
-    }
-}
-
-impl Observer for Vec<ServerProcess> {
-    fn list_servers(&self) -> Vec<ServerProcess> {
-        self.clone()
     }
 }
 
@@ -45,6 +45,8 @@ pub struct TimelineInterval {
     pub wrong_answer_count: u64,
     pub server_cpu_seconds: BTreeMap<String, f64>,
     pub client_cpu_seconds: f64,
+    /// The increase of each of the observer's counters.
+    pub counts: Counters,
     #[serde(flatten)]
     histograms: Option<Histograms>,
 }
@@ -104,6 +106,7 @@ pub struct Timeline<'a, O> {
     observer: &'a mut O,
     cpu_meter: CpuMeter,
     client_cpu_time: Duration,
+    counters: Counters,
     intervals: Vec<TimelineInterval>,
     /// The intervals that follow `intervals`.
     open_intervals: VecDeque<OpenInterval>,
@@ -119,6 +122,7 @@ impl<'a, O: Observer> Timeline<'a, O> {
         cpu_meter.take_sample(&observer.list_servers());
         Self {
             plan,
+            counters: observer.read_counters(),
             observer,
             cpu_meter,
             client_cpu_time: get_own_cpu_time(),
@@ -176,6 +180,11 @@ impl<'a, O: Observer> Timeline<'a, O> {
             let server_times = self.cpu_meter.take_sample(&self.observer.list_servers());
             let previous_client_time =
                 std::mem::replace(&mut self.client_cpu_time, get_own_cpu_time());
+            let previous_counters =
+                std::mem::replace(&mut self.counters, self.observer.read_counters());
+            let get_increase = |(name, count): (&&'static str, &u64)| {
+                (*name, count.saturating_sub(*previous_counters.get(name).unwrap_or(count)))
+            };
             let start = self.plan.options.interval * self.intervals.len() as u32;
             let interval = TimelineInterval {
                 start_seconds: start.as_secs_f64(),
@@ -191,6 +200,7 @@ impl<'a, O: Observer> Timeline<'a, O> {
                     .map(|(label, time)| (label, time.as_secs_f64()))
                     .collect(),
                 client_cpu_seconds: (self.client_cpu_time - previous_client_time).as_secs_f64(),
+                counts: self.counters.iter().map(get_increase).collect(),
                 histograms: self.plan.options.keeps_histograms.then_some(Histograms {
                     histogram: statistics.latencies,
                     dark_gateway_histogram: statistics.dark_gateway_latencies,

@@ -70,8 +70,17 @@ impl Worker {
     pub fn new(plan: Arc<Plan>, worker_index: usize, events: UnboundedSender<Event>) -> Self {
         let urls =
             plan.shard.list_tenants().zip(&plan.urls).skip(worker_index).step_by(plan.worker_count);
-        let create_tenant =
-            |index, url| Tenant::new(index, url, &plan.options, &plan.dark_gateways);
+        let tenant_count = plan.shard.total_databases;
+        let mean_weight =
+            Schedule::new(&plan.options, tenant_count).get_total_weight() / tenant_count as f64;
+        let create_tenant = |index, url| {
+            Tenant::new(
+                plan.options.describe_dataset(index, mean_weight),
+                url,
+                &plan.options,
+                &plan.dark_gateways,
+            )
+        };
         let tenants =
             urls.map(|(index, url)| (index, Rc::new(create_tenant(index, url)))).collect();
         let recorder = Rc::new(Recorder::new(plan.options.warm_up));
@@ -108,7 +117,9 @@ impl Worker {
         let prepare_tenant = |(&index, tenant): (&usize, &Rc<Tenant>)| {
             let tenant = tenant.clone();
             async move {
-                let result = tenant.prepare(schedule.get_pool_size(index), &self.recorder).await;
+                let result = tenant
+                    .prepare(schedule.get_pool_size(index), self.plan.options.reuse, &self.recorder)
+                    .await;
                 result.with_context(|| format!("cannot prepare database {:?}", tenant.name))?;
                 self.send_event(Event::TenantPrepared);
                 Ok(())

@@ -55,3 +55,31 @@ fn sale_fails_when_acknowledged_row_is_removed() -> TestResult {
         Ok(())
     })
 }
+
+#[test]
+fn demo_runs_on_cold_data_and_reuses_it() -> TestResult {
+    let _cores = acquire_cores()?;
+    let directory = tempfile::tempdir_in(DATA_DIRECTORY)?;
+    let run_demo = || -> anyhow::Result<Value> {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["demo", "--cold", "--reuse", "--databases=20", "--history=2000", "--json"]);
+        command.args([
+            "--rate=200",
+            "--duration=6",
+            "--warm-up=0",
+            "--compute-nodes=1",
+            "--gateways=1",
+        ]);
+        let output = command.arg("--data-dir").arg(directory.path()).output()?;
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(serde_json::from_slice(&output.stdout)?)
+    };
+    let [first, second] = [run_demo()?, run_demo()?];
+    let count_rows = |report: &Value| report["audit"]["row_count"].as_u64().unwrap();
+    assert!(count_rows(&first) > 3 * 40_000);
+    assert!(count_rows(&second) > count_rows(&first) + 3 * 100, "the first run's payments remain");
+    for name in ["celldb_compute_page_misses_total", "celldb_log_page_misses_total"] {
+        assert!(second["counts_per_request"][name].as_f64().unwrap() > 0.5, "{name}");
+    }
+    Ok(())
+}

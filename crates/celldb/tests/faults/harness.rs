@@ -62,6 +62,7 @@ fn run_with_packet_filter(
             layout,
             database_count,
             packet_filter,
+            is_reused: false,
         })
         .await?;
         let directory = cell.keep_directory().to_owned();

@@ -297,8 +297,12 @@ impl Summarizer<'_> {
         self.report.processes[&node.id].is_ok()
     }
 
+    /// A node that `config apply` has yet to add has no job, and so no problem that counts.
     fn is_healthy(&self, node: &NodeConfig) -> bool {
-        self.report.processes[&node.id].as_ref().is_ok_and(|process| process.problems.is_empty())
+        let is_new = self.report.map.as_ref().is_some_and(|map| !map.nodes.contains_key(&node.id));
+        self.report.processes[&node.id]
+            .as_ref()
+            .is_ok_and(|process| is_new || process.problems.is_empty())
     }
 
     fn get_name(&self, node: NodeId) -> String {

@@ -18,7 +18,8 @@ pub(crate) struct PageCache {
     /// One entry per cached page. The front is the hand of the clock.
     clock: RefCell<VecDeque<(Weak<PageStore>, PageNumber)>>,
     pub(super) store_count: Cell<usize>,
-
+    pub(super) hit_counter: metrics::Counter,
+    pub(super) miss_counter: metrics::Counter,
     pub(super) max_preserved_page_count: usize,
     /// The number of replaced pages that open snapshots reference.
     pub(super) preserved_page_count: Cell<usize>,
@@ -30,7 +31,8 @@ impl PageCache {
             capacity: capacity_bytes / PAGE_SIZE,
             clock: RefCell::default(),
             store_count: Cell::new(0),
-
+            hit_counter: metrics::counter!("celldb_compute_page_hits_total"),
+            miss_counter: metrics::counter!("celldb_compute_page_misses_total"),
             max_preserved_page_count: snapshot_bytes / PAGE_SIZE,
             preserved_page_count: Cell::new(0),
         }

@@ -43,7 +43,8 @@ impl Snapshot {
     pub fn find_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
         Ok(self
             .find_preserved_page(page_number)?
-            .or_else(|| self.store.get_cached_page(page_number)))
+            .or_else(|| self.store.get_cached_page(page_number))
+            .inspect(|_| self.store.cache.hit_counter.increment(1)))
     }
 
     /// Returns how many pages one fetch may request early, without evicting those of another.
@@ -67,6 +68,7 @@ impl Snapshot {
         page_number: PageNumber,
         interrupt: &Interrupt,
     ) -> SqlResult<Rc<Page>> {
+        self.store.cache.miss_counter.increment(1);
         self.start_fetch([page_number]);
         let fetch = self.store.fetches.borrow().get(&page_number).cloned();
         let mut page = None;

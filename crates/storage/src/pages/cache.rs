@@ -32,6 +32,8 @@ pub struct PageCache {
     frame_indexes: FxHashMap<(GroupId, Slot), usize>,
     clock_hand: usize,
     capacity: usize,
+    hit_counter: metrics::Counter,
+    miss_counter: metrics::Counter,
 }
 
 impl PageCache {
@@ -43,6 +45,8 @@ impl PageCache {
             frame_indexes: FxHashMap::default(),
             clock_hand: 0,
             capacity: capacity.max(1),
+            hit_counter: metrics::counter!("celldb_log_page_hits_total"),
+            miss_counter: metrics::counter!("celldb_log_page_misses_total"),
         }
     }
 
@@ -76,11 +80,13 @@ impl PageCache {
         let key = (group, slot);
         let cached_index = self.frame_indexes.get(&key).copied();
         let index = cached_index.map_or_else(|| self.allocate_frame(), Ok)?;
+        self.hit_counter.increment(cached_index.is_some().into());
         let frame = &mut self.frames[index];
         if cached_index.is_none() {
             frame.key = Some(key);
             self.frame_indexes.insert(key, index);
             if !is_overwrite {
+                self.miss_counter.increment(1);
                 read_slots(&*self.files[&group], slot, &mut *frame.page)?;
             }
         }
@@ -98,8 +104,12 @@ impl PageCache {
         for run in slots.chunk_by(is_one_read) {
             let mut buffer = vec![0; run.len() * PAGE_SIZE];
             match find_frame(run[0]) {
-                Some(index) => buffer.copy_from_slice(&*self.frames[*index].page),
+                Some(index) => {
+                    self.hit_counter.increment(1);
+                    buffer.copy_from_slice(&*self.frames[*index].page);
+                }
                 None => {
+                    self.miss_counter.increment(run.len() as u64);
                     if let Err(error) = read_slots(&*self.files[&group], run[0], &mut buffer) {
                         tracing::warn!(%group, slot = run[0], %error, "cannot read from a page file");
                         buffer.fill(0);
