@@ -106,13 +106,18 @@ def compare_outputs(servers: Servers, scenario: Callable[[Servers, str], str]) -
     return actual == expected
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_argument_parser(description: str) -> argparse.ArgumentParser:
+    """Returns a parser for the fields of `Servers`."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--celldb", type=Path, required=True, help="the celldb executable")
     parser.add_argument("--config", type=Path, required=True, help="of a running region")
     parser.add_argument("--postgres-bin", type=Path, required=True, help="holds psql and pg_dump")
     parser.add_argument("--postgres-url", required=True, help="of a running PostgreSQL server")
-    servers = Servers(**vars(parser.parse_args()))
+    return parser
+
+
+def main() -> int:
+    servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
     scenarios = (restore_dump, run_sqlalchemy, run_django, export_database)
     results = [compare_outputs(servers, scenario) for scenario in scenarios]
     return 0 if all(results) else 1

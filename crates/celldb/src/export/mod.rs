@@ -2,6 +2,7 @@
 //!
 //! The dump is one transaction, so a dump that was cut short loads nothing.
 
+mod definitions;
 mod queries;
 
 use std::io::{BufWriter, Write, stdout};
@@ -58,6 +59,8 @@ async fn connect(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
 
 async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<()> {
     client.batch_execute(BEGIN_SNAPSHOT).await?;
+    check_views(client).await?;
+    let schema = definitions::read_schema(client).await?;
     let before_data = generate_statements(client, queries::BEFORE_DATA).await?;
     let after_data = generate_statements(client, queries::AFTER_DATA).await?;
 
@@ -66,11 +69,20 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
     let positions = generate_statements(client, &position_queries).await?;
 
     write!(output, "{DUMP_HEADER}")?;
-    write_statements(&before_data, output)?;
+    write_statements(&[schema.before_data, before_data].concat(), output)?;
     write_data(client, output).await?;
-    write_statements(&[positions, after_data, comments].concat(), output)?;
+    write_statements(&[positions, schema.after_data, after_data, comments].concat(), output)?;
     client.batch_execute("COMMIT").await?;
     Ok(writeln!(output, "\nCOMMIT;")?)
+}
+
+/// A catalog of version 1 or 2 can hold an invalid view, with which the dump would not load.
+async fn check_views(client: &Client) -> anyhow::Result<()> {
+    for query in generate_statements(client, &[queries::VIEW_SCANS]).await? {
+        let result = client.prepare(&query).await;
+        result.with_context(|| format!("`{query}` fails; drop or replace the view"))?;
+    }
+    Ok(())
 }
 
 /// Returns the first column of every row of every query.

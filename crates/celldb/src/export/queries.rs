@@ -1,55 +1,81 @@
 //! Queries of the system catalogs. Each row of their results is one statement of the dump.
 
-pub const BEFORE_DATA: &[&str] = &[
-    EXTENSIONS,
-    ENUMS,
-    SEQUENCES,
-    FUNCTIONS_AND_DOMAINS,
-    TABLES,
-    TABLE_FUNCTIONS,
-    SEQUENCE_OWNERS,
-    IDENTITIES,
-    DEFAULTS,
-];
+/// These queries also return the OID of the object that each statement creates.
+pub const OBJECTS: &[&str] =
+    &[EXTENSIONS, ENUMS, SEQUENCES, DOMAINS, TABLES, IDENTITIES, FUNCTIONS, VIEWS];
 
-/// Constraints follow the data, which a `NOT VALID` one may reject. A foreign key needs its index.
-pub const AFTER_DATA: &[&str] =
-    &[KEYS_AND_CHECKS, INDEXES, FOREIGN_KEYS, VIEWS, VIEW_FUNCTIONS, TRIGGERS];
+/// Like [`OBJECTS`]. They follow the data if they can, which a `NOT VALID` check may reject.
+pub const TABLE_MEMBERS: &[&str] = &[KEYS_AND_CHECKS, INDEXES];
+
+/// Like [`OBJECTS`], without bodies. They also return the OIDs of the objects that each one needs.
+pub const STUBS: &[&str] = &[FUNCTION_STUBS, VIEW_STUBS];
+
+/// Nothing depends on these statements, nor on those of [`AFTER_DATA`].
+pub const BEFORE_DATA: &[&str] = &[SEQUENCE_OWNERS, DEFAULTS];
+
+pub const AFTER_DATA: &[&str] = &[FOREIGN_KEYS, TRIGGERS];
 
 pub const COMMENTS: &[&str] =
     &[RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS, CODE_COMMENTS];
 
 const EXTENSIONS: &str = "
-    SELECT format('CREATE EXTENSION IF NOT EXISTS %I', extname)
+    SELECT format('CREATE EXTENSION IF NOT EXISTS %I', extname), oid
     FROM pg_catalog.pg_extension WHERE extname <> 'plpgsql' ORDER BY extname";
 
-/// Selects the functions by the last kind of relation whose row type they need: none, `r` or `v`.
-macro_rules! select_functions {
-    ($kind:literal) => {
+/// Pairs the OID of each statement with those of the objects that it needs. The rule of a view has
+/// the view's OID, and the checks of a domain are part of its statement.
+pub const DEPENDENCIES: &str = "
+    SELECT coalesce(nullif(contypid, 0::oid), objid), refobjid FROM pg_catalog.pg_depend
+    LEFT JOIN pg_catalog.pg_constraint k ON k.oid = objid
+    WHERE deptype <> 'a' AND (objid <> refobjid OR classid = 'pg_catalog.pg_proc'::regclass)
+    UNION ALL
+    SELECT indexrelid, indrelid FROM pg_catalog.pg_index";
+
+/// Returns the OIDs of the enums, domains and relations that define the types that meet `$filter`.
+macro_rules! select_type_owners {
+    ($filter:literal) => {
         concat!(
-            "SELECT rtrim(pg_get_functiondef(p.oid), chr(10)), p.oid FROM pg_catalog.pg_proc p WHERE (
-                SELECT coalesce(max(relkind::text), '') FROM pg_catalog.pg_class
-                WHERE reltype <> 0 AND (reltype = prorettype OR reltype = ANY (proargtypes))) = '",
-            $kind,
-            "'"
+            "ARRAY(SELECT coalesce(nullif(typrelid, 0::oid), nullif(typelem, 0::oid), t.oid)
+                FROM pg_catalog.pg_type t WHERE ",
+            $filter,
+            ")"
         )
     };
 }
 
-/// Each can use the other, so they keep the order of their creation.
-const FUNCTIONS_AND_DOMAINS: &str = concat!(
-    select_functions!(""),
-    " UNION ALL
+const FUNCTIONS: &str = "
+    SELECT rtrim(pg_get_functiondef(oid), chr(10)), oid FROM pg_catalog.pg_proc ORDER BY oid";
+
+/// A parameter's default may be part of the cycle, so it is null in the stub.
+const FUNCTION_STUBS: &str = concat!(
+    "WITH parameters AS (
+        SELECT p.oid, number, format('%s %s %s%s',
+            CASE mode WHEN 'o' THEN 'OUT' WHEN 'b' THEN 'INOUT' ELSE 'IN' END,
+            quote_ident(nullif(name, '')), format_type(type_oid, NULL),
+            CASE WHEN mode IS DISTINCT FROM 'o' AND number > pronargs - pronargdefaults
+                + count(*) FILTER (WHERE mode = 'o') OVER (PARTITION BY p.oid ORDER BY number)
+                THEN ' DEFAULT NULL' END) AS declaration
+        FROM pg_catalog.pg_proc p,
+            unnest(coalesce(proallargtypes, proargtypes::oid[]), proargmodes, proargnames)
+                WITH ORDINALITY AS parameter (type_oid, mode, name, number)
+        WHERE mode IS DISTINCT FROM 't')
+    SELECT format('CREATE FUNCTION public.%I(%s) RETURNS %s IMMUTABLE LANGUAGE plpgsql AS %L', proname,
+        (SELECT string_agg(declaration, ', ' ORDER BY number) FROM parameters WHERE oid = p.oid),
+        pg_get_function_result(p.oid), 'BEGIN END'), p.oid, ",
+    select_type_owners!(
+        "t.oid = prorettype OR t.oid = ANY (coalesce(proallargtypes, proargtypes::oid[]))"
+    ),
+    " FROM pg_catalog.pg_proc p ORDER BY p.oid"
+);
+
+const DOMAINS: &str = "
     SELECT format('CREATE DOMAIN public.%I AS %s%s%s%s', typname,
         format_type(typbasetype, typtypmod), ' DEFAULT ' || typdefault,
         CASE WHEN typnotnull THEN ' NOT NULL' END, (
             SELECT string_agg(format(' CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)), ''
                 ORDER BY conname)
             FROM pg_catalog.pg_constraint k WHERE contypid = t.oid)), t.oid
-    FROM pg_catalog.pg_type t WHERE typtype = 'd' ORDER BY 2"
-);
-const TABLE_FUNCTIONS: &str = concat!(select_functions!("r"), " ORDER BY 2");
-const VIEW_FUNCTIONS: &str = concat!(select_functions!("v"), " ORDER BY 2");
+    FROM pg_catalog.pg_type t WHERE typtype = 'd' ORDER BY typname";
 
 const TRIGGERS: &str = r"
     SELECT pg_get_triggerdef(t.oid) || CASE WHEN tgenabled = 'D'
@@ -70,14 +96,14 @@ const CODE_COMMENTS: &str = "
 const ENUMS: &str = "
     SELECT format('CREATE TYPE public.%I AS ENUM (%s)', typname, (
         SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
-        FROM pg_catalog.pg_enum WHERE enumtypid = t.oid))
+        FROM pg_catalog.pg_enum WHERE enumtypid = t.oid)), t.oid
     FROM pg_catalog.pg_type t WHERE typtype = 'e' ORDER BY typname";
 
 const SEQUENCES: &str = "
     SELECT format(
         'CREATE SEQUENCE public.%I AS %s START %s INCREMENT %s MINVALUE %s MAXVALUE %s CACHE %s%s',
         relname, format_type(seqtypid, NULL), seqstart, seqincrement, seqmin, seqmax, seqcache,
-        CASE WHEN seqcycle THEN ' CYCLE' END)
+        CASE WHEN seqcycle THEN ' CYCLE' END), seqrelid
     FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class c ON c.oid = seqrelid
     WHERE seqrelid NOT IN (SELECT objid FROM pg_catalog.pg_depend WHERE deptype = 'i')
     ORDER BY relname";
@@ -90,12 +116,12 @@ const TABLES: &str = r"
                 THEN ' GENERATED ALWAYS AS (' || pg_get_expr(adbin, adrelid) || ') STORED'
                 ELSE '' END
             || CASE WHEN attnotnull THEN ' NOT NULL' ELSE '' END,
-        ',' ORDER BY attnum))
+        ',' ORDER BY attnum)), c.oid
     FROM pg_catalog.pg_class c
     LEFT JOIN pg_catalog.pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
     LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
     WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace
-    GROUP BY relname ORDER BY relname";
+    GROUP BY c.oid, relname ORDER BY relname";
 
 const SEQUENCE_OWNERS: &str = "
     SELECT format('ALTER SEQUENCE public.%I OWNED BY public.%I.%I', s.relname, t.relname, attname)
@@ -111,7 +137,7 @@ const IDENTITIES: &str = "
             START %s INCREMENT %s MINVALUE %s MAXVALUE %s CACHE %s%s)',
         t.relname, attname, CASE WHEN attidentity = 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END,
         s.relname, seqstart, seqincrement, seqmin, seqmax, seqcache,
-        CASE WHEN seqcycle THEN ' CYCLE' END)
+        CASE WHEN seqcycle THEN ' CYCLE' END), seqrelid
     FROM pg_catalog.pg_depend
     JOIN pg_catalog.pg_sequence ON seqrelid = objid
     JOIN pg_catalog.pg_class s ON s.oid = objid
@@ -143,14 +169,15 @@ pub const SEQUENCE_POSITIONS: &str = "
         'SELECT pg_catalog.setval(%L, %s, %s)', 'public.' || quote_ident(relname), relname)
     FROM pg_catalog.pg_class WHERE relkind = 'S' ORDER BY relname";
 
+/// A key has the OID of its index.
 const KEYS_AND_CHECKS: &str = "
     SELECT format('ALTER TABLE public.%I ADD CONSTRAINT %I %s',
-        relname, conname, pg_get_constraintdef(k.oid))
+        relname, conname, pg_get_constraintdef(k.oid)), coalesce(nullif(conindid, 0::oid), k.oid)
     FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = conrelid
     WHERE contype <> 'f' ORDER BY relname, conname";
 
 const INDEXES: &str = "
-    SELECT pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index
+    SELECT pg_get_indexdef(indexrelid), indexrelid FROM pg_catalog.pg_index
     WHERE indexrelid NOT IN (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype <> 'f')
     ORDER BY 1";
 
@@ -160,20 +187,29 @@ const FOREIGN_KEYS: &str = "
     FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = conrelid
     WHERE contype = 'f' ORDER BY relname, conname";
 
-/// Orders the views by the longest chain of views below each.
 const VIEWS: &str = r"
-    WITH RECURSIVE levels (view_id, level) AS (
-        SELECT ev_class, 0 FROM pg_catalog.pg_rewrite
-        UNION
-        SELECT ev_class, level + 1 FROM levels
-        JOIN pg_catalog.pg_depend ON refobjid = view_id AND deptype = 'n'
-        JOIN pg_catalog.pg_rewrite r ON r.oid = objid)
-    SELECT format(E'CREATE VIEW public.%I%s AS\n%s', relname, (
+    SELECT format(E'CREATE OR REPLACE VIEW public.%I%s AS\n%s', relname, (
         SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'
-        FROM pg_catalog.pg_attribute WHERE attrelid = view_id),
-        rtrim(pg_get_viewdef(view_id), ';'))
-    FROM levels JOIN pg_catalog.pg_class c ON c.oid = view_id
-    GROUP BY view_id, relname ORDER BY max(level), relname";
+        FROM pg_catalog.pg_attribute WHERE attrelid = c.oid),
+        rtrim(pg_get_viewdef(c.oid), ';')), c.oid
+    FROM pg_catalog.pg_class c
+    WHERE relkind = 'v' AND relnamespace = 'public'::regnamespace ORDER BY c.oid";
+
+const VIEW_STUBS: &str = concat!(
+    "SELECT format('CREATE VIEW public.%I AS SELECT %s', relname, outputs), c.oid, ",
+    select_type_owners!("t.oid = ANY (type_oids)"),
+    " FROM pg_catalog.pg_class c JOIN (
+        SELECT attrelid, array_agg(atttypid) AS type_oids, string_agg(
+            format('NULL::%s AS %I', format_type(atttypid, atttypmod), attname), ', '
+            ORDER BY attnum) AS outputs
+        FROM pg_catalog.pg_attribute GROUP BY attrelid) a ON attrelid = c.oid
+    WHERE relkind = 'v' AND relnamespace = 'public'::regnamespace ORDER BY c.oid"
+);
+
+/// Each row is another query, which can be prepared only if its view is valid.
+pub const VIEW_SCANS: &str = "
+    SELECT format('SELECT FROM public.%I', relname) FROM pg_catalog.pg_class
+    WHERE relkind = 'v' AND relnamespace = 'public'::regnamespace";
 
 const RELATION_COMMENTS: &str = "
     SELECT format('COMMENT ON %s public.%I%s IS %L',

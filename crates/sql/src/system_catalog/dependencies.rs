@@ -1,47 +1,64 @@
 //! `pg_depend` and `pg_rewrite`, with the dependencies that clients look up: those of sequences on
-//! their owners, and those of views, which PostgreSQL records for each view's rule.
+//! their owners, and those that keep an object from being dropped without `CASCADE`.
 
 use super::SystemRelation;
 use super::definition::define_relation;
-use super::relations::{PG_CLASS_OID, get_class_oid};
-use crate::catalog::{Catalog, ColumnId, Item, Oid, View};
+use super::relations::{PG_CLASS_OID, PG_CONSTRAINT_OID, get_class_oid};
+use crate::catalog::{Catalog, ColumnId, Item, Object, Oid};
 
 const PG_REWRITE_OID: Oid = 2618;
 
+/// The system catalog that lists an object, the object's OID, and its column or 0.
+type Address = (Oid, Oid, ColumnId);
+
 struct Dependency {
-    /// The system catalog of the dependent object, and its OID.
-    dependent: (Oid, Oid),
-    referenced: (Oid, Oid, ColumnId),
+    dependent: Address,
+    referenced: Address,
     kind: &'static str,
 }
 
-/// A rule has the OID of its view, which is unique within `pg_rewrite`.
-fn get_view_dependencies(view: &View, catalog: &Catalog) -> Vec<Dependency> {
-    let create =
-        |referenced, kind| Dependency { dependent: (PG_REWRITE_OID, view.id), referenced, kind };
-    let items = &view.query.bindings.dependencies;
-    let has_used_column =
-        |id| items.iter().any(|item| matches!(item, Item::Column(table_id, _) if *table_id == id));
-    let get_class = |id| catalog.get_object(id).map_or(PG_CLASS_OID, get_class_oid);
-    let used = items.iter().filter_map(|item| match *item {
-        Item::Object(id) if !has_used_column(id) => Some((get_class(id), id, 0)),
+/// A default has no OID of its own.
+fn find_address(item: Item, catalog: &Catalog) -> Option<Address> {
+    match item {
+        Item::Object(id) => Some((get_class_oid(catalog.get_object(id)?), id, 0)),
         Item::Column(id, column_id) => Some((PG_CLASS_OID, id, column_id)),
-        _ => None,
-    });
-    let used_items = used.map(|referenced| create(referenced, "n"));
-    used_items.chain([create((PG_CLASS_OID, view.id, 0), "i")]).collect()
+        Item::Index(_, id) => Some((PG_CLASS_OID, id, 0)),
+        Item::Check(_, id) | Item::ForeignKey(_, id) => Some((PG_CONSTRAINT_OID, id, 0)),
+        Item::Default(..) => None,
+    }
+}
+
+/// PostgreSQL records what a view uses for its rule, and lists a relation only if the rule uses
+/// none of its columns. A rule has the OID of its view, which is unique within `pg_rewrite`.
+fn describe_use(dependent: Item, referenced: Item, catalog: &Catalog) -> Option<Dependency> {
+    let dependent = match catalog.get_object(dependent.get_object_id())? {
+        Object::View(view) => {
+            let is_column = |item: &Item| matches!(*item, Item::Column(id, _) if Item::Object(id) == referenced);
+            let uses_column = view.query.bindings.dependencies.iter().any(is_column);
+            (!uses_column).then_some((PG_REWRITE_OID, view.id, 0))?
+        }
+        _ => find_address(dependent, catalog)?,
+    };
+    Some(Dependency { dependent, referenced: find_address(referenced, catalog)?, kind: "n" })
 }
 
 fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
     let owners = catalog.get_sequences().filter_map(|sequence| {
         let owner = sequence.owner?;
         Some(Dependency {
-            dependent: (PG_CLASS_OID, sequence.id),
+            dependent: (PG_CLASS_OID, sequence.id, 0),
             referenced: (PG_CLASS_OID, owner.table_id, owner.column_id),
             kind: if owner.is_identity { "i" } else { "a" },
         })
     });
-    owners.chain(catalog.get_views().flat_map(|view| get_view_dependencies(view, catalog)))
+    let rules = catalog.get_views().map(|view| Dependency {
+        dependent: (PG_REWRITE_OID, view.id, 0),
+        referenced: (PG_CLASS_OID, view.id, 0),
+        kind: "i",
+    });
+    let uses = catalog.get_dependencies().into_iter().filter(|edge| !edge.is_automatic);
+    let uses = uses.filter_map(|edge| describe_use(edge.dependent, edge.referenced, catalog));
+    owners.chain(rules).chain(uses)
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
@@ -49,7 +66,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         |catalog, _| for Dependency { dependent, referenced, kind } in get_dependencies(catalog) => {
         classid: Oid = dependent.0,
         objid: Oid = dependent.1,
-        objsubid: Int4 = 0,
+        objsubid: Int4 = dependent.2,
         refclassid: Oid = referenced.0,
         refobjid: Oid = referenced.1,
         refobjsubid: Int4 = referenced.2,
