@@ -208,7 +208,7 @@ impl Session {
             destination.open_sink(&mut self.output, columns, self.context.get_time_zone());
         let result = transaction.execute(plan, parameters, &mut sink);
         if self.context.has_new_time_zone.take() && result.is_ok() {
-            check_no_zoned_column(plan.get_columns())?;
+            check_independent_of_time_zone(plan)?;
         }
         result.inspect(|_| sink.write_pending_description())
     }
@@ -272,15 +272,21 @@ pub(super) fn create_partial_fetch_error() -> SqlError {
     SqlError::unsupported("fetching in several parts a query whose functions have side effects")
 }
 
-/// Rows are formatted in the time zone that the session had at the start of their statement.
-fn check_no_zoned_column(columns: &[ResultColumn]) -> SqlResult<()> {
+/// Rows are formatted in the time zone that the session had at the start of their statement, and
+/// literals are read in the current one. In PostgreSQL it is the reverse.
+fn check_independent_of_time_zone(plan: &Plan) -> SqlResult<()> {
+    if plan.has_time_literals() {
+        return Err(SqlError::unsupported(
+            "a literal that depends on TimeZone in a statement that changes it",
+        ));
+    }
     let is_zoned = |ResultColumn { data_type, .. }: &ResultColumn| {
         matches!(
             data_type.get_element_type().unwrap_or(*data_type),
             Type::Timestamptz | Type::Record
         )
     };
-    if columns.iter().any(is_zoned) {
+    if plan.get_columns().iter().any(is_zoned) {
         return Err(SqlError::unsupported(
             "returning a timestamptz or a record from a statement that changes TimeZone",
         ));

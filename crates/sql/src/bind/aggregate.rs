@@ -87,7 +87,8 @@ impl Binder<'_> {
             Aggregate { function, arguments, filter: None, window },
             result_type,
         )?;
-        self.adapt_row_offset(Expr { nominal_oid, ..expr })
+        let expr = self.adapt_null_count(Expr { nominal_oid, ..expr })?;
+        self.adapt_row_offset(expr)
     }
 
     /// Returns the domain or the row type that the polymorphic function `name` passes on.
@@ -101,6 +102,26 @@ impl Binder<'_> {
             "percentile_disc" => last.filter(|_| !matches!(arguments[0].data_type, Type::Array(_))),
             _ => None,
         }
+    }
+
+    /// SQLite's `ntile` and `nth_value` fail for a null count, where PostgreSQL's return null.
+    fn adapt_null_count(&mut self, mut expr: Expr) -> SqlResult<Expr> {
+        let ExprKind::Aggregate(call) = &mut expr.kind else { return Ok(expr) };
+        let (AggregateFunction::Native { name: name @ ("ntile" | "nth_value"), .. }, [.., count]) =
+            (&call.function, &mut call.arguments[..])
+        else {
+            return Ok(expr);
+        };
+        // `ntile` reads its count only until that is not null, which no expression can reproduce.
+        let varies_by_row =
+            count.references(|column| self.get_scope().source_ids.contains(&column.source));
+        if !count.is_nullable() || count.is_volatile() || (*name == "ntile" && varies_by_row) {
+            return Ok(expr);
+        }
+        let is_missing = Expr::from_condition(ExprKind::IsNull(Box::new(self.copy_expr(count)?)));
+        let operands = vec![count.take(), Expr::from_constant(Value::Int(1), Type::Int4)];
+        *count = Expr::new(ExprKind::Coalesce(operands), Type::Int4);
+        Ok(expr.replace_with_null_if(is_missing))
     }
 
     /// SQLite's `lag` cannot look ahead, and a null offset gives the default instead of null.

@@ -17,6 +17,8 @@ use crate::tree::Expr;
 const NAMED_PARAMETERS: &[(&str, &[&str])] =
     &[("make_interval", &["years", "months", "weeks", "days", "hours", "mins", "secs"])];
 
+const HYPOTHETICAL_SET_AGGREGATES: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
+
 pub(super) fn get_types(exprs: &[Expr]) -> Vec<Type> {
     exprs.iter().map(|expr| expr.data_type).collect()
 }
@@ -121,6 +123,9 @@ impl Binder<'_> {
         }
         if (name, arguments.len()) == ("_pg_expandarray", 1) {
             return self.bind_array_expansion(arguments.swap_remove(0));
+        }
+        if HYPOTHETICAL_SET_AGGREGATES.contains(&name) && !call.within_group.is_empty() {
+            return Err(SqlError::unsupported(format!("{name} with WITHIN GROUP")));
         }
         for key in &call.within_group {
             arguments.push(self.bind_expr(&key.expr)?);

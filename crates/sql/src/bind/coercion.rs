@@ -206,7 +206,7 @@ impl Binder<'_> {
                 let context = CompileContext::new(self.catalog);
                 let value = cast_value(text.clone(), Type::Unknown, target, &context)?;
                 if context.is_session_dependent() {
-                    self.findings.usage.has_implicit_conversions = true;
+                    self.findings.usage.has_time_literals = true;
                     return Ok(expr);
                 }
                 value

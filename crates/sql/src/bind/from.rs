@@ -181,7 +181,7 @@ impl Binder<'_> {
             volatility: Volatility::Stable,
         });
         let id = self.allocate_source_id();
-        (FromItem::Computed { id, callee }, create_range(name, id, RangeKind::Derived, &columns))
+        (FromItem::Computed { id, callee }, create_range(name, id, RangeKind::Computed, &columns))
     }
 
     fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {

@@ -13,6 +13,26 @@ pub(super) fn is_grouping_call(expr: &Expr) -> bool {
     expr.get_callee().is_some_and(|callee| callee.get_name() == internal::GROUPING.name)
 }
 
+/// Here a key is identified by its value. PostgreSQL keeps equal `keys` apart if they refer to
+/// different `outputs`, so that a set can have one without the other.
+pub(super) fn check_distinct_set_keys(
+    select: &ast::Select,
+    keys: &[Expr],
+    outputs: &[Expr],
+) -> SqlResult<()> {
+    let written_keys = || keys.iter().zip(&select.group_by);
+    let is_ambiguous = |(key, syntax)| {
+        outputs.iter().filter(|&output| output == key).count() > 1
+            && written_keys().any(|(other, other_syntax)| other == key && other_syntax != syntax)
+    };
+    if select.grouping_sets.len() > 1 && written_keys().any(is_ambiguous) {
+        return Err(SqlError::unsupported(
+            "grouping sets over several outputs with the same value",
+        ));
+    }
+    Ok(())
+}
+
 /// The columns of the union: the keys, aggregates and `GROUPING` calls that the query uses.
 struct UnionColumns<'a> {
     id: SourceId,

@@ -108,7 +108,7 @@ pub(crate) struct Findings {
     /// A call that may be made for each row may change a table, a sequence or the session.
     pub has_effects_per_row: bool,
     /// Parameters cannot replace the literals, because expressions must be recognized as equal: for
-    /// a partial or an expression index, or as the keys of grouping sets.
+    /// a partial or an expression index, or as sort or group keys.
     pub needs_literals: bool,
     /// Calls on constants and parameters that may fail. PostgreSQL computes them while planning,
     /// so it raises their errors even if no row needs their values.
@@ -138,8 +138,10 @@ pub(crate) struct Usage {
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
     /// The name of a user's relation, type or function has no schema.
     pub uses_search_path: bool,
-    /// See [`Plan::has_implicit_conversions`](crate::Plan::has_implicit_conversions).
-    pub has_implicit_conversions: bool,
+    /// The value of a literal depends on the time or the time zone.
+    pub has_time_literals: bool,
+    /// An argument of a user's function does not have the type of its parameter.
+    pub has_converted_arguments: bool,
     /// By character position. Recorded only if it is not `None`.
     pub names: Option<BTreeMap<u32, NameUse>>,
     /// Present while a definition is bound for the first time.

@@ -107,7 +107,9 @@ pub(super) enum RangeKind {
     Subquery,
     /// A function with one column, for which the name of the range also stands.
     ScalarFunction,
-    /// A common table, a system relation or a function with several columns.
+    /// A system relation or a sequence.
+    Computed,
+    /// A common table or a function with several columns.
     Derived,
     /// A row variable of a function, with the parameter that says whether it is null.
     Variable(usize),
@@ -143,7 +145,9 @@ impl Range {
 
     /// Changes what the text can name. A row type keeps its fields, as in PostgreSQL.
     pub fn replace_columns(&mut self, columns: Vec<NamedColumn>) {
-        let keeps_fields = self.row_type_oid.is_some() || columns.len() != self.columns.len();
+        let keeps_fields = self.row_type_oid.is_some()
+            || self.kind == RangeKind::Computed
+            || columns.len() != self.columns.len();
         let old_columns = std::mem::replace(&mut self.columns, columns);
         self.row_fields = keeps_fields.then_some(old_columns);
     }
@@ -360,7 +364,7 @@ impl Binder<'_> {
                     Expr::from_condition(ExprKind::IsNull(Box::new(range.get_rowid())));
                 Ok(record.replace_with_null_if(is_missing))
             }
-            RangeKind::Subquery | RangeKind::Derived => {
+            RangeKind::Subquery | RangeKind::Computed | RangeKind::Derived => {
                 self.marked_sources.push(range.source);
                 let marker = Expr::from_column(
                     range.source,

@@ -6,6 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::aggregate::create_sort_key;
 use super::coercion::check_comparable;
+use super::grouping_sets::check_distinct_set_keys;
 use super::limits::check_list_length;
 use super::naming::get_column_name;
 use super::scope::{NamedColumn, RangeKind, find_column};
@@ -37,6 +38,7 @@ impl Binder<'_> {
         self.check_volatile_calls(&select, having.as_ref())?;
         let keys =
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
+        check_distinct_set_keys(syntax, &keys, &select.outputs)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
         self.bind_limits(&mut select, query)?;
         select.from.iter_mut().for_each(|item| self.add_row_markers(item));
@@ -210,6 +212,9 @@ impl Binder<'_> {
             }
             None => {
                 let key = self.bind_expr(syntax)?;
+                // Such a key must be recognized in the outputs, or it would be computed twice.
+                self.findings.needs_literals |=
+                    key.is_volatile() || key.contains(&Expr::is_set_call);
                 self.resolve_unknown(key)?
             }
         };

@@ -98,7 +98,7 @@ impl<'a> Binder<'a> {
             {
                 check_plain_call(call)?;
                 self.findings.usage.uses_search_path |= call.name.schema.is_none();
-                self.findings.usage.has_implicit_conversions |= candidates[index].types != types;
+                self.findings.usage.has_converted_arguments |= candidates[index].types != types;
                 self.record_call(call.name.position, candidates[index].describe_call(&types));
                 self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
             }

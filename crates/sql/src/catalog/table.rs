@@ -326,3 +326,23 @@ pub struct ForeignKey {
     pub is_validated: bool,
     pub comment: Option<String>,
 }
+
+impl ForeignKey {
+    /// Returns, for each column of the key in `table`, the cast that must follow its value in a
+    /// comparison with `referenced_table`. PostgreSQL compares in the referenced type, which is
+    /// not always the one that `=` chooses.
+    pub(crate) fn list_casts(
+        &self,
+        table: &Table,
+        referenced_table: &Table,
+    ) -> SqlResult<Vec<String>> {
+        let format_cast = |(&id, &referenced_id)| {
+            let source = table.get_column(id)?.data_type;
+            let target = referenced_table.get_column(referenced_id)?.data_type;
+            let is_needed = source != target
+                && matches!((source, target), (Type::Bpchar, _) | (_, Type::Bpchar | Type::Float4));
+            Ok(if is_needed { format!("::{}", target.get_name()) } else { String::new() })
+        };
+        self.column_ids.iter().zip(&self.referenced_column_ids).map(format_cast).collect()
+    }
+}

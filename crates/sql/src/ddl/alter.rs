@@ -70,7 +70,13 @@ impl SchemaEditor<'_> {
 
     fn alter_table(&mut self, table_id: Oid, actions: &[AlterAction]) -> SqlResult<()> {
         self.check_no_deferred_checks(table_id)?;
+        let type_changes = self.bind_type_changes(table_id, actions)?;
+        for action in actions.iter().filter(|action| get_phase(action) == Phase::Drop) {
+            self.run_table_action(table_id, action.clone())?;
+        }
+        self.apply_type_changes(type_changes)?;
         let mut pending_actions = actions.to_vec();
+        pending_actions.retain(|action| get_phase(action) > Phase::SetType);
         while let Some(index) =
             (0..pending_actions.len()).min_by_key(|&i| get_phase(&pending_actions[i]))
         {

@@ -157,8 +157,8 @@ impl SchemaEditor<'_> {
         let column_id = resolve_column(self.get_table(table_id)?, name)?.id;
         match change {
             ColumnChange::Rename(new_name) => self.rename_column(table_id, column_id, new_name),
-            ColumnChange::SetType { type_name, using } => {
-                self.set_column_type(table_id, column_id, type_name, using.as_ref())
+            ColumnChange::SetType { .. } => {
+                Err(SqlError::internal("the changes of type must be applied together"))
             }
             ColumnChange::SetDefault(value) => {
                 self.set_default(table_id, column_id, value.as_ref())

@@ -1,52 +1,120 @@
 //! `ALTER COLUMN ... TYPE`.
+//!
+//! As in PostgreSQL, all new values of one statement are computed from the row as it was before the
+//! statement, and the constraints see only the result.
 
-use celldb_sql_parser::ast::{Expr, TypeName};
+use std::collections::BTreeMap;
+
+use celldb_sql_parser::ast::{AlterAction, ColumnChange};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
 use super::SchemaEditor;
-use super::column::check_column_type;
+use super::column::{check_column_type, resolve_column};
 use super::expression::create_column_reference;
+use super::naming::find_duplicate;
 use crate::catalog::{Column, ColumnDefault, ColumnId, Dependency, Item, Object, Oid, Table};
-use crate::schema_support::{bind_column_value, bind_table_condition};
+use crate::schema_support::{bind_column_value, bind_table_condition, lower_table_expression};
+use crate::tree::{ColumnRef, Expr, Field};
+
+/// The changes of type in one `ALTER TABLE`.
+pub(super) struct TypeChanges {
+    table_id: Oid,
+    /// [`Table::rowid_column_id`] before the statement.
+    rowid_column_id: Option<ColumnId>,
+    changes: Vec<TypeChange>,
+}
+
+struct TypeChange {
+    old_column: Column,
+    data_type: Type,
+    type_modifier: i32,
+    /// `None` if the stored values stay.
+    new_value: Option<Expr>,
+}
 
 impl SchemaEditor<'_> {
-    pub(super) fn set_column_type(
-        &mut self,
+    /// Must run before the other `actions`, because `USING` can read a column that they drop.
+    pub(super) fn bind_type_changes(
+        &self,
         table_id: Oid,
-        column_id: ColumnId,
-        type_name: &TypeName,
-        using: Option<&Expr>,
-    ) -> SqlResult<()> {
-        let old_table = self.get_table(table_id)?.clone();
-        let old_column = old_table.get_column(column_id)?;
-        self.check_type_search(type_name)?;
-        let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
-        check_column_type(&old_column.name, data_type)?;
-        let column = Column { data_type, type_modifier, domain_id: None, ..old_column.clone() };
-        let old_value = create_column_reference(&column.name);
-        let new_value =
-            self.lower_column_value(using.unwrap_or(&old_value), &old_table, &column)?;
-        self.check_type_is_changeable(&old_table, &column)?;
-        if let Some(ColumnDefault::Identity { sequence_id, .. }) = column.default {
-            self.set_sequence_type(sequence_id, data_type)?;
+        actions: &[AlterAction],
+    ) -> SqlResult<TypeChanges> {
+        let (table, mut changes) = (self.get_table(table_id)?, Vec::new());
+        for action in actions {
+            let AlterAction::AlterColumn {
+                name,
+                change: ColumnChange::SetType { type_name, using },
+            } = action
+            else {
+                continue;
+            };
+            let old_column = resolve_column(table, name)?.clone();
+            self.check_type_search(type_name)?;
+            let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
+            check_column_type(name, data_type)?;
+            let column = Column { data_type, type_modifier, domain_id: None, ..old_column.clone() };
+            let old_value = create_column_reference(name);
+            let value = bind_column_value(
+                using.as_ref().unwrap_or(&old_value),
+                table,
+                &column,
+                &self.catalog,
+            )?;
+            let keeps_values = using.is_none() && accepts_all_values(&old_column, &column);
+            let new_value = (!keeps_values).then_some(value);
+            changes.push(TypeChange { old_column, data_type, type_modifier, new_value });
         }
-        let keeps_values = using.is_none() && accepts_all_values(old_column, &column);
-        let mut table = old_table.clone();
-        *table.get_column_mut(column_id)? = column;
+        if let Some(name) = find_duplicate(changes.iter().map(|change| &change.old_column.name)) {
+            return Err(SqlError::unsupported(format!(
+                "changing the type of column \"{name}\" twice"
+            )));
+        }
+        Ok(TypeChanges { table_id, rowid_column_id: table.rowid_column_id, changes })
+    }
+
+    pub(super) fn apply_type_changes(&mut self, type_changes: TypeChanges) -> SqlResult<()> {
+        let TypeChanges { table_id, rowid_column_id, changes } = type_changes;
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let old_table = self.get_table(table_id)?.clone();
+        let (mut table, mut new_values) = (old_table.clone(), BTreeMap::new());
+        // A dropped column stays in SQLite, unless dropping the rowid key has rebuilt the table.
+        let is_lost = |column: ColumnRef| {
+            old_table.rowid_column_id != rowid_column_id
+                && matches!(column.field, Field::Table { id, .. } if old_table.get_column(id).is_err())
+        };
+        for &TypeChange { ref old_column, data_type, type_modifier, ref new_value } in &changes {
+            let column = resolve_column(&old_table, &old_column.name)?.clone();
+            let column = Column { data_type, type_modifier, domain_id: None, ..column };
+            self.check_type_is_changeable(&old_table, &column)?;
+            if let Some(ColumnDefault::Identity { sequence_id, .. }) = column.default {
+                self.set_sequence_type(sequence_id, data_type)?;
+            }
+            *table.get_column_mut(old_column.id)? = column;
+            let Some(new_value) = new_value else { continue };
+            if new_value.references(is_lost) {
+                return Err(SqlError::unsupported(
+                    "USING with a column that is dropped together with the primary key",
+                ));
+            }
+            new_values.insert(old_column.id, lower_table_expression(new_value, &self.catalog)?);
+        }
         // PostgreSQL creates these indexes anew, which changes the violation that it reports.
         table.indexes.sort_by_key(|index| {
-            old_table
-                .get_index_column_ids(index)
-                .contains(&column_id)
-                .then_some(index.constraint.is_none())
+            let column_ids = old_table.get_index_column_ids(index);
+            let is_affected =
+                changes.iter().any(|change| column_ids.contains(&change.old_column.id));
+            is_affected.then_some(index.constraint.is_none())
         });
-        if keeps_values {
+        if new_values.is_empty() {
             self.catalog.put_object(Object::Table(table));
             return Ok(());
         }
-        self.rebind_expressions(&mut table, column_id)?;
-        self.rewrite_column(table, column_id, new_value)?;
-        self.revalidate_constraints(table_id, column_id)
+        let column_ids: Vec<_> = new_values.keys().copied().collect();
+        self.rebind_expressions(&mut table, &column_ids)?;
+        self.rewrite_columns(table, &new_values)?;
+        self.revalidate_constraints(table_id, &column_ids)
     }
 
     fn check_type_is_changeable(&self, table: &Table, column: &Column) -> SqlResult<()> {
@@ -82,11 +150,11 @@ impl SchemaEditor<'_> {
         })
     }
 
-    /// Resolves the operators and casts on the column `column_id` again, for its new type.
-    fn rebind_expressions(&self, table: &mut Table, column_id: ColumnId) -> SqlResult<()> {
+    /// Resolves the operators and casts on the columns `column_ids` again, for their new types.
+    fn rebind_expressions(&self, table: &mut Table, column_ids: &[ColumnId]) -> SqlResult<()> {
         let scope = table.clone();
         for stored in table.get_expressions_mut() {
-            if scope.get_used_column_ids(stored).contains(&column_id) {
+            if scope.get_used_column_ids(stored).iter().any(|id| column_ids.contains(id)) {
                 *stored = self.store_expression(&stored.expr, &scope, Type::Text)?;
             }
         }
@@ -96,32 +164,33 @@ impl SchemaEditor<'_> {
         table.indexes.iter().try_for_each(|index| self.check_index(table, index))
     }
 
-    /// Replaces the table's definition with `table`, and the column's values with `new_value`.
-    fn rewrite_column(
+    /// Replaces the table's definition with `table`, and the values of some columns.
+    fn rewrite_columns(
         &mut self,
         mut table: Table,
-        column_id: ColumnId,
-        new_value: String,
+        new_values: &BTreeMap<ColumnId, String>,
     ) -> SqlResult<()> {
         // SQLite would turn a null rowid into a new one, so the key moves to an ordinary index.
-        if table.rowid_column_id == Some(column_id) {
-            table.rowid_column_id = None;
+        table.rowid_column_id.take_if(|id| new_values.contains_key(id));
+        let (table_id, mut not_null_ids) = (table.id, Vec::new());
+        for &id in new_values.keys() {
+            not_null_ids
+                .extend(std::mem::take(&mut table.get_column_mut(id)?.is_not_null).then_some(id));
         }
-        let was_not_null = std::mem::take(&mut table.get_column_mut(column_id)?.is_not_null);
-        let table_id = table.id;
         self.catalog.put_object(Object::Table(table));
-        self.rebuild_sqlite_table(self.get_table(table_id)?, Some((column_id, new_value)))?;
-        if was_not_null { self.set_not_null(table_id, column_id) } else { Ok(()) }
+        self.rebuild_sqlite_table(self.get_table(table_id)?, new_values)?;
+        not_null_ids.into_iter().try_for_each(|id| self.set_not_null(table_id, id))
     }
 
-    fn revalidate_constraints(&self, table_id: Oid, column_id: ColumnId) -> SqlResult<()> {
+    fn revalidate_constraints(&self, table_id: Oid, column_ids: &[ColumnId]) -> SqlResult<()> {
+        let has_changed_column = |ids: &[ColumnId]| ids.iter().any(|id| column_ids.contains(id));
         let table = self.get_table(table_id)?;
         for check in table.checks.iter().filter(|check| check.is_validated) {
             self.validate_check(table, check)?;
         }
-        let own_keys = table.foreign_keys.iter().filter(|key| key.column_ids.contains(&column_id));
+        let own_keys = table.foreign_keys.iter().filter(|key| has_changed_column(&key.column_ids));
         let mut keys = self.catalog.get_referencing_keys(table_id);
-        keys.retain(|(_, key)| key.referenced_column_ids.contains(&column_id));
+        keys.retain(|(_, key)| has_changed_column(&key.referenced_column_ids));
         for (child, key) in own_keys.map(|key| (table, key)).chain(keys) {
             self.check_foreign_key_types(child, key)?;
             if key.is_validated {

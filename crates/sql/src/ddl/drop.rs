@@ -139,7 +139,7 @@ impl SchemaEditor<'_> {
             return self.drop_sqlite_index(id);
         }
         table.rowid_column_id = None;
-        self.rebuild_sqlite_table(table, None)
+        self.rebuild_sqlite_table(table, &BTreeMap::new())
     }
 
     pub(super) fn describe_item(&self, item: Item) -> String {

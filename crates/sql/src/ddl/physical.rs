@@ -1,5 +1,7 @@
 //! The SQLite tables and indexes behind the catalog. No text from the client reaches SQLite.
 
+use std::collections::BTreeMap;
+
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 use rusqlite::Connection;
 use rusqlite::types::Value;
@@ -159,15 +161,14 @@ impl SchemaEditor<'_> {
     }
 
     /// Copies the rows into a SQLite table with the current definition of `table`, and builds its
-    /// indexes. `new_value` is a column and the SQLite expression that replaces its values.
+    /// indexes. `new_values` has the SQLite expressions that replace the values of some columns.
     pub(super) fn rebuild_sqlite_table(
         &self,
         table: &Table,
-        new_value: Option<(ColumnId, String)>,
+        new_values: &BTreeMap<ColumnId, String>,
     ) -> SqlResult<()> {
-        let get_value = |column: &Column| match &new_value {
-            Some((id, value)) if *id == column.id => value.clone(),
-            _ => format!("c{}", column.id),
+        let get_value = |column: &Column| {
+            new_values.get(&column.id).cloned().unwrap_or_else(|| format!("c{}", column.id))
         };
         let values: Vec<_> = table.columns.iter().map(get_value).collect();
         let values = if values.is_empty() { "NULL".to_owned() } else { values.join(", ") };

@@ -8,6 +8,13 @@ use super::column::resolve_column_ids;
 use crate::catalog::{FunctionResult, Object, Oid, Relation, StoredBody, Table, Trigger};
 use crate::schema_support::record_trigger_condition;
 
+/// PostgreSQL's own trigger functions.
+const BUILT_IN_FUNCTIONS: [&str; 3] = [
+    "suppress_redundant_updates_trigger",
+    "tsvector_update_trigger",
+    "tsvector_update_trigger_column",
+];
+
 impl SchemaEditor<'_> {
     pub(super) fn create_trigger(&mut self, definition: &CreateTrigger) -> SqlResult<()> {
         let CreateTrigger { ref name, is_before, is_per_row, ref operations, deferral, .. } =
@@ -20,7 +27,12 @@ impl SchemaEditor<'_> {
         if is_per_row && operations.contains(&TriggerOperation::Truncate) {
             return Err(SqlError::unsupported("a TRUNCATE trigger with FOR EACH ROW"));
         }
-        let function = self.resolve_function(&definition.function, Some(&[]))?;
+        let function = self.resolve_function(&definition.function, Some(&[])).map_err(|error| {
+            match BUILT_IN_FUNCTIONS.contains(&definition.function.name.as_str()) {
+                true => SqlError::unsupported(format!("the function {}", definition.function)),
+                false => error,
+            }
+        })?;
         if function.result != FunctionResult::Trigger {
             return Err(sql_error!(
                 INVALID_OBJECT_DEFINITION,

@@ -2,7 +2,7 @@
 
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::{parse_query, quote_identifier};
-use celldb_sql_types::{SqlResult, Type, Value, format_text, sql_error};
+use celldb_sql_types::{SqlResult, Value, format_text, sql_error};
 
 use super::SchemaEditor;
 use crate::catalog::{Check, Column, ForeignKey, Table, USER_SCHEMA};
@@ -63,11 +63,10 @@ impl SchemaEditor<'_> {
     pub(super) fn validate_foreign_key(&self, table: &Table, key: &ForeignKey) -> SqlResult<()> {
         let parent = self.get_table(key.referenced_table_id)?;
         let (mut values, mut matches) = (Vec::new(), Vec::new());
-        for (&id, &parent_id) in key.column_ids.iter().zip(&key.referenced_column_ids) {
+        let id_pairs = key.column_ids.iter().zip(&key.referenced_column_ids);
+        for ((&id, &parent_id), cast) in id_pairs.zip(key.list_casts(table, parent)?) {
             let value = format!("checked.{}", quote_identifier(&table.get_column(id)?.name));
             let parent_column = parent.get_column(parent_id)?;
-            // A string is compared by the rules of the referenced column's type.
-            let cast = if parent_column.data_type == Type::Bpchar { "::bpchar" } else { "" };
             matches
                 .push(format!("parent.{} = {value}{cast}", quote_identifier(&parent_column.name)));
             values.push(value);

@@ -96,7 +96,8 @@ pub struct Plan {
     has_effects_per_row: bool,
     needs_literals: bool,
     uses_search_path: bool,
-    has_implicit_conversions: bool,
+    has_time_literals: bool,
+    has_converted_arguments: bool,
     /// Computed by the first [`Plan::write_conversions`].
     recording: OnceCell<Box<Recording>>,
 }
@@ -154,7 +155,8 @@ impl Plan {
             calls_locking_function: false,
             has_effects_per_row: false,
             needs_literals: false,
-            has_implicit_conversions: false,
+            has_time_literals: false,
+            has_converted_arguments: false,
             recording: OnceCell::new(),
             uses_search_path: get_object_names(&statement).iter().any(|name| name.schema.is_none()),
         };
@@ -212,7 +214,8 @@ impl Plan {
             calls_locking_function: findings.calls_locking_function,
             has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),
             uses_search_path: findings.usage.uses_search_path,
-            has_implicit_conversions: findings.usage.has_implicit_conversions,
+            has_time_literals: findings.usage.has_time_literals,
+            has_converted_arguments: findings.usage.has_converted_arguments,
             needs_literals: findings.needs_literals,
             ..create(PlanKind::Program(program), command, writes_rows)
         })

@@ -7,10 +7,15 @@ use crate::bind::{Parameters, Recording};
 use crate::deparse::add_conversions;
 
 impl Plan {
+    /// Returns whether a literal gets its value from the time or the time zone of each execution.
+    pub fn has_time_literals(&self) -> bool {
+        self.has_time_literals
+    }
+
     /// Returns whether another time, time zone or overload could give the statement's text another
     /// meaning, by changing the value of a literal or the conversion of an argument.
     pub fn has_implicit_conversions(&self) -> bool {
-        self.has_implicit_conversions
+        self.has_time_literals || self.has_converted_arguments
     }
 
     /// Returns `text`, from which the plan is compiled, with the conversions that it has in the

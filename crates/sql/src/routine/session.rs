@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use celldb_sql_types::Type::{Bool, Float8, Int4, Int8, Name, Regclass, Text, Void, Xid8};
 use celldb_sql_types::Volatility::{self, Stable, Volatile};
-use celldb_sql_types::{SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{SqlResult, Type, Value, quote_identifier, sql_error};
 
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::catalog::{Sequence, USER_SCHEMA};
@@ -54,7 +54,7 @@ pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define("current_user", NO_ARGUMENTS, Name, Stable, get_user_name),
     define("session_user", NO_ARGUMENTS, Name, Stable, get_user_name),
     define("current_schema", NO_ARGUMENTS, Name, Stable, |_, _, environment| {
-        Ok(if environment.host.searches_user_schema() { USER_SCHEMA.into() } else { Value::Null })
+        Ok(list_searched_schemas(environment).first().map_or(Value::Null, |&name| name.into()))
     }),
     define("current_schemas", &[&[Bool]], Name.get_array_type().unwrap(), Stable, get_schemas),
     define("version", NO_ARGUMENTS, Text, Stable, get_version),
@@ -175,6 +175,26 @@ fn set_sequence(
     Ok(Value::Int(value))
 }
 
+fn find_setting(name: &str, environment: &Environment) -> Option<String> {
+    match environment.connection.procedural.find_search_path(environment.catalog) {
+        Some(schemas) if name.eq_ignore_ascii_case("search_path") => {
+            Some(schemas.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "))
+        }
+        _ => environment.host.get_setting(name),
+    }
+}
+
+/// Returns the schemas in `search_path` that exist.
+fn list_searched_schemas(environment: &Environment) -> Vec<&'static str> {
+    let mut schemas = Vec::new();
+    for name in find_setting("search_path", environment).unwrap_or_default().split(',') {
+        let mut known_names = [USER_SCHEMA, "pg_catalog", "information_schema"].into_iter();
+        let schema = known_names.find(|&known_name| known_name == name.trim_matches([' ', '"']));
+        schemas.extend(schema.filter(|schema| !schemas.contains(schema)));
+    }
+    schemas
+}
+
 fn get_setting(
     callee: &Callee,
     arguments: &[Value],
@@ -183,7 +203,7 @@ fn get_setting(
     let [Value::Text(name), is_optional @ ..] = arguments else {
         return Err(callee.create_misuse_error());
     };
-    match environment.host.get_setting(name) {
+    match find_setting(name, environment) {
         Some(value) => Ok(Value::Text(value)),
         None if is_optional == [Value::Bool(true)] => Ok(Value::Null),
         None => {
@@ -214,11 +234,11 @@ fn get_user_name(_: &Callee, _: &[Value], environment: &Environment) -> SqlResul
 }
 
 fn get_schemas(_: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
-    let implicit_schema = (arguments == [Value::Bool(true)]).then_some("pg_catalog");
-    let schemas = implicit_schema
-        .into_iter()
-        .chain(environment.host.searches_user_schema().then_some(USER_SCHEMA));
-    Ok(Value::Array(schemas.map(|name| Value::Text(name.to_owned())).collect()))
+    let mut schemas = list_searched_schemas(environment);
+    if arguments == [Value::Bool(true)] && !schemas.contains(&"pg_catalog") {
+        schemas.insert(0, "pg_catalog");
+    }
+    Ok(Value::Array(schemas.into_iter().map(Value::from).collect()))
 }
 
 fn get_version(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {

@@ -24,6 +24,16 @@ pub(super) enum Purpose {
     SetDefault,
 }
 
+impl Purpose {
+    /// Returns the side from which the key in the parameters comes.
+    fn get_key_side(self) -> Side {
+        match self {
+            Self::LockReferenced(side) | Self::FindReferencing(side) => side,
+            _ => Side::Referenced,
+        }
+    }
+}
+
 type Programs = FxHashMap<(Oid, Purpose), Rc<Program>>;
 
 /// The statements compiled so far for one catalog, with its hash. Each constraint has at most six.
@@ -106,10 +116,7 @@ impl<'a> Reference<'a> {
     }
 
     fn compile(self, purpose: Purpose) -> SqlResult<Program> {
-        let (key_table, column_ids) = self.get_side(match purpose {
-            Purpose::LockReferenced(side) | Purpose::FindReferencing(side) => side,
-            _ => Side::Referenced,
-        });
+        let (key_table, column_ids) = self.get_side(purpose.get_key_side());
         let key_types = column_ids.iter().map(|&id| Ok(key_table.get_column(id)?.data_type));
         let types = key_types.collect::<SqlResult<Vec<_>>>()?.repeat(2);
         let text = self.format_statement(purpose)?;
@@ -125,24 +132,23 @@ impl<'a> Reference<'a> {
         let is_referenced = matches!(purpose, Purpose::LockReferenced(_));
         let (table, column_ids) =
             self.get_side(if is_referenced { Side::Referenced } else { Side::Referencing });
-        let format_pairs = |separator, format_value: &dyn Fn(usize) -> String| {
-            let format_pair = |(number, &id)| {
-                Ok(format!(
-                    "{} = {}",
-                    quote_identifier(&table.get_column(id)?.name),
-                    format_value(number)
-                ))
-            };
-            SqlResult::Ok(
-                (1..)
-                    .zip(column_ids)
-                    .map(format_pair)
-                    .collect::<SqlResult<Vec<_>>>()?
-                    .join(separator),
-            )
+        let columns: Vec<_> =
+            table.get_column_names(column_ids)?.into_iter().map(quote_identifier).collect();
+        let casts = self.constraint.list_casts(self.table, self.referenced_table)?;
+        let format_comparison = |(number, (column, cast)): (usize, (_, &String))| {
+            let column_cast = if is_referenced { "" } else { cast };
+            let key_cast = if purpose.get_key_side() == Side::Referenced { "" } else { cast };
+            format!("{column}{column_cast} = ${number}{key_cast}")
+        };
+        let comparisons: Vec<_> =
+            (1..).zip(columns.iter().zip(&casts)).map(format_comparison).collect();
+        let format_assignments = |format_value: &dyn Fn(usize) -> String| {
+            let format_assignment =
+                |(number, column)| format!("{column} = {}", format_value(number));
+            (1..).zip(&columns).map(format_assignment).collect::<Vec<_>>().join(", ")
         };
         let name = format!("{USER_SCHEMA}.{}", quote_identifier(&table.name));
-        let filter = format_pairs(" AND ", &|number| format!("${number}"))?;
+        let filter = comparisons.join(" AND ");
         let assignments = match purpose {
             Purpose::LockReferenced(_) => {
                 return Ok(format!("SELECT FROM {name} WHERE {filter} FOR KEY SHARE"));
@@ -152,10 +158,10 @@ impl<'a> Reference<'a> {
             }
             Purpose::Delete => return Ok(format!("DELETE FROM {name} WHERE {filter}")),
             Purpose::Replace => {
-                format_pairs(", ", &|number| format!("${}", column_ids.len() + number))?
+                format_assignments(&|number| format!("${}", column_ids.len() + number))
             }
-            Purpose::SetNull => format_pairs(", ", &|_| "NULL".to_owned())?,
-            Purpose::SetDefault => format_pairs(", ", &|_| "DEFAULT".to_owned())?,
+            Purpose::SetNull => format_assignments(&|_| "NULL".to_owned()),
+            Purpose::SetDefault => format_assignments(&|_| "DEFAULT".to_owned()),
         };
         Ok(format!("UPDATE {name} SET {assignments} WHERE {filter}"))
     }

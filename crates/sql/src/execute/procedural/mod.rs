@@ -57,8 +57,8 @@ pub(crate) struct ProceduralState {
     raised_error: RefCell<Option<SqlError>>,
     /// The value of `pg_trigger_depth`.
     trigger_depth: Cell<u32>,
-    /// Whether the innermost `SET search_path` of a running function has the schema `public`.
-    searches_user_schema: Cell<Option<bool>>,
+    /// The innermost running function that has `SET search_path`.
+    search_path_owner_id: Cell<Option<Oid>>,
     /// Deferred triggers are running for a commit, which has already fixed its writes.
     pub(super) is_committing: Cell<bool>,
 }
@@ -66,6 +66,11 @@ pub(crate) struct ProceduralState {
 impl ProceduralState {
     pub(super) fn is_running(&self) -> bool {
         self.stack_base.get().is_some()
+    }
+
+    /// Returns the schemas with which a running function has replaced the session's `search_path`.
+    pub(crate) fn find_search_path<'a>(&self, catalog: &'a Catalog) -> Option<&'a [String]> {
+        catalog.get_object(self.search_path_owner_id.get()?)?.as_function()?.search_path.as_deref()
     }
 
     pub(crate) fn get_trigger_depth(&self) -> u32 {
@@ -221,21 +226,20 @@ impl<'a> Interpreter<'a> {
     }
 
     fn check_search_path(&self, uses_search_path: bool) -> SqlResult<()> {
-        let function_setting = self.get_state().searches_user_schema.get();
         check_search_path(uses_search_path, || {
-            function_setting.unwrap_or_else(|| self.caller.host.searches_user_schema())
+            match self.get_state().find_search_path(self.get_catalog()) {
+                Some(schemas) => schemas.iter().any(|schema| schema == USER_SCHEMA),
+                None => self.caller.host.searches_user_schema(),
+            }
         })
     }
 
     fn run_function(self, function: &Function) -> SqlResult<Vec<Vec<Value>>> {
-        let setting = &self.get_state().searches_user_schema;
-        let own_value = function
-            .search_path
-            .as_ref()
-            .map(|schemas| schemas.iter().any(|schema| schema == USER_SCHEMA));
-        let outer_value = setting.replace(own_value.or(setting.get()));
+        let owner_id = &self.get_state().search_path_owner_id;
+        let own_id = function.search_path.as_ref().map(|_| function.id);
+        let outer_id = owner_id.replace(own_id.or(owner_id.get()));
         let result = self.run_body(&function.body.tree);
-        setting.set(outer_value);
+        owner_id.set(outer_id);
         result
     }
 
