@@ -65,6 +65,7 @@ fn try_commit(
     }
     let mut pending_checks = Some(checks);
     let confirm = || {
+        locks.assert_locks_held();
         let has_locks = locks.find_revoked_lock().is_none();
         let checks = pending_checks.take_if(|checks| has_locks && !checks.is_stale(context));
         Ok(checks.map(|checks| checks.keep(context)).transpose()?.is_some())

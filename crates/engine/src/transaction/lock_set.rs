@@ -249,18 +249,15 @@ impl LockSet {
         blind_locks.iter().copied().find(|&lock| !self.is_pinned() && !self.is_held(lock))
     }
 
+    /// Asserts TXN-4, just before a commit. A revoked blind update lock has been upgraded or renewed.
+    pub fn assert_locks_held(&self) {
+        assert_ne!(self.mode.get(), LockingMode::Reading, "TXN-4 violated: a reader commits");
+        let is_lost = |lock: &Lock| lock.mode != LockMode::BlindUpdate && !self.is_held(*lock);
+        debug_assert_eq!(self.locks.borrow().iter().copied().find(is_lost), None, "TXN-4 violated");
+    }
+
     /// Tells transactions on older snapshots which rows the commit at `lsn` may have changed.
     pub fn publish_commit(&self, lsn: Lsn) {
-        assert_ne!(self.mode.get(), LockingMode::Reading, "TXN-4 violated: a reader has committed");
-        debug_assert!(
-            self.is_pinned()
-                || self
-                    .locks
-                    .borrow()
-                    .iter()
-                    .all(|&lock| self.is_held(lock) || lock.mode == LockMode::BlindUpdate),
-            "TXN-4 violated: a lock was lost before the commit at LSN {lsn}"
-        );
         let database = &self.session.database;
         let mut recent_commits = database.recent_commits.borrow_mut();
         match database.store.get_oldest_snapshot_lsn().filter(|_| !self.is_pinned()) {

@@ -183,6 +183,18 @@ fn refuses_a_read_committed_read_that_would_miss_a_commit_during_sleep() {
 }
 
 #[test]
+fn rejects_a_replay_whose_notice_differs() {
+    run_test(|fixture| {
+        let body = "RAISE NOTICE '%', (SELECT balance FROM accounts WHERE id = 2);";
+        create_function(&fixture, "report() RETURNS void", body);
+        let [client] = fixture.begin("BEGIN; SELECT report(); DELETE FROM accounts WHERE id = 1");
+        assert_eq!(fixture.run("UPDATE accounts SET balance = 0 WHERE id = 2"), "UPDATE 1");
+        assert_eq!(client.run("COMMIT"), "40001");
+        assert_eq!(*client.settings.notices.borrow(), ["100"]);
+    });
+}
+
+#[test]
 fn never_repeats_a_transaction_id_after_takeover() {
     run_test(|fixture| {
         assert_eq!(fixture.run("SELECT txid_current(), txid_current()"), "3|3");
