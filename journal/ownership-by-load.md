@@ -56,3 +56,5 @@ A handoff held new transactions for 100 ms and gave up if any was still open. Wh
 The prediction is each session's longest recent transaction. A client that opens a connection per transaction has no history, so its long transactions can still keep a group in place.
 
 The original scenario exposed a second fault. With a threshold of 30%, ordinary load made the whole cell count as overloaded, and a saturated node shed nothing. A node with 1.5 times the median load now sheds in spite of that. At the default threshold the rule never applies, because the median is then above 83%.
+
+With both fixes the scenario still failed in 4 of 10 runs, so long transactions had been only part of the cause. All four targets were among the six databases that had a compute node to themselves: 24 databases do not give each of 15 nodes two. Such a node has nothing to shed. Shedding its empty groups would have passed the scenario and helped nobody. The suites now have 30 databases, and count only the handoffs of the saturated node, where any takeover in the cell used to count.

@@ -25,6 +25,8 @@ LIMIT_SETTINGS = {
     # until the last group has returned to its node.
     "group_count": "72",
 }
+# Each of up to 15 compute nodes then owns an active database besides the one that saturates it.
+HANDOFF_DATABASE_COUNT = 30
 OVERLOADING_CLIENT_COUNT = 240
 MEMORY_GROWTH_LIMIT_MIB = 256
 ROWS_PER_MIB = 1024
@@ -187,10 +189,11 @@ def take_over_large_database(fault: Fault) -> None:
 def hand_off_by_load(fault: Fault, client_count: int = 4) -> None:
     """One database saturates its owner, which must shed other groups without an error."""
     wait_for_even_ownership(fault.region)
-    takeover_count = count_takeovers(fault.region)
+    owner = fault.region.get_owner(fault.target.name)
+    initial_count = owner.read_metric("celldb_handoffs_total")
     with fault.expect_no_errors(fault.databases), overload_target(fault, client_count):
         time.sleep(12)
-    handoff_count = count_takeovers(fault.region) - takeover_count
+    handoff_count = owner.read_metric("celldb_handoffs_total") - initial_count
     fault.region.record_measurement("handoffs", handoff_count, 1, math.inf)
 
 

@@ -218,14 +218,13 @@ SUITES = {
     "handoffs": Suite(
         [load.hand_off_by_load, load.kill_nodes_during_handoffs, membership.restart_drained_zone],
         needs_control=False,
-        # Every compute node then owns an active database that it can shed.
-        database_count=24,
+        database_count=load.HANDOFF_DATABASE_COUNT,
         settings={"busy_cpu_percent": "30"},
     ),
     "saturation": Suite(
         [load.hand_off_under_saturation],
         needs_control=False,
-        database_count=24,
+        database_count=load.HANDOFF_DATABASE_COUNT,
         settings={"busy_cpu_percent": "50"},
     ),
     "isolation": Suite(
