@@ -232,7 +232,7 @@ fn validate_successor(map: &CellMap, configured: &CellMap) -> anyhow::Result<()>
         "group_count was {group_count} when the cell first started, and is permanent"
     );
     ensure!(
-        configured.groups[&GroupId::MAP].members == map.groups[&GroupId::MAP].members,
+        configured.groups[&GroupId::MAP].members == celldb_placement::place_map_group(map).members,
         "a new log node must have a higher id than the log nodes that hold the cell map"
     );
     Ok(())

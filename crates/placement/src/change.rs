@@ -10,6 +10,7 @@ use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 use crate::MEMBERS_PER_ZONE;
 use crate::capacity::check_capacity;
 use crate::layout::assign_successions;
+use crate::map_group::validate_map_members;
 use crate::moves::{apply_move_change, remove_move_state, require_no_arrival, require_no_move};
 use crate::quarantine::record_crash;
 use crate::removal::remove_node;
@@ -82,6 +83,13 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         }
         MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
         MapChange::RemoveNode(node) => remove_node(&mut next, *node)?,
+        MapChange::SetMapMembers { generation, members } => {
+            let placement = get_group(&mut next, GroupId::MAP, *generation)?;
+            validate_map_members(map, members)?;
+            placement.members = members.clone();
+            placement.succession = members.iter().map(|member| member.node).collect();
+            placement.generation += 1;
+        }
     }
     next.crashes.retain(|database, _| next.databases.contains_key(database));
     check_capacity(map, &next)?;
@@ -191,9 +199,19 @@ fn get_data_group(
     group: GroupId,
     generation: u32,
 ) -> ChangeResult<&mut GroupPlacement> {
-    let placement = map.groups.get_mut(&group).filter(|_| group != GroupId::MAP);
-    let placement =
-        placement.ok_or_else(|| reject(format!("group {group} is not a data group")))?;
+    require(group != GroupId::MAP, || format!("group {group} is not a data group"))?;
+    get_group(map, group, generation)
+}
+
+fn get_group(
+    map: &mut CellMap,
+    group: GroupId,
+    generation: u32,
+) -> ChangeResult<&mut GroupPlacement> {
+    let placement = map
+        .groups
+        .get_mut(&group)
+        .ok_or_else(|| reject(format!("group {group} does not exist")))?;
     if placement.generation != generation {
         return Err(MapChangeError::GenerationMismatch {
             group,
@@ -218,9 +236,7 @@ fn set_full_replicas(placement: &mut GroupPlacement, nodes: &[NodeId]) -> Change
 fn validate_members(map: &CellMap, members: &[Member]) -> ChangeResult {
     let mut zones = BTreeMap::<ZoneId, BTreeSet<NodeId>>::new();
     for &Member { node, zone, .. } in members {
-        let is_valid =
-            map.nodes.get(&node).is_some_and(|entry| (entry.role, entry.zone) == (Role::Log, zone));
-        require(is_valid, || format!("node {node} is not a log node in zone {zone}"))?;
+        require_log_node(map, node, zone)?;
         zones.entry(zone).or_default().insert(node);
     }
     let is_balanced = members.len() == ZONE_COUNT * MEMBERS_PER_ZONE
@@ -232,6 +248,12 @@ fn validate_members(map: &CellMap, members: &[Member]) -> ChangeResult {
     require(members.iter().filter(|member| member.is_full).count() >= ZONE_COUNT, || {
         format!("a replica set must have at least {ZONE_COUNT} full replicas")
     })
+}
+
+pub(crate) fn require_log_node(map: &CellMap, node: NodeId, zone: ZoneId) -> ChangeResult {
+    let is_valid =
+        map.nodes.get(&node).is_some_and(|entry| (entry.role, entry.zone) == (Role::Log, zone));
+    require(is_valid, || format!("node {node} is not a log node in zone {zone}"))
 }
 
 pub(crate) fn require(condition: bool, get_reason: impl FnOnce() -> String) -> ChangeResult {

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use celldb_protocol::map::{GroupPlacement, Member, NodeEntry, Role};
+use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Member, NodeEntry, Role};
 use celldb_protocol::{CellMap, GroupId, NodeId, ZoneId};
 
 use crate::MEMBERS_PER_ZONE;
-
-const MAP_MEMBERS_PER_ZONE: usize = 3;
 
 /// Returns the first map of a cell, with the map group and the data groups `1..=group_count`.
 ///
@@ -64,7 +62,8 @@ pub(crate) fn assign_members(map: &mut CellMap) {
     }
 }
 
-fn place_map_group(map: &CellMap) -> GroupPlacement {
+/// Returns the first placement of the map group, from which a log node with an empty disk starts.
+pub fn place_map_group(map: &CellMap) -> GroupPlacement {
     let mut log_nodes = list_nodes_by_zone(map, Role::Log);
     log_nodes.values_mut().for_each(|nodes| nodes.truncate(MAP_MEMBERS_PER_ZONE));
     let slots = interleave_zones(&log_nodes);

@@ -6,6 +6,7 @@ pub mod balance;
 pub mod capacity;
 mod change;
 mod layout;
+mod map_group;
 mod moves;
 mod quarantine;
 mod rebalance;
@@ -13,7 +14,8 @@ mod removal;
 mod repair;
 
 pub use change::{apply_change, validate_database_name};
-pub use layout::create_map;
+pub use layout::{create_map, place_map_group};
+pub use map_group::{MapGroupHealth, plan_map_members};
 pub use rebalance::plan_rebalance;
 pub use removal::{plan_evacuation, validate_removal};
 pub use repair::plan_repair;

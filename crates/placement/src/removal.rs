@@ -4,7 +4,7 @@ use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::{MapChange, MapChangeError};
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
-use crate::layout::assign_successions;
+use crate::layout::{assign_successions, place_map_group};
 use crate::plan_repair;
 
 /// Returns a repair for each group that has a replica on `node` and is not in repair already.
@@ -24,7 +24,9 @@ pub fn plan_evacuation(map: &CellMap, node: NodeId) -> Vec<MapChange> {
 pub fn validate_removal(map: &CellMap, node: NodeId) -> Result<(), MapChangeError> {
     let Some(entry) = map.nodes.get(&node) else { return Ok(()) };
     let is_candidate = |other: NodeId| other != node && !map.nodes[&other].is_drained;
-    let reason = if map.groups[&GroupId::MAP].members.iter().any(|member| member.node == node) {
+    let map_members =
+        [place_map_group(map).members, map.groups[&GroupId::MAP].members.clone()].concat();
+    let reason = if map_members.iter().any(|member| member.node == node) {
         "holds the cell map, so it can be replaced but not removed"
     } else if !map.list_nodes(Role::Compute).any(is_candidate) {
         "is the only compute node that is not drained"

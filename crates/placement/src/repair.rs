@@ -16,8 +16,8 @@ pub fn plan_repair(
     failed: &BTreeSet<NodeId>,
 ) -> Option<Vec<Member>> {
     let placement = map.groups.get(&group).filter(|_| group != GroupId::MAP)?;
-    let current = placement.target.as_ref().unwrap_or(&placement.members);
-    let mut planned = current.clone();
+    let current = placement.get_next_members();
+    let mut planned = current.to_vec();
     for (index, member) in current.iter().enumerate() {
         if failed.contains(&member.node) {
             let is_available = |node: &NodeId| {
@@ -42,7 +42,9 @@ fn find_replacement(
 ) -> Option<NodeId> {
     let count_replicas = |node| {
         let data_groups = map.groups.range(GroupId(1)..).map(|(_, placement)| placement);
-        data_groups.filter(|other| other.list_participants().any(|m| m.node == node)).count()
+        data_groups
+            .filter(|other| other.get_next_members().iter().any(|member| member.node == node))
+            .count()
     };
     let is_new = |node| placement.members.iter().all(|member| member.node != node);
     map.list_nodes(Role::Log)

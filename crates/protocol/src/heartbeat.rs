@@ -3,10 +3,12 @@
 //! Heartbeats decide who tries to take a group over and where gateways send requests. No safety
 //! property depends on them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::map::GroupPlacement;
 use crate::{BootId, Epoch, GroupId, NodeId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,8 +31,15 @@ pub struct OwnerHeartbeat {
     pub boot: BootId,
     /// Whether the node is fit to take groups over.
     pub is_healthy: bool,
-    /// The groups in which the node has recently started a takeover or completed a quorum round.
+    /// The groups whose writers on this node make progress.
     pub claims: Vec<GroupClaim>,
+    /// The log nodes that would block or slow this node's commits. Where they leave a group no
+    /// write quorum, this is a demand to replace them.
+    pub impaired_log_nodes: BTreeSet<NodeId>,
+    /// Those of `impaired_log_nodes` that are not merely slow.
+    pub unreachable_log_nodes: BTreeSet<NodeId>,
+    /// The members that this node hears, but that do not vote in the group.
+    pub non_voting_members: BTreeMap<GroupId, BTreeSet<NodeId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,12 +48,26 @@ pub struct GroupClaim {
     pub epoch: Epoch,
     /// False while the takeover is still in progress.
     pub is_serving: bool,
+    pub progress: Progress,
+}
+
+/// How well a writer gets on with its quorum, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Progress {
+    /// It has no timely quorum, and is still taking over or needs longer than the failure timeout
+    /// for a commit.
+    Stalled,
+    /// It serves, but every quorum includes an impaired log node.
+    Slow,
+    Timely,
 }
 
 /// Sent by a log node to every compute node and log node. It doubles as a standing pre-vote.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogHeartbeat {
     pub map_version: u64,
+    /// The newest committed placement of the map group that the sender knows.
+    pub map_placement: GroupPlacement,
     /// The durable value of the sender's disk clock.
     pub disk_clock: u64,
     /// Whether the sender has read the cell map by quorum and its disk completes writes.
@@ -53,6 +76,8 @@ pub struct LogHeartbeat {
     pub is_log_long: bool,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,
+    /// Those of `healthy_owners` that report the sender as impaired.
+    pub impeded_owners: Vec<NodeId>,
     /// The nodes that keep answering the sender's probes much later than others of their role.
     pub slow_nodes: Vec<NodeId>,
     /// One entry per voting replica, in ascending group order.
@@ -63,8 +88,8 @@ pub struct LogHeartbeat {
 pub struct ReplicaReport {
     pub group: GroupId,
     pub promised: Epoch,
-    /// Whether the writer of `promised` still claims the group.
-    pub is_owner_live: bool,
+    /// `None` unless the writer of `promised` still claims the group.
+    pub owner_progress: Option<Progress>,
     /// Generation of the epoch at the replica's truncation point. Members that were removed
     /// before this generation hold nothing that is still needed.
     pub truncated_generation: u32,

@@ -68,6 +68,15 @@ pub enum LogBody {
     LeaseRelease {
         epoch: Epoch,
     },
+    /// Measures the connection, whatever the group. `sent_at` is the sender's own time.
+    Probe {
+        sent_at: u64,
+    },
+    /// Answers a probe at once. `flush_ms` is how long the sender's group commits currently take.
+    ProbeReply {
+        sent_at: u64,
+        flush_ms: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,6 +12,9 @@ use crate::{DatabaseId, GroupId, NodeId, ZoneId};
 /// Version of the stored encoding of [`CellMap`].
 pub const MAP_FORMAT_VERSION: u8 = 2;
 
+/// The replicas of the cell map in each zone. It has fewer only while log nodes are absent.
+pub const MAP_MEMBERS_PER_ZONE: usize = 3;
+
 /// The map is stored as pages and replicated as byte-range deltas. The large, append-only field
 /// comes first, so that a change to a later field moves few bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,8 +25,7 @@ pub struct CellMap {
     /// The highest identifier that any database has had.
     pub last_database_id: DatabaseId,
     pub nodes: BTreeMap<NodeId, NodeEntry>,
-    /// Includes [`GroupId::MAP`], whose nine members are full replicas, never change, and are also
-    /// its succession order.
+    /// Includes [`GroupId::MAP`], whose members are full replicas and are also its succession order.
     pub groups: BTreeMap<GroupId, GroupPlacement>,
     /// Increases with every change. The initial map has version 1.
     pub version: u64,
@@ -134,6 +136,11 @@ impl CellMap {
 }
 
 impl GroupPlacement {
+    /// Returns the target of the repair in progress, and otherwise the members.
+    pub fn get_next_members(&self) -> &[Member] {
+        self.target.as_ref().unwrap_or(&self.members)
+    }
+
     /// Iterates over the members and then the target members. A node can occur in both.
     pub fn list_participants(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().chain(self.target.iter().flatten())

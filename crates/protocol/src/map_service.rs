@@ -1,10 +1,11 @@
 //! Requests that any log node answers about its cell (the `Map` channel).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::heartbeat::Progress;
 use crate::log::ReplicaState;
 use crate::map::{CapacityPlan, Member, NodeEntry, ScramVerifier};
 use crate::moves::MoveChange;
@@ -70,7 +71,6 @@ pub enum MapChange {
         generation: u32,
     },
     /// If the group has `generation` and no target: makes exactly `nodes` its full replicas.
-    /// Increments the generation if that demotes a member.
     /// Increments the generation if that demotes a member, so that no owner relies on its pages.
     SetFullReplicas {
         group: GroupId,
@@ -111,6 +111,12 @@ pub enum MapChange {
     },
     /// Removes a node that has no replicas, and spreads ownership over the compute nodes again.
     RemoveNode(NodeId),
+    /// If the map group has `generation`: gives it `members`, which are one more or one fewer, and
+    /// increments the generation.
+    SetMapMembers {
+        generation: u32,
+        members: Vec<Member>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -137,6 +143,8 @@ pub struct LogNodeStatus {
     pub is_disk_full: bool,
     /// The nodes whose healthy owner heartbeat this node currently receives.
     pub healthy_owners: Vec<NodeId>,
+    /// The log nodes that each of `healthy_owners` reports as silent or slow.
+    pub impaired_log_nodes: BTreeMap<NodeId, BTreeSet<NodeId>>,
     pub replicas: Vec<ReplicaStatus>,
 }
 
@@ -147,6 +155,8 @@ pub struct ReplicaStatus {
     /// The group's owner is the node of the highest `promised` epoch, if `is_owner_live`.
     pub promised: Epoch,
     pub is_owner_live: bool,
+    /// What that owner says of its quorum.
+    pub owner_progress: Option<Progress>,
     pub commit_lsn: Lsn,
     pub truncate_lsn: Lsn,
     /// Records that the replica has yet to backfill.

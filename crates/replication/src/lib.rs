@@ -9,6 +9,8 @@
 //! - [`Replica`]: one node's copy of one log, with its recovery after a restart.
 //! - [`LogServer`]: the replicas of one log node, with backfill, the cell map and repair.
 
+mod backoff;
+mod lateness;
 mod log_server;
 mod outbox;
 mod owner;

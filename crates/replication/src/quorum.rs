@@ -1,6 +1,8 @@
 //! Quorum arithmetic.
 
+use celldb_protocol::NodeId;
 use celldb_protocol::log::LogSummary;
+use celldb_protocol::map::Member;
 
 /// The nine replicas of the cell map form the largest replica set.
 const MAX_MEMBER_COUNT: usize = 9;
@@ -13,6 +15,21 @@ pub(crate) const fn get_write_quorum(member_count: usize) -> usize {
 /// The fewest members that intersect every write quorum: 3 of 6 and 5 of 9.
 pub(crate) const fn get_read_quorum(member_count: usize) -> usize {
     member_count + 1 - get_write_quorum(member_count)
+}
+
+/// Returns whether a write quorum of `members` is `is_counted`.
+pub(crate) fn has_write_quorum(members: &[Member], is_counted: impl Fn(NodeId) -> bool) -> bool {
+    has_quorum(members, get_write_quorum(members.len()), is_counted)
+}
+
+/// Returns whether a read quorum of `members` is `is_counted`.
+pub(crate) fn has_read_quorum(members: &[Member], is_counted: impl Fn(NodeId) -> bool) -> bool {
+    has_quorum(members, get_read_quorum(members.len()), is_counted)
+}
+
+/// This runs for every group on every tick, so it stops as soon as no quorum is left.
+fn has_quorum(members: &[Member], quorum: usize, is_counted: impl Fn(NodeId) -> bool) -> bool {
+    members.iter().filter(|member| !is_counted(member.node)).nth(members.len() - quorum).is_none()
 }
 
 /// Returns the highest value that at least `count` of `values` have reached, or the default value.

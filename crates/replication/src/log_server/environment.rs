@@ -5,6 +5,7 @@ use celldb_protocol::{BootId, GroupId, Lsn, NodeId, Record};
 use celldb_storage::{DamagedRecords, LogStore, PageCommand};
 
 use super::disk_clock::DiskClock;
+use super::flush_timer::FlushTimer;
 use crate::Outbox;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
@@ -50,7 +51,7 @@ pub(super) struct Environment {
     /// The size of the log at the last tick.
     pub log_bytes: u64,
     pub free_space: FreeSpace,
-    pub flush_started_at: Option<Tick>,
+    pub flush_timer: FlushTimer,
     pub now: Tick,
 }
 
@@ -65,7 +66,7 @@ impl Environment {
             page_commands: Vec::new(),
             damaged_records: Vec::new(),
             free_space: FreeSpace::UNLIMITED,
-            flush_started_at: None,
+            flush_timer: FlushTimer::default(),
             now: 0,
         })
     }
@@ -103,7 +104,7 @@ impl Environment {
     }
 
     pub fn is_disk_stalled(&self) -> bool {
-        self.flush_started_at.is_some_and(|started_at| self.now - started_at > DISK_STALL_TICKS)
+        self.flush_timer.get_elapsed(self.now) > DISK_STALL_TICKS
             || self.store.get_unflushed_bytes() > MAX_UNFLUSHED_BYTES
     }
 }

@@ -318,7 +318,7 @@ impl HostedGroup {
         ReplicaReport {
             group: self.group,
             promised: *promised,
-            is_owner_live: witness.is_owner_live(self.group, *promised),
+            owner_progress: witness.get_progress(self.group, *promised),
             truncated_generation: history
                 .get_epoch_at(*truncate_lsn)
                 .map_or(0, |epoch| epoch.generation),
@@ -327,13 +327,14 @@ impl HostedGroup {
     }
 
     pub fn build_status(&self, witness: &OwnerWitness, environment: &Environment) -> ReplicaStatus {
-        let ReplicaReport { group, promised, is_owner_live, .. } = self.build_report(witness);
+        let ReplicaReport { group, promised, owner_progress, .. } = self.build_report(witness);
         let progress = self.get_page_progress();
         ReplicaStatus {
             group,
             state: self.replica.get_state(),
             promised,
-            is_owner_live,
+            is_owner_live: owner_progress.is_some(),
+            owner_progress,
             commit_lsn: self.replica.get_commit_lsn(),
             truncate_lsn: self.replica.get_metadata().truncate_lsn,
             missing_record_count: self

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use celldb_placement::apply_change;
-use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
-use celldb_protocol::{CellMap, Lsn, NodeId, Round};
+use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapChangeError, MapMessage};
+use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, Round};
 
 use super::LogServerError;
 use super::map_pages::MapPages;
@@ -24,6 +24,8 @@ struct Batch {
 
 #[derive(Debug)]
 pub(super) struct MapEditor {
+    /// The generation of the epoch in which this node owns the map.
+    generation: u32,
     pages: MapPages,
     stored_version: u64,
     /// The map with every accepted change, committed or not.
@@ -35,7 +37,11 @@ pub(super) struct MapEditor {
 
 impl MapEditor {
     /// Starts from `pages`, read at or after this epoch's marker, or in a new cell from `initial_map`.
-    pub fn new(pages: MapPages, initial_map: &Arc<CellMap>) -> Result<Self, LogServerError> {
+    pub fn new(
+        generation: u32,
+        pages: MapPages,
+        initial_map: &Arc<CellMap>,
+    ) -> Result<Self, LogServerError> {
         let stored_map = pages.decode_map()?;
         let stored_version = stored_map.as_ref().map_or(0, |map| map.version);
         let map = stored_map.map_or_else(|| initial_map.clone(), Arc::new);
@@ -46,14 +52,25 @@ impl MapEditor {
             map: map.clone(),
             replies: Vec::new(),
         });
-        Ok(Self { pages, stored_version, map, replies: Vec::new(), batch })
+        Ok(Self { generation, pages, stored_version, map, replies: Vec::new(), batch })
     }
 
     pub fn get_uncommitted_map(&self) -> &Arc<CellMap> {
         &self.map
     }
 
+    /// Only the map's members of one generation may choose those of the next, since majorities that
+    /// are two generations apart need not overlap.
     pub fn apply_change(&mut self, change: &MapChange) -> ChangeOutcome {
+        if let MapChange::SetMapMembers { generation, .. } = *change
+            && generation != self.generation
+        {
+            return ChangeOutcome::Rejected(MapChangeError::GenerationMismatch {
+                group: GroupId::MAP,
+                expected_generation: generation,
+                actual_generation: self.generation,
+            });
+        }
         if *change != MapChange::ReadVersion {
             match apply_change(&self.map, change) {
                 Ok(map) => self.map = Arc::new(map),
@@ -61,6 +78,17 @@ impl MapEditor {
             }
         }
         ChangeOutcome::Applied { version: self.map.version }
+    }
+
+    /// Applies a step of a repair that this node has decided on.
+    pub fn change_replica_set(&mut self, change: &MapChange) {
+        let outcome = self.apply_change(change);
+        tracing::info!(?change, ?outcome, "changing a replica set");
+    }
+
+    /// Returns whether `group` has changes that `committed_map` lacks.
+    pub fn has_pending_change(&self, group: GroupId, committed_map: &CellMap) -> bool {
+        self.map.groups.get(&group) != committed_map.groups.get(&group)
     }
 
     pub fn handle_request(&mut self, client: NodeId, request_id: u64, change: &MapChange) {

@@ -4,43 +4,68 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
 use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, NodeId};
 use celldb_storage::PageCommand;
 
 use super::LogServerError;
+use super::demands::Connectivity;
 use super::environment::{Environment, LogServerOptions};
 use super::hosted_group::HostedGroup;
 use super::map_editor::MapEditor;
+use super::map_membership::MapMembership;
 use super::map_pages::MapPages;
-use super::repair::RepairCoordinator;
+use super::repair::RepairWriters;
+use super::repair_planner::RepairPlanner;
+use super::witness::OwnerWitness;
+use crate::time::HEARTBEAT_TICKS;
 use crate::{Message, Outbox, Owner, OwnerEvent};
 
 pub(super) struct MapOwner {
-    /// Follows the initial map only, because the placement of the map group never changes.
+    /// Its map has the configured nodes and the map group only.
     pub owner: Owner,
+    initial_map: Arc<CellMap>,
     /// Present once this node serves the map group and has read the map from its own pages.
     editor: Option<MapEditor>,
-    repairs: RepairCoordinator,
+    planner: RepairPlanner,
+    membership: MapMembership,
+    repairs: RepairWriters,
 }
 
 impl MapOwner {
     pub fn new(options: &LogServerOptions, initial_map: Arc<CellMap>) -> Self {
         Self {
-            owner: Owner::new(options.node, options.boot, options.failure_timeout, initial_map),
+            owner: Owner::new(options.node, options.boot, options.failure_timeout, Arc::default()),
+            initial_map,
             editor: None,
-            repairs: RepairCoordinator::new(options.node, options.boot, options.replace_delay),
+            planner: RepairPlanner::new(options.replace_delay),
+            membership: MapMembership::new(options.replace_delay),
+            repairs: RepairWriters::new(options.node, options.boot),
         }
+    }
+
+    pub fn get_placement(&self) -> &GroupPlacement {
+        &self.owner.get_map().groups[&GroupId::MAP]
+    }
+
+    /// Ends this node's epoch of an earlier generation, if any. Returns the new map of `owner`.
+    pub fn set_placement(&mut self, placement: GroupPlacement) -> Arc<CellMap> {
+        let map = Arc::new(CellMap {
+            version: u64::from(placement.generation) + 1,
+            nodes: self.initial_map.nodes.clone(),
+            groups: [(GroupId::MAP, placement)].into(),
+            ..CellMap::default()
+        });
+        self.owner.update_map(map.clone());
+        map
     }
 
     /// Returns the node that owns the map according to the heartbeats.
     pub fn find_owner(&self) -> Option<NodeId> {
-        let reports = self
-            .owner
-            .get_health()
-            .list_reports(GroupId::MAP, &self.owner.get_map().groups[&GroupId::MAP]);
+        let reports = self.owner.get_health().list_reports(GroupId::MAP, self.get_placement());
         reports
-            .filter(|report| report.is_owner_live)
+            .filter(|report| report.owner_progress.is_some())
             .map(|report| report.promised)
             .max()
             .map(|epoch| epoch.node)
@@ -88,7 +113,9 @@ impl MapOwner {
                 .get_writer(GroupId::MAP)
                 .is_some_and(|writer| writer.get_marker_lsn() == lsn)
         {
-            self.editor = Some(MapEditor::new(MapPages::new(pages), self.owner.get_map())?);
+            let generation = self.get_placement().generation;
+            self.editor =
+                Some(MapEditor::new(generation, MapPages::new(pages), &self.initial_map)?);
         }
         Ok(())
     }
@@ -98,6 +125,7 @@ impl MapOwner {
         &mut self,
         map: Option<&Arc<CellMap>>,
         map_group: Option<&HostedGroup>,
+        witness: &OwnerWitness,
         environment: &mut Environment,
     ) {
         let has_usable_replica = map_group
@@ -117,14 +145,28 @@ impl MapOwner {
                 .page_commands
                 .push(PageCommand::ReadDatabase { group: GroupId::MAP, database: DatabaseId::MAP });
         }
-        if let Some(map) = map {
-            self.repairs.tick(
-                map,
-                self.editor.as_mut(),
-                self.owner.get_health(),
-                environment.now,
-                &mut environment.outbox,
-            );
+        let Some(map) = map else { return };
+        let Environment { now, outbox, .. } = environment;
+        self.repairs.drive_writers(map, self.editor.as_mut(), outbox);
+        if now.is_multiple_of(HEARTBEAT_TICKS) {
+            let connectivity = Connectivity::collect(map, &self.owner, witness);
+            self.planner.observe_cell(map, &connectivity, *now);
+            self.membership.observe_cell(map, connectivity.health, *now);
+            if let Some(editor) = &mut self.editor {
+                self.planner.apply_due_changes(map, editor, &connectivity, *now);
+                if !editor.has_pending_change(GroupId::MAP, map)
+                    && let Some(change) =
+                        self.membership.plan_change(map, connectivity.health, *now)
+                {
+                    editor.change_replica_set(&change);
+                }
+            } else if self.planner.is_repair_overdue(*now)
+                && self.owner.preempt_owner(GroupId::MAP, outbox)
+            {
+                tracing::warn!(
+                    "taking the cell map over, because its owner leaves a repair undone"
+                );
+            }
         }
     }
 

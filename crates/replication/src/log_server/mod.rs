@@ -4,18 +4,24 @@
 //! [`LogServer::poll`] after each batch of inputs.
 
 mod backfill;
+mod demands;
 mod disk_clock;
 mod environment;
+mod flush_timer;
 mod hosted_group;
 mod inventory;
 mod latency;
 mod map_editor;
 mod map_follower;
+mod map_membership;
 mod map_owner;
 mod map_pages;
+mod map_placement;
 mod page_feed;
 mod repair;
+mod repair_planner;
 mod seen_peers;
+mod tail_throttle;
 mod transfers;
 mod witness;
 
@@ -23,7 +29,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use celldb_protocol::encoding::DecodeError;
-use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat};
+use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat, Progress};
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::{GroupPlacement, MAP_FORMAT_VERSION, Role};
 use celldb_protocol::map_service::{LogNodeStatus, MapMessage};
@@ -41,7 +47,9 @@ use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_comple
 use self::latency::{LatencyMonitor, PROBE_TICKS};
 use self::map_follower::MapFollower;
 use self::map_owner::MapOwner;
+use self::map_placement::{MAP_PLACEMENT_KEY, load_map_placement};
 use self::seen_peers::SeenPeers;
+use self::tail_throttle::TailThrottle;
 use self::witness::OwnerWitness;
 use crate::replica::decode_metadata;
 use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
@@ -78,6 +86,7 @@ pub struct LogServer {
     witness: OwnerWitness,
     latency: LatencyMonitor,
     seen_peers: SeenPeers,
+    tail_throttle: TailThrottle,
     pending_fetches: BTreeMap<FetchToken, (GroupId, Epoch)>,
     has_page_backlog: bool,
     is_heartbeat_due: bool,
@@ -86,7 +95,7 @@ pub struct LogServer {
 }
 
 impl LogServer {
-    /// `initial_map` is derived from the configuration. It names the replicas of the map group,
+    /// `initial_map` is derived from the configuration. It names the first replicas of the map group,
     /// and becomes the cell map if those turn out to be empty.
     pub fn open(
         options: LogServerOptions,
@@ -105,6 +114,7 @@ impl LogServer {
             has_page_backlog: false,
             latency: LatencyMonitor::default(),
             seen_peers: SeenPeers::default(),
+            tail_throttle: TailThrottle::default(),
             is_heartbeat_due: true,
             is_flush_due: true,
         };
@@ -113,7 +123,7 @@ impl LogServer {
             .store
             .list_groups()
             .into_iter()
-            .filter(|group| ![DISK_CLOCK_KEY, INVENTORY_KEY].contains(group))
+            .filter(|group| ![DISK_CLOCK_KEY, INVENTORY_KEY, MAP_PLACEMENT_KEY].contains(group))
         {
             match server.environment.store.get_metadata(group) {
                 Some(bytes) => {
@@ -131,7 +141,7 @@ impl LogServer {
         if report.is_damaged {
             set_inventory_complete(false, &mut server.environment.store);
         }
-        server.update_placement(GroupId::MAP, &initial_map, &initial_map.groups[&GroupId::MAP]);
+        server.set_map_placement(&load_map_placement(&server.environment.store, &initial_map)?);
         Ok(server)
     }
 
@@ -152,6 +162,11 @@ impl LogServer {
             log_bytes: self.environment.log_bytes,
             is_disk_full: self.environment.is_disk_full(),
             healthy_owners: self.witness.list_healthy_owners(),
+            impaired_log_nodes: self
+                .witness
+                .list_heartbeats()
+                .map(|(owner, heartbeat)| (owner, heartbeat.impaired_log_nodes.clone()))
+                .collect(),
             replicas: self
                 .groups
                 .values()
@@ -166,11 +181,12 @@ impl LogServer {
             Message::Transfer(message) => self.handle_transfer(sender, message),
             Message::Map(message) => self.handle_map_message(sender, message),
             Message::Heartbeat(Heartbeat::Owner(heartbeat)) => {
-                self.witness.record_heartbeat(sender, &heartbeat, self.environment.now)
+                self.witness.record_heartbeat(sender, heartbeat, self.environment.now)
             }
             Message::Heartbeat(Heartbeat::Log(ref heartbeat)) => {
                 self.seen_peers.record_heartbeat(sender, self.environment.now);
                 self.environment.disk_clock.record_peer_value(sender, heartbeat.disk_clock);
+                self.observe_map_placement(&heartbeat.map_placement);
                 self.map_follower.observe_version(
                     sender,
                     heartbeat.map_version,
@@ -204,6 +220,7 @@ impl LogServer {
         self.map_owner.tick(
             self.map.as_ref(),
             self.groups.get(&GroupId::MAP),
+            &self.witness,
             &mut self.environment,
         );
         for hosted_group in self.groups.values_mut() {
@@ -232,11 +249,18 @@ impl LogServer {
         loop {
             self.advance_state();
             let mut has_local_message = false;
-            for (recipient, message) in std::mem::take(&mut self.environment.outbox.messages) {
+            for (recipient, mut message) in std::mem::take(&mut self.environment.outbox.messages) {
                 if recipient == self.environment.options.node {
                     has_local_message = true;
                     self.handle_message(recipient, message);
                 } else {
+                    if let Message::Log(message) = &mut message {
+                        self.tail_throttle.throttle_message(
+                            recipient,
+                            message,
+                            self.environment.now,
+                        );
+                    }
                     output.messages.push((recipient, message));
                 }
             }
@@ -248,7 +272,7 @@ impl LogServer {
 
     /// Returns whether a group commit is needed and none is running.
     pub fn needs_flush(&self) -> bool {
-        self.environment.flush_started_at.is_none()
+        !self.environment.flush_timer.is_running()
             && (self.is_flush_due
                 || self.groups.values().any(|group| group.replica.has_pending_replies()))
     }
@@ -262,11 +286,11 @@ impl LogServer {
         self.environment
             .store
             .start_flush()
-            .inspect(|_| self.environment.flush_started_at = Some(self.environment.now))
+            .inspect(|_| self.environment.flush_timer.start(self.environment.now))
     }
 
     pub fn finish_flush(&mut self, result: FlushResult) -> Result<(), LogServerError> {
-        self.environment.flush_started_at = None;
+        self.environment.flush_timer.stop(self.environment.now);
         Ok(self.environment.store.finish_flush(result)?)
     }
 
@@ -283,6 +307,7 @@ impl LogServer {
 
     fn advance_state(&mut self) {
         if let Some(map) = self.map_owner.poll(&mut self.environment.outbox) {
+            self.observe_map_placement(&map.groups[&GroupId::MAP]);
             self.map_follower.store_map(map);
         }
         if let Some(map) =
@@ -320,7 +345,25 @@ impl LogServer {
             | LogBody::Handoff { .. } => {
                 return self.map_owner.handle_reply(sender, group, body, &mut environment.outbox);
             }
+            LogBody::ProbeReply { sent_at, .. } => {
+                self.tail_throttle.record_probe_reply(sender, *sent_at);
+                return self.map_owner.handle_reply(
+                    sender,
+                    GroupId::MAP,
+                    body,
+                    &mut environment.outbox,
+                );
+            }
             _ if environment.is_disk_stalled() => return,
+            &LogBody::Probe { sent_at } => {
+                let flush_ticks = environment.flush_timer.estimate_duration(environment.now);
+                let flush_ms = (TICK_INTERVAL * flush_ticks as u32).as_millis() as u32;
+                return environment.outbox.send_log(
+                    sender,
+                    group,
+                    LogBody::ProbeReply { sent_at, flush_ms },
+                );
+            }
             LogBody::RecoverReply(reply) if environment.disk_clock.merge(&reply.disk_clocks) => {
                 tracing::warn!(peer = %sender, "this disk is older than what a peer has seen of it");
                 self.groups
@@ -337,7 +380,7 @@ impl LogServer {
         });
         let promised = hosted_group.replica.get_metadata().promised;
         if promised > previous_epoch && promised.node == sender {
-            self.witness.record_claim(group, promised, environment.now);
+            self.witness.record_claim(group, promised, Progress::Stalled, environment.now);
         }
     }
 
@@ -372,7 +415,8 @@ impl LogServer {
     }
 
     fn adopt_map(&mut self, map: Arc<CellMap>) {
-        for (group, placement) in &map.groups {
+        self.observe_map_placement(&map.groups[&GroupId::MAP]);
+        for (group, placement) in map.groups.iter().filter(|(group, _)| **group != GroupId::MAP) {
             if self
                 .map
                 .as_ref()
@@ -415,9 +459,11 @@ impl LogServer {
         let Some(map) = &self.map else { return };
         let health = self.map_owner.owner.get_health();
         self.groups.retain(|group, hosted_group| {
-            let Some(placement) =
-                map.groups.get(group).filter(|placement| placement.target.is_none())
-            else {
+            let placement = match *group {
+                GroupId::MAP => Some(self.map_owner.get_placement()),
+                _ => map.groups.get(group),
+            };
+            let Some(placement) = placement.filter(|placement| placement.target.is_none()) else {
                 return true;
             };
             let is_redundant = health
@@ -441,10 +487,12 @@ impl LogServer {
             self.groups.values().filter(|group| group.is_voting() && !is_disk_stalled);
         let log_heartbeat = Heartbeat::Log(LogHeartbeat {
             map_version: self.get_map_version(),
+            map_placement: self.map_owner.get_placement().clone(),
             disk_clock: self.environment.disk_clock.get_durable_value(),
             is_healthy: self.map.is_some() && !is_disk_stalled,
             is_log_long: self.environment.is_log_long(),
             healthy_owners: self.witness.list_healthy_owners(),
+            impeded_owners: self.witness.list_impeded_owners(self.environment.options.node),
             slow_nodes: self.latency.list_slow_nodes(),
             replicas: voting_groups.map(|group| group.build_report(&self.witness)).collect(),
         });

@@ -1,11 +1,12 @@
 //! What the log nodes' heartbeats say about groups and their potential owners.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_protocol::heartbeat::{LogHeartbeat, ReplicaReport};
+use celldb_protocol::heartbeat::{LogHeartbeat, Progress, ReplicaReport};
 use celldb_protocol::map::GroupPlacement;
-use celldb_protocol::{GroupId, NodeId};
+use celldb_protocol::{CellMap, Epoch, GroupId, NodeId};
 
+use crate::quorum::has_write_quorum;
 use crate::time::Tick;
 
 #[derive(Debug)]
@@ -78,6 +79,45 @@ impl HealthView {
             .binary_search_by_key(&group, |report| report.group)
             .ok()
             .map(|index| &replicas[index])
+    }
+
+    /// Returns whether a write quorum of the members hears `owner` and answers it in time.
+    pub fn can_serve(&self, owner: NodeId, placement: &GroupPlacement) -> bool {
+        has_write_quorum(&placement.members, |node| {
+            self.get_heartbeat(node).is_some_and(|heartbeat| {
+                heartbeat.healthy_owners.contains(&owner)
+                    && !heartbeat.impeded_owners.contains(&owner)
+            })
+        })
+    }
+
+    /// Returns the members of each group whose heartbeats have no report on it.
+    pub fn list_non_voting_members(&self, map: &CellMap) -> BTreeMap<GroupId, BTreeSet<NodeId>> {
+        let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+        for (&group, placement) in &map.groups {
+            for member in &placement.members {
+                if self.heartbeats.contains_key(&member.node)
+                    && self.get_report(member.node, group).is_none()
+                {
+                    groups.entry(group).or_default().insert(member.node);
+                }
+            }
+        }
+        groups
+    }
+
+    /// Returns the best claim on `group` in its current generation that some member reports.
+    pub fn find_claim(
+        &self,
+        group: GroupId,
+        placement: &GroupPlacement,
+    ) -> Option<(Progress, Epoch)> {
+        self.list_reports(group, placement)
+            .filter(|report| {
+                report.promised.generation >= placement.generation && placement.target.is_none()
+            })
+            .filter_map(|report| Some((report.owner_progress?, report.promised)))
+            .max()
     }
 
     /// Iterates over the reports of the members of `group` that are reachable and voting.

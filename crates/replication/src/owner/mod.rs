@@ -3,16 +3,19 @@
 //! A compute node runs an owner for the placement groups, and a log node runs one for the cell
 //! map. First open, failover and handoff all end in the same [`Writer::start`].
 
+mod claims;
 mod fetcher;
 mod health;
 mod leases;
+mod links;
 mod reach;
 mod succession;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use celldb_protocol::heartbeat::{GroupClaim, Heartbeat, LogHeartbeat, OwnerHeartbeat};
+use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat};
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::Role;
 use celldb_protocol::page::FetchedPages;
@@ -21,12 +24,10 @@ use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, 
 
 use self::fetcher::Fetcher;
 pub(crate) use self::health::HealthView;
+use self::links::LinkMonitor;
 use self::succession::{Succession, is_eligible};
-use crate::time::{RETRY_TICKS, Tick};
+use crate::time::{RETRY_TICKS, Tick, count_ticks};
 use crate::{Message, Outbox, Writer};
-
-/// A takeover waits for two disk writes, so it is claimed for this many failure timeouts.
-const TAKEOVER_TIMEOUT_FACTOR: Tick = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OwnerEvent {
@@ -51,6 +52,8 @@ pub struct Owner {
     /// The highest epoch that this process has used or been fenced by, per group.
     highest_epochs: BTreeMap<GroupId, Epoch>,
     health: HealthView,
+    links: LinkMonitor,
+    non_voting_members: BTreeMap<GroupId, BTreeSet<NodeId>>,
     succession: Succession,
     fetcher: Fetcher,
     fetch_count: u64,
@@ -72,6 +75,8 @@ impl Owner {
             writers: BTreeMap::new(),
             highest_epochs: BTreeMap::new(),
             health: HealthView::new(failure_timeout),
+            links: LinkMonitor::new(failure_timeout),
+            non_voting_members: BTreeMap::new(),
             succession: Succession::new(node),
             fetcher: Fetcher::default(),
             fetch_count: 0,
@@ -93,6 +98,7 @@ impl Owner {
             return;
         }
         self.fetcher.zone = map.nodes.get(&self.node).map(|entry| entry.zone);
+        self.links.set_log_nodes(map.list_nodes(Role::Log), self.now);
         let eligible =
             map.groups.iter().filter(|(_, placement)| placement.succession.contains(&self.node));
         self.eligible_groups = eligible.map(|(group, _)| *group).collect();
@@ -129,22 +135,19 @@ impl Owner {
         std::mem::take(&mut self.events)
     }
 
-    /// Returns the heartbeat that the caller sends at a constant rate.
-    pub fn build_heartbeat(&self) -> OwnerHeartbeat {
-        let claims = self.writers.iter().filter_map(|(group, writer)| {
-            let is_serving = writer.is_serving();
-            let timeout =
-                self.failure_timeout * if is_serving { 1 } else { TAKEOVER_TIMEOUT_FACTOR };
-            let is_claimed = self.is_available && writer.count_unconfirmed_ticks() <= timeout;
-            is_claimed.then(|| GroupClaim { group: *group, epoch: writer.get_epoch(), is_serving })
-        });
-        OwnerHeartbeat { boot: self.boot, is_healthy: self.is_available, claims: claims.collect() }
-    }
-
     pub fn handle_message(&mut self, sender: NodeId, message: Message, outbox: &mut Outbox) {
         match message {
             Message::Log(LogMessage { group, body: LogBody::Handoff { epoch } }) => {
                 self.accept_handoff(sender, group, epoch, outbox)
+            }
+            Message::Log(LogMessage { group, body: LogBody::Probe { sent_at } }) => {
+                outbox.send_log(sender, group, LogBody::ProbeReply { sent_at, flush_ms: 0 })
+            }
+            Message::Log(LogMessage {
+                body: LogBody::ProbeReply { sent_at, flush_ms }, ..
+            }) => {
+                let flush_ticks = count_ticks(Duration::from_millis(flush_ms.into()));
+                self.links.record_reply(sender, sent_at, flush_ticks, self.now)
             }
             Message::Log(LogMessage { group, body }) => {
                 self.drive_writer(group, |writer| writer.handle_reply(sender, body, outbox))
@@ -171,12 +174,21 @@ impl Owner {
         self.writers.values_mut().for_each(|writer| writer.tick(outbox));
         if self.now.is_multiple_of(RETRY_TICKS) {
             self.writers.values_mut().for_each(|writer| writer.send_keepalive(outbox));
+            self.links.update_scores(self.now);
+            self.links.send_probes(self.now, outbox);
+            self.non_voting_members = self.health.list_non_voting_members(&self.map);
         }
         self.fetcher.tick(&self.writers, self.now, outbox);
         for index in 0..self.eligible_groups.len() {
             let group = self.eligible_groups[index];
             if self.can_start_writer(group)
-                && self.succession.should_take_over(group, &self.map, &self.health, self.now)
+                && self.succession.should_take_over(
+                    group,
+                    self.has_timely_quorum(group),
+                    &self.map,
+                    &self.health,
+                    self.now,
+                )
             {
                 self.start_writer(group, outbox);
             }
@@ -223,10 +235,13 @@ impl Owner {
     }
 
     /// Gives `group` up and asks `successor` to take over at once. Returns false, and does nothing,
-    /// if the group is not being served or `successor` is no longer healthy.
+    /// if the group is not being served or `successor` could not serve it.
     pub fn hand_off_to(&mut self, group: GroupId, successor: NodeId, outbox: &mut Outbox) -> bool {
         let epoch = self.get_writer(group).map(|writer| writer.get_epoch());
-        let Some(epoch) = epoch.filter(|_| is_eligible(successor, &self.health, self.now)) else {
+        let Some(epoch) = epoch.filter(|_| {
+            is_eligible(successor, &self.health, self.now)
+                && self.health.can_serve(successor, &self.map.groups[&group])
+        }) else {
             return false;
         };
         tracing::info!(%group, %successor, "handing off");
@@ -259,6 +274,18 @@ impl Owner {
 
     pub(crate) fn get_health(&self) -> &HealthView {
         &self.health
+    }
+
+    /// Takes `group` from its owner, however well that does. Returns false, and does nothing, if this
+    /// node could not serve it.
+    pub(crate) fn preempt_owner(&mut self, group: GroupId, outbox: &mut Outbox) -> bool {
+        let can_serve = self.eligible_groups.contains(&group)
+            && self.can_start_writer(group)
+            && self.has_timely_quorum(group);
+        if can_serve {
+            self.start_writer(group, outbox);
+        }
+        can_serve
     }
 
     /// Returns the first eligible node that precedes this one in the succession order of `group`.
@@ -337,6 +364,9 @@ impl Owner {
             // The next generation belongs to a repair, so no other node has taken over.
             if fencing_epoch.generation != writer.get_epoch().generation + 1 {
                 self.succession.record_release(group, self.now);
+            }
+            if fencing_epoch.generation == writer.get_epoch().generation && !was_serving {
+                self.succession.record_interruption(group, self.now);
             }
             self.highest_epochs.insert(group, fencing_epoch);
             self.remove_writer(group, was_serving);

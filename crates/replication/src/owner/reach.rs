@@ -4,7 +4,7 @@ use celldb_protocol::GroupId;
 use celldb_protocol::map::{GroupPlacement, Role};
 
 use super::Owner;
-use crate::quorum::get_write_quorum;
+use crate::quorum::{has_read_quorum, has_write_quorum};
 
 impl Owner {
     /// Returns the groups that this node claims, and those that it knows nobody to serve. For these,
@@ -25,15 +25,18 @@ impl Owner {
             && zones.next().is_none_or(|first_zone| zones.all(|zone| zone == first_zone))
     }
 
-    /// Returns whether so many members report no live owner that the others are no write quorum.
+    /// Returns whether so many members report no live owner that the others are no write quorum. A
+    /// majority of the map's members that this node does not hear could have replaced them, though.
     fn is_unserved(&self, group: GroupId, placement: &GroupPlacement) -> bool {
-        let possible_followers = placement.members.iter().filter(|member| {
-            self.health.get_heartbeat(member.node).is_none()
+        let is_heard = |node| self.health.get_heartbeat(node).is_some();
+        let may_follow_owner = |node| {
+            !is_heard(node)
                 || self
                     .health
-                    .get_report(member.node, group)
-                    .is_some_and(|report| report.is_owner_live)
-        });
-        possible_followers.count() < get_write_quorum(placement.members.len())
+                    .get_report(node, group)
+                    .is_some_and(|report| report.owner_progress.is_some())
+        };
+        !has_write_quorum(&placement.members, may_follow_owner)
+            && has_read_quorum(&self.map.groups[&GroupId::MAP].members, is_heard)
     }
 }

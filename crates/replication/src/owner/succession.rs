@@ -4,20 +4,29 @@
 
 use std::collections::BTreeMap;
 
-use celldb_protocol::heartbeat::ReplicaReport;
+use celldb_protocol::heartbeat::{Progress, ReplicaReport};
 use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
 use super::HealthView;
-use crate::quorum::get_write_quorum;
+use crate::backoff::Backoff;
+use crate::quorum::has_write_quorum;
 use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 
 /// How long a candidate waits for each healthy node that precedes it.
 const PREDECESSOR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 10;
 /// A node that has lost a group waits this long for the heartbeats that name the new owner.
 const REPORT_DELAY_TICKS: Tick = 3 * HEARTBEAT_TICKS;
-/// A slow node's view of a vacancy is out of date, so it waits this much longer than others.
+/// Takeovers that were interrupted lengthen that wait up to this bound.
+const MAX_REPORT_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
+/// A node that is slow, or has no timely quorum, sees a vacancy late, so it waits this much longer.
 const SLOW_NODE_DELAY_TICKS: Tick = 2 * TICKS_PER_SECOND;
+/// An owner that admits to being slow keeps its group for this long, in which a candidate's own
+/// probes show whether it would do any better.
+const PREEMPTION_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
+/// If at most half of the healthy nodes can serve a group, they would get the groups of all the
+/// others. They wait this long for the repair that the others demand.
+const REPAIR_WAIT_TICKS: Tick = 4 * TICKS_PER_SECOND;
 /// For this long after its start a node assumes that its predecessors are starting too.
 const STARTUP_TICKS: Tick = TICKS_PER_SECOND;
 /// A node must have been healthy for this long before it gets groups back.
@@ -31,12 +40,22 @@ pub(super) fn is_eligible(node: NodeId, health: &HealthView, now: Tick) -> bool 
     health.get_healthy_since(node).is_some_and(|since| now - since >= MIN_HYSTERESIS_TICKS)
 }
 
+/// A group that this node could take over.
+#[derive(Debug)]
+struct Vacancy {
+    since: Tick,
+    /// When the node began to wait for its predecessors only.
+    ranked_at: Option<Tick>,
+}
+
 #[derive(Debug)]
 pub(super) struct Succession {
     node: NodeId,
     /// Per group, its last known owner and the successor that this owner chose by load.
     pub preferred_owners: BTreeMap<GroupId, [NodeId; 2]>,
-    vacant_since: BTreeMap<GroupId, Tick>,
+    vacancies: BTreeMap<GroupId, Vacancy>,
+    /// Grows with each takeover that another node interrupts.
+    backoffs: BTreeMap<GroupId, Backoff>,
     released_at: BTreeMap<GroupId, Tick>,
     handed_off_at: BTreeMap<GroupId, Tick>,
     hysteresis: Tick,
@@ -49,7 +68,8 @@ impl Succession {
         Self {
             node,
             preferred_owners: BTreeMap::new(),
-            vacant_since: BTreeMap::new(),
+            vacancies: BTreeMap::new(),
+            backoffs: BTreeMap::new(),
             released_at: BTreeMap::new(),
             handed_off_at: BTreeMap::new(),
             hysteresis: MIN_HYSTERESIS_TICKS,
@@ -61,24 +81,30 @@ impl Succession {
     pub fn should_take_over(
         &mut self,
         group: GroupId,
+        has_timely_quorum: bool,
         map: &CellMap,
         health: &HealthView,
         now: Tick,
     ) -> bool {
         let placement = &map.groups[&group];
-        let is_report_stale = self
-            .released_at
-            .get(&group)
-            .is_some_and(|released_at| now - released_at < REPORT_DELAY_TICKS);
-        if is_report_stale || !self.is_vacant(group, placement, health) {
-            self.vacant_since.remove(&group);
+        let max_progress = has_timely_quorum.then_some(Progress::Slow);
+        if !self.is_vacant(group, placement, max_progress, health)
+            || self.awaits_reports(group, now)
+        {
+            self.vacancies.remove(&group);
             return false;
         }
-        let mut vacant_since = *self.vacant_since.entry(group).or_insert(now);
+        let extra_delay = self.get_extra_delay(group, placement, has_timely_quorum, health);
+        let vacancy =
+            self.vacancies.entry(group).or_insert(Vacancy { since: now, ranked_at: None });
+        if vacancy.ranked_at.is_none() && now - vacancy.since < extra_delay {
+            return false;
+        }
+        let mut ranked_at = *vacancy.ranked_at.get_or_insert(now);
         if now >= STARTUP_TICKS {
             // Absent predecessors stop counting now. Candidates that have waited for them would
             // otherwise all be due at once.
-            vacant_since = vacant_since.max(STARTUP_TICKS);
+            ranked_at = ranked_at.max(STARTUP_TICKS);
         }
         let mut order = placement.succession.clone();
         let preferred_owners = self.preferred_owners.get(&group).map_or(&[][..], |nodes| nodes);
@@ -88,11 +114,12 @@ impl Succession {
         let predecessor_count = self
             .list_predecessors(&order, map, health)
             .filter(|candidate| {
-                now < STARTUP_TICKS || health.get_healthy_since(*candidate).is_some()
+                now < STARTUP_TICKS
+                    || (health.get_healthy_since(*candidate).is_some()
+                        && (!has_timely_quorum || health.can_serve(*candidate, placement)))
             })
             .count();
-        let extra_delay = if self.is_slow(health) { SLOW_NODE_DELAY_TICKS } else { 0 };
-        now - vacant_since >= predecessor_count as Tick * PREDECESSOR_DELAY_TICKS + extra_delay
+        now - ranked_at >= predecessor_count as Tick * PREDECESSOR_DELAY_TICKS
     }
 
     /// Returns the node that should own the group instead of this one, if a handoff is due.
@@ -103,8 +130,11 @@ impl Succession {
         health: &HealthView,
         now: Tick,
     ) -> Option<NodeId> {
-        self.list_predecessors(&placement.succession, map, health)
-            .find(|candidate| self.is_handoff_allowed(now) && is_eligible(*candidate, health, now))
+        self.list_predecessors(&placement.succession, map, health).find(|candidate| {
+            self.is_handoff_allowed(now)
+                && is_eligible(*candidate, health, now)
+                && health.can_serve(*candidate, placement)
+        })
     }
 
     pub fn is_handoff_allowed(&self, now: Tick) -> bool {
@@ -113,6 +143,16 @@ impl Succession {
 
     pub fn record_release(&mut self, group: GroupId, now: Tick) {
         self.released_at.insert(group, now);
+    }
+
+    /// Takes note that another node has fenced a takeover of this one. The next attempt starts later,
+    /// and is claimed for longer.
+    pub fn record_interruption(&mut self, group: GroupId, now: Tick) {
+        self.backoffs.entry(group).or_default().record_attempt(now);
+    }
+
+    pub fn get_backoff_factor(&self, group: GroupId, now: Tick) -> Tick {
+        self.backoffs.get(&group).map_or(1, |backoff| backoff.get_factor(now))
     }
 
     pub fn is_slow(&self, health: &HealthView) -> bool {
@@ -132,7 +172,7 @@ impl Succession {
 
     /// Doubles the pause before further handoffs if `group` came back soon after one.
     pub fn record_takeover(&mut self, group: GroupId, now: Tick) {
-        self.vacant_since.remove(&group);
+        self.vacancies.remove(&group);
         let Some(handed_off_at) = self.handed_off_at.remove(&group) else { return };
         if now - handed_off_at >= HANDOFF_PROBATION_TICKS {
             self.hysteresis = MIN_HYSTERESIS_TICKS;
@@ -161,21 +201,60 @@ impl Succession {
         candidates.take_while(|candidate| *candidate != self.node)
     }
 
-    /// The pre-vote: a write quorum that this node can reach sees no live owner other than it.
-    fn is_vacant(&self, group: GroupId, placement: &GroupPlacement, health: &HealthView) -> bool {
+    fn awaits_reports(&self, group: GroupId, now: Tick) -> bool {
+        let delay =
+            (REPORT_DELAY_TICKS * self.get_backoff_factor(group, now)).min(MAX_REPORT_DELAY_TICKS);
+        self.released_at.get(&group).is_some_and(|released_at| now - released_at < delay)
+    }
+
+    /// Returns how long this node waits for a better outcome than its own takeover.
+    fn get_extra_delay(
+        &self,
+        group: GroupId,
+        placement: &GroupPlacement,
+        has_timely_quorum: bool,
+        health: &HealthView,
+    ) -> Tick {
+        let healthy_nodes =
+            placement.succession.iter().filter(|node| health.get_healthy_since(**node).is_some());
+        let impeded_count =
+            healthy_nodes.clone().filter(|node| !health.can_serve(**node, placement)).count();
+        let is_just_repaired = health
+            .list_reports(group, placement)
+            .all(|report| report.promised.generation < placement.generation);
+        // No owner demands a repair of the map group.
+        let is_repair_expected = group != GroupId::MAP
+            && !is_just_repaired
+            && impeded_count > 0
+            && 2 * impeded_count >= healthy_nodes.count();
+        if !has_timely_quorum || self.is_slow(health) {
+            SLOW_NODE_DELAY_TICKS
+        } else if is_repair_expected {
+            REPAIR_WAIT_TICKS
+        } else if !self.is_vacant(group, placement, None, health) {
+            PREEMPTION_DELAY_TICKS
+        } else {
+            0
+        }
+    }
+
+    /// The pre-vote: a write quorum that this node can reach sees no owner, other than it, that does
+    /// better than `max_progress`.
+    fn is_vacant(
+        &self,
+        group: GroupId,
+        placement: &GroupPlacement,
+        max_progress: Option<Progress>,
+        health: &HealthView,
+    ) -> bool {
         let is_vacancy = |report: &ReplicaReport| {
-            !report.is_owner_live
+            report.owner_progress <= max_progress
                 || report.promised.node == self.node
                 || report.promised.generation < placement.generation
         };
-        // This runs for every group on every tick, so it stops as soon as no quorum is left.
-        let spare_count = placement.members.len() - get_write_quorum(placement.members.len());
-        let mut non_vacancy_reports = placement
-            .members
-            .iter()
-            .filter(|member| !health.get_report(member.node, group).is_some_and(is_vacancy));
-        non_vacancy_reports.nth(spare_count).is_none()
-            && placement.target.is_none()
+        has_write_quorum(&placement.members, |node| {
+            health.get_report(node, group).is_some_and(is_vacancy)
+        }) && placement.target.is_none()
             && health
                 .list_reports(group, placement)
                 .all(|report| report.promised.generation <= placement.generation)

@@ -5,6 +5,9 @@
 //!   or below the commit LSN. The records of a hole have been durable on a write quorum.
 //! - **LOG-3** A record is removed from the tail only if a later writer's history excludes it.
 //! - **LOG-4** After a restart the replica votes only once it has recovered from its peers.
+//! - **LOG-5** The placement of the map group cannot be read by quorum before that group votes, so
+//!   it may be stale. A replica of the map votes only in a generation whose placement it has,
+//!   recovers only from a majority that knows no later one, and also recovers when it is enlisted.
 
 mod lease;
 mod log;
@@ -140,7 +143,8 @@ impl Replica {
         self.metadata.promised.max(Epoch::from_generation(self.generation))
     }
 
-    /// Follows the cell map. The first placement must have been read by quorum after the restart.
+    /// Follows the cell map. The first placement must have been read by quorum after the restart,
+    /// except in the map group (LOG-5).
     pub fn update_placement(&mut self, placement: &GroupPlacement, context: &mut ReplicaContext) {
         let is_new_generation =
             std::mem::replace(&mut self.generation, placement.generation) != placement.generation;
@@ -151,6 +155,7 @@ impl Replica {
             }
             Mode::Starting => self.start_recovery(context),
             Mode::Recovering(_) if is_new_generation => self.start_recovery(context),
+            Mode::Retired if self.group == GroupId::MAP => self.start_recovery(context),
             Mode::Retired => {
                 let incarnation = Incarnation { generation: self.generation, counter: 0 };
                 self.metadata.incarnations.raise(self.node, incarnation);
@@ -312,7 +317,8 @@ impl Replica {
         if epoch < promised {
             context.outbox.send_log(writer, self.group, LogBody::Refusal { promised });
         }
-        epoch >= promised && matches!(self.mode, Mode::Voting(_))
+        let has_placement = self.group != GroupId::MAP || epoch.generation <= self.generation;
+        epoch >= promised && matches!(self.mode, Mode::Voting(_)) && has_placement
     }
 
     fn promise_epoch(&mut self, epoch: Epoch, log: &mut dyn ReplicaLog) {
@@ -325,6 +331,12 @@ impl Replica {
     /// Removes the divergent records (LOG-3) before it stores `history`, so that a crash in
     /// between cannot attribute them to the new epochs.
     fn adopt_history(&mut self, history: &EpochHistory, log: &mut dyn ReplicaLog) {
+        assert!(
+            history.get_last_epoch() <= Some(self.metadata.promised),
+            "group {} adopts {history:?}, but has promised only {}",
+            self.group,
+            self.metadata.promised
+        );
         let common_lsn =
             self.metadata.history.find_common_lsn(history, self.commit_lsn, self.get_last_lsn());
         self.tail.retain(|record| record.lsn <= common_lsn);
@@ -349,6 +361,21 @@ impl Replica {
         self.tail.extend(new_records.iter().cloned());
         self.tail.drain(..self.tail.partition_point(|record| record.lsn <= self.commit_lsn));
         log.append_records(self.group, new_records, self.commit_lsn);
+        self.assert_invariants();
+    }
+
+    /// Asserts LOG-2: the tail has no hole, and nothing uncommitted is truncated. Requests are validated
+    /// first, so only a bug can break this, and a replica that voted on afterwards could lose a commit.
+    fn assert_invariants(&self) {
+        let (truncate_lsn, commit_lsn, last_lsn) =
+            (self.metadata.truncate_lsn, self.commit_lsn, self.get_last_lsn());
+        assert!(
+            truncate_lsn <= commit_lsn && commit_lsn.0 + self.tail.len() as u64 == last_lsn.0,
+            "LOG-2 violated in group {}: truncate_lsn={truncate_lsn}, commit_lsn={commit_lsn}, \
+             last_lsn={last_lsn}, tail_length={}",
+            self.group,
+            self.tail.len()
+        );
     }
 
     fn advance_truncation(&mut self, truncate_lsn: Lsn, log: &mut dyn ReplicaLog) {

@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use celldb_protocol::log::{
     DiskClocks, Incarnation, Incarnations, LogBody, RecoverReply, RecoveryRequestId, ReplicaState,
 };
-use celldb_protocol::{Lsn, NodeId};
+use celldb_protocol::{GroupId, Lsn, NodeId};
 
 use super::{Mode, Replica, ReplicaContext, are_records_valid};
-use crate::quorum::{get_read_quorum, select_log};
+use crate::quorum::{get_read_quorum, get_write_quorum, select_log};
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 
 /// How long a cold start waits for every member before it proceeds with fewer.
@@ -39,10 +39,10 @@ impl Recovery {
     fn has_quorum(
         &self,
         member_count: usize,
+        read_quorum: usize,
         local: Option<LocalState>,
         disk_clocks: &DiskClocks,
     ) -> bool {
-        let read_quorum = get_read_quorum(member_count);
         let voting_count =
             self.replies.values().filter(|reply| reply.status == ReplicaState::Voting).count();
         if voting_count >= read_quorum {
@@ -129,11 +129,15 @@ impl Replica {
             is_complete: self.metadata.is_complete,
             last_lsn: self.get_last_lsn(),
         });
+        let read_quorum = self.get_recovery_quorum();
         let Mode::Recovering(recovery) = &mut self.mode else { return };
         // A peer that has not closed the earlier generations may still let them commit a record that
         // its reply lacks, and that this replica had acknowledged to a repair.
         let is_log_final = reply.promised.generation >= self.generation;
+        let is_placement_stale =
+            self.group == GroupId::MAP && reply.promised.generation > self.generation;
         if reply.request != self.last_request
+            || is_placement_stale
             || (recovery.incarnation.is_some() && !is_log_final)
             || !are_records_valid(self.group, reply.log.commit_lsn.next(), &reply.log.tail)
         {
@@ -143,7 +147,7 @@ impl Replica {
         recovery.replies.retain(|peer, reply| {
             reply.incarnations.get(*peer) >= self.metadata.incarnations.get(*peer)
         });
-        if !recovery.has_quorum(self.members.len(), local, context.disk_clocks) {
+        if !recovery.has_quorum(self.members.len(), read_quorum, local, context.disk_clocks) {
             return;
         }
         let (elapsed, replies) = (recovery.elapsed, std::mem::take(&mut recovery.replies));
@@ -157,6 +161,15 @@ impl Replica {
         self.mode = Mode::Voting(incarnation);
         self.metadata.is_complete = true;
         context.log.put_metadata(self.group, &self.metadata);
+    }
+
+    /// Half of an even number of members overlaps the write quorums of their own generation only.
+    /// The map group has no repair that seals the previous one, so it needs a majority (LOG-5).
+    fn get_recovery_quorum(&self) -> usize {
+        match self.group {
+            GroupId::MAP => get_write_quorum(self.members.len()),
+            _ => get_read_quorum(self.members.len()),
+        }
     }
 
     fn announce_incarnation(&mut self, elapsed: Tick, context: &mut ReplicaContext) {

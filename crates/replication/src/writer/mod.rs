@@ -194,9 +194,7 @@ impl Writer {
 
     /// Takes note of members that became full replicas within the same generation.
     pub fn update_placement(&mut self, placement: &GroupPlacement) {
-        for (follower, member) in
-            self.followers.iter_mut().zip(placement.target.as_ref().unwrap_or(&placement.members))
-        {
+        for (follower, member) in self.followers.iter_mut().zip(placement.get_next_members()) {
             follower.member.is_full = member.is_full;
         }
     }

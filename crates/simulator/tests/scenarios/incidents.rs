@@ -9,7 +9,9 @@ use crate::harness::*;
 #[test]
 fn confirmations_queued_during_pause_do_not_confirm_later_read() -> TestResult {
     let mut cell = start_cell()?;
-    cell.execute_request(DATABASE, Access::Read(0))?;
+    while !cell.is_page_cached(OWNER, DATABASE, 0) {
+        cell.execute_request(DATABASE, Access::Read(0))?;
+    }
     cell.hold_messages(|envelope| envelope.recipient == OWNER);
     // The write pins page 0 in the cache, so that the later read needs no fetch.
     let earlier_write = cell.submit_request(OWNER, DATABASE, Access::Write(0));

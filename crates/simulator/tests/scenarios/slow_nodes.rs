@@ -81,8 +81,8 @@ fn owner_that_exchanges_only_heartbeats_loses_its_group_without_a_fight() -> Tes
     });
     assert_eq!(count_takeovers(&mut cell, 2)?, 1);
     assert_eq!(write_page(&mut cell)?, 2);
-    // The pauses between attempts to hand the group back are 10, 20, 40 and 80 s.
-    assert_eq!(count_takeovers(&mut cell, 120)?, 4);
+    // Its heartbeats say that no log node answers it, so the group is not handed back.
+    assert_eq!(count_takeovers(&mut cell, 120)?, 0);
     assert_eq!(write_page(&mut cell)?, 3);
     assert_eq!(cell.list_owners(GROUP), [SUCCESSOR]);
     Ok(())

@@ -1,0 +1,163 @@
+//! The repairs that owners demand, by naming the log nodes that block or slow their commits.
+//!
+//! Every log node evaluates the demands, so that one can step in for an owner of the map that does
+//! not hear them or cannot meet them. See `journal/partial-failures.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use celldb_placement::plan_repair;
+use celldb_protocol::heartbeat::{OwnerHeartbeat, Progress};
+use celldb_protocol::map::{Member, Role};
+use celldb_protocol::{CellMap, GroupId, NodeId};
+
+use super::witness::OwnerWitness;
+use crate::Owner;
+use crate::owner::HealthView;
+use crate::quorum::{has_read_quorum, has_write_quorum};
+
+/// Which links count toward a quorum.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum LinkQuality {
+    Timely,
+    /// Slow links count too.
+    Working,
+}
+
+/// What this node knows about the links of the cell.
+pub(super) struct Connectivity<'a> {
+    pub health: &'a HealthView,
+    own_heartbeat: OwnerHeartbeat,
+    /// Of each healthy compute node that this node hears.
+    compute_heartbeats: Vec<(NodeId, &'a OwnerHeartbeat)>,
+    /// These have not read the map since their restart, so they could not be enlisted.
+    unhealthy_nodes: BTreeSet<NodeId>,
+}
+
+/// The log nodes that this node, and each compute node, cannot use for one group.
+pub(super) struct GroupViews {
+    own_view: BTreeSet<NodeId>,
+    owner_views: BTreeMap<NodeId, BTreeSet<NodeId>>,
+}
+
+impl<'a> Connectivity<'a> {
+    pub fn collect(map: &CellMap, owner: &'a Owner, witness: &'a OwnerWitness) -> Self {
+        let health = owner.get_health();
+        Self {
+            health,
+            own_heartbeat: owner.build_heartbeat(),
+            compute_heartbeats: (witness.list_heartbeats())
+                .filter(|(node, _)| {
+                    map.nodes.get(node).is_some_and(|entry| entry.role == Role::Compute)
+                })
+                .collect(),
+            unhealthy_nodes: (map.list_nodes(Role::Log))
+                .filter(|node| {
+                    health.get_heartbeat(*node).is_some_and(|heartbeat| !heartbeat.is_healthy)
+                })
+                .collect(),
+        }
+    }
+
+    pub fn build_views(&self, group: GroupId, quality: LinkQuality) -> GroupViews {
+        let build_view = |heartbeat: &OwnerHeartbeat| {
+            let disconnected_nodes = match quality {
+                LinkQuality::Timely => &heartbeat.impaired_log_nodes,
+                LinkQuality::Working => &heartbeat.unreachable_log_nodes,
+            };
+            let non_voting_members = heartbeat.non_voting_members.get(&group).into_iter().flatten();
+            non_voting_members
+                .chain(disconnected_nodes)
+                .chain(&self.unhealthy_nodes)
+                .copied()
+                .collect()
+        };
+        GroupViews {
+            own_view: build_view(&self.own_heartbeat),
+            owner_views: self
+                .compute_heartbeats
+                .iter()
+                .map(|(node, heartbeat)| (*node, build_view(heartbeat)))
+                .collect(),
+        }
+    }
+
+    /// Returns a replica set for `group` that gives a timely quorum to a node that lacks one.
+    ///
+    /// An owner that has a timely quorum keeps it, and the nodes after it in the succession order
+    /// demand nothing. A group that nobody claims also accepts a slow quorum.
+    pub fn find_demanded_target(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
+        let placement = &map.groups[&group];
+        let views = self.build_views(group, LinkQuality::Timely);
+        let mut targets = views.list_better_targets(group, map);
+        let has_page_source = |node: &NodeId, target: &[Member]| {
+            let sources = target
+                .iter()
+                .filter(|member| member.is_full && !views.owner_views[node].contains(&member.node));
+            sources
+                .filter_map(|member| self.health.get_report(member.node, group))
+                .any(|report| report.has_current_pages)
+        };
+        let get_rank = |node| placement.succession.iter().position(|other| *other == node);
+        let demand = match self.health.find_claim(group, placement) {
+            Some((Progress::Timely, epoch)) => targets.find(|(node, target)| {
+                get_rank(*node) <= get_rank(epoch.node)
+                    && views.can_serve(epoch.node, target)
+                    && has_page_source(node, target)
+            }),
+            Some((Progress::Slow, _)) => {
+                targets.find(|(node, target)| has_page_source(node, target))
+            }
+            None if views.count_capable_owners(placement.get_next_members()) == 0 => {
+                targets.next().or_else(|| {
+                    self.build_views(group, LinkQuality::Working)
+                        .list_better_targets(group, map)
+                        .next()
+                })
+            }
+            Some((Progress::Stalled, _)) | None => targets.next(),
+        };
+        demand.map(|(_, target)| target)
+    }
+}
+
+impl GroupViews {
+    /// Returns whether this node reaches the quorums for a repair from `members` to `target`.
+    pub fn can_repair(&self, members: &[Member], target: &[Member]) -> bool {
+        let is_usable = |node| !self.own_view.contains(&node);
+        has_read_quorum(members, is_usable) && has_write_quorum(target, is_usable)
+    }
+
+    /// Returns the number of compute nodes to which `members` offer a write quorum.
+    pub fn count_capable_owners(&self, members: &[Member]) -> usize {
+        self.owner_views.keys().filter(|owner| self.can_serve(**owner, members)).count()
+    }
+
+    /// Iterates over the nodes that lack a quorum, in succession order, each with a replica set that
+    /// gives it one. A set must suit more nodes than the current one does, so that two views cannot
+    /// move replicas back and forth.
+    fn list_better_targets(
+        &self,
+        group: GroupId,
+        map: &CellMap,
+    ) -> impl Iterator<Item = (NodeId, Vec<Member>)> {
+        let placement = &map.groups[&group];
+        let members = placement.get_next_members();
+        (placement.succession.iter())
+            .filter(|node| !self.can_serve(**node, members))
+            .filter_map(|node| self.owner_views.get_key_value(node))
+            .flat_map(|(&node, view)| [(node, view | &self.own_view), (node, view.clone())])
+            .filter_map(move |(node, avoided_nodes)| {
+                Some((node, plan_repair(map, group, &avoided_nodes)?))
+            })
+            .filter(|(node, target)| {
+                self.can_repair(&placement.members, target)
+                    && self.can_serve(*node, target)
+                    && self.count_capable_owners(target) > self.count_capable_owners(members)
+            })
+    }
+
+    fn can_serve(&self, owner: NodeId, members: &[Member]) -> bool {
+        let view = self.owner_views.get(&owner);
+        view.is_some_and(|view| has_write_quorum(members, |node| !view.contains(&node)))
+    }
+}

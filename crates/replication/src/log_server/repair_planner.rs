@@ -1,0 +1,241 @@
+//! When a replica set changes. Every log node keeps the timers, and the owner of the map acts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use celldb_placement::plan_repair;
+use celldb_protocol::heartbeat::Progress;
+use celldb_protocol::map::{GroupPlacement, Member, Role};
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::{CellMap, Epoch, GroupId, NodeId};
+
+use super::demands::{Connectivity, LinkQuality};
+use super::map_editor::MapEditor;
+use crate::backoff::Backoff;
+use crate::owner::HealthView;
+use crate::time::{TICKS_PER_SECOND, Tick};
+
+/// A group that does not commit is repaired once that has been demanded for this long.
+const URGENT_REPAIR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
+/// The same for a group that commits. It doubles with each repair, because a new member is busy
+/// catching up and may be the next one that is slow.
+const SLOW_REPAIR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND;
+/// How long the owner of the map has for a repair that another log node could do.
+const OVERDUE_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
+/// Repairs that can wait interrupt their group's owner, so they start one at a time.
+const VOLUNTARY_CHANGE_INTERVAL_TICKS: Tick = TICKS_PER_SECOND;
+
+#[derive(Debug, Default)]
+struct GroupTimers {
+    generation: u32,
+    demanded_since: Option<Tick>,
+    /// Since when this node would have begun or finished a repair, as the owner of the map.
+    due_since: Option<Tick>,
+    is_demand_due: bool,
+    backoff: Backoff,
+}
+
+#[derive(Debug)]
+pub(super) struct RepairPlanner {
+    replace_delay: Tick,
+    unhealthy_since: BTreeMap<NodeId, Tick>,
+    timers: BTreeMap<GroupId, GroupTimers>,
+    /// The highest known epoch of the map group, and since when it is known.
+    map_epoch: (Epoch, Tick),
+    voluntary_change_at: Tick,
+}
+
+impl RepairPlanner {
+    pub fn new(replace_delay: Tick) -> Self {
+        Self {
+            replace_delay,
+            unhealthy_since: BTreeMap::new(),
+            timers: BTreeMap::new(),
+            map_epoch: Default::default(),
+            voluntary_change_at: 0,
+        }
+    }
+
+    /// Advances the timers. `map` is committed.
+    pub fn observe_cell(&mut self, map: &CellMap, connectivity: &Connectivity, now: Tick) {
+        let health = connectivity.health;
+        for node in map.list_nodes(Role::Log) {
+            if health.get_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_healthy) {
+                self.unhealthy_since.remove(&node);
+            } else {
+                self.unhealthy_since.entry(node).or_insert(now);
+            }
+        }
+        for report in health.list_reports(GroupId::MAP, &map.groups[&GroupId::MAP]) {
+            if report.promised > self.map_epoch.0 {
+                self.map_epoch = (report.promised, now);
+            }
+        }
+        for group in list_data_groups(map) {
+            self.timers.entry(group).or_default().update(group, map, connectivity, now);
+        }
+    }
+
+    /// Returns whether the owner of the map has had time for a repair that this node could do.
+    pub fn is_repair_overdue(&self, now: Tick) -> bool {
+        let due_since = self.timers.values().filter_map(|timers| timers.due_since).min();
+        due_since.is_some_and(|since| now - since.max(self.map_epoch.1) >= OVERDUE_TICKS)
+    }
+
+    pub fn apply_due_changes(
+        &mut self,
+        map: &CellMap,
+        editor: &mut MapEditor,
+        connectivity: &Connectivity,
+        now: Tick,
+    ) {
+        for group in list_data_groups(map) {
+            if !editor.has_pending_change(group, map)
+                && let Some(change) =
+                    self.plan_change(group, editor.get_uncommitted_map(), connectivity, now)
+            {
+                editor.change_replica_set(&change);
+            }
+        }
+    }
+
+    fn plan_change(
+        &mut self,
+        group: GroupId,
+        map: &CellMap,
+        connectivity: &Connectivity,
+        now: Tick,
+    ) -> Option<MapChange> {
+        let (placement, health) = (&map.groups[&group], connectivity.health);
+        let generation = placement.generation;
+        let begin_repair = |target| MapChange::BeginRepair { group, generation, target };
+        if self.timers[&group].is_demand_due {
+            return connectivity.find_demanded_target(group, map).map(begin_repair);
+        }
+        let failed_nodes = self.list_failed_nodes(URGENT_REPAIR_DELAY_TICKS, now);
+        if let Some(target) = &placement.target {
+            let can_finish = |target: &Vec<_>| {
+                connectivity
+                    .build_views(group, LinkQuality::Timely)
+                    .can_repair(&placement.members, target)
+            };
+            let new_target = plan_repair(map, group, &failed_nodes).filter(can_finish);
+            return new_target.filter(|_| !can_finish(target)).map(begin_repair);
+        }
+        // A promotion does not interrupt the owner, and the log grows until it is done.
+        if let Some(nodes) = plan_promotion(&placement.members, health, &failed_nodes) {
+            return Some(MapChange::SetFullReplicas { group, generation, nodes });
+        }
+        if now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
+            return None;
+        }
+        let replacement = self.plan_replacement(group, map, connectivity, now).map(begin_repair);
+        let change = replacement.or_else(|| plan_demotion(group, placement, health))?;
+        self.voluntary_change_at = now;
+        Some(change)
+    }
+
+    /// Replaces the members that have been down or slow for `replace_delay`.
+    fn plan_replacement(
+        &self,
+        group: GroupId,
+        map: &CellMap,
+        connectivity: &Connectivity,
+        now: Tick,
+    ) -> Option<Vec<Member>> {
+        let members = &map.groups[&group].members;
+        let slow_nodes: BTreeSet<_> = (map.list_nodes(Role::Log))
+            .filter(|node| {
+                connectivity
+                    .health
+                    .get_slow_since(*node)
+                    .is_some_and(|since| now - since >= self.replace_delay)
+            })
+            .collect();
+        let expired_nodes = &self.list_failed_nodes(self.replace_delay, now) | &slow_nodes;
+        if members.iter().all(|member| !expired_nodes.contains(&member.node)) {
+            return None;
+        }
+        let avoided_nodes = &self.list_failed_nodes(URGENT_REPAIR_DELAY_TICKS, now) | &slow_nodes;
+        let views = connectivity.build_views(group, LinkQuality::Timely);
+        plan_repair(map, group, &avoided_nodes).filter(|target| {
+            views.can_repair(members, target)
+                && views.count_capable_owners(target) >= views.count_capable_owners(members)
+        })
+    }
+
+    fn list_failed_nodes(&self, delay: Tick, now: Tick) -> BTreeSet<NodeId> {
+        self.unhealthy_since
+            .iter()
+            .filter(|(_, since)| now - **since >= delay)
+            .map(|(node, _)| *node)
+            .collect()
+    }
+}
+
+impl GroupTimers {
+    fn update(&mut self, group: GroupId, map: &CellMap, connectivity: &Connectivity, now: Tick) {
+        let placement = &map.groups[&group];
+        if std::mem::replace(&mut self.generation, placement.generation) != placement.generation
+            && self.is_demand_due
+        {
+            self.backoff.record_attempt(now);
+        }
+        let is_demanded = connectivity.find_demanded_target(group, map).is_some();
+        self.demanded_since = is_demanded.then(|| self.demanded_since.unwrap_or(now));
+        let delay = match connectivity.health.find_claim(group, placement) {
+            Some((Progress::Timely | Progress::Slow, _)) => {
+                SLOW_REPAIR_DELAY_TICKS * self.backoff.get_factor(now)
+            }
+            Some((Progress::Stalled, _)) | None => URGENT_REPAIR_DELAY_TICKS,
+        };
+        self.is_demand_due = self.demanded_since.is_some_and(|since| now - since >= delay);
+        let can_finish = placement.target.as_ref().is_some_and(|target| {
+            connectivity
+                .build_views(group, LinkQuality::Timely)
+                .can_repair(&placement.members, target)
+        });
+        self.due_since = (self.is_demand_due || can_finish).then(|| self.due_since.unwrap_or(now));
+    }
+}
+
+fn list_data_groups(map: &CellMap) -> impl Iterator<Item = GroupId> {
+    map.groups.keys().copied().filter(|group| *group != GroupId::MAP)
+}
+
+/// While a zone has no full replica, the log can be truncated only if four others keep pages.
+/// Returns the new full replicas, which include every live member, once the log is long.
+fn plan_promotion(
+    members: &[Member],
+    health: &HealthView,
+    failed_nodes: &BTreeSet<NodeId>,
+) -> Option<Vec<NodeId>> {
+    let is_live = |member: &Member| !failed_nodes.contains(&member.node);
+    let has_full_replica = |zone| {
+        members.iter().any(|member| member.zone == zone && member.is_full && is_live(member))
+    };
+    let mut heartbeats = members.iter().filter_map(|member| health.get_heartbeat(member.node));
+    let is_due = members.iter().any(|member| !has_full_replica(member.zone))
+        && members.iter().any(|member| !member.is_full && is_live(member))
+        && heartbeats.any(|heartbeat| heartbeat.is_log_long);
+    let full_replicas = members.iter().filter(|member| member.is_full || is_live(member));
+    is_due.then(|| full_replicas.map(|member| member.node).collect())
+}
+
+/// Returns to one full replica per zone once every zone has current pages again.
+fn plan_demotion(
+    group: GroupId,
+    placement: &GroupPlacement,
+    health: &HealthView,
+) -> Option<MapChange> {
+    let full_replicas = placement.members.iter().filter(|member| member.is_full);
+    let mut current_replicas = BTreeMap::new();
+    for member in full_replicas.clone() {
+        if health.get_report(member.node, group).is_some_and(|report| report.has_current_pages) {
+            current_replicas.entry(member.zone).or_insert(member.node);
+        }
+    }
+    let is_due = placement.members.iter().all(|member| current_replicas.contains_key(&member.zone))
+        && full_replicas.count() > current_replicas.len();
+    let nodes = current_replicas.into_values().collect();
+    is_due.then_some(MapChange::SetFullReplicas { group, generation: placement.generation, nodes })
+}
