@@ -5,7 +5,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use celldb_simulator::{Statistics, run_seed, run_seed_with_leases};
+use celldb_simulator::{
+    Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_partial_failures,
+};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
@@ -19,10 +21,19 @@ struct Arguments {
     /// Turn `read_leases` on, on some or all compute nodes
     #[arg(long)]
     read_leases: bool,
+    /// Draw partial failures, and check that clients keep committing while they last
+    #[arg(long, conflicts_with = "read_leases")]
+    partial_failures: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, threads, read_leases } = Arguments::parse();
+    let Arguments { first_seed, seed_count, threads, read_leases, partial_failures } =
+        Arguments::parse();
+    let run = match (read_leases, partial_failures) {
+        (true, _) => run_seed_with_leases,
+        (_, true) => run_seed_with_partial_failures,
+        _ => run_seed,
+    };
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).init();
     }
@@ -34,7 +45,7 @@ fn main() -> ExitCode {
             scope.spawn(|| {
                 let indexes = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
                 for index in indexes.take_while(|index| *index < seed_count) {
-                    let statistics = run_and_report(first_seed + index, read_leases);
+                    let statistics = run_and_report(first_seed + index, run);
                     let mut totals = totals.lock().expect("no thread panics with the lock");
                     statistics
                         .into_iter()
@@ -52,8 +63,7 @@ fn main() -> ExitCode {
 
 const FAILURES: &str = "failures";
 
-fn run_and_report(seed: u64, has_leases: bool) -> Statistics {
-    let run = if has_leases { run_seed_with_leases } else { run_seed };
+fn run_and_report(seed: u64, run: fn(u64) -> Result<Statistics, Violation>) -> Statistics {
     match std::panic::catch_unwind(|| run(seed)) {
         Ok(Ok(statistics)) => return statistics,
         Ok(Err(violation)) => println!("seed {seed}: {violation}"),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
 use celldb_protocol::map_service::{LogNodeStatus, MapChange};
+use celldb_protocol::session::SessionMessage;
 use celldb_protocol::{
     CellMap, DatabaseId, Epoch, GroupId, NodeId, PageNumber, ZONE_COUNT, ZoneId,
 };
@@ -15,20 +16,22 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::checker::Checker;
-use crate::compute_node::{ComputeProcess, Request};
+use crate::client::Client;
+use crate::compute_node::ComputeProcess;
 use crate::database::{DatabaseHistory, list_databases};
+use crate::gateway::GatewayProcess;
 use crate::log_node::{LogProcess, Machine};
 use crate::map_client::MapClient;
-use crate::network::Network;
-use crate::time::{STEPS_PER_TICK, Step};
+use crate::network::{Inbox, Network};
+use crate::time::{SECOND, STEPS_PER_TICK, Step};
 use crate::{Access, Envelope, NetworkConditions, Outcome, Statistics, Ticket, Violation};
-
-/// The socket buffers of a paused node. Further messages are lost.
-const MAX_INBOX_LENGTH: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct CellOptions {
     pub log_nodes_per_zone: u32,
+    pub compute_nodes_per_zone: u32,
+    /// Whether each zone has a gateway.
+    pub has_gateways: bool,
     pub group_count: u16,
     pub failure_timeout_ticks: Tick,
     pub replace_delay_ticks: Tick,
@@ -44,6 +47,8 @@ impl Default for CellOptions {
     fn default() -> CellOptions {
         CellOptions {
             log_nodes_per_zone: 3,
+            compute_nodes_per_zone: 1,
+            has_gateways: false,
             group_count: 1,
             failure_timeout_ticks: 60,
             replace_delay_ticks: 60_000,
@@ -79,6 +84,17 @@ impl Environment {
         Ok(())
     }
 
+    pub fn send_session_message(
+        &mut self,
+        sender: NodeId,
+        recipient: NodeId,
+        message: SessionMessage,
+    ) {
+        tracing::trace!(%recipient, ?message);
+        self.network
+            .send_session_message(Envelope { sender, recipient, message }, &mut self.random);
+    }
+
     /// Returns the time on a clock that also runs while its node is paused.
     pub fn read_clock(&self) -> Duration {
         TICK_INTERVAL / STEPS_PER_TICK as u32 * self.now as u32
@@ -97,12 +113,12 @@ pub(crate) enum Process {
     Stopped,
     Log(Box<LogProcess>),
     Compute(Box<ComputeProcess>),
+    Gateway(Box<GatewayProcess>),
 }
 
 pub(crate) struct Node {
     pub process: Process,
     pub machine: Machine,
-    pub inbox: Vec<(NodeId, Message)>,
     /// The number of active faults that keep the node paused, and stopped.
     pub pause_count: i32,
     pub stop_count: i32,
@@ -110,20 +126,25 @@ pub(crate) struct Node {
     pub extra_tick_count: Tick,
 }
 
-/// Log nodes come first, zone by zone, then one compute node per zone, then the map client.
+/// Log nodes come first, zone by zone, then compute nodes, gateways and the map client.
 pub struct Cell {
     pub(crate) environment: Environment,
     pub(crate) nodes: Vec<Node>,
     pub(crate) map_client: MapClient,
-    map_client_inbox: Vec<(NodeId, Message)>,
+    pub(crate) clients: Vec<Client>,
 }
 
 impl Cell {
     /// Creates a cell with empty disks. Its nodes start in the first step.
     pub fn new(seed: u64, options: CellOptions) -> Cell {
-        let log_zones = (0..ZONE_COUNT as u32 * options.log_nodes_per_zone)
-            .map(|index| (Role::Log, index / options.log_nodes_per_zone));
-        let roles = log_zones.chain((0..ZONE_COUNT as u32).map(|zone| (Role::Compute, zone)));
+        let counts = [
+            (Role::Log, options.log_nodes_per_zone),
+            (Role::Compute, options.compute_nodes_per_zone),
+            (Role::Gateway, options.has_gateways.into()),
+        ];
+        let roles = counts.into_iter().flat_map(|(role, count_per_zone)| {
+            (0..ZONE_COUNT as u32 * count_per_zone).map(move |index| (role, index / count_per_zone))
+        });
         let entries: BTreeMap<_, _> = (roles.zip(0..))
             .map(|((role, zone), index)| {
                 let (name, zone) = (format!("{role}{index}"), ZoneId(zone as u8));
@@ -133,7 +154,6 @@ impl Cell {
         let create_node = |_| Node {
             process: Process::Stopped,
             machine: Machine::default(),
-            inbox: Vec::new(),
             pause_count: 0,
             stop_count: 0,
             extra_tick_count: 0,
@@ -150,7 +170,7 @@ impl Cell {
             now: 0,
             options,
         };
-        Cell { environment, nodes, map_client: MapClient::default(), map_client_inbox: Vec::new() }
+        Cell { environment, nodes, map_client: MapClient::default(), clients: Vec::new() }
     }
 
     pub fn get_time(&self) -> Step {
@@ -159,6 +179,18 @@ impl Cell {
 
     pub fn get_statistics(&self) -> &Statistics {
         &self.environment.checker.statistics
+    }
+
+    /// Returns the statistics, with the totals that only the end of a run has.
+    pub(crate) fn summarize_run(&self) -> Statistics {
+        let mut statistics = self.get_statistics().clone();
+        let generations =
+            self.get_map().groups.range(GroupId(1)..).map(|(_, placement)| placement.generation);
+        statistics.insert("generations", generations.sum::<u32>().into());
+        statistics
+            .insert("generations of the map", self.get_placement(GroupId::MAP).generation.into());
+        statistics.insert("simulated seconds", self.get_time() / SECOND);
+        statistics
     }
 
     /// Returns the newest map that any log node has had.
@@ -229,12 +261,10 @@ impl Cell {
     }
 
     pub fn submit_request(&mut self, node: NodeId, database: DatabaseId, access: Access) -> Ticket {
-        let checker = &mut self.environment.checker;
-        let ticket = Ticket(checker.outcomes.len());
-        checker.outcomes.push(None);
-        let min_state = checker.databases[&database].visible_state;
+        let request = self.environment.checker.create_request(database, access);
+        let ticket = request.ticket;
         if let Process::Compute(process) = &mut self.nodes[node.0 as usize].process {
-            process.new_requests.push(Request { ticket, database, access, min_state });
+            process.new_requests.push(request);
         }
         ticket
     }
@@ -273,45 +303,45 @@ impl Cell {
     /// Delivers the messages that are due, and lets every running node handle its inputs.
     pub fn run_step(&mut self) -> Result<(), Violation> {
         self.environment.now += 1;
-        for Envelope { sender, recipient, message } in self.environment.network.take_arrivals() {
-            let node = self.nodes.get_mut(recipient.0 as usize);
-            let inbox = node.map_or(&mut self.map_client_inbox, |node| &mut node.inbox);
-            if inbox.len() < MAX_INBOX_LENGTH {
-                inbox.push((sender, message));
-            }
-        }
+        self.environment.network.run_step();
         for (node, id) in self.nodes.iter_mut().zip((0..).map(NodeId)) {
             let _span =
                 tracing::info_span!("step", now = self.environment.now, node = %id).entered();
+            let mut inbox = std::mem::take(&mut self.environment.network.inboxes[id.0 as usize]);
             if node.stop_count > 0 {
-                node.inbox.clear();
-            } else if node.pause_count == 0 {
-                node.run_step(id, &mut self.environment)?;
+                continue;
             }
+            if node.pause_count == 0 {
+                node.run_step(id, &mut inbox, &mut self.environment)?;
+            }
+            self.environment.network.inboxes[id.0 as usize] = inbox;
         }
+        for client in &mut self.clients {
+            client.run_step(&mut self.nodes, self.environment.now);
+        }
+        let mut inbox = std::mem::take(&mut self.environment.network.inboxes[self.nodes.len()]);
         let client_node = NodeId(self.nodes.len() as u32);
-        self.map_client.run_step(client_node, &mut self.map_client_inbox, &mut self.environment)
+        self.map_client.run_step(client_node, &mut inbox.messages, &mut self.environment)
     }
 }
 
 impl Node {
-    fn run_step(&mut self, id: NodeId, environment: &mut Environment) -> Result<(), Violation> {
+    fn run_step(
+        &mut self,
+        id: NodeId,
+        inbox: &mut Inbox,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
         let is_tick = (environment.now + Step::from(id.0)).is_multiple_of(STEPS_PER_TICK);
         let tick_count = Tick::from(is_tick) + std::mem::take(&mut self.extra_tick_count);
         match &mut self.process {
-            Process::Stopped if environment.initial_map.nodes[&id].role == Role::Compute => {
-                self.process = Process::Compute(Box::new(ComputeProcess::start(id, environment)));
-            }
-            Process::Stopped => match LogProcess::start(id, &self.machine, environment) {
-                Ok(process) => self.process = Process::Log(Box::new(process)),
-                Err(error) => self.handle_error(id, &error, environment)?,
-            },
-            Process::Compute(process) => {
-                process.run_step(&mut self.inbox, tick_count, environment)?
-            }
+            Process::Stopped => self.start_process(id, environment)?,
+            Process::Gateway(process) => process.run_step(inbox, tick_count, environment)?,
+            Process::Compute(process) => process.run_step(inbox, tick_count, environment)?,
             Process::Log(process) => {
-                let is_stalled = self.machine.stall_count > 0;
-                let result = process.run_step(&mut self.inbox, tick_count, is_stalled, environment);
+                let is_stalled = self.machine.is_disk_stalled(environment.now);
+                let result =
+                    process.run_step(&mut inbox.messages, tick_count, is_stalled, environment);
                 environment.send_messages(id, &mut process.output.messages)?;
                 if let Some(map) =
                     process.server.get_map().filter(|map| map.version != process.map_version)
@@ -322,6 +352,22 @@ impl Node {
                 result.or_else(|error| self.handle_error(id, &error, environment))?;
             }
         }
+        Ok(())
+    }
+
+    fn start_process(
+        &mut self,
+        id: NodeId,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
+        self.process = match environment.initial_map.nodes[&id].role {
+            Role::Compute => Process::Compute(Box::new(ComputeProcess::start(id, environment))),
+            Role::Gateway => Process::Gateway(Box::new(GatewayProcess::start(id, environment))),
+            _ => match LogProcess::start(id, &self.machine, environment) {
+                Ok(process) => Process::Log(Box::new(process)),
+                Err(error) => return self.handle_error(id, &error, environment),
+            },
+        };
         Ok(())
     }
 

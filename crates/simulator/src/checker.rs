@@ -10,7 +10,8 @@ use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 use celldb_replication::Message;
 
 use crate::Violation;
-use crate::database::{DatabaseHistory, Outcome};
+use crate::compute_node::Request;
+use crate::database::{Access, DatabaseHistory, Outcome};
 
 /// Identifies a client request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,6 +85,12 @@ pub(crate) struct Checker {
 impl Checker {
     pub fn count_event(&mut self, name: &'static str) {
         *self.statistics.entry(name).or_default() += 1;
+    }
+
+    pub fn create_request(&mut self, database: DatabaseId, access: Access) -> Request {
+        let ticket = Ticket(self.outcomes.len());
+        self.outcomes.push(None);
+        Request { ticket, database, access, min_state: self.databases[&database].visible_state }
     }
 
     pub fn get_newest_map(&self) -> Option<&Arc<CellMap>> {

@@ -14,7 +14,9 @@ use rand::Rng;
 
 use crate::cell::Environment;
 use crate::database::{Access, DatabaseHistory, Outcome, StateId, get_group};
-use crate::{Ticket, Violation};
+use crate::network::Inbox;
+use crate::session_server::SessionServer;
+use crate::{CellOptions, Ticket, Violation};
 
 const HEARTBEAT_TICKS: Tick = 10;
 const HANDOFF_TICKS: Tick = 25;
@@ -58,6 +60,9 @@ pub(crate) struct ComputeProcess {
     /// The results of the fetches that an external engine has started.
     pub external_fetches: BTreeMap<FetchId, FetchedPages>,
     pub outbox: Outbox,
+    sessions: SessionServer,
+    /// When a gateway last reported that it hears this node.
+    reachable_at: Option<Tick>,
     now: Tick,
 }
 
@@ -72,6 +77,8 @@ impl ComputeProcess {
             new_requests: Vec::new(),
             external_fetches: BTreeMap::new(),
             outbox: Outbox::default(),
+            sessions: SessionServer::default(),
+            reachable_at: None,
             now: 0,
         }
     }
@@ -83,19 +90,29 @@ impl ComputeProcess {
     /// Accepts new requests before it reads old replies, as a node that was paused may.
     pub fn run_step(
         &mut self,
-        inbox: &mut Vec<(NodeId, Message)>,
+        inbox: &mut Inbox,
         tick_count: Tick,
         environment: &mut Environment,
     ) -> Result<(), Violation> {
+        for (sender, message) in inbox.session_messages.drain(..) {
+            let request =
+                self.sessions.handle_message(self.node, sender, message, &self.owner, environment);
+            self.new_requests.extend(request);
+        }
         for request in std::mem::take(&mut self.new_requests) {
             self.accept_request(request, environment);
         }
-        for (sender, message) in inbox.drain(..) {
+        for (sender, message) in inbox.messages.drain(..) {
             match message {
                 Message::Map(MapMessage::Map(map)) => self.owner.update_map(map),
                 Message::Heartbeat(Heartbeat::Probe(sent_at)) => {
                     let reply = Message::Heartbeat(Heartbeat::ProbeReply(sent_at));
                     self.outbox.messages.push((sender, reply));
+                }
+                Message::Heartbeat(Heartbeat::Gateway(heartbeat))
+                    if heartbeat.reachable_nodes.contains(&self.node) =>
+                {
+                    self.reachable_at = Some(self.now)
                 }
                 message => self.owner.handle_message(sender, message, &mut self.outbox),
             }
@@ -115,20 +132,27 @@ impl ComputeProcess {
             ) {}
         }
         self.release_responses(environment)?;
+        self.sessions.send_replies(environment);
         self.owner.flush(&mut self.outbox);
         environment.send_messages(self.node, &mut self.outbox.messages)
     }
 
     fn tick(&mut self, environment: &mut Environment) {
         self.now += 1;
+        let CellOptions { has_gateways, failure_timeout_ticks, .. } = environment.options;
+        let is_reachable =
+            self.reachable_at.is_some_and(|time| self.now - time <= 2 * failure_timeout_ticks);
+        self.owner.set_available(is_reachable || !has_gateways);
         self.owner.tick(&mut self.outbox);
         if environment.options.lease_nodes.contains(&self.node) {
             self.owner.renew_leases(environment.read_clock(), &mut self.outbox);
         }
         if self.now.is_multiple_of(HEARTBEAT_TICKS) {
             let heartbeat = Message::Heartbeat(Heartbeat::Owner(self.owner.build_heartbeat()));
-            let log_nodes = environment.initial_map.list_nodes(Role::Log);
-            self.outbox.messages.extend(log_nodes.map(|node| (node, heartbeat.clone())));
+            let recipients = [Role::Log, Role::Gateway]
+                .into_iter()
+                .flat_map(|role| environment.initial_map.list_nodes(role));
+            self.outbox.messages.extend(recipients.map(|node| (node, heartbeat.clone())));
             let request = MapMessage::GetMap { known_version: self.owner.get_map().version };
             self.outbox.messages.push((environment.choose_log_node(), Message::Map(request)));
         }

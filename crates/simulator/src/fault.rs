@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 
 use crate::cell::Process;
 use crate::time::Step;
-use crate::{Cell, Envelope};
+use crate::{Cell, Envelope, Impairment};
 
 /// What a node's disks hold after it has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub enum Crash {
     PageRollback,
 }
 
-/// The first six last until [`Cell::end_fault`]. The others have no duration.
+/// Those up to `StallDisk` last until [`Cell::end_fault`]. The others have no duration.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
     Stop {
@@ -48,6 +48,17 @@ pub enum Fault {
     Delay {
         nodes: Vec<NodeId>,
         delay: Step,
+    },
+    /// Impairs the links in one direction.
+    Impair {
+        senders: Vec<NodeId>,
+        recipients: Vec<NodeId>,
+        impairment: Impairment,
+    },
+    /// The node's disks complete their pending jobs once per `job_duration`.
+    SlowDisk {
+        node: NodeId,
+        job_duration: Step,
     },
     StallDisk {
         node: NodeId,
@@ -113,6 +124,8 @@ impl Cell {
             | Fault::Isolate { .. }
             | Fault::Cut { .. }
             | Fault::Delay { .. }
+            | Fault::Impair { .. }
+            | Fault::SlowDisk { .. }
             | Fault::StallDisk { .. } => {}
         }
     }
@@ -130,7 +143,6 @@ impl Cell {
     }
 
     fn change_fault_counts(&mut self, fault: &Fault, change: i32) {
-        let network = &mut self.environment.network;
         match fault {
             Fault::Stop { nodes, .. } => {
                 nodes.iter().for_each(|node| self.nodes[node.0 as usize].stop_count += change);
@@ -138,21 +150,32 @@ impl Cell {
             Fault::Pause { nodes } => {
                 nodes.iter().for_each(|node| self.nodes[node.0 as usize].pause_count += change);
             }
-            Fault::Isolate { nodes } => {
-                let all_nodes = (0..=self.nodes.len() as u32).map(NodeId);
-                let others: Vec<_> = all_nodes.filter(|node| !nodes.contains(node)).collect();
-                network.change_cut_counts(nodes, &others, change);
-                network.change_cut_counts(&others, nodes, change);
+            Fault::Isolate { nodes } => self.change_boundary(nodes, None, change),
+            Fault::Delay { nodes, delay } => {
+                self.change_boundary(nodes, Some(Impairment::Delay(*delay)), change)
             }
             Fault::Cut { senders, recipients } => {
-                network.change_cut_counts(senders, recipients, change)
+                self.environment.network.change_links(senders, recipients, None, change)
             }
-            Fault::Delay { nodes, delay } => {
-                network.change_link_delays(nodes, delay.cast_signed() * i64::from(change))
+            Fault::Impair { senders, recipients, impairment } => self
+                .environment
+                .network
+                .change_links(senders, recipients, Some(*impairment), change),
+            Fault::SlowDisk { node, job_duration } => {
+                let sum = &mut self.nodes[node.0 as usize].machine.job_duration;
+                *sum = sum.strict_add_signed(job_duration.cast_signed() * i64::from(change));
             }
             Fault::StallDisk { node } => self.nodes[node.0 as usize].machine.stall_count += change,
             _ => {}
         }
+    }
+
+    /// Changes the links between `nodes` and all others, in both directions.
+    fn change_boundary(&mut self, nodes: &[NodeId], impairment: Option<Impairment>, change: i32) {
+        let all_nodes = (0..=self.nodes.len() as u32).map(NodeId);
+        let others: Vec<_> = all_nodes.filter(|node| !nodes.contains(node)).collect();
+        self.environment.network.change_links(nodes, &others, impairment, change);
+        self.environment.network.change_links(&others, nodes, impairment, change);
     }
 
     fn stop_node(&mut self, id: NodeId, crash: Crash) {

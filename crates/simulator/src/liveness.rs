@@ -150,7 +150,7 @@ impl Cell {
         })
     }
 
-    fn log_statuses(&self) {
+    pub(crate) fn log_statuses(&self) {
         for (group, placement) in &self.get_map().groups {
             tracing::info!(%group, owners = ?self.list_owners(*group), ?placement);
             for node in self.list_nodes() {

@@ -17,6 +17,7 @@ use rand::Rng;
 
 use crate::cell::Environment;
 use crate::database::get_group;
+use crate::time::Step;
 
 /// The sender of the fetches with which the simulator inspects a replica.
 const INSPECTOR: NodeId = NodeId(u32::MAX);
@@ -29,7 +30,15 @@ pub(crate) struct Machine {
     pub backup: [DiskSnapshot; 2],
     /// The number of active faults under which no job completes.
     pub stall_count: i32,
+    /// Unless it is 0, jobs complete only once in this many steps.
+    pub job_duration: Step,
     pub has_injected_error: bool,
+}
+
+impl Machine {
+    pub fn is_disk_stalled(&self, now: Step) -> bool {
+        self.stall_count > 0 || !now.is_multiple_of(self.job_duration.max(1))
+    }
 }
 
 pub(crate) struct LogProcess {

@@ -91,23 +91,15 @@ fn run_cell(options: CellOptions, random: SmallRng) -> Result<Statistics, Violat
     cell.verify_databases()?;
     cell.verify_map()?;
     cell.verify_replicas()?;
-
-    let mut statistics = cell.get_statistics().clone();
-    let generations = cell.get_map().groups.values().map(|placement| placement.generation);
-    statistics.insert("generations", generations.sum::<u32>().into());
-    statistics.insert("simulated seconds", cell.get_time() / SECOND);
-    Ok(statistics)
+    Ok(cell.summarize_run())
 }
 
-/// A restarted log node needs five other replicas of the map, so the survivors recover first.
+/// A node that restarts counts against the budget, so the survivors recover first.
 fn lose_zone_and_node(cell: &mut Cell, budget: &FaultBudget) -> Result<Vec<NodeId>, Violation> {
-    let lost_nodes = budget.list_nodes();
-    let mut survivors = cell.list_nodes();
-    survivors.retain(|node| !lost_nodes.contains(node));
     // A failed flush may not have reached its node yet.
     cell.run_for(SECOND / 4)?;
-    cell.wait_for_recovery(&survivors)?;
-    Ok(lost_nodes)
+    cell.wait_for_recovery(&budget.list_survivors(cell))?;
+    Ok(budget.list_nodes())
 }
 
 fn choose_options(random: &mut SmallRng) -> CellOptions {
@@ -120,7 +112,7 @@ fn choose_options(random: &mut SmallRng) -> CellOptions {
         checkpoint_interval_ticks: [10, 30, 100][random.random_range(0..3)],
         log_limit_bytes: if random.random_bool(0.2) { 2 << 20 } else { defaults.log_limit_bytes },
         job_probability: [1.0, 0.8, 0.5][random.random_range(0..3)],
-        lease_nodes: Vec::new(),
+        ..defaults
     }
 }
 

@@ -69,6 +69,11 @@ impl FaultBudget {
     pub fn list_nodes(&self) -> Vec<NodeId> {
         self.zone_nodes.iter().copied().chain([self.extra_node]).collect()
     }
+
+    pub fn list_survivors(&self, cell: &Cell) -> Vec<NodeId> {
+        let lost_nodes = self.list_nodes();
+        cell.list_nodes().into_iter().filter(|node| !lost_nodes.contains(node)).collect()
+    }
 }
 
 /// Each run enables a random subset of the kinds of fault, so that rare combinations are frequent

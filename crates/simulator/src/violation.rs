@@ -26,6 +26,8 @@ pub enum Violation {
     StaleMap { expected: u64, actual: u64 },
     #[error("node {node} stopped without an injected disk error: {reason}")]
     UnexpectedStop { node: NodeId, reason: String },
+    #[error("database {database} had no commit for {seconds} s; its client uses gateway {gateway}")]
+    Unavailable { database: DatabaseId, gateway: NodeId, seconds: u64 },
     #[error("timed out waiting until {condition}")]
     Timeout { condition: String },
 }
