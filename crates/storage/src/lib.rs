@@ -13,8 +13,8 @@ mod pages;
 pub use disk::{Disk, DiskFailure, DiskFile, DiskSnapshot, FileDisk, SimulatedDisk};
 pub use error::{DamagedRecords, StorageError};
 pub use log::{
-    FlushJob, FlushResult, LogOptions, LogPosition, LogStore, MaintenanceJob, MaintenanceResult,
-    OpenReport,
+    FlushJob, FlushResult, LogInspection, LogOptions, LogPosition, LogStore, MaintenanceJob,
+    MaintenanceResult, OpenReport, inspect_log,
 };
 pub use pages::{
     CheckpointJob, CheckpointResult, CopyProgress, FetchToken, PageCommand, PageEvent, PageOptions,

@@ -192,8 +192,7 @@ impl LogStore {
         let released_segment = released_segments
             .find_map(|(number, length)| recyclable_lengths.contains(length).then_some(*number));
         let length = match released_segment {
-            Some(number) => self.released_segments.remove(&number)?,
-
+            Some(number) => self.take_released_segment(number)?,
             None => target_length,
         };
         let number = self.writer.get_active_header().number + 1;
@@ -207,8 +206,16 @@ impl LogStore {
             .released_segments
             .iter()
             .find(|(_, length)| has_surplus || **length > 2 * target_length)?;
-        self.released_segments.remove(&number);
+        self.take_released_segment(number);
         Some(Task::RemoveSegment(number))
+    }
+
+    /// Takes a segment whose content is about to be destroyed, and returns its length.
+    fn take_released_segment(&mut self, number: SegmentNumber) -> Option<u64> {
+        let is_needed = self.index.usage.segments.contains_key(&number)
+            || number >= self.writer.get_active_header().number;
+        assert!(!is_needed, "WAL-4 violated: segment {number} is released but still needed");
+        self.released_segments.remove(&number)
     }
 
     fn plan_copy(&mut self) -> Option<Task> {

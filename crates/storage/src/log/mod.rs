@@ -31,6 +31,7 @@ use self::index::LogIndex;
 use self::maintenance::MaintenanceState;
 pub use self::maintenance::{MaintenanceJob, MaintenanceResult};
 use self::range_map::LsnRange;
+pub use self::recovery::{LogInspection, inspect_log};
 use self::segment::{ChunkError, ChunkReader, WritableSegment};
 use self::writer::FrameWriter;
 pub use self::writer::{FlushJob, FlushResult};
@@ -318,6 +319,11 @@ impl LogStore {
         };
         result.0?;
         self.flush = FlushState::Idle;
+        let (durable_position, write_position) = (self.durable_position, self.write_position);
+        assert!(
+            durable_position < position && position <= write_position,
+            "WAL-1 violated: flushed {position:?}, durable {durable_position:?}, written {write_position:?}"
+        );
         self.durable_position = position;
         for number in superseded_segments {
             self.reader.close_segment(number);

@@ -5,8 +5,12 @@
 //! the last frame can be torn, because a flush starts after the previous one is durable: an
 //! unreadable frame that has a successor is damaged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
+
+use bytes::Bytes;
+use celldb_protocol::GroupId;
 
 use super::OpenReport;
 use super::format::{Entry, FIRST_FRAME_OFFSET, Frame, SegmentHeader, SegmentNumber};
@@ -22,6 +26,16 @@ pub struct RecoveredLog {
     pub segment_lengths: BTreeMap<SegmentNumber, u64>,
     /// The newest segment, if it has no frame.
     pub unused_segment: Option<WritableSegment>,
+    salts: BTreeSet<u64>,
+    /// The newest segment that has a frame, and the offsets of its last one.
+    last_frame: Option<(SegmentContent, Range<u64>)>,
+}
+
+/// What [`inspect_log`] found.
+pub struct LogInspection {
+    pub metadata: BTreeMap<GroupId, Bytes>,
+    /// The [`LogOptions::salt`](super::LogOptions::salt) of each segment.
+    pub salts: BTreeSet<u64>,
 }
 
 struct SegmentContent {
@@ -31,21 +45,45 @@ struct SegmentContent {
     header: Option<SegmentHeader>,
 }
 
+/// Reads the log on `disk` without writing to it.
+pub fn inspect_log(disk: &dyn Disk) -> Result<LogInspection, StorageError> {
+    let mut index = LogIndex::new(0);
+    let salts = read_log(disk, &mut index)?.salts;
+    let metadata = index.groups.into_iter().filter_map(|(group, log)| Some((group, log.metadata?)));
+    Ok(LogInspection { metadata: metadata.collect(), salts })
+}
+
+/// Reads the log on `disk`, and makes what it has read durable.
 pub fn recover_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, StorageError> {
     // The previous process may have stopped between a rename and its sync.
     disk.sync_directory()?;
+    let mut log = read_log(disk, index)?;
+    // The last frame may exist only in the page cache. If its sync failed, the kernel also
+    // considers it clean, so it must be written again before a sync makes it durable.
+    if let Some((SegmentContent { file, bytes, .. }, Range { start, end })) = log.last_frame.take()
+    {
+        file.write_at(start, &bytes[start as usize..bytes.len().min(end as usize)])?;
+        file.sync_data()?;
+    }
+    Ok(log)
+}
+
+fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, StorageError> {
     let numbers: Vec<_> =
         disk.list_files()?.iter().filter_map(|name| parse_segment_name(name)).collect();
     let mut log = RecoveredLog {
         report: OpenReport::default(),
         segment_lengths: BTreeMap::new(),
         unused_segment: None,
+        salts: BTreeSet::new(),
+        last_frame: None,
     };
 
     let mut newest = None;
     for &number in numbers.iter().rev() {
         let segment = SegmentContent::read(disk, number)?;
         log.segment_lengths.insert(number, segment.bytes.len() as u64);
+        log.salts.extend(segment.header.map(|header| header.salt));
         if let Some(frame) = segment.decode_frame(FIRST_FRAME_OFFSET) {
             newest = Some((number, segment, frame));
             break;
@@ -75,11 +113,13 @@ pub fn recover_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog
     for &number in older_numbers.iter().filter(|number| **number != newest_number) {
         let segment = SegmentContent::read(disk, number)?;
         log.segment_lengths.insert(number, segment.bytes.len() as u64);
+        log.salts.extend(segment.header.map(|header| header.salt));
         segment.index_all_chunks(index);
     }
     index_chunks(&first_frame, index);
-    let end_offset = newest_segment.replay_frames(first_frame.end_offset, index)?;
-    log.report.is_damaged |= !newest_segment.is_complete_until(end_offset);
+    let last_frame = newest_segment.replay_frames(first_frame.end_offset, index);
+    log.report.is_damaged |= !newest_segment.is_complete_until(last_frame.end);
+    log.last_frame = Some((newest_segment, last_frame));
     log.report.damaged_records = remove_missing_records(index);
     log.report.is_damaged |= !log.report.damaged_records.is_empty();
     Ok(log)
@@ -119,19 +159,14 @@ impl SegmentContent {
         }
     }
 
-    /// Applies the frames from `offset` up to the first unreadable one, and returns its offset.
-    fn replay_frames(&self, mut offset: u64, index: &mut LogIndex) -> Result<u64, StorageError> {
+    /// Applies the frames from `offset` up to the first unreadable one. Returns the last one's offsets.
+    fn replay_frames(&self, mut offset: u64, index: &mut LogIndex) -> Range<u64> {
         let mut last_offset = FIRST_FRAME_OFFSET;
         while let Some(frame) = self.decode_frame(offset) {
             frame.entries.iter().for_each(|(entry, location)| index.apply(entry, *location));
             (last_offset, offset) = (offset, frame.end_offset);
         }
-        // The last frame may exist only in the page cache. If its sync failed, the kernel also
-        // considers it clean, so it must be written again before a sync makes it durable.
-        let last_frame = &self.bytes[last_offset as usize..self.bytes.len().min(offset as usize)];
-        self.file.write_at(last_offset, last_frame)?;
-        self.file.sync_data()?;
-        Ok(offset)
+        last_offset..offset
     }
 }
 

@@ -157,6 +157,12 @@ impl PageService {
         else {
             return Ok(None);
         };
+        let (checkpoint_lsn, applied_lsn) = (group.checkpoint_lsn, group.state.applied_lsn);
+        // The log may be truncated up to `checkpoint_lsn`, so an older state could not be replayed.
+        assert!(
+            checkpoint_lsn <= applied_lsn,
+            "PAGE-1 violated: checkpoint_lsn={checkpoint_lsn}, applied_lsn={applied_lsn}"
+        );
         if group.next_checkpoint_tick <= tick {
             self.checkpoints.next_start_tick = tick + interval / group_count;
         }
@@ -168,6 +174,7 @@ impl PageService {
         let removed_extents = std::mem::take(&mut group.removed_extents);
         let mut manifest = group.state.clone();
         manifest.layout.free_extents(&removed_extents);
+        manifest.layout.assert_disjoint_extents();
         let page_file = self.context.cache.get_file(manifest.group);
         page_file.set_length(manifest.layout.get_file_length())?;
         let manifest_name = format_manifest_name(manifest.group, manifest.sequence);

@@ -58,6 +58,12 @@ fn get_extent_size(extent_index: usize) -> u64 {
 }
 
 impl DatabaseLayout {
+    fn list_extents(&self) -> impl Iterator<Item = Extent> {
+        let describe =
+            |(index, &first_slot)| Extent { first_slot, slot_count: get_extent_size(index) };
+        self.extents.iter().enumerate().map(describe)
+    }
+
     pub fn find_slot(&self, page_number: PageNumber) -> Option<Slot> {
         let (index, offset) = locate_page(page_number);
         (page_number < self.page_count).then(|| self.extents[index] + offset)
@@ -98,14 +104,32 @@ impl FileLayout {
     }
 
     /// Removes `database` and returns its extents, which are not reusable until they are freed.
-    pub fn remove_database(
-        &mut self,
-        database: DatabaseId,
-    ) -> impl Iterator<Item = Extent> + use<> {
-        let extents = self.databases.remove(&database).unwrap_or_default().extents;
-        let describe =
-            |(index, first_slot)| Extent { first_slot, slot_count: get_extent_size(index) };
-        extents.into_iter().enumerate().map(describe)
+    pub fn remove_database(&mut self, database: DatabaseId) -> Vec<Extent> {
+        self.databases.remove(&database).unwrap_or_default().list_extents().collect()
+    }
+
+    /// Asserts that no slot is outside the file, in two databases, or both used and free (PAGE-3).
+    /// A manifest with such a slot would make one database overwrite the pages of another.
+    pub fn assert_disjoint_extents(&self) {
+        let free_extents = self.free_extents.iter().flat_map(|(&slot_count, first_slots)| {
+            first_slots.iter().map(move |&first_slot| Extent { first_slot, slot_count })
+        });
+        let used_extents = self.databases.values().flat_map(DatabaseLayout::list_extents);
+        let mut extents: Vec<_> = used_extents.chain(free_extents).collect();
+        extents.sort_unstable_by_key(|extent| extent.first_slot);
+        let mut last_slot = 0;
+        for extent in extents {
+            assert!(
+                extent.first_slot > last_slot,
+                "PAGE-3 violated: {extent:?} overlaps last_slot={last_slot}"
+            );
+            last_slot = extent.first_slot + extent.slot_count - 1;
+        }
+        let slot_count = self.slot_count;
+        assert!(
+            last_slot <= slot_count,
+            "PAGE-3 violated: last_slot={last_slot}, slot_count={slot_count}"
+        );
     }
 
     pub fn free_extents(&mut self, extents: &[Extent]) {
@@ -118,6 +142,15 @@ impl FileLayout {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "PAGE-3 violated")]
+    fn detects_extent_that_is_both_used_and_free() {
+        let mut layout = FileLayout::default();
+        layout.resize_database(DatabaseId(1), 10, Lsn(1));
+        layout.free_extents(&layout.clone().remove_database(DatabaseId(1)));
+        layout.assert_disjoint_extents();
+    }
 
     #[test]
     fn extents_cover_every_page_once() {
