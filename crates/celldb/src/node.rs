@@ -2,11 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{IsTerminal, stderr};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::pin::pin;
+use std::process::Command;
 use std::sync::Arc;
-use std::{panic, process};
+use std::{env, panic, process};
 
 use anyhow::Context;
+use celldb_config::RegionConfig;
 use celldb_protocol::map::Role;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -51,6 +55,19 @@ async fn run_process(arguments: &NodeArgs) -> anyhow::Result<()> {
     abort_on_panic();
     celldb_transport::start_monitoring(&process)?;
     tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");
+    // The path is lost once an upgrade has replaced the file.
+    let executable = env::current_exe()?;
+    let mut role = pin!(run_role(config.clone(), name, role));
+    tokio::select! {
+        result = &mut role => result,
+        () = celldb_transport::wait_for_restart_request() => {
+            let error = Command::new(executable).args(env::args_os().skip(1)).exec();
+            Err(error).context("cannot restart")
+        }
+    }
+}
+
+async fn run_role(config: Arc<RegionConfig>, name: &str, role: Role) -> anyhow::Result<()> {
     match role {
         Role::Log => celldb_log_node::run(config, name).await,
         Role::Compute => celldb_compute::run(config, name).await,

@@ -39,6 +39,7 @@ impl CellHandle {
     pub fn start(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<Rc<Self>> {
         let network = Network::connect(config, &cell.name)?;
         let subscription = MapSubscription::start(&network)?;
+        spawn_local(network.clone().request_restart_after_rebuild());
         let routers =
             config.routers.iter().map(|router| Network::connect_to_process(config, &router.name));
         let routers = routers.collect::<Result<_, _>>()?;

@@ -7,6 +7,7 @@ mod commit_samples;
 mod driver;
 mod emergency_space;
 mod free_space;
+mod identity;
 mod page_thread;
 mod waiting_disk;
 mod worker;
@@ -15,10 +16,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
-use celldb_protocol::BootId;
+use celldb_protocol::{BootId, PAGE_SIZE};
 use celldb_replication::{LogServer, LogServerOptions, count_ticks};
 use celldb_storage::{LogOptions, LogStore, PageOptions, PageService};
-use celldb_transport::Network;
 
 use crate::commit_samples::serve_commit_samples;
 use crate::driver::Driver;
@@ -27,22 +27,32 @@ use crate::free_space::FreeSpaceMonitor;
 use crate::page_thread::PageThread;
 use crate::waiting_disk::WaitingDisk;
 
+const LOG_DIRECTORY: &str = "log";
+const PAGE_DIRECTORY: &str = "pages";
+
 /// Runs the log node named `node_name` on the current `LocalSet`. It returns only an error, which
 /// includes any failed write: after one, the content of the disk is unknown until it is reopened.
 /// A write that finds the disk full does not fail, but waits.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
     let (cell, node) = config.get_node(node_name)?;
     let settings = &cell.settings;
-    let network = Network::bind(&config, node_name)?;
+    let mut initial_map =
+        celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
+    initial_map.capacity_plan = Some(settings.build_capacity_plan());
+    let network = identity::join_cell(&config, node_name, &initial_map).await?;
     let log_limit_bytes = settings.get_log_disk_limit_bytes();
     let emergency_space =
         Arc::new(EmergencySpace::open(&node.data_dir).context("cannot open the emergency space")?);
-    let log_disk = WaitingDisk::open(&node.data_dir.join("log"), Some(emergency_space.clone()))?;
-    let page_disk = WaitingDisk::open(&node.data_dir.join("pages"), None)?;
+    let log_disk =
+        WaitingDisk::open(&node.data_dir.join(LOG_DIRECTORY), Some(emergency_space.clone()))?;
+    let page_disk = WaitingDisk::open(&node.data_dir.join(PAGE_DIRECTORY), None)?;
     let (store, report) = LogStore::open(log_disk, LogOptions::from_limit(log_limit_bytes))
         .context("cannot open the log")?;
-    let pages = PageService::open(page_disk, PageOptions::from_log_limit(log_limit_bytes))
-        .context("cannot open the page files")?;
+    let page_options = PageOptions {
+        cache_page_count: settings.get_log_cache_bytes() as usize / PAGE_SIZE,
+        ..PageOptions::from_log_limit(log_limit_bytes)
+    };
+    let pages = PageService::open(page_disk, page_options).context("cannot open the page files")?;
     tracing::info!(is_empty = report.is_empty, is_damaged = report.is_damaged, "opened the log");
 
     let options = LogServerOptions {
@@ -56,9 +66,6 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             .as_ref()
             .map_or(0, |_| count_ticks(settings.get_archive_retention())),
     };
-    let mut initial_map =
-        celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
-    initial_map.capacity_plan = Some(settings.build_capacity_plan());
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     if cell.archive.is_some() {
         let interval = settings.get_archive_interval();

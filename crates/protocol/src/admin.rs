@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::identity::DirectoryOrigin;
 use crate::{DatabaseId, NodeId};
 
 pub const MAX_BUSIEST_DATABASE_COUNT: usize = 10;
@@ -21,6 +22,9 @@ pub enum AdminMessage {
     MapSynced {
         version: u64,
     },
+    GetDirectoryOrigin,
+    /// `None` unless the node is a log node that has read the identity of its data directory.
+    DirectoryOrigin(Option<DirectoryOrigin>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

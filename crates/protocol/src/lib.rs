@@ -8,6 +8,7 @@ pub mod commit;
 pub mod encoding;
 pub mod heartbeat;
 pub mod history;
+pub mod identity;
 mod ids;
 pub mod import;
 pub mod load;
@@ -22,6 +23,7 @@ pub mod routing;
 pub mod session;
 pub mod transfer;
 
+pub use identity::CellIncarnation;
 pub use ids::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, Round, ZONE_COUNT, ZoneId};
 pub use map::CellMap;
 pub use page::{PAGE_SIZE, Page, PageNumber};

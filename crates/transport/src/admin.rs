@@ -6,7 +6,7 @@ use celldb_protocol::admin::AdminMessage;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::endpoint::Realm;
+use crate::endpoint::Endpoint;
 use crate::process::{ProcessMonitor, SAMPLE_INTERVAL};
 use crate::{Event, Receiver, Sender};
 
@@ -28,7 +28,7 @@ impl MapVersions {
 pub(crate) async fn serve(
     (sender, mut receiver): (Sender<AdminMessage>, Receiver<AdminMessage>),
     map_versions: &MapVersions,
-    realm: &Realm,
+    endpoint: &Endpoint,
 ) {
     let mut monitor = ProcessMonitor::new();
     let mut sample_timer = interval(SAMPLE_INTERVAL);
@@ -39,13 +39,17 @@ pub(crate) async fn serve(
         tokio::select! {
             event = receiver.recv() => match event {
                 Event::Message(peer, AdminMessage::GetStatus) => {
-                    sender.send(peer, &AdminMessage::Status(monitor.get_status(realm)));
+                    sender.send(peer, &AdminMessage::Status(monitor.get_status(&endpoint.realm)));
+                }
+                Event::Message(peer, AdminMessage::GetDirectoryOrigin) => {
+                    let origin = endpoint.incarnation.directory_origin.borrow().clone();
+                    sender.send(peer, &AdminMessage::DirectoryOrigin(origin));
                 }
                 Event::Message(peer, AdminMessage::SyncMap { version }) => {
                     map_versions.announce(version);
                     awaited_versions.insert(peer, version);
                 }
-                Event::Message(_, AdminMessage::Status(_) | AdminMessage::MapSynced { .. }) => {}
+                Event::Message(_, AdminMessage::Status(_) | AdminMessage::MapSynced { .. } | AdminMessage::DirectoryOrigin(_)) => {}
                 Event::Disconnected(peer) => drop(awaited_versions.remove(&peer)),
             },
             _ = sample_timer.tick() => monitor.take_sample(),

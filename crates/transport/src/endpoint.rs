@@ -8,6 +8,7 @@ use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use ring::hmac;
 
+use crate::incarnation::IncarnationState;
 use crate::tls::{TlsContext, TlsError};
 
 /// The identifier of a router or of control, each of which is the only node of its realm.
@@ -57,6 +58,7 @@ pub(crate) struct Endpoint {
     pub tls: Option<TlsContext>,
     /// The source address of outgoing connections, so that packet filters can identify the node.
     pub source_ip: Option<IpAddr>,
+    pub incarnation: IncarnationState,
 }
 
 impl Endpoint {
@@ -64,6 +66,6 @@ impl Endpoint {
     pub fn load(config: &RegionConfig, realm: Realm, process_name: &str) -> Result<Self, TlsError> {
         let files = config.security.get_tls_files(process_name);
         let tls = files.as_ref().map(TlsContext::load).transpose()?;
-        Ok(Self { realm, tls, source_ip: None })
+        Ok(Self { realm, tls, source_ip: None, incarnation: IncarnationState::default() })
     }
 }

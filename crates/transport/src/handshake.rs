@@ -5,20 +5,22 @@
 //!   Preamble{magic, version, channel, tls} -->    listener thread picks the channel's thread
 //!                                         <--     the acceptor's own Preamble
 //!   (TLS handshake, if enabled)
-//!   Hello{realm, from, to, nonce}          -->
-//!                                         <--     Challenge{nonce, proof} or a refusal
+//!   Hello{realm, incarnation, from, to, nonce} -->
+//!                                         <--     Challenge{incarnation, nonce, proof} or a refusal
 //!   proof                                  -->
 //!                                         <--     ready byte, once no other connection competes
 //!   ready byte                             -->
 //! ```
 //!
-//! A proof is an HMAC of the `Hello` and the acceptor's nonce under the realm's secret.
+//! A proof is an HMAC of the `Hello` and the acceptor's incarnation and nonce under the realm's
+//! secret. Each side compares the incarnations once it has verified the other's proof.
 
 use std::io;
 use std::time::Duration;
 
 use celldb_protocol::encoding::{DecodeError, decode, encode};
-use celldb_protocol::{NodeId, WIRE_VERSION};
+use celldb_protocol::map::Role;
+use celldb_protocol::{CellIncarnation, NodeId, WIRE_VERSION};
 use ring::hmac;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -58,6 +60,8 @@ pub(crate) enum HandshakeError {
     WrongPeer(String),
     #[error("the peer has a different secret")]
     Secret,
+    #[error("the peer belongs to incarnation {actual} of the cell, not to incarnation {expected}")]
+    Incarnation { expected: CellIncarnation, actual: CellIncarnation },
 }
 
 impl HandshakeError {
@@ -106,6 +110,7 @@ impl Preamble {
 #[derive(Serialize, Deserialize)]
 struct Hello {
     realm: String,
+    incarnation: Option<CellIncarnation>,
     /// `None` for a client, to which the acceptor assigns a temporary identifier.
     from: Option<NodeId>,
     to: NodeId,
@@ -114,6 +119,7 @@ struct Hello {
 
 #[derive(Serialize, Deserialize)]
 struct Challenge {
+    incarnation: Option<CellIncarnation>,
     nonce: Nonce,
     proof: Vec<u8>,
 }
@@ -131,6 +137,9 @@ pub(crate) async fn dial(
     from: Option<NodeId>,
     (to, peer): (NodeId, &Peer),
 ) -> Result<Stream, HandshakeError> {
+    if from.is_some() {
+        wait_for_incarnation(endpoint, channel, peer.role).await;
+    }
     let mut socket = socket::connect(&peer.address, endpoint.source_ip).await?;
     if channel == Channel::Forward {
         socket::configure_relayed_socket(&socket)?;
@@ -141,12 +150,26 @@ pub(crate) async fn dial(
         None => Box::new(socket),
     };
 
-    let hello = Hello { realm: endpoint.realm.name.clone(), from, to, nonce: rand::random() };
+    let hello = Hello {
+        realm: endpoint.realm.name.clone(),
+        incarnation: endpoint.incarnation.get_incarnation(),
+        from,
+        to,
+        nonce: rand::random(),
+    };
     write_step(&mut stream, &hello).await?;
     let reply: Result<Challenge, String> = read_step(&mut stream).await?;
-    let Challenge { nonce, proof } = reply.map_err(HandshakeError::WrongPeer)?;
-    verify_proof(endpoint, (Side::Acceptor, &hello, nonce), &proof)?;
-    write_step(&mut stream, &compute_proof(endpoint, (Side::Dialer, &hello, nonce))).await?;
+    let Challenge { incarnation, nonce, proof } = reply.map_err(HandshakeError::WrongPeer)?;
+    verify_proof(endpoint, (Side::Acceptor, &hello, incarnation, nonce), &proof)?;
+    // A starting log node surveys its peers on the `Admin` channel, and must not take theirs.
+    if let (Role::Log, Some(incarnation)) = (peer.role, incarnation)
+        && channel != Channel::Admin
+    {
+        endpoint.incarnation.record_log_node(to, incarnation);
+    }
+    check_incarnation(endpoint, incarnation)?;
+    write_step(&mut stream, &compute_proof(endpoint, (Side::Dialer, &hello, incarnation, nonce)))
+        .await?;
 
     stream.read_u8().await?;
     write_bytes(&mut stream, &[READY]).await?;
@@ -156,6 +179,7 @@ pub(crate) async fn dial(
 /// Authenticates a dialer whose preamble has been read. Returns the identifier that it claims.
 pub(crate) async fn authenticate(
     endpoint: &Endpoint,
+    channel: Channel,
     local_id: NodeId,
     socket: TcpStream,
 ) -> Result<(Stream, Option<NodeId>), HandshakeError> {
@@ -175,12 +199,33 @@ pub(crate) async fn authenticate(
         return Err(HandshakeError::WrongPeer(refusal));
     }
 
-    let nonce = rand::random();
-    let proof = compute_proof(endpoint, (Side::Acceptor, &hello, nonce));
-    write_step(&mut stream, &Ok::<_, String>(Challenge { nonce, proof })).await?;
+    wait_for_incarnation(endpoint, channel, endpoint.realm.peers[&local_id].role).await;
+    let (incarnation, nonce) = (endpoint.incarnation.get_incarnation(), rand::random());
+    let proof = compute_proof(endpoint, (Side::Acceptor, &hello, incarnation, nonce));
+    write_step(&mut stream, &Ok::<_, String>(Challenge { incarnation, nonce, proof })).await?;
     let proof: Vec<u8> = read_step(&mut stream).await?;
-    verify_proof(endpoint, (Side::Dialer, &hello, nonce), &proof)?;
+    verify_proof(endpoint, (Side::Dialer, &hello, incarnation, nonce), &proof)?;
+    check_incarnation(endpoint, hello.incarnation)?;
     Ok((stream, hello.from))
+}
+
+/// Delays a connection between a cell's nodes until this one has an incarnation to compare.
+async fn wait_for_incarnation(endpoint: &Endpoint, channel: Channel, acceptor_role: Role) {
+    if channel != Channel::Admin && !matches!(acceptor_role, Role::Router | Role::Control) {
+        endpoint.incarnation.wait_for_incarnation().await;
+    }
+}
+
+fn check_incarnation(
+    endpoint: &Endpoint,
+    peer_incarnation: Option<CellIncarnation>,
+) -> Result<(), HandshakeError> {
+    match endpoint.incarnation.get_incarnation().zip(peer_incarnation) {
+        Some((expected, actual)) if expected != actual => {
+            Err(HandshakeError::Incarnation { expected, actual })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The acceptor's last step. It fails if the dialer has abandoned the connection meanwhile.
@@ -190,7 +235,7 @@ pub(crate) async fn confirm(stream: &mut Stream) -> Result<(), HandshakeError> {
     Ok(())
 }
 
-type Transcript<'a> = (Side, &'a Hello, Nonce);
+type Transcript<'a> = (Side, &'a Hello, Option<CellIncarnation>, Nonce);
 
 fn compute_proof(endpoint: &Endpoint, transcript: Transcript) -> Vec<u8> {
     hmac::sign(&endpoint.realm.key, &encode(&transcript)).as_ref().to_vec()

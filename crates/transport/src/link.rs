@@ -193,8 +193,12 @@ impl<M: Message> Links<M> {
 
     async fn accept(self: Rc<Self>, socket: std::net::TcpStream) -> Result<(), HandshakeError> {
         let local_id = self.local_id.expect("only a node's channel accepts connections");
-        let handshake =
-            handshake::authenticate(&self.endpoint, local_id, TcpStream::from_std(socket)?);
+        let handshake = handshake::authenticate(
+            &self.endpoint,
+            self.channel,
+            local_id,
+            TcpStream::from_std(socket)?,
+        );
         let (mut stream, peer) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let peer = peer.filter(|&peer| peer != local_id);
         let peer = peer.unwrap_or_else(|| self.allocate_temporary_id());

@@ -18,6 +18,7 @@ use tracing::debug;
 use crate::admin::{self, MapVersions};
 use crate::endpoint::{Endpoint, Realm};
 use crate::handshake::{HANDSHAKE_TIMEOUT, HandshakeError, Preamble};
+use crate::incarnation::request_restart_after_rebuild;
 use crate::link::Links;
 use crate::{ListenError, Message, Receiver, SOLE_NODE_ID, Sender, TlsError, monitoring, socket};
 
@@ -162,7 +163,8 @@ impl Network {
             let admin_channel = open_channel(&endpoint, Channel::Admin, listener);
             tokio::select! {
                 () = accept_all(port, Arc::clone(&endpoint), senders) => {}
-                () = admin::serve(admin_channel, &map_versions, &endpoint.realm) => {}
+                () = admin::serve(admin_channel, &map_versions, &endpoint) => {}
+                () = request_restart_after_rebuild(&endpoint) => {}
                 _ = stopped => {}
             }
         })?;

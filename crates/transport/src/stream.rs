@@ -57,7 +57,7 @@ async fn accept_stream(
 ) -> Result<Stream, HandshakeError> {
     let socket = TcpStream::from_std(socket)?;
     socket::configure_relayed_socket(&socket)?;
-    let authentication = handshake::authenticate(endpoint, local_id, socket);
+    let authentication = handshake::authenticate(endpoint, Channel::Forward, local_id, socket);
     let (mut stream, _) = timeout(HANDSHAKE_TIMEOUT, authentication).await??;
     handshake::confirm(&mut stream).await?;
     Ok(stream)

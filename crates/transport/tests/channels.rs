@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_config::{LocalLayout, PortReservation, RegionConfig, Secret};
-use celldb_protocol::NodeId;
+use celldb_protocol::{CellIncarnation, NodeId};
 use celldb_transport::{Channel, Event, Message, Network, Receiver, Sender};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -22,6 +22,7 @@ struct Node<M: Message> {
 impl<M: Message> Node<M> {
     fn start(config: &RegionConfig, id: NodeId) -> Self {
         let network = Network::bind(config, &config.cells[0].find_node(id).unwrap().name).unwrap();
+        network.set_cell_incarnation(CellIncarnation(1));
         let (sender, receiver) = network.open_channel(Channel::Log);
         Self { sender, receiver, _network: network }
     }

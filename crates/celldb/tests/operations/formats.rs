@@ -4,9 +4,8 @@
 //! `CHANGELOG.md`. `create_fixture` writes the fixture of the new format.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use celldb_config::RegionConfig;
 use celldb_protocol::map::Role;
 use tokio::process::Command;
 use tokio_postgres::Client;
@@ -15,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::harness::{TestRegion, connect, get_sqlstate, list_files, wait_until};
 
 /// The data directories of the log nodes of a `TestRegion`, with a database `shop`.
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
+const FIXTURE_NAME: &str = "format-1.tar.gz";
 
 const FIXTURE_SQL: &str = r#"
     CREATE TYPE state AS ENUM ('open', 'paid');
@@ -29,14 +28,18 @@ const FIXTURE_SQL: &str = r#"
         '2030-01-31 12:00:00.5+00', '1 mon 2 days', '{"a": [1]}', '{x,NULL}', '\x00ff'
     FROM generate_series(1, 100) AS n"#;
 
-async fn start_from_fixture() -> TestRegion {
-    TestRegion::start_with(1, |_: &mut RegionConfig, directory: &Path| {
-        let mut command = std::process::Command::new("tar");
-        assert!(
-            command.args(["-xzf", FIXTURE_PATH, "-C"]).arg(directory).status().unwrap().success()
-        );
-    })
-    .await
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+pub fn unpack_fixture(name: &str, directory: &Path) {
+    let mut command = std::process::Command::new("tar");
+    command.arg("-xzf").arg(get_fixture_path(name)).arg("-C").arg(directory);
+    assert!(command.status().unwrap().success());
+}
+
+pub async fn start_from_fixture(name: &str) -> TestRegion {
+    TestRegion::start_with(1, |_, directory| unpack_fixture(name, directory)).await
 }
 
 async fn query_text(client: &Client, sql: &str) -> String {
@@ -45,7 +48,7 @@ async fn query_text(client: &Client, sql: &str) -> String {
 
 #[tokio::test]
 async fn reads_and_changes_rows_of_fixture() {
-    let region = start_from_fixture().await;
+    let region = start_from_fixture(FIXTURE_NAME).await;
     // Passwords derive from the control secret, which is new.
     let url = region.run("db rotate-password shop").await.unwrap();
     let client = connect(url.trim_end()).await.unwrap();
@@ -74,7 +77,7 @@ async fn reads_and_changes_rows_of_fixture() {
 
 #[tokio::test]
 async fn refuses_unknown_format_version_and_keeps_files() {
-    let region = start_from_fixture().await;
+    let region = start_from_fixture(FIXTURE_NAME).await;
     let node = region.get_config().cells[0].list_nodes(Role::Log).next().unwrap();
     region.region.kill_node(&node.name).unwrap();
     let paths = list_files(&node.data_dir);
@@ -117,7 +120,8 @@ async fn create_fixture() {
     nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
     let directory = region.directory.path();
     let mut command = Command::new("tar");
-    command.args(["--owner=0", "--group=0", "-czf", FIXTURE_PATH, "-C"]).arg(directory);
+    command.args(["--owner=0", "--group=0", "-czf"]).arg(get_fixture_path(FIXTURE_NAME));
+    command.arg("-C").arg(directory);
     command.args(nodes.iter().map(|node| node.data_dir.strip_prefix(directory).unwrap()));
     assert!(command.status().await.unwrap().success());
 }

@@ -1,0 +1,253 @@
+//! Decides from the origins of the log nodes' directories whether one of them belongs to the cell.
+//!
+//! The agreement on a new incarnation needs no leader. Each founder's proposal is fixed, and the
+//! result is a function of a majority of equal proposals or else of all nine, so all nodes that
+//! reach a result reach the same one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use celldb_protocol::identity::{DirectoryOrigin, LegacyFingerprint};
+use celldb_protocol::{CellIncarnation, NodeId};
+
+/// A write quorum. Fewer log nodes commit nothing, so waiting for this many costs no availability.
+const MIN_HOLDER_COUNT: usize = 4;
+
+/// What a starting log node knows about the cell's log nodes.
+pub(super) struct Survey {
+    pub names: BTreeMap<NodeId, String>,
+    pub founders: BTreeSet<NodeId>,
+    /// Of this node, and of each log node that answers.
+    pub origins: BTreeMap<NodeId, DirectoryOrigin>,
+    /// The incarnation that has answered a quorum read of the cell map.
+    pub serving_incarnation: Option<CellIncarnation>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    /// The node may use its directory.
+    Admit(CellIncarnation),
+    /// The node must store this incarnation in its directory, which has none.
+    Assign(CellIncarnation),
+    Wait,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error(
+        "it belongs to incarnation {actual} of the cell, but the other log nodes have incarnation \
+         {expected}, so it comes from another region or from before the cell was rebuilt"
+    )]
+    Incarnation { expected: CellIncarnation, actual: CellIncarnation },
+    #[error("it has data but no identity, and shares no history with the cell's other log nodes")]
+    UnrelatedData,
+    #[error("it has no identity, and it and the data_dir of {0} are copies of one directory")]
+    Copy(String),
+}
+
+impl Survey {
+    pub fn decide_admission(&self, node: NodeId) -> Result<Decision, Refusal> {
+        let origin = &self.origins[&node];
+        if let Some(incarnation) = origin.incarnation {
+            return self.confirm_incarnation(incarnation);
+        }
+        match (self.find_cell_incarnation(), &origin.legacy) {
+            (None, _) => Ok(Decision::Wait),
+            (Some(incarnation), None) => Ok(Decision::Assign(incarnation)),
+            (Some(incarnation), Some(legacy)) => self.decide_adoption(node, legacy, incarnation),
+        }
+    }
+
+    fn confirm_incarnation(&self, actual: CellIncarnation) -> Result<Decision, Refusal> {
+        let (own, others): (Vec<_>, Vec<_>) = (self.origins.values())
+            .filter_map(|origin| origin.incarnation)
+            .partition(|incarnation| *incarnation == actual);
+        match find_most_common(others) {
+            Some((count, expected)) if count >= CellIncarnation::QUORUM && count > own.len() => {
+                Err(Refusal::Incarnation { expected, actual })
+            }
+            Some((count, _)) if count >= own.len() => Ok(Decision::Wait),
+            _ if own.len() >= MIN_HOLDER_COUNT => Ok(Decision::Admit(actual)),
+            _ => Ok(Decision::Wait),
+        }
+    }
+
+    /// Returns the incarnation for a directory that has none. That of a minority does not qualify:
+    /// a disk that was overlooked in a rebuild would pass its incarnation on to the new cell.
+    fn find_cell_incarnation(&self) -> Option<CellIncarnation> {
+        let founders: Vec<_> =
+            self.founders.iter().filter_map(|node| self.origins.get(node)).collect();
+        match find_most_common(founders.iter().filter_map(|origin| origin.incarnation)) {
+            Some((count, incarnation)) if count >= CellIncarnation::QUORUM => Some(incarnation),
+            _ => self.serving_incarnation.or_else(|| self.combine_proposals(&founders)),
+        }
+    }
+
+    fn combine_proposals(&self, founders: &[&DirectoryOrigin]) -> Option<CellIncarnation> {
+        let is_complete = founders.len() == self.founders.len();
+        let legacy_founders = founders.iter().filter(|origin| origin.legacy.is_some());
+        let legacy_proposals = legacy_founders.map(|origin| origin.proposal);
+        if let Some((count, proposal)) = find_most_common(legacy_proposals.clone()) {
+            let vote_count = if is_complete { legacy_proposals.count() } else { count };
+            return (vote_count >= CellIncarnation::QUORUM).then_some(CellIncarnation(proposal));
+        }
+        let result = CellIncarnation(founders.iter().fold(0, |sum, origin| sum ^ origin.proposal));
+        let mut assigned = founders.iter().filter_map(|origin| origin.incarnation);
+        (is_complete && assigned.all(|incarnation| incarnation == result)).then_some(result)
+    }
+
+    fn decide_adoption(
+        &self,
+        node: NodeId,
+        fingerprint: &LegacyFingerprint,
+        incarnation: CellIncarnation,
+    ) -> Result<Decision, Refusal> {
+        let has_same_salt =
+            |other: &LegacyFingerprint| !other.salts.is_disjoint(&fingerprint.salts);
+        for (peer, origin) in self.origins.iter().filter(|(peer, _)| **peer != node) {
+            if origin.legacy.as_ref().is_some_and(has_same_salt) {
+                return Err(Refusal::Copy(self.names[peer].clone()));
+            }
+        }
+        let is_of_cell = |origin: &DirectoryOrigin| {
+            origin.incarnation.unwrap_or(CellIncarnation(origin.proposal)) == incarnation
+        };
+        if self.list_related_origins(fingerprint).into_iter().any(is_of_cell) {
+            Ok(Decision::Assign(incarnation))
+        } else if self.founders.contains(&node) || self.origins.len() == self.names.len() {
+            Err(Refusal::UnrelatedData)
+        } else {
+            // Founders share the log of the map. Other nodes may be related through an absent one.
+            Ok(Decision::Wait)
+        }
+    }
+
+    /// Returns the directories that share a writer with `fingerprint`, directly or through others.
+    fn list_related_origins(&self, fingerprint: &LegacyFingerprint) -> Vec<&DirectoryOrigin> {
+        let mut writers = fingerprint.writers.clone();
+        let mut remaining: Vec<_> = (self.origins.values())
+            .filter_map(|origin| Some((origin, &origin.legacy.as_ref()?.writers)))
+            .collect();
+        let mut related = Vec::new();
+        while let Some(index) = remaining.iter().position(|(_, other)| !other.is_disjoint(&writers))
+        {
+            let (origin, other_writers) = remaining.swap_remove(index);
+            writers.extend(other_writers);
+            related.push(origin);
+        }
+        related
+    }
+}
+
+/// Lists the log nodes by what their directories hold.
+impl fmt::Display for Survey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut names_by_state = BTreeMap::<_, Vec<&str>>::new();
+        for (node, name) in &self.names {
+            let state = match self.origins.get(node) {
+                None => "no answer".to_owned(),
+                Some(DirectoryOrigin { incarnation: Some(id), .. }) => format!("incarnation {id}"),
+                Some(DirectoryOrigin { legacy: Some(_), .. }) => "data without identity".to_owned(),
+                Some(_) => "empty data_dir".to_owned(),
+            };
+            names_by_state.entry(state).or_default().push(name);
+        }
+        let parts =
+            names_by_state.iter().map(|(state, names)| format!("{state}: {}", names.join(", ")));
+        formatter.write_str(&parts.collect::<Vec<_>>().join("; "))
+    }
+}
+
+/// Returns the count and the value of the most common of `values`. The highest value wins a tie.
+fn find_most_common<T: Ord>(values: impl IntoIterator<Item = T>) -> Option<(usize, T)> {
+    let mut counts = BTreeMap::new();
+    for value in values {
+        *counts.entry(value).or_default() += 1;
+    }
+    counts.into_iter().map(|(value, count)| (count, value)).max()
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_protocol::BootId;
+
+    use super::*;
+
+    const OLD: CellIncarnation = CellIncarnation(1000);
+    const NEW: CellIncarnation = CellIncarnation(2000);
+
+    /// Builds a survey with one character per log node: `-` is absent, `e` is empty, `o` and `n`
+    /// hold [`OLD`] and [`NEW`], and a digit is a legacy directory with that writer and the next.
+    fn build_survey(layout: &str) -> Survey {
+        let build_origin = |index: u32, state: char| {
+            let writer = state.to_digit(10).map(u64::from);
+            DirectoryOrigin {
+                incarnation: BTreeMap::from([('o', OLD), ('n', NEW)]).remove(&state),
+                proposal: writer.unwrap_or(1 << index),
+                legacy: writer.map(|writer| LegacyFingerprint {
+                    writers: [BootId(writer), BootId(writer + 1)].into(),
+                    salts: [index.into()].into(),
+                }),
+            }
+        };
+        let states = (0..).zip(layout.chars());
+        Survey {
+            names: states
+                .clone()
+                .map(|(index, _)| (NodeId(index), format!("log{index}")))
+                .collect(),
+            founders: (0..9).map(NodeId).collect(),
+            origins: states
+                .filter(|(_, state)| *state != '-')
+                .map(|(index, state)| (NodeId(index), build_origin(index, state)))
+                .collect(),
+            serving_incarnation: None,
+        }
+    }
+
+    fn decide_for_last_node(layout: &str) -> Result<Decision, Refusal> {
+        build_survey(layout).decide_admission(NodeId(layout.len() as u32 - 1))
+    }
+
+    #[test]
+    fn founders_reach_same_incarnation_one_after_another() {
+        let (mut survey, expected) = (build_survey("eeeeeeeee"), CellIncarnation(0x1ff));
+        for node in (0..9).map(NodeId) {
+            assert_eq!(survey.decide_admission(node), Ok(Decision::Assign(expected)));
+            survey.origins.get_mut(&node).unwrap().incarnation = Some(expected);
+        }
+    }
+
+    #[test]
+    fn empty_directory_joins_only_majority_or_serving_cell() {
+        for layout in ["-eeeeeeee", "oeeeeeeee", "ooooeeeee", "1111eeeee", "oooo----eoooe"] {
+            assert_eq!(decide_for_last_node(layout), Ok(Decision::Wait), "{layout}");
+        }
+        assert_eq!(decide_for_last_node("nnnnnoooe"), Ok(Decision::Assign(NEW)));
+        let survey = Survey { serving_incarnation: Some(NEW), ..build_survey("ennnn----") };
+        assert_eq!(survey.decide_admission(NodeId(0)), Ok(Decision::Assign(NEW)));
+    }
+
+    #[test]
+    fn assigned_directory_needs_write_quorum_and_yields_to_majority() {
+        assert_eq!(decide_for_last_node("ooo--nnnn"), Ok(Decision::Admit(NEW)));
+        assert_eq!(decide_for_last_node("eee---nnn"), Ok(Decision::Wait));
+        assert_eq!(decide_for_last_node("oooo-nnnn"), Ok(Decision::Wait));
+        let expected = Err(Refusal::Incarnation { expected: NEW, actual: OLD });
+        assert_eq!(decide_for_last_node("nnnnnoooo"), expected);
+    }
+
+    #[test]
+    fn adopts_only_legacy_directory_that_shares_history_with_cell() {
+        for layout in ["----11111", "11111---2", "1111222e3", "11111----234"] {
+            let expected = Ok(Decision::Assign(CellIncarnation(1)));
+            assert_eq!(decide_for_last_node(layout), expected, "{layout}");
+        }
+        for layout in ["1111-2222", "11111-----34"] {
+            assert_eq!(decide_for_last_node(layout), Ok(Decision::Wait), "{layout}");
+        }
+        for layout in ["111117777", "nnnnn1111", "1111111117"] {
+            assert_eq!(decide_for_last_node(layout), Err(Refusal::UnrelatedData), "{layout}");
+        }
+    }
+}

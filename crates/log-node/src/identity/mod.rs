@@ -1,0 +1,126 @@
+//! Establishes that a data directory belongs to this node, before its data is used (invariant I9).
+//!
+//! The cell and the node are compared with the configuration. The incarnation is in no
+//! configuration, so it is compared with those of the other log nodes. See `docs/identity.md`.
+
+mod admission;
+mod directory;
+mod legacy;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Context;
+use celldb_config::RegionConfig;
+use celldb_protocol::admin::AdminMessage;
+use celldb_protocol::map::Role;
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::{CellIncarnation, CellMap, GroupId, NodeId};
+use celldb_transport::{Channel, Event, MapClient, Network, set_problem};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use self::admission::{Decision, Survey};
+use self::directory::DataDirectory;
+
+const PROBLEM_KIND: &str = "identity";
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// The timeout of a quorum read of the cell map, and the delay before the first one.
+const MAP_READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the network of the log node `node_name` once its data directory is known to be its own.
+/// `initial_map` names the founders of the cell: the log nodes that hold its first map.
+pub(crate) async fn join_cell(
+    config: &RegionConfig,
+    node_name: &str,
+    initial_map: &CellMap,
+) -> anyhow::Result<Network> {
+    let (cell, node) = config.get_node(node_name)?;
+    let describe = || format!("cannot use data_dir {}", node.data_dir.display());
+    let directory = DataDirectory::open(&cell.name, node).with_context(describe)?;
+    let network = Network::bind(config, node_name)?;
+    let founders = initial_map.groups[&GroupId::MAP].members.iter().map(|member| member.node);
+    let admission = wait_for_admission(config, node_name, &network, founders.collect(), directory);
+    network.set_cell_incarnation(admission.await.with_context(describe)?);
+    set_problem(PROBLEM_KIND, None);
+    Ok(network)
+}
+
+/// Polls the other log nodes until their answers admit or refuse `directory`.
+async fn wait_for_admission(
+    config: &RegionConfig,
+    node_name: &str,
+    network: &Network,
+    founders: BTreeSet<NodeId>,
+    mut directory: DataDirectory,
+) -> anyhow::Result<CellIncarnation> {
+    let (cell, node) = config.get_node(node_name)?;
+    let mut survey = Survey {
+        names: cell.list_nodes(Role::Log).map(|node| (node.id, node.name.clone())).collect(),
+        founders,
+        origins: BTreeMap::from([(node.id, directory.get_origin().clone())]),
+        serving_incarnation: None,
+    };
+    network.publish_directory_origin(directory.get_origin().clone());
+    let (sender, mut receiver) = network.open_client_channel(Channel::Admin);
+    let mut map_read = pin!(find_serving_incarnation(config, &cell.name, node_name));
+    let mut poll_timer = interval(POLL_INTERVAL);
+    poll_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut next_warning_time = Instant::now() + WARNING_INTERVAL;
+    loop {
+        tokio::select! {
+            biased;
+            event = receiver.recv() => match event {
+                Event::Message(peer, AdminMessage::DirectoryOrigin(Some(origin))) => {
+                    survey.origins.insert(peer, origin);
+                }
+                Event::Message(peer, _) | Event::Disconnected(peer) => {
+                    survey.origins.remove(&peer);
+                }
+            },
+            result = &mut map_read, if survey.serving_incarnation.is_none() => {
+                survey.serving_incarnation = Some(result?);
+            }
+            now = poll_timer.tick() => {
+                match survey.decide_admission(node.id)? {
+                    Decision::Admit(incarnation) => return directory.store_identity().map(|()| incarnation),
+                    Decision::Assign(incarnation) => {
+                        directory.assign_incarnation(incarnation)?;
+                        survey.origins.insert(node.id, directory.get_origin().clone());
+                        network.publish_directory_origin(directory.get_origin().clone());
+                    }
+                    Decision::Wait if now >= next_warning_time => {
+                        next_warning_time = now + WARNING_INTERVAL;
+                        let problem = format!("too few log nodes agree on the cell's incarnation: {survey}");
+                        tracing::warn!("{problem}");
+                        set_problem(PROBLEM_KIND, Some(problem));
+                    }
+                    Decision::Wait => {}
+                }
+                for &peer in survey.names.keys().filter(|peer| **peer != node.id) {
+                    sender.send(peer, &AdminMessage::GetDirectoryOrigin);
+                }
+            }
+        }
+    }
+}
+
+/// Returns the incarnation that answers a quorum read of the cell map.
+async fn find_serving_incarnation(
+    config: &RegionConfig,
+    cell_name: &str,
+    node_name: &str,
+) -> anyhow::Result<CellIncarnation> {
+    sleep(MAP_READ_TIMEOUT).await;
+    loop {
+        // A network keeps the first incarnation that it meets, so each attempt needs its own.
+        let network = Network::connect_as(config, cell_name, node_name)?;
+        let mut client = MapClient::new(&network);
+        if client.change_map(MapChange::ReadVersion, MAP_READ_TIMEOUT).await.is_ok()
+            && let Some(incarnation) = network.get_cell_incarnation()
+        {
+            return Ok(incarnation);
+        }
+    }
+}

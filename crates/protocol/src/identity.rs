@@ -1,0 +1,44 @@
+//! Which life of a cell a data directory or a process belongs to.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::BootId;
+
+/// A random number that the log nodes agree on at a cell's first start. A cell that is rebuilt from
+/// empty disks gets another one, even with the same configuration file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CellIncarnation(pub u64);
+
+impl CellIncarnation {
+    /// A majority of the nine log nodes that found a cell.
+    pub const QUORUM: usize = 5;
+}
+
+impl fmt::Display for CellIncarnation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// What a log node tells the other log nodes about its data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryOrigin {
+    /// `None` until the directory has joined a cell. It never changes afterwards.
+    pub incarnation: Option<CellIncarnation>,
+    /// The directory's input to the agreement on an incarnation. It is the same after a restart.
+    pub proposal: u64,
+    /// Present if release 0.1.0, which stored no identity, left data in the directory.
+    pub legacy: Option<LegacyFingerprint>,
+}
+
+/// The random numbers that a directory of release 0.1.0 held when it was adopted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LegacyFingerprint {
+    /// The processes that wrote its logs. Only directories of one incarnation have one in common.
+    pub writers: BTreeSet<BootId>,
+    /// The salts of its log segments. Only copies of one directory have one in common.
+    pub salts: BTreeSet<u64>,
+}

@@ -1,0 +1,96 @@
+//! Keeps the processes of different incarnations of a cell apart (invariant I9).
+//!
+//! A log node takes its incarnation from its data directory. Every other [`Network`] takes that of
+//! the first log node that it connects to, and keeps it for life.
+
+use std::collections::BTreeSet;
+
+use celldb_protocol::identity::DirectoryOrigin;
+use celldb_protocol::{CellIncarnation, NodeId};
+use tokio::sync::{Notify, watch};
+
+use crate::Network;
+use crate::endpoint::Endpoint;
+
+static RESTART_REQUEST: Notify = Notify::const_new();
+
+#[derive(Default)]
+pub(crate) struct IncarnationState {
+    incarnation: watch::Sender<Option<CellIncarnation>>,
+    /// The log nodes whose last handshake showed another incarnation.
+    foreign_log_nodes: watch::Sender<BTreeSet<NodeId>>,
+    /// Only log nodes have one.
+    pub directory_origin: watch::Sender<Option<DirectoryOrigin>>,
+}
+
+impl IncarnationState {
+    pub fn get_incarnation(&self) -> Option<CellIncarnation> {
+        *self.incarnation.borrow()
+    }
+
+    pub async fn wait_for_incarnation(&self) {
+        drop(self.incarnation.subscribe().wait_for(Option::is_some).await);
+    }
+
+    /// Records the `incarnation` that the authenticated `log_node` has presented.
+    pub fn record_log_node(&self, log_node: NodeId, incarnation: CellIncarnation) {
+        self.set_if_unknown(incarnation);
+        let is_foreign = self.get_incarnation() != Some(incarnation);
+        self.foreign_log_nodes.send_if_modified(|nodes| {
+            if is_foreign { nodes.insert(log_node) } else { nodes.remove(&log_node) }
+        });
+    }
+
+    pub async fn wait_for_rebuild(&self) {
+        let mut nodes = self.foreign_log_nodes.subscribe();
+        drop(nodes.wait_for(|nodes| nodes.len() >= CellIncarnation::QUORUM).await);
+    }
+
+    fn set_if_unknown(&self, incarnation: CellIncarnation) {
+        self.incarnation.send_modify(|own| *own = own.or(Some(incarnation)));
+    }
+}
+
+impl Network {
+    /// Returns `None` until the network has connected to a log node. A map implies that it has.
+    pub fn get_cell_incarnation(&self) -> Option<CellIncarnation> {
+        self.endpoint.incarnation.get_incarnation()
+    }
+
+    /// Sets the incarnation of a log node. Until then, only its `Admin` channel has connections.
+    pub fn set_cell_incarnation(&self, incarnation: CellIncarnation) {
+        self.endpoint.incarnation.set_if_unknown(incarnation);
+        assert_eq!(
+            self.get_cell_incarnation(),
+            Some(incarnation),
+            "the incarnation is already set"
+        );
+    }
+
+    /// Sets what the `Admin` channel of a log node reports about its data directory.
+    pub fn publish_directory_origin(&self, origin: DirectoryOrigin) {
+        self.endpoint.incarnation.directory_origin.send_replace(Some(origin));
+    }
+
+    /// Returns once the cell has another incarnation than this network, which is then useless.
+    pub async fn wait_for_rebuild(&self) {
+        self.endpoint.incarnation.wait_for_rebuild().await;
+    }
+
+    /// Ends [`wait_for_restart_request`] once the cell has been rebuilt. [`Network::bind`] does
+    /// this by itself.
+    pub async fn request_restart_after_rebuild(self) {
+        request_restart_after_rebuild(&self.endpoint).await;
+    }
+}
+
+pub(crate) async fn request_restart_after_rebuild(endpoint: &Endpoint) {
+    endpoint.incarnation.wait_for_rebuild().await;
+    tracing::warn!("restarting: the log nodes of {} have another incarnation", endpoint.realm.name);
+    RESTART_REQUEST.notify_one();
+}
+
+/// Returns once this process holds maps, pages or sessions of a cell that no longer exists.
+pub async fn wait_for_restart_request() {
+    RESTART_REQUEST.notified().await;
+}
