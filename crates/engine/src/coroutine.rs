@@ -13,7 +13,7 @@ use crate::preemption::{clear_scope, suspend_scope};
 
 /// Address space per coroutine. Only the touched part is resident: 8 KiB for a payment, and about
 /// 1.5 MiB at SQLite's nesting limits.
-const STACK_SIZE: usize = 8 << 20;
+pub(crate) const STACK_SIZE: usize = 8 << 20;
 /// Mapping a stack costs about 15 µs, and reusing one about 10 ns.
 const MAX_IDLE_STACKS: usize = 512;
 

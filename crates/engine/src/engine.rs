@@ -33,7 +33,8 @@ pub struct EngineOptions {
     /// half of them.
     pub max_active_connections: usize,
     pub max_idle_connections: usize,
-    /// How long a statement runs before it lets other work use the thread.
+    /// How long a statement runs before it lets other work use the thread. With `Duration::ZERO` or
+    /// `Duration::MAX` the engine is deterministic: no clock and no worker thread affects the order.
     pub time_slice: Duration,
     /// Timeout of a wait for the database lock in a session that has no `lock_timeout`.
     pub database_lock_timeout: Duration,
@@ -116,7 +117,7 @@ pub(crate) struct EngineState {
 
 impl Engine {
     pub fn new(options: EngineOptions) -> Self {
-        celldb_sql_types::set_interrupt_handler(crate::preemption::handle_interrupt);
+        crate::preemption::install_handlers();
         let options = Rc::new(options);
         Self(Rc::new(EngineState {
             page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),

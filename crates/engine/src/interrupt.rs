@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 
 use crate::coroutine::block_on;
 use crate::scheduler::{SliceKind, Tenant};
+use crate::workers::WorkerSet;
 
 /// An error that stops all work that watches it.
 #[derive(Default)]
@@ -71,6 +72,10 @@ impl Interrupt {
         } else {
             Ok(())
         }
+    }
+
+    pub fn get_workers(&self) -> Option<&WorkerSet> {
+        self.tenant.workers.as_ref()
     }
 
     pub fn check_cancellation(&self) -> SqlResult<()> {

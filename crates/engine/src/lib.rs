@@ -30,6 +30,7 @@ mod session_changes;
 pub mod testing;
 mod transaction;
 mod vfs;
+mod workers;
 
 pub use async_trait::async_trait;
 pub use coroutine::{block_on, is_on_coroutine, run_coroutine};
@@ -40,3 +41,4 @@ pub use pages::HEADER_PAGE_COUNT;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
 pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions};
+pub use workers::is_on_worker;

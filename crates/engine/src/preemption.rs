@@ -6,9 +6,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlError, SqlResult, count_steps, reset_step_count, sql_error};
+use celldb_sql_types::{
+    SqlError, SqlResult, Workers, count_steps, reset_step_count, set_interrupt_handler,
+    set_workers, sql_error,
+};
 
 use crate::interrupt::Interrupt;
+use crate::workers::{WorkerSet, check_job_cancellation};
 
 /// Limits the sum of SQLite's allocations for one statement. It copies a subquery's output
 /// expression to each reference, so a short text can expand exponentially.
@@ -29,7 +33,8 @@ thread_local! {
     static COMPILATION_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
-/// Runs `function`, which yields in [`count_steps`]. If that has failed, so does this.
+/// Runs `function`, which yields in [`count_steps`] and waits for workers. If either has failed, so
+/// does this.
 pub(crate) fn run_preemptible<T>(
     interrupt: &Rc<Interrupt>,
     function: impl FnOnce() -> SqlResult<T>,
@@ -62,9 +67,42 @@ pub(crate) fn clear_scope() {
     COMPILATION_BYTES.set(None);
 }
 
-/// The handler of [`count_steps`].
-pub(crate) fn handle_interrupt() -> SqlResult<()> {
-    check_scope(Interrupt::check)
+/// Connects [`count_steps`] and the offloading of work to the running statement.
+pub(crate) fn install_handlers() {
+    set_interrupt_handler(|| check_job_cancellation().and_then(|()| check_scope(Interrupt::check)));
+    set_workers(&ScopeWorkers);
+}
+
+/// The workers of the database whose statement is running.
+struct ScopeWorkers;
+
+impl Workers for ScopeWorkers {
+    fn is_available(&self) -> bool {
+        find_interrupt().is_some_and(|interrupt| interrupt.get_workers().is_some())
+    }
+
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> SqlResult<()> {
+        use_workers(|workers, interrupt| workers.run_job(job, interrupt))
+    }
+
+    fn run_borrowing_job(&self, job: &mut (dyn FnMut() + Send)) {
+        use_workers(|workers, interrupt| workers.run_borrowing_job(job, interrupt));
+    }
+}
+
+fn use_workers<T>(run: impl FnOnce(&WorkerSet, &Interrupt) -> T) -> T {
+    let interrupt = find_interrupt().expect("a job was started outside run_preemptible");
+    let result = run(interrupt.get_workers().expect("the engine has no workers"), &interrupt);
+    // A cancellation may have changed the result of the job, so it must fail the scope.
+    let _ = check_scope(Interrupt::check_cancellation);
+    result
+}
+
+fn find_interrupt() -> Option<Rc<Interrupt>> {
+    let scope = SCOPE.take()?;
+    let interrupt = Rc::clone(&scope.interrupt);
+    SCOPE.set(Some(scope));
+    Some(interrupt)
 }
 
 /// Returns whether SQLite may allocate `byte_count` bytes.

@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 
 use crate::coroutine::get_resume_time;
 use crate::interrupt::Cancellation;
+use crate::workers::WorkerSet;
 
 /// Usage is forgotten after this many time slices, so a database that takes less than this part of
 /// the thread never waits.
@@ -72,6 +73,8 @@ pub(crate) struct Tenant {
     pub running_time: Cell<Duration>,
     /// Triggered when the database is closed.
     pub cancellation: Cancellation,
+    /// `None` if the engine must be deterministic.
+    pub workers: Option<WorkerSet>,
 }
 
 impl Tenant {
@@ -80,6 +83,8 @@ impl Tenant {
         Self {
             charged_until: scheduler.charged_until.clone(),
             shared_until: Cell::new(now),
+            workers: (!matches!(scheduler.time_slice, Duration::ZERO | Duration::MAX))
+                .then(WorkerSet::new),
             scheduler,
             run_queue: Mutex::new(()),
             waiter_token: Rc::default(),

@@ -3,8 +3,8 @@
 use crate::context::get_enum;
 use crate::datetime::MICROS_PER_DAY;
 use crate::{
-    Category, Context, Interval, Jsonb, Numeric, SqlError, SqlResult, Type, Value, Volatility,
-    float, format_text, integer, parse_text, vector,
+    Category, Context, Cost, Interval, Jsonb, Numeric, SqlError, SqlResult, Type, Value,
+    Volatility, float, format_text, integer, parse_text, run_with_context, vector,
 };
 
 /// Ordered from the context that allows the fewest casts to the one that allows all.
@@ -106,12 +106,20 @@ pub fn cast_value(
     target: Type,
     context: &dyn Context,
 ) -> SqlResult<Value> {
+    let cost = match &value {
+        Value::Text(text) | Value::Json(text) => Cost::of_parsing(text.len(), target),
+        _ => Cost::of_value(&value),
+    };
+    run_with_context(cost, context, move |context| apply_cast(value, source, target, context))
+}
+
+fn apply_cast(value: Value, source: Type, target: Type, context: &dyn Context) -> SqlResult<Value> {
     match (value, source, target) {
         (Value::Null, ..) => Ok(Value::Null),
         (value, ..) if source == target => Ok(value),
         (Value::Array(elements), Type::Array(source), Type::Array(target)) => {
             let cast_element =
-                |value| cast_value(value, source.get_type(), target.get_type(), context);
+                |value| apply_cast(value, source.get_type(), target.get_type(), context);
             elements.into_iter().map(cast_element).collect::<SqlResult<_>>().map(Value::Array)
         }
         (Value::Text(text), Type::Int2Vector | Type::OidVector, Type::Array(element)) => {

@@ -7,6 +7,7 @@
 //! - [`Type`] and [`Value`] are the data model.
 //! - `codec` converts values to and from the wire formats and the form that SQLite stores.
 //! - `cast` and `function` answer the binder's questions and hold the implementations.
+//! - `interrupt` and `offload` keep long computations from holding the event loop.
 //! - The other modules each implement one family of types and register its functions.
 
 #[macro_use]
@@ -30,6 +31,7 @@ mod integer;
 mod interrupt;
 mod json;
 mod numeric;
+mod offload;
 mod record;
 mod sql_state;
 mod text;
@@ -60,6 +62,10 @@ pub use interrupt::{
 };
 pub use json::{Jsonb, assign_json_subscripts};
 pub use numeric::Numeric;
+pub use offload::{
+    ContextSnapshot, Cost, Workers, drop_in_background, offload, offload_call, run_with_context,
+    run_with_cost, set_workers, should_offload,
+};
 pub use sql_state::SqlState;
 pub use text::keyword::{KeywordCategory, get_keyword_category};
 pub use text::quote::{quote_identifier, quote_literal};

@@ -1,7 +1,7 @@
 //! Type modifiers, encoded as PostgreSQL's `atttypmod` because drivers decode them.
 
 use crate::datetime::round_micros;
-use crate::{Interval, SqlResult, Timestamp, Type, Value, text};
+use crate::{Cost, Interval, SqlResult, Timestamp, Type, Value, run_with_cost, text};
 
 /// The type modifier of a type that has none.
 pub const NO_TYPMOD: i32 = -1;
@@ -86,6 +86,10 @@ pub fn apply_typmod(
     if typmod < 0 {
         return Ok(value);
     }
+    run_with_cost(Cost::of_value(&value), move || fit_value(value, data_type, typmod, is_explicit))
+}
+
+fn fit_value(value: Value, data_type: Type, typmod: i32, is_explicit: bool) -> SqlResult<Value> {
     let round_time = |micros| round_micros(micros, (typmod & 0xffff).min(MAX_SECOND_PRECISION));
     let round_timestamp = |timestamp: Timestamp| {
         if timestamp.is_finite() { Timestamp::new(round_time(timestamp.0)) } else { Ok(timestamp) }
@@ -107,7 +111,7 @@ pub fn apply_typmod(
             Value::Interval(Interval::new(months.into(), days.into(), round_time(micros))?)
         }
         (Value::Array(elements), Type::Array(element)) => {
-            let fit_element = |value| apply_typmod(value, element.get_type(), typmod, is_explicit);
+            let fit_element = |value| fit_value(value, element.get_type(), typmod, is_explicit);
             Value::Array(elements.into_iter().map(fit_element).collect::<SqlResult<_>>()?)
         }
         (value, _) => value,

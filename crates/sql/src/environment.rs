@@ -1,9 +1,13 @@
 //! What functions can read besides their arguments, at run time and at compile time.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use celldb_sql_types::{Context, EnumType, TimeContext, TimeZone, Timestamp, Value};
+use celldb_sql_types::{
+    Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp, Value,
+};
 
 use crate::bind::TableUse;
 use crate::catalog::Catalog;
@@ -74,34 +78,49 @@ impl Context for Environment<'_> {
     fn find_enum(&self, oid: u32) -> Option<&EnumType> {
         self.catalog.find_enum(oid)
     }
+
+    fn create_snapshot(&self) -> ContextSnapshot {
+        ContextSnapshot {
+            enums: copy_enums(self.catalog),
+            time_zone: self.get_time_zone(),
+            transaction_time: self.get_transaction_time(),
+            statement_time: self.get_statement_time(),
+            is_session_dependent: Arc::default(),
+        }
+    }
+}
+
+fn copy_enums(catalog: &Catalog) -> Vec<(u32, EnumType)> {
+    let ids = catalog.get_enums().map(|enumeration| enumeration.id);
+    ids.filter_map(|id| Some((id, catalog.find_enum(id)?.clone()))).collect()
 }
 
 /// The context for values that are computed while compiling. Sessions share plans, so it has no
 /// session: it answers with placeholders, and records that the result must be discarded.
 pub(crate) struct CompileContext<'a> {
     catalog: &'a Catalog,
-    is_session_dependent: Cell<bool>,
+    is_session_dependent: Arc<AtomicBool>,
 }
 
 impl<'a> CompileContext<'a> {
     pub fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, is_session_dependent: Cell::new(false) }
+        Self { catalog, is_session_dependent: Arc::default() }
     }
 
     /// Returns whether a computation has read the time, the time zone or random bytes.
     pub fn is_session_dependent(&self) -> bool {
-        self.is_session_dependent.get()
+        self.is_session_dependent.load(Ordering::Relaxed)
     }
 }
 
 impl TimeContext for CompileContext<'_> {
     fn get_time_zone(&self) -> TimeZone {
-        self.is_session_dependent.set(true);
+        self.is_session_dependent.store(true, Ordering::Relaxed);
         TimeZone::default()
     }
 
     fn get_transaction_time(&self) -> Timestamp {
-        self.is_session_dependent.set(true);
+        self.is_session_dependent.store(true, Ordering::Relaxed);
         Timestamp(0)
     }
 }
@@ -116,10 +135,20 @@ impl Context for CompileContext<'_> {
     }
 
     fn fill_random_bytes(&self, _bytes: &mut [u8]) {
-        self.is_session_dependent.set(true);
+        self.is_session_dependent.store(true, Ordering::Relaxed);
     }
 
     fn find_enum(&self, oid: u32) -> Option<&EnumType> {
         self.catalog.find_enum(oid)
+    }
+
+    fn create_snapshot(&self) -> ContextSnapshot {
+        ContextSnapshot {
+            enums: copy_enums(self.catalog),
+            time_zone: TimeZone::default(),
+            transaction_time: Timestamp(0),
+            statement_time: Timestamp(0),
+            is_session_dependent: Arc::clone(&self.is_session_dependent),
+        }
     }
 }

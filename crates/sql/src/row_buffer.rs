@@ -1,6 +1,6 @@
 //! Rows that a statement holds in memory.
 
-use celldb_sql_types::{SqlResult, Value, sql_error};
+use celldb_sql_types::{Cost, SqlResult, Value, drop_in_background, sql_error};
 
 use crate::RowSink;
 
@@ -12,11 +12,13 @@ const MAX_BUFFERED_BYTES: usize = 1 << 30;
 pub(crate) struct RowBuffer {
     rows: Vec<Vec<Value>>,
     budget: MemoryBudget,
+    cost: Cost,
 }
 
 impl RowBuffer {
     pub fn push(&mut self, row: Vec<Value>) -> SqlResult<()> {
         self.budget.charge(&row)?;
+        self.cost += Cost::of_row(&row);
         self.rows.push(row);
         Ok(())
     }
@@ -25,14 +27,26 @@ impl RowBuffer {
         &self.rows
     }
 
-    pub fn into_rows(self) -> Vec<Vec<Value>> {
-        self.rows
+    pub fn get_mean_row_cost(&self) -> Cost {
+        self.cost.divide(self.rows.len())
+    }
+
+    pub fn into_rows(mut self) -> Vec<Vec<Value>> {
+        std::mem::take(&mut self.rows)
+    }
+}
+
+impl Drop for RowBuffer {
+    fn drop(&mut self) {
+        if self.cost.is_high() && !self.rows.is_empty() {
+            drop_in_background(std::mem::take(&mut self.rows));
+        }
     }
 }
 
 impl RowSink for RowBuffer {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        self.push(row.to_vec())
+        self.push(row.iter().map(Value::copy).collect())
     }
 }
 

@@ -430,15 +430,15 @@ impl SessionServer {
 }
 
 /// Returns whether a panic at `location` may unwind and end only its session. That holds for the
-/// SQL compiler and the types, which change nothing that outlives the transaction. A panic in the
-/// engine or the log must end the process.
+/// SQL compiler, the types and the workers, which change nothing that outlives the transaction. A
+/// panic in the engine or the log must end the process.
 pub fn is_panic_confined(location: &Location<'_>) -> bool {
     let mut components = Path::new(location.file()).iter();
     let is_sql_crate = components.any(|name| name == "crates")
         && components
             .next()
             .is_some_and(|name| name == "sql" || name == "sql-parser" || name == "sql-types");
-    is_sql_crate && celldb_engine::is_on_coroutine()
+    is_sql_crate && celldb_engine::is_on_coroutine() || celldb_engine::is_on_worker()
 }
 
 /// Ends the session of a request that has panicked. An earlier part of it may have committed.

@@ -119,7 +119,7 @@ impl Session {
     fn insert_copied_rows(&mut self, copy: &mut CopyIn) -> SqlResult<()> {
         let transaction = self.block.access_database(&mut self.output.gate)?;
         let mut row = Vec::new();
-        while copy.decoder.read_row(&mut row)? {
+        while self.attachment.engine.run_preemptible(|| copy.decoder.read_row(&mut row))? {
             let tag = transaction
                 .execute(&copy.plan, &row, &mut DiscardSink)
                 .map_err(|error| copy.decoder.locate_error(error))?;

@@ -90,7 +90,7 @@ impl Session {
         if types.is_empty() {
             return Ok(Vec::new());
         }
-        let time_context = self.get_time_context();
+        let (time_context, engine) = (self.get_time_context(), self.attachment.engine.clone());
         let mut parameters = Vec::with_capacity(types.len());
         for (index, (value, &data_type)) in bind.list_values().zip(types).enumerate() {
             parameters.push(match (value, bind.parameter_formats.get_format(index)) {
@@ -105,10 +105,12 @@ impl Session {
                     })?;
                     Value::Int(oid.into())
                 }
-                (Some(bytes), Format::Text) => {
-                    parse_text(decode_utf8(bytes)?, data_type, &time_context)?
+                (Some(bytes), Format::Text) => engine.run_preemptible(|| {
+                    parse_text(decode_utf8(bytes)?, data_type, &time_context)
+                })?,
+                (Some(bytes), Format::Binary) => {
+                    engine.run_preemptible(|| parse_binary(bytes, data_type))?
                 }
-                (Some(bytes), Format::Binary) => parse_binary(bytes, data_type)?,
             });
         }
         Ok(parameters)

@@ -4,11 +4,15 @@ use super::{Accumulator, get_arguments};
 use crate::function::registry::Registry;
 use crate::json::build::{format_json, format_member};
 use crate::value::check_value_size;
-use crate::{Context, Jsonb, SqlResult, Type, Value};
+use crate::{Context, Cost, Jsonb, SqlResult, Type, Value};
 
 struct StringAggregate(Value);
 
 impl Accumulator for StringAggregate {
+    fn estimate_cost(&self) -> Cost {
+        Cost::of_value(&self.0)
+    }
+
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         let [input, separator] = get_arguments(arguments)?;
         match (&mut self.0, input) {
@@ -42,6 +46,10 @@ struct ArrayAggregate {
 }
 
 impl Accumulator for ArrayAggregate {
+    fn estimate_cost(&self) -> Cost {
+        Cost::of_bytes(self.byte_count)
+    }
+
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         let [input] = get_arguments(arguments)?;
         self.byte_count += input.get_size();
@@ -63,6 +71,10 @@ struct JsonAggregate {
 }
 
 impl Accumulator for JsonAggregate {
+    fn estimate_cost(&self) -> Cost {
+        Cost::of_parsing(self.body.len(), Type::Jsonb)
+    }
+
     fn add_row(&mut self, arguments: &[Value], context: &dyn Context) -> SqlResult<()> {
         let time_zone = context.get_time_zone();
         let (separator, item) = if self.is_object {

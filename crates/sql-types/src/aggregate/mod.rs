@@ -9,16 +9,21 @@ mod statistics;
 use std::collections::VecDeque;
 
 use crate::function::registry::Registry;
-use crate::{Context, Implementation, SqlError, SqlResult, Type, Value, Volatility};
+use crate::{
+    Context, Cost, Implementation, SqlError, SqlResult, Type, Value, Volatility, count_steps,
+};
 
 pub type AccumulatorFactory = fn() -> Box<dyn Accumulator>;
 
 /// The state of one aggregate call. It receives every row, null arguments included.
-pub trait Accumulator {
+pub trait Accumulator: Send {
     fn add_row(&mut self, arguments: &[Value], context: &dyn Context) -> SqlResult<()>;
 
     /// May be called repeatedly, between rows.
     fn get_result(&self, context: &dyn Context) -> SqlResult<Value>;
+
+    /// Returns the cost of one pass over the state, which decides where the result is computed.
+    fn estimate_cost(&self) -> Cost;
 }
 
 /// Adapts any aggregate to a window frame from which rows are also removed.
@@ -28,19 +33,26 @@ pub trait Accumulator {
 pub struct SlidingAccumulator {
     create_accumulator: AccumulatorFactory,
     rows: VecDeque<Vec<Value>>,
+    max_row_cost: Cost,
     /// Holds the aggregate of `rows`, unless a row was removed since the last result.
     accumulator: Option<Box<dyn Accumulator>>,
 }
 
 impl SlidingAccumulator {
     pub fn new(create_accumulator: AccumulatorFactory) -> Self {
-        Self { create_accumulator, rows: VecDeque::new(), accumulator: None }
+        Self {
+            create_accumulator,
+            rows: VecDeque::new(),
+            max_row_cost: Cost::default(),
+            accumulator: None,
+        }
     }
 
     pub fn add_row(&mut self, arguments: Vec<Value>, context: &dyn Context) -> SqlResult<()> {
         if let Some(accumulator) = &mut self.accumulator {
             accumulator.add_row(&arguments, context)?;
         }
+        self.max_row_cost = self.max_row_cost.max(Cost::of_row(&arguments));
         self.rows.push_back(arguments);
         Ok(())
     }
@@ -55,8 +67,17 @@ impl SlidingAccumulator {
             return accumulator.get_result(context);
         }
         let mut accumulator = (self.create_accumulator)();
+        count_steps(self.rows.len())?;
         self.rows.iter().try_for_each(|row| accumulator.add_row(row, context))?;
         self.accumulator.insert(accumulator).get_result(context)
+    }
+
+    /// Returns the cost of the next result.
+    pub fn estimate_cost(&self) -> Cost {
+        match &self.accumulator {
+            Some(accumulator) => accumulator.estimate_cost(),
+            None => self.max_row_cost.repeat(self.rows.len()),
+        }
     }
 }
 

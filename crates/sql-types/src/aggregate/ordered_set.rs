@@ -4,11 +4,10 @@
 use super::Accumulator;
 use crate::compare::compare_untyped;
 use crate::function::registry::Registry;
-use crate::value::check_value_size;
-use crate::{Context, SqlResult, Type, Value};
+use crate::{Context, Cost, SqlResult, Type, Value};
 
 struct OrderedSet {
-    /// The non-null inputs.
+    /// The non-null inputs. The caller has sorted them in memory, and so limits their size.
     values: Vec<Value>,
     fraction: Value,
     /// Receives at least one value.
@@ -16,12 +15,16 @@ struct OrderedSet {
 }
 
 impl Accumulator for OrderedSet {
+    fn estimate_cost(&self) -> Cost {
+        Cost::of_elements(self.values.len())
+    }
+
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         if let [fraction, _] = arguments {
             self.fraction = fraction.clone();
         }
         self.values.extend(arguments.last().filter(|value| !value.is_null()).cloned());
-        check_value_size(size_of_val(&self.values[..]))
+        Ok(())
     }
 
     fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {

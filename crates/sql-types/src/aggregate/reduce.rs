@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use super::{Accumulator, get_arguments};
 use crate::compare::compare_untyped;
 use crate::function::registry::Registry;
-use crate::{Context, Numeric, SqlResult, Type, Value, float, integer};
+use crate::{Context, Cost, Numeric, SqlResult, Type, Value, float, integer};
 
 struct Reduction {
     /// Null until the first non-null input.
@@ -41,6 +41,10 @@ impl Reduction {
 }
 
 impl Accumulator for Reduction {
+    fn estimate_cost(&self) -> Cost {
+        Cost::of_value(&self.state)
+    }
+
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         let [input] = get_arguments(arguments)?;
         if self.try_add_in_place(input) {

@@ -2,7 +2,7 @@
 
 use super::{Accumulator, AccumulatorFactory, get_arguments};
 use crate::function::registry::Registry;
-use crate::{Context, SqlError, SqlResult, Type, Value};
+use crate::{Context, Cost, SqlError, SqlResult, Type, Value};
 
 /// `xx`, `yy` and `xy` are the sums of the products of the deviations from the means.
 #[derive(Default)]
@@ -21,6 +21,10 @@ struct Regression {
 }
 
 impl Accumulator for Regression {
+    fn estimate_cost(&self) -> Cost {
+        Cost::default()
+    }
+
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         let &[Value::Float8(y), Value::Float8(x)] = get_arguments(arguments)? else {
             return Ok(());

@@ -4,7 +4,7 @@
 use super::reduce::widen;
 use super::{Accumulator, AccumulatorFactory, get_arguments};
 use crate::function::registry::Registry;
-use crate::{Context, Numeric, SqlResult, Type, Value};
+use crate::{Context, Cost, Numeric, SqlResult, Type, Value};
 
 enum Moments {
     Empty,
@@ -27,6 +27,13 @@ struct MomentAggregate {
 }
 
 impl Accumulator for MomentAggregate {
+    fn estimate_cost(&self) -> Cost {
+        match &self.moments {
+            Moments::Exact { square_sum, .. } => Cost::of_number(square_sum),
+            Moments::Empty | Moments::Float { .. } => Cost::default(),
+        }
+    }
+
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         let [input] = get_arguments(arguments)?;
         let count = self.count as f64 + 1.0;

@@ -3,8 +3,8 @@
 use super::text::write_display;
 use crate::datetime::MICROS_PER_DAY;
 use crate::{
-    Date, FixedTimeContext, Interval, Numeric, SqlError, SqlResult, TimeZone, Timestamp, Type,
-    Value, decode_utf8, parse_text,
+    Cost, Date, FixedTimeContext, Interval, Numeric, SqlError, SqlResult, TimeZone, Timestamp,
+    Type, Value, decode_utf8, parse_text, run_with_cost,
 };
 
 const JSONB_VERSION: u8 = 1;
@@ -47,7 +47,8 @@ pub(crate) fn create_format_error(data_type: Type) -> SqlError {
 /// Parses a non-null value. An enum label is validated later, when it is cast or stored.
 pub fn parse_binary(bytes: &[u8], data_type: Type) -> SqlResult<Value> {
     let mut reader = Reader(bytes);
-    let value = read_value(&mut reader, data_type)?;
+    let cost = Cost::of_parsing(bytes.len(), data_type);
+    let value = run_with_cost(cost, || read_value(&mut reader, data_type))?;
     if reader.0.is_empty() { Ok(value) } else { Err(create_format_error(data_type)) }
 }
 
@@ -124,6 +125,10 @@ fn read_elements(reader: &mut Reader, element_type: Type) -> SqlResult<Vec<Value
 
 /// Appends the binary format of a non-null `value`.
 pub fn write_binary(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResult<()> {
+    run_with_cost(Cost::of_value(value), move || write_value(value, data_type, output))
+}
+
+fn write_value(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResult<()> {
     match (value, data_type) {
         (Value::Bool(boolean), _) => output.push(u8::from(*boolean)),
         (Value::Int(integer), _) => {
@@ -174,7 +179,7 @@ fn write_elements(elements: &[Value], element_type: Type, output: &mut Vec<u8>) 
         output.extend((-1i32).to_be_bytes());
         if !element.is_null() {
             let start = output.len();
-            write_binary(element, element_type, output)?;
+            write_value(element, element_type, output)?;
             let size = (output.len() - start) as u32;
             output[start - 4..start].copy_from_slice(&size.to_be_bytes());
         }

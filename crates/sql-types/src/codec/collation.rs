@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use super::composite;
 use super::storage::decode_interval;
-use crate::{Interval, Jsonb, Type, numeric};
+use crate::{Cost, Interval, Jsonb, Type, numeric, run_with_cost};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Collation {
@@ -38,6 +38,7 @@ impl Collation {
     #[inline]
     pub fn compare(self, left: &[u8], right: &[u8]) -> Ordering {
         let to_str = |bytes| std::str::from_utf8(bytes).unwrap_or_default();
+        let get_cost = || Cost::of_parsing(left.len() + right.len(), Type::Jsonb);
         match self {
             Self::Binary => left.cmp(right),
             Self::Rtrim => {
@@ -48,11 +49,15 @@ impl Collation {
                 let get_span = |bytes| decode_interval(to_str(bytes)).map(Interval::get_span);
                 get_span(left).cmp(&get_span(right))
             }
-            Self::Jsonb => match (Jsonb::parse(to_str(left)), Jsonb::parse(to_str(right))) {
-                (Ok(left), Ok(right)) => left.compare(&right),
-                (left, right) => left.is_ok().cmp(&right.is_ok()),
-            },
-            Self::Composite => composite::compare(to_str(left), to_str(right)),
+            Self::Jsonb => run_with_cost(get_cost(), move || {
+                match (Jsonb::parse(to_str(left)), Jsonb::parse(to_str(right))) {
+                    (Ok(left), Ok(right)) => left.compare(&right),
+                    (left, right) => left.is_ok().cmp(&right.is_ok()),
+                }
+            }),
+            Self::Composite => {
+                run_with_cost(get_cost(), move || composite::compare(to_str(left), to_str(right)))
+            }
         }
     }
 }

@@ -19,7 +19,10 @@ use std::borrow::Cow;
 
 use super::composite;
 use crate::context::get_enum;
-use crate::{Context, Date, Interval, Jsonb, Numeric, SqlError, SqlResult, Timestamp, Type, Value};
+use crate::{
+    Context, Cost, Date, Interval, Jsonb, Numeric, SqlError, SqlResult, Timestamp, Type, Value,
+    run_with_context, run_with_cost,
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum StoredValue<'a> {
@@ -38,11 +41,16 @@ pub fn encode_storage<'a>(
     use StoredValue::*;
     let encode_float =
         |float: f64| if float.is_nan() { Blob(Cow::Borrowed(&[])) } else { Real(float) };
+    let encode_parts = |encode: &(dyn Fn(&dyn Context) -> SqlResult<String> + Sync)| {
+        run_with_context(Cost::of_value(value), context, encode).map(|text| Text(text.into()))
+    };
     Ok(match value {
         Value::Null => Null,
         Value::Bool(boolean) => Integer((*boolean).into()),
         Value::Int(integer) | Value::Time(integer) => Integer(*integer),
-        Value::Numeric(number) => Text(number.format().into()),
+        Value::Numeric(number) => {
+            Text(run_with_cost(Cost::of_value(value), || number.format()).into())
+        }
         Value::Float4(float) => encode_float((*float).into()),
         Value::Float8(float) => encode_float(*float),
         Value::Text(text) | Value::Json(text) => match data_type {
@@ -56,12 +64,13 @@ pub fn encode_storage<'a>(
         Value::Interval(Interval { months, days, micros }) => {
             Text(format!("{months} {days} {micros}").into())
         }
-        Value::Jsonb(json) => Text(json.check_depth()?.to_string().into()),
-        Value::Array(elements) => {
-            let element_type = data_type.get_element_type();
-            Text(composite::encode_array(elements, element_type, context)?.into())
+        Value::Jsonb(json) => encode_parts(&|_| Ok(json.check_depth()?.to_string()))?,
+        Value::Array(elements) => encode_parts(&|context| {
+            composite::encode_array(elements, data_type.get_element_type(), context)
+        })?,
+        Value::Record(fields) => {
+            encode_parts(&|context| composite::encode_record(fields, context))?
         }
-        Value::Record(fields) => Text(composite::encode_record(fields, context)?.into()),
     })
 }
 
@@ -93,17 +102,26 @@ pub fn decode_storage(
         (Blob(_), Type::Float8) => Value::Float8(f64::NAN),
         (Blob(bytes), Type::Bytea) => Value::Bytea(bytes.into_owned()),
         (Blob(bytes), Type::Uuid) => Value::Uuid(bytes[..].try_into().map_err(|_| create_error())?),
-        (Text(text), Type::Numeric) => Value::Numeric(Numeric::parse(&text)?),
         (Text(text), Type::Interval) => {
             Value::Interval(decode_interval(&text).ok_or_else(create_error)?)
         }
+        (Text(text), Type::Numeric | Type::Jsonb | Type::Array(_) | Type::Record) => {
+            let cost = Cost::of_parsing(text.len(), data_type);
+            run_with_context(cost, context, |context| parse_stored_text(&text, data_type, context))?
+        }
         (Text(text), Type::Json) => Value::Json(text.into_owned()),
-        (Text(text), Type::Jsonb) => Value::Jsonb(Jsonb::parse(&text)?),
-        (Text(text), Type::Array(_)) => Value::Array(composite::decode_array(&text, context)?),
-        (Text(text), Type::Record) => Value::Record(composite::decode_record(&text, context)?),
         (Text(text), _) => Value::Text(text.into_owned()),
         _ => return Err(create_error()),
     })
+}
+
+fn parse_stored_text(text: &str, data_type: Type, context: &dyn Context) -> SqlResult<Value> {
+    match data_type {
+        Type::Numeric => Numeric::parse(text).map(Value::Numeric),
+        Type::Jsonb => Jsonb::parse(text).map(Value::Jsonb),
+        Type::Record => composite::decode_record(text, context).map(Value::Record),
+        _ => composite::decode_array(text, context).map(Value::Array),
+    }
 }
 
 pub(super) fn decode_interval(text: &str) -> Option<Interval> {

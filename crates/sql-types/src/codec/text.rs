@@ -4,13 +4,19 @@ use std::fmt::Display;
 use std::io::Write;
 
 use crate::datetime::{self, LocalTime};
+use crate::offload::offload_borrowing;
 use crate::{
-    Jsonb, Numeric, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, array, boolean, bytea,
-    float, integer, json, record, text, uuid,
+    Cost, FixedTimeContext, Jsonb, Numeric, SqlError, SqlResult, TimeContext, TimeZone, Type,
+    Value, array, boolean, bytea, float, integer, json, record, run_with_cost, should_offload,
+    text, uuid,
 };
 
 /// Validates client bytes as UTF-8 without NUL.
 pub fn decode_utf8(bytes: &[u8]) -> SqlResult<&str> {
+    run_with_cost(Cost::of_copied_bytes(bytes.len()), move || validate_utf8(bytes))
+}
+
+fn validate_utf8(bytes: &[u8]) -> SqlResult<&str> {
     let create_error = |byte: u8| {
         sql_error!(
             CHARACTER_NOT_IN_REPERTOIRE,
@@ -26,6 +32,16 @@ pub fn decode_utf8(bytes: &[u8]) -> SqlResult<&str> {
 /// Parses a non-null value. An enum label is validated later, when it is cast or stored, and the
 /// name in a `regclass` or a similar type stays text for the caller to look up.
 pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlResult<Value> {
+    if should_offload(Cost::of_parsing(input.len(), data_type)) {
+        let (time_zone, transaction_time) =
+            (context.get_time_zone(), context.get_transaction_time());
+        let context = FixedTimeContext { time_zone, transaction_time };
+        return offload_borrowing(move || parse_value(input, data_type, &context));
+    }
+    parse_value(input, data_type, context)
+}
+
+fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlResult<Value> {
     use Type::*;
     Ok(match data_type {
         Bool => Value::Bool(boolean::parse(input)?),
@@ -65,6 +81,10 @@ pub fn parse_text(input: &str, data_type: Type, context: &dyn TimeContext) -> Sq
 
 /// Appends the text format of `value`, which is nothing for null.
 pub fn write_text(value: &Value, time_zone: &TimeZone, output: &mut Vec<u8>) {
+    run_with_cost(Cost::of_value(value), move || write_value(value, time_zone, output));
+}
+
+fn write_value(value: &Value, time_zone: &TimeZone, output: &mut Vec<u8>) {
     match value {
         Value::Null => {}
         Value::Bool(boolean) => output.push(if *boolean { b't' } else { b'f' }),

@@ -8,11 +8,15 @@ mod unsupported;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccumulatorFactory, Context, SqlError, SqlResult, Type, Value};
+use crate::{
+    AccumulatorFactory, Context, Cost, SqlError, SqlResult, Type, Value, count_steps, offload_call,
+    should_offload,
+};
 
 pub type ScalarFunction = fn(&[Value], &dyn Context) -> SqlResult<Value>;
 pub type RowIterator = Box<dyn Iterator<Item = SqlResult<Vec<Value>>>>;
-pub type SetFunction = fn(&[Value], &dyn Context) -> SqlResult<RowIterator>;
+pub type SetFunction =
+    fn(&[Value], &dyn Context) -> SqlResult<Box<dyn Iterator<Item = SqlResult<Vec<Value>>> + Send>>;
 
 /// Stored in the catalog, so the order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,9 +61,37 @@ impl Function {
     #[inline]
     pub fn call(&self, arguments: &[Value], context: &dyn Context) -> SqlResult<Value> {
         match self.implementation {
-            Implementation::Scalar(function) => function(arguments, context),
+            Implementation::Scalar(function) => self.dispatch(function, arguments, context),
             _ => Err(SqlError::internal(format_args!("{} is not a scalar function", self.name))),
         }
+    }
+
+    /// Calls a set-returning function.
+    pub fn open_rows(&self, arguments: &[Value], context: &dyn Context) -> SqlResult<RowIterator> {
+        match self.implementation {
+            Implementation::Set { function, .. } => {
+                Ok(self.dispatch(function, arguments, context)?)
+            }
+            _ => Err(SqlError::internal(format_args!("{} does not return a set", self.name))),
+        }
+    }
+
+    /// Calls `function` on this thread, or on a worker if the `arguments` are large.
+    #[inline(always)]
+    fn dispatch<T: Send + 'static>(
+        &self,
+        function: fn(&[Value], &dyn Context) -> SqlResult<T>,
+        arguments: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<T> {
+        let cost = Cost::of_call(arguments);
+        if cost.get_step_count() > 0 {
+            count_steps(cost.get_step_count())?;
+            if should_offload(cost) && self.volatility != Volatility::Volatile {
+                return offload_call(arguments, context, function);
+            }
+        }
+        function(arguments, context)
     }
 }
 

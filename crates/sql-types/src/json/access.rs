@@ -1,5 +1,7 @@
 //! Reading parts of `json` and `jsonb` values.
 
+use std::collections::HashSet;
+
 use super::parser::{Child, split_children, trim_whitespace};
 use super::{Jsonb, create_kind_error, find_member, parse_index, resolve_index};
 use crate::function::registry::Registry;
@@ -173,6 +175,22 @@ fn has_key(json: &Jsonb, key: &str) -> bool {
     }
 }
 
+/// Applies `?` to each of `keys` that is not null, with one pass over an array.
+fn find_keys<'a>(json: &'a Jsonb, keys: &'a [Value]) -> impl Iterator<Item = bool> {
+    let get_string = |element: &'a Jsonb| match element {
+        Jsonb::String(text) => Some(text.as_str()),
+        _ => None,
+    };
+    let strings: Option<HashSet<_>> = match json {
+        Jsonb::Array(elements) => Some(elements.iter().filter_map(get_string).collect()),
+        _ => None,
+    };
+    keys.iter().filter_map(Value::as_str).map(move |key| match &strings {
+        Some(strings) => strings.contains(key),
+        None => has_key(json, key),
+    })
+}
+
 pub(super) fn register_functions(registry: &mut Registry) {
     macro_rules! define_accessors {
         ($type:ident, $to_owned:path, [
@@ -228,9 +246,9 @@ pub(super) fn register_functions(registry: &mut Registry) {
         "<@ jsonb_contained"(inner: Jsonb, outer: Jsonb) -> Bool = contains(outer, inner)?;
         "? jsonb_exists"(json: Jsonb, key: Text) -> Bool = has_key(json, key);
         "?| jsonb_exists_any"(json: Jsonb, keys: TextArray) -> Bool =
-            keys.iter().filter_map(Value::as_str).any(|key| has_key(json, key));
+            find_keys(json, keys).any(|is_found| is_found);
         "?& jsonb_exists_all"(json: Jsonb, keys: TextArray) -> Bool =
-            keys.iter().filter_map(Value::as_str).all(|key| has_key(json, key));
+            find_keys(json, keys).all(|is_found| is_found);
         "jsonb_pretty"(json: Jsonb) -> Text = format!("{json:#}");
     }
 }

@@ -6,6 +6,8 @@ use std::ops::{Add, Div, Mul, Neg, Rem, Sub};
 
 use num_bigint::{BigInt, Sign};
 
+use crate::{Cost, count_steps, run_with_cost};
+
 /// Invariant: `Large` holds only values outside the range of `i128`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Coefficient {
@@ -36,8 +38,17 @@ impl Coefficient {
     pub fn get_power_of_ten(exponent: u32) -> Self {
         match POWERS_OF_TEN.get(exponent as usize) {
             Some(power) => Small(*power),
-            None => BigInt::from(10).pow(exponent).into(),
+            None => Small(10).compute_power(exponent),
         }
+    }
+
+    #[cold]
+    pub fn compute_power(&self, exponent: u32) -> Self {
+        let base = self.to_big();
+        let half_bit_count = base.bits() * u64::from(exponent) / 2;
+        run_arithmetic(Cost::of_multiplication(half_bit_count, half_bit_count), || {
+            base.pow(exponent).into()
+        })
     }
 
     /// Converts decimal digits. An empty string is zero.
@@ -126,8 +137,26 @@ fn compute_large(
     operator(&left.to_big(), &right.to_big()).into()
 }
 
+/// Like [`compute_large`], for an `operator` that takes quadratic time. All long computations on
+/// numbers consist of these, whatever the size of their arguments.
+#[cold]
+fn compute_quadratic(
+    left: &Coefficient,
+    right: &Coefficient,
+    operator: fn(&BigInt, &BigInt) -> BigInt,
+) -> Coefficient {
+    let cost = Cost::of_multiplication(left.to_big().bits(), right.to_big().bits());
+    run_arithmetic(cost, || compute_large(left, right, operator))
+}
+
+fn run_arithmetic(cost: Cost, compute: impl FnOnce() -> Coefficient + Send) -> Coefficient {
+    // An error recurs at the next check.
+    count_steps(cost.get_step_count()).ok();
+    run_with_cost(cost, compute)
+}
+
 macro_rules! implement_operators {
-    ($($trait:ident $method:ident $checked_method:ident;)+) => {$(
+    ($($trait:ident $method:ident $checked_method:ident $compute:ident;)+) => {$(
         impl $trait for &Coefficient {
             type Output = Coefficient;
 
@@ -138,18 +167,18 @@ macro_rules! implement_operators {
                 {
                     return Small(result);
                 }
-                compute_large(self, other, |left, right| left.$method(right))
+                $compute(self, other, |left, right| left.$method(right))
             }
         }
     )+};
 }
 
 implement_operators! {
-    Add add checked_add;
-    Sub sub checked_sub;
-    Mul mul checked_mul;
-    Div div checked_div;
-    Rem rem checked_rem;
+    Add add checked_add compute_large;
+    Sub sub checked_sub compute_large;
+    Mul mul checked_mul compute_quadratic;
+    Div div checked_div compute_quadratic;
+    Rem rem checked_rem compute_quadratic;
 }
 
 impl Neg for &Coefficient {

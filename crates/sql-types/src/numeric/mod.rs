@@ -101,6 +101,13 @@ impl Numeric {
         }
     }
 
+    /// Returns the approximate length of the text format, or `None` for an ordinary number.
+    #[inline]
+    pub(crate) fn estimate_long_digit_count(&self) -> Option<usize> {
+        let scale = self.get_scale()? as usize;
+        (self.is_large() || scale > u8::MAX.into()).then(|| scale.max(self.get_heap_size() * 5 / 2))
+    }
+
     #[inline]
     pub(crate) fn is_large(&self) -> bool {
         matches!(self.0, Finite(Decimal { coefficient: Coefficient::Large(_), .. }))

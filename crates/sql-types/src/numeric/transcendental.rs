@@ -172,7 +172,7 @@ fn compute_power(
         let logarithm = compute_ln(base, working_scale).multiply(power);
         return round_unless_near_tie(&compute_exp(&logarithm, scale + TIE_DIGITS), scale);
     };
-    let coefficient = base.coefficient.to_big().pow(power.unsigned_abs() as u32).into();
+    let coefficient = base.coefficient.compute_power(power.unsigned_abs() as u32);
     let product = Decimal::new(coefficient, base.scale * power.abs() as i32);
     Ok(if power < 0 {
         Decimal::from(1).divide_to_scale(&product, scale)

@@ -5,7 +5,7 @@ use super::{find_character_offset, get_substring_range, join_strings};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::value::check_value_size;
-use crate::{BYTES_PER_STEP, SqlResult, Value, count_steps};
+use crate::{BYTES_PER_STEP, Cost, SqlResult, Value, count_steps, run_with_cost};
 
 fn get_substring(text: &str, start: i64, length: Option<i64>) -> SqlResult<&str> {
     let range = get_substring_range(start, length)?;
@@ -67,16 +67,22 @@ fn compute_padding<'a>(text: &'a str, length: i64, fill: &str) -> SqlResult<(&'a
 }
 
 fn pad_left(text: &str, length: i64, fill: &str) -> SqlResult<String> {
-    compute_padding(text, length, fill).map(|(text, padding)| padding + text)
+    run_with_cost(Cost::of_copied_bytes(length.max(0) as usize), || {
+        compute_padding(text, length, fill).map(|(text, padding)| padding + text)
+    })
 }
 
 fn pad_right(text: &str, length: i64, fill: &str) -> SqlResult<String> {
-    compute_padding(text, length, fill).map(|(text, padding)| [text, &padding].concat())
+    run_with_cost(Cost::of_copied_bytes(length.max(0) as usize), || {
+        compute_padding(text, length, fill).map(|(text, padding)| [text, &padding].concat())
+    })
 }
 
 fn repeat_text(text: &str, count: i64) -> SqlResult<String> {
-    check_value_size(text.len() * count.max(0) as usize)?;
-    Ok(text.repeat(count.max(0) as usize))
+    let count = count.max(0) as usize;
+    check_value_size(text.len() * count)?;
+    let cost = Cost::of_copied_bytes(text.len() * count);
+    Ok(run_with_cost(cost, || text.repeat(count)))
 }
 
 fn translate_characters(text: &str, from: &str, to: &str) -> SqlResult<String> {

@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use regex_automata::meta::{Config, Regex};
 use regex_automata::util::captures::Captures;
@@ -17,14 +17,19 @@ use super::regex_syntax::{Translation, create_syntax_error, translate};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::value::check_value_size;
-use crate::{BYTES_PER_STEP, SqlError, SqlResult, Value, count_steps};
+use crate::{
+    BYTES_PER_STEP, Cost, SqlError, SqlResult, Value, count_steps, offload, run_with_cost,
+    should_offload,
+};
 
 const CACHE_CAPACITY: usize = 32;
 /// With the capacity, this bounds the memory of a thread's cache.
 const MAX_AUTOMATON_BYTES: usize = 256 << 10;
+/// The approximate memory of one state, in the automata for both directions.
+const STATE_BYTES: usize = 64;
 
 thread_local! {
-    static CACHE: RefCell<VecDeque<Rc<Pattern>>> = const { RefCell::new(VecDeque::new()) };
+    static CACHE: RefCell<VecDeque<Arc<Pattern>>> = const { RefCell::new(VecDeque::new()) };
 }
 
 struct Pattern {
@@ -34,23 +39,44 @@ struct Pattern {
     longest_match: Regex,
     /// See [`create_inverse_pattern`].
     inverse_match: Option<Regex>,
+    state_count: usize,
     has_greedy_part: bool,
     has_lazy_part: bool,
 }
 
 impl Pattern {
-    fn get_cached(source: &str, ignores_case: bool) -> SqlResult<Rc<Self>> {
+    fn get_cached(source: &str, ignores_case: bool) -> SqlResult<Arc<Self>> {
+        let is_same =
+            |entry: &&Arc<Self>| entry.source == source && entry.ignores_case == ignores_case;
+        if let Some(pattern) = CACHE.with_borrow(|cache| cache.iter().find(is_same).cloned()) {
+            return Ok(pattern);
+        }
+        // A counted repetition makes a large automaton from a short pattern.
+        let byte_count =
+            if source.contains('{') { MAX_AUTOMATON_BYTES } else { source.len() * STATE_BYTES };
+        let cost = Cost::of_elements(byte_count);
+        count_steps(cost.get_step_count())?;
+        let pattern = Arc::new(run_with_cost(cost, || Self::compile(source, ignores_case))?);
         CACHE.with_borrow_mut(|cache| {
-            let is_same =
-                |entry: &&Rc<Self>| entry.source == source && entry.ignores_case == ignores_case;
-            if let Some(pattern) = cache.iter().find(is_same) {
-                return Ok(Rc::clone(pattern));
-            }
-            let pattern = Rc::new(Self::compile(source, ignores_case)?);
             cache.truncate(CACHE_CAPACITY - 1);
-            cache.push_front(Rc::clone(&pattern));
-            Ok(pattern)
-        })
+            cache.push_front(Arc::clone(&pattern));
+        });
+        Ok(pattern)
+    }
+
+    /// Runs `search`, which may visit each state of the automaton for each byte of `text`.
+    fn run_search<T: Send + 'static>(
+        self: Arc<Self>,
+        text: &str,
+        search: impl FnOnce(&Self, &str) -> SqlResult<T> + Send + 'static,
+    ) -> SqlResult<T> {
+        let cost = Cost::of_bytes(text.len()).repeat(self.state_count);
+        count_steps(cost.get_step_count())?;
+        if !should_offload(cost) {
+            return search(&self, text);
+        }
+        let text = text.to_owned();
+        offload(move || search(&self, &text))?
     }
 
     fn compile(source: &str, ignores_case: bool) -> SqlResult<Self> {
@@ -81,6 +107,7 @@ impl Pattern {
         Ok(Self {
             source,
             ignores_case,
+            state_count: first_match.memory_usage().div_ceil(STATE_BYTES),
             first_match,
             longest_match,
             inverse_match,
@@ -126,6 +153,14 @@ impl Pattern {
 /// another match.
 fn find_matches(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<(Span, Captures)>> {
     let pattern = Pattern::get_cached(pattern, flags.ignores_case)?;
+    pattern.run_search(text, move |pattern, text| collect_matches(text, pattern, flags))
+}
+
+fn collect_matches(
+    text: &str,
+    pattern: &Pattern,
+    flags: Flags,
+) -> SqlResult<Vec<(Span, Captures)>> {
     let (mut matches, mut start) = (Vec::new(), 0);
     while let Some((span, captures)) = pattern.find_match(text, start, flags.uses_groups)? {
         matches.push((span, captures));
@@ -176,7 +211,8 @@ impl Flags {
 }
 
 fn is_match(text: &str, pattern: &str, ignores_case: bool) -> SqlResult<bool> {
-    Ok(Pattern::get_cached(pattern, ignores_case)?.first_match.is_match(text))
+    Pattern::get_cached(pattern, ignores_case)?
+        .run_search(text, |pattern, text| Ok(pattern.first_match.is_match(text)))
 }
 
 /// Returns, for each match, its groups, or the whole match if the pattern has none.

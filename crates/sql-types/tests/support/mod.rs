@@ -5,8 +5,8 @@ pub mod literals;
 use std::cmp::Ordering;
 
 use celldb_sql_types::{
-    Context, EnumType, SqlResult, StoredValue, TimeContext, TimeZone, Timestamp, Type, Value,
-    cast_value,
+    Context, ContextSnapshot, EnumType, SqlResult, StoredValue, TimeContext, TimeZone, Timestamp,
+    Type, Value, cast_value,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -58,6 +58,10 @@ impl Context for TestContext {
 
     fn find_enum(&self, oid: u32) -> Option<&EnumType> {
         (oid == ENUM_OID).then_some(&self.enum_type)
+    }
+
+    fn create_snapshot(&self) -> ContextSnapshot {
+        unreachable!("these tests have no workers")
     }
 }
 

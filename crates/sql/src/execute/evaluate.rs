@@ -85,7 +85,7 @@ impl<'a> Executor<'a> {
 
     pub fn compute(self, expr: &RowExpr, inputs: &Inputs) -> SqlResult<Value> {
         match expr {
-            RowExpr::Direct(expr) => self.evaluate(expr, inputs).map(Cow::into_owned),
+            RowExpr::Direct(expr) => self.evaluate(expr, inputs).map(into_owned),
             RowExpr::Query(query) => {
                 let mut cursor = self.open_query(query, inputs)?;
                 cursor.advance()?;
@@ -124,7 +124,7 @@ impl<'a> Executor<'a> {
     }
 
     fn call(self, callee: &Callee, arguments: &[Expr], inputs: &Inputs) -> SqlResult<Value> {
-        let compute = |argument| self.evaluate(argument, inputs).map(Cow::into_owned);
+        let compute = |argument| self.evaluate(argument, inputs).map(into_owned);
         let result = match arguments {
             [only] => {
                 callee.call(std::slice::from_ref(&*self.evaluate(only, inputs)?), self.environment)
@@ -233,6 +233,13 @@ impl<'a> Executor<'a> {
             }
         }
         Ok(None)
+    }
+}
+
+fn into_owned(value: Cow<Value>) -> Value {
+    match value {
+        Cow::Borrowed(value) => value.copy(),
+        Cow::Owned(value) => value,
     }
 }
 

@@ -5,13 +5,13 @@ use std::cmp::Ordering;
 use std::rc::Rc;
 
 use celldb_sql_types::{
-    Accumulator, AccumulatorFactory, Function, Implementation, SlidingAccumulator, SqlResult, Type,
-    Value, compare_values,
+    Accumulator, AccumulatorFactory, Context, Cost, Function, Implementation, SlidingAccumulator,
+    SqlResult, Type, Value, compare_values, count_steps, drop_in_background, offload,
+    run_with_context, should_offload,
 };
 
 use super::range_frame::{RangeFrame, RangeRows};
 use super::{Callee, Routine, internal, is_null};
-use crate::environment::Environment;
 use crate::row_buffer::RowBuffer;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -136,17 +136,11 @@ impl AggregateState {
     }
 
     #[inline(always)]
-    pub fn add_row(&mut self, arguments: &[Value], environment: &Environment) -> SqlResult<()> {
-        match &mut self.rows {
-            RowState::Plain(accumulator) => accumulator.add_row(arguments, environment),
-            RowState::Sliding(accumulator) => accumulator.add_row(arguments.to_vec(), environment),
-            RowState::Range(rows) => rows.buffer.push(arguments.to_vec()),
-            RowState::Sorted(rows) => rows.buffer.push(arguments.to_vec()),
-            RowState::First(first) => {
-                first.add_row(arguments, &self.callee.argument_types, environment);
-                Ok(())
-            }
-        }
+    pub fn add_row(&mut self, arguments: &[Value], context: &dyn Context) -> SqlResult<()> {
+        let (rows, callee) = (&mut self.rows, &*self.callee);
+        run_with_context(Cost::of_row(arguments), context, move |context| {
+            rows.add_row(arguments, callee, context)
+        })
     }
 
     /// Returns the size of the row that [`internal::FIRST`] holds, and 0 for other aggregates.
@@ -165,21 +159,81 @@ impl AggregateState {
         Ok(())
     }
 
-    pub fn get_result(&mut self, environment: &Environment) -> SqlResult<Value> {
-        match &mut self.rows {
-            RowState::Plain(accumulator) => accumulator.get_result(environment),
-            RowState::Sliding(accumulator) => accumulator.get_result(environment),
-            RowState::Range(rows) => rows.get_result(&self.callee, environment),
-            RowState::Sorted(rows) => rows.get_result(&self.callee.argument_types, environment),
-            RowState::First(first) => Ok(first.row.first().cloned().unwrap_or(Value::Null)),
+    pub fn get_result(&mut self, context: &dyn Context) -> SqlResult<Value> {
+        if !should_offload(self.rows.estimate_cost()) {
+            return self.rows.get_result(&self.callee, context);
+        }
+        let (callee, context) = (Callee::clone(&self.callee), context.create_snapshot());
+        let mut rows = std::mem::take(&mut self.rows);
+        let result;
+        (result, self.rows) = offload(move || (rows.get_result(&callee, &context), rows))?;
+        result
+    }
+}
+
+impl Drop for AggregateState {
+    fn drop(&mut self) {
+        if self.rows.estimate_cost().is_high() {
+            drop_in_background(std::mem::take(&mut self.rows));
+        }
+    }
+}
+
+impl Default for RowState {
+    /// What a cancelled statement keeps of a state that it has moved to a worker.
+    fn default() -> Self {
+        Self::First(FirstRow { directions: Vec::new(), row: Vec::new() })
+    }
+}
+
+impl RowState {
+    #[inline(always)]
+    fn add_row(
+        &mut self,
+        arguments: &[Value],
+        callee: &Callee,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        match self {
+            Self::Plain(accumulator) => accumulator.add_row(arguments, context),
+            Self::Sliding(accumulator) => accumulator.add_row(arguments.to_vec(), context),
+            Self::Range(rows) => rows.buffer.push(arguments.to_vec()),
+            Self::Sorted(rows) => rows.buffer.push(arguments.to_vec()),
+            Self::First(first) => {
+                first.add_row(arguments, &callee.argument_types, context);
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns the cost of [`get_result`](Self::get_result).
+    fn estimate_cost(&self) -> Cost {
+        match self {
+            Self::Plain(accumulator) => accumulator.estimate_cost(),
+            Self::Sliding(accumulator) => accumulator.estimate_cost(),
+            Self::Range(rows) => rows.estimate_cost(),
+            Self::Sorted(SortedRows { buffer, .. }) => {
+                Cost::of_sort(buffer.get_rows().len(), buffer.get_mean_row_cost())
+            }
+            Self::First(first) => Cost::of_row(&first.row),
+        }
+    }
+
+    fn get_result(&mut self, callee: &Callee, context: &dyn Context) -> SqlResult<Value> {
+        match self {
+            Self::Plain(accumulator) => accumulator.get_result(context),
+            Self::Sliding(accumulator) => accumulator.get_result(context),
+            Self::Range(rows) => rows.get_result(callee, context),
+            Self::Sorted(rows) => rows.get_result(&callee.argument_types, context),
+            Self::First(first) => Ok(first.row.first().cloned().unwrap_or(Value::Null)),
         }
     }
 }
 
 impl FirstRow {
-    fn add_row(&mut self, row: &[Value], types: &[Type], environment: &Environment) {
+    fn add_row(&mut self, row: &[Value], types: &[Type], context: &dyn Context) {
         let mut orderings = (1..).zip(&self.directions).map(|(index, &direction)| {
-            compare_keys(&row[index], &self.row[index], types[index], direction, environment)
+            compare_keys(&row[index], &self.row[index], types[index], direction, context)
         });
         if self.row.is_empty() {
             self.row = row.to_vec();
@@ -207,7 +261,7 @@ impl<'a> SortEntry<'a> {
 }
 
 impl SortedRows {
-    fn get_result(&self, types: &[Type], environment: &Environment) -> SqlResult<Value> {
+    fn get_result(&self, types: &[Type], context: &dyn Context) -> SqlResult<Value> {
         let argument_count = types.len() - self.directions.len();
         let mut keys: Vec<_> = (argument_count..).zip(self.directions.iter().copied()).collect();
         if self.is_distinct {
@@ -219,7 +273,7 @@ impl SortedRows {
                 let [left, right] = [left, right].map(|entry| {
                     if index == first_index { &*entry.first_key } else { &entry.row[index] }
                 });
-                compare_keys(left, right, types[index], direction, environment)
+                compare_keys(left, right, types[index], direction, context)
             };
             keys.iter()
                 .map(compare_key)
@@ -234,9 +288,10 @@ impl SortedRows {
         }
         let mut accumulator = (self.create_accumulator)();
         for SortEntry { row, .. } in rows {
-            accumulator.add_row(&row[..argument_count], environment)?;
+            count_steps(1)?;
+            accumulator.add_row(&row[..argument_count], context)?;
         }
-        accumulator.get_result(environment)
+        accumulator.get_result(context)
     }
 }
 
@@ -245,13 +300,13 @@ pub(super) fn compare_keys(
     right: &Value,
     data_type: Type,
     direction: SortDirection,
-    environment: &Environment,
+    context: &dyn Context,
 ) -> Ordering {
     if is_null(left) || is_null(right) {
         let nulls_last = is_null(left).cmp(&is_null(right));
         return if direction.is_nulls_first { nulls_last.reverse() } else { nulls_last };
     }
     // The binder has checked that the type is comparable, and the values came from storage.
-    let ordering = compare_values(left, right, data_type, environment).unwrap_or(Ordering::Equal);
+    let ordering = compare_values(left, right, data_type, context).unwrap_or(Ordering::Equal);
     if direction.is_descending { ordering.reverse() } else { ordering }
 }

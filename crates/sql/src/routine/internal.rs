@@ -5,23 +5,28 @@ use std::rc::Rc;
 
 use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
 use celldb_sql_types::{
-    Category, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod,
+    Category, Context, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod,
     assign_json_subscripts, cast_value, check_value_size, compare_values, sql_error,
 };
 
-use super::{Body, Builtin, Callee, ScalarBody, enumeration, is_distinct, is_null};
+use super::{Body, Builtin, Callee, PureBody, ScalarBody, enumeration, is_distinct, is_null};
 use crate::catalog::{Domain, Object};
 use crate::environment::Environment;
 use crate::{LockMode, RowId, WaitPolicy, system_catalog};
 
 type SetBody = fn(&Callee, Vec<Value>, &Environment) -> SqlResult<RowIterator>;
 
-const fn define_scalar(name: &'static str, volatility: Volatility, body: ScalarBody) -> Builtin {
-    Builtin { name, volatility, is_strict: false, body: Body::Scalar(body) }
+const fn define_scalar(name: &'static str, volatility: Volatility, body: PureBody) -> Builtin {
+    Builtin { name, volatility, is_strict: false, body: Body::Pure(body) }
 }
 
-const fn define_strict(name: &'static str, volatility: Volatility, body: ScalarBody) -> Builtin {
+const fn define_strict(name: &'static str, volatility: Volatility, body: PureBody) -> Builtin {
     Builtin { is_strict: true, ..define_scalar(name, volatility, body) }
+}
+
+/// Defines a routine that needs the catalog or the host, and so stays on the event loop.
+const fn define_hosted(name: &'static str, volatility: Volatility, body: ScalarBody) -> Builtin {
+    Builtin { name, volatility, is_strict: false, body: Body::Scalar(body) }
 }
 
 const fn define_set(name: &'static str, body: SetBody) -> Builtin {
@@ -29,9 +34,9 @@ const fn define_set(name: &'static str, body: SetBody) -> Builtin {
 }
 
 /// Options: the type modifier, and whether the cast is explicit.
-pub static CAST: Builtin = define_strict("cast", Immutable, cast);
+pub static CAST: Builtin = Builtin { is_strict: true, ..define_hosted("cast", Immutable, cast) };
 /// Arguments: a value and the result of each check of a domain. Options: the id of the domain.
-pub static CHECK_DOMAIN: Builtin = define_scalar("check_domain", Stable, check_domain);
+pub static CHECK_DOMAIN: Builtin = define_hosted("check_domain", Stable, check_domain);
 /// Argument: how often `MERGE` would change one row.
 pub static CHECK_MERGE_COUNT: Builtin =
     define_strict("check_merge_count", Immutable, |_, arguments, _| match arguments {
@@ -61,12 +66,11 @@ pub static HAS_NO_NULL_FIELD: Builtin = define_scalar(
     },
 );
 pub static NULLIF: Builtin = define_scalar("nullif", Immutable, nullif);
-pub static GREATEST: Builtin =
-    define_scalar("greatest", Immutable, |callee, values, environment| {
-        find_extreme(Ordering::Greater, callee, values, environment)
-    });
-pub static LEAST: Builtin = define_scalar("least", Immutable, |callee, values, environment| {
-    find_extreme(Ordering::Less, callee, values, environment)
+pub static GREATEST: Builtin = define_scalar("greatest", Immutable, |callee, values, context| {
+    find_extreme(Ordering::Greater, callee, values, context)
+});
+pub static LEAST: Builtin = define_scalar("least", Immutable, |callee, values, context| {
+    find_extreme(Ordering::Less, callee, values, context)
 });
 pub static ARRAY: Builtin =
     define_scalar("array", Immutable, |_, elements, _| Ok(Value::Array(elements.to_vec())));
@@ -123,7 +127,8 @@ pub static LIKE_START: Builtin = define_strict("like_start", Immutable, get_like
 /// A string above all that a `LIKE` pattern can match, or null if there is none.
 pub static LIKE_END: Builtin = define_strict("like_end", Immutable, get_like_end);
 /// Argument: a rowid. Options: see [`get_lock_options`]. Returns false for a row to skip.
-pub static LOCK_ROW: Builtin = define_strict("lock_row", Volatile, lock_row);
+pub static LOCK_ROW: Builtin =
+    Builtin { is_strict: true, ..define_hosted("lock_row", Volatile, lock_row) };
 /// The only row of a sequence. Options: its id.
 pub static SEQUENCE_STATE: Builtin =
     Builtin { volatility: Stable, ..define_set("sequence_state", get_sequence_state) };
@@ -150,7 +155,7 @@ pub static STORED_ROWS: Builtin = define_set("stored_rows", read_stored_rows);
 
 /// A user's function that returns one value. Options: its id.
 pub static USER_VALUE: Builtin =
-    define_scalar("user_value", Volatile, crate::execute::call_for_value);
+    define_hosted("user_value", Volatile, crate::execute::call_for_value);
 /// A user's function that is used as a table. Options: its id.
 pub static USER_ROWS: Builtin = define_set("user_rows", crate::execute::call_for_rows);
 
@@ -196,7 +201,7 @@ pub(super) static ALL: &[&Builtin] = &[
 
 fn cast(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
     let (source, target) = (callee.argument_types[0], callee.get_result_type());
-    apply_cast_modifier(callee, convert_value(arguments[0].clone(), source, target, environment)?)
+    apply_cast_modifier(callee, convert_value(arguments[0].copy(), source, target, environment)?)
 }
 
 /// Applies the type modifier of a call of [`CAST`] to `value`, which has the target type.
@@ -225,7 +230,9 @@ pub fn convert_value(
     let is_string = |data_type: Type| data_type.get_category() == Category::String;
     match (value, source.get_element_type(), target.get_element_type()) {
         (value, ..) if source == target || is_null(&value) => Ok(value),
-        (Value::Array(elements), Some(source), Some(target)) => {
+        (Value::Array(elements), Some(source), Some(target))
+            if is_object_name(source) || is_object_name(target) =>
+        {
             let convert = |element| convert_value(element, source, target, environment);
             elements.into_iter().map(convert).collect::<SqlResult<_>>().map(Value::Array)
         }
@@ -273,13 +280,13 @@ fn check_domain(
             check.name
         )
         .with_constraint(&check.name)),
-        None => Ok(value.clone()),
+        None => Ok(value.copy()),
     }
 }
 
-fn nullif(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+fn nullif(callee: &Callee, arguments: &[Value], context: &dyn Context) -> SqlResult<Value> {
     let [left, right] = arguments else { return Err(callee.create_misuse_error()) };
-    let is_different = is_distinct(left, right, callee.argument_types[1], environment)?;
+    let is_different = is_distinct(left, right, callee.argument_types[1], context)?;
     Ok(if is_different { left.clone() } else { Value::Null })
 }
 
@@ -287,12 +294,12 @@ pub(super) fn find_extreme<'a>(
     direction: Ordering,
     callee: &Callee,
     values: impl IntoIterator<Item = &'a Value>,
-    environment: &Environment,
+    context: &dyn Context,
 ) -> SqlResult<Value> {
     let mut extreme = &Value::Null;
     for value in values.into_iter().filter(|value| !is_null(value)) {
         if is_null(extreme)
-            || compare_values(value, extreme, callee.get_result_type(), environment)? == direction
+            || compare_values(value, extreme, callee.get_result_type(), context)? == direction
         {
             extreme = value;
         }
@@ -300,7 +307,7 @@ pub(super) fn find_extreme<'a>(
     Ok(extreme.clone())
 }
 
-fn get_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn get_element(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     let [Value::Array(elements), Value::Int(subscript)] = arguments else {
         return Err(callee.create_misuse_error());
     };
@@ -308,7 +315,7 @@ fn get_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResu
     Ok(element.cloned().unwrap_or(Value::Null))
 }
 
-fn assign_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn assign_element(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     let [array, element, subscript] = arguments else { return Err(callee.create_misuse_error()) };
     let subscript = subscript.as_int().ok_or_else(|| {
         sql_error!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null")
@@ -324,7 +331,7 @@ fn assign_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlR
     Ok(Value::Array(elements))
 }
 
-fn get_slice(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn get_slice(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     let [Value::Array(elements), Value::Int(lower), Value::Int(upper)] = arguments else {
         return Err(callee.create_misuse_error());
     };
@@ -332,12 +339,12 @@ fn get_slice(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult
     Ok(Value::Array(elements.get(clamp(lower - 1)..clamp(*upper)).unwrap_or_default().to_vec()))
 }
 
-fn create_row(_: &Callee, values: &[Value], _: &Environment) -> SqlResult<Value> {
+fn create_row(_: &Callee, values: &[Value], _: &dyn Context) -> SqlResult<Value> {
     let fields = (1..).zip(values).map(|(number, value)| (format!("f{number}"), value.clone()));
     Ok(Value::Record(fields.collect()))
 }
 
-fn create_record(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn create_record(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     let create_field = |field: &[Value]| match field {
         [Value::Text(name), value] => Ok((name.clone(), value.clone())),
         _ => Err(callee.create_misuse_error()),
@@ -345,7 +352,7 @@ fn create_record(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlRe
     arguments.chunks(2).map(create_field).collect::<SqlResult<_>>().map(Value::Record)
 }
 
-fn check_limit(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn check_limit(_: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     match *arguments {
         [Value::Int(..0)] => {
             Err(sql_error!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative"))
@@ -355,7 +362,7 @@ fn check_limit(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Va
     }
 }
 
-fn check_offset(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn check_offset(_: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     match *arguments {
         [Value::Int(..0)] => Err(sql_error!(
             INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
@@ -378,11 +385,11 @@ pub fn get_like_prefix(pattern: &Value) -> String {
     std::iter::from_fn(get_next_literal).collect()
 }
 
-fn get_like_start(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn get_like_start(_: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     Ok(Value::Text(get_like_prefix(&arguments[0])))
 }
 
-fn get_like_end(_: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
+fn get_like_end(_: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
     let mut prefix = get_like_prefix(&arguments[0]);
     while let Some(last) = prefix.pop() {
         if let Some(successor) = (last..=char::MAX).nth(1) {

@@ -13,8 +13,9 @@ mod range_frame;
 mod session;
 
 use celldb_sql_types::{
-    Function, Implementation, MAX_VALUE_BYTES, ResolvedCall, RowIterator, SqlError, SqlResult,
-    Type, Value, Volatility, compare_values, sql_error,
+    Context, Cost, Function, Implementation, MAX_VALUE_BYTES, ResolvedCall, RowIterator, SqlError,
+    SqlResult, Type, Value, Volatility, compare_values, count_steps, offload_call, should_offload,
+    sql_error,
 };
 
 pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
@@ -64,9 +65,12 @@ pub(crate) struct Builtin {
 }
 
 pub(crate) type ScalarBody = fn(&Callee, &[Value], &Environment) -> SqlResult<Value>;
+pub(crate) type PureBody = fn(&Callee, &[Value], &dyn Context) -> SqlResult<Value>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Body {
+    /// Reads neither the clock nor random bytes, and runs on a worker if its arguments are large.
+    Pure(PureBody),
     Scalar(ScalarBody),
     Set(fn(&Callee, Vec<Value>, &Environment) -> SqlResult<RowIterator>),
 }
@@ -153,13 +157,17 @@ impl Callee {
             Routine::Function(function) | Routine::Operator(function) => {
                 function.call(arguments, environment)
             }
-            Routine::Any(operator) => self.quantify(operator, true, arguments, environment),
-            Routine::All(operator) => self.quantify(operator, false, arguments, environment),
+            Routine::Any(_) | Routine::All(_) => {
+                self.call_pure(Self::quantify, arguments, environment)
+            }
             Routine::Builtin(Builtin { is_strict: true, .. })
             | Routine::Catalog(CatalogFunction { is_strict: true, .. })
                 if has_null(arguments) =>
             {
                 Ok(Value::Null)
+            }
+            Routine::Builtin(Builtin { body: Body::Pure(body), .. }) => {
+                self.call_pure(*body, arguments, environment)
             }
             Routine::Builtin(Builtin { body: Body::Scalar(body), .. }) => {
                 body(self, arguments, environment)
@@ -171,20 +179,36 @@ impl Callee {
         }
     }
 
+    fn call_pure(
+        &self,
+        body: PureBody,
+        arguments: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<Value> {
+        if !should_offload(Cost::of_call(arguments)) {
+            return body(self, arguments, context);
+        }
+        let callee = self.clone();
+        offload_call(arguments, context, move |arguments, context| {
+            body(&callee, arguments, context)
+        })
+    }
+
     /// Calls a set-returning routine.
     pub fn open_rows(
         &self,
-        arguments: Vec<Value>,
+        mut arguments: Vec<Value>,
         environment: &Environment,
     ) -> SqlResult<RowIterator> {
         match self.routine {
             Routine::Function(Function { is_strict: true, .. }) if has_null(&arguments) => {
                 Ok(Box::new(std::iter::empty()))
             }
-            Routine::Function(Function {
-                implementation: Implementation::Set { function, .. },
-                ..
-            }) => function(&arguments, environment),
+            Routine::Function(function) => {
+                let rows = function.open_rows(&arguments, environment);
+                arguments.iter_mut().for_each(Value::release_if_large);
+                rows
+            }
             Routine::Builtin(Builtin { body: Body::Set(body), .. }) => {
                 body(self, arguments, environment)
             }
@@ -196,24 +220,24 @@ impl Callee {
         }
     }
 
-    /// Applies `operator` to each element until it returns `decisive_result`.
-    fn quantify(
-        &self,
-        operator: &Function,
-        decisive_result: bool,
-        arguments: &[Value],
-        environment: &Environment,
-    ) -> SqlResult<Value> {
+    /// Applies the operator of `ANY` or `ALL` to each element, until one decides the result.
+    fn quantify(&self, arguments: &[Value], context: &dyn Context) -> SqlResult<Value> {
+        let (operator, decisive_result) = match self.routine {
+            Routine::Any(operator) => (operator, true),
+            Routine::All(operator) => (operator, false),
+            _ => return Err(self.create_misuse_error()),
+        };
         let [left, Value::Array(elements)] = arguments else { return Ok(Value::Null) };
         let comparison = Comparison::from_symbol(operator.name)
             .filter(|_| matches!(operator.implementation, Implementation::Native));
         let mut result = Value::Bool(!decisive_result);
         for element in elements {
+            count_steps(1)?;
             let element_result = match comparison {
                 Some(comparison) => {
-                    compare(comparison, left, element, self.argument_types[0], environment)?
+                    compare(comparison, left, element, self.argument_types[0], context)?
                 }
-                None => operator.call(&[left.clone(), element.clone()], environment)?,
+                None => operator.call(&[left.clone(), element.clone()], context)?,
             };
             match element_result {
                 Value::Bool(value) if value == decisive_result => return Ok(element_result),
@@ -243,12 +267,12 @@ pub(crate) fn compare(
     left: &Value,
     right: &Value,
     data_type: Type,
-    environment: &Environment,
+    context: &dyn Context,
 ) -> SqlResult<Value> {
     if is_null(left) || is_null(right) {
         return Ok(Value::Null);
     }
-    let ordering = compare_values(left, right, data_type, environment)?;
+    let ordering = compare_values(left, right, data_type, context)?;
     Ok(Value::Bool(comparison.is_satisfied_by(ordering)))
 }
 
@@ -257,12 +281,12 @@ pub(crate) fn is_distinct(
     left: &Value,
     right: &Value,
     data_type: Type,
-    environment: &Environment,
+    context: &dyn Context,
 ) -> SqlResult<bool> {
     if is_null(left) || is_null(right) {
         return Ok(is_null(left) != is_null(right));
     }
-    Ok(compare_values(left, right, data_type, environment)?.is_ne())
+    Ok(compare_values(left, right, data_type, context)?.is_ne())
 }
 
 /// Collects the arguments of a call. Each is a copy, even if all refer to one column, so their

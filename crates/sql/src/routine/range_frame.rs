@@ -6,12 +6,13 @@
 
 use std::cmp::Ordering;
 
-use celldb_sql_types::{Function, Implementation, SqlResult, Type, Value, count_steps, sql_error};
+use celldb_sql_types::{
+    Context, Cost, Function, Implementation, SqlResult, Type, Value, count_steps, sql_error,
+};
 
 use super::aggregate::{SortDirection, compare_keys};
 use super::internal::find_extreme;
 use super::{Callee, Routine, has_null, is_null};
-use crate::environment::Environment;
 use crate::row_buffer::RowBuffer;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,30 +71,39 @@ impl RangeRows {
         Self { frame, buffer: RowBuffer::default(), current_index: 0, start_index: 0, end_index: 0 }
     }
 
-    pub fn get_result(&mut self, callee: &Callee, environment: &Environment) -> SqlResult<Value> {
+    /// Returns the cost of the next result, whose frame is assumed to be as long as the latest.
+    pub fn estimate_cost(&self) -> Cost {
+        let row_count = match self.current_index {
+            0 => self.buffer.get_rows().len(),
+            _ => self.end_index.saturating_sub(self.start_index),
+        };
+        self.buffer.get_mean_row_cost().repeat(row_count)
+    }
+
+    pub fn get_result(&mut self, callee: &Callee, context: &dyn Context) -> SqlResult<Value> {
         // SQLite asks once more when it discards the state.
         if self.current_index >= self.buffer.get_rows().len() {
             return Ok(Value::Null);
         }
         let filter_index = callee.argument_types.len() - RangeFrame::ARGUMENT_COUNT;
-        self.move_frame(filter_index + 1, callee.argument_types[filter_index + 1], environment)?;
+        self.move_frame(filter_index + 1, callee.argument_types[filter_index + 1], context)?;
         let rows = self.buffer.get_rows().get(self.start_index..self.end_index).unwrap_or_default();
         count_steps(rows.len())?;
         let rows = rows.iter().filter(|row| row[filter_index] == Value::Bool(true));
-        aggregate_rows(callee, rows.map(|row| &row[..filter_index]), environment)
+        aggregate_rows(callee, rows.map(|row| &row[..filter_index]), context)
     }
 
     fn move_frame(
         &mut self,
         key_index: usize,
         key_type: Type,
-        environment: &Environment,
+        context: &dyn Context,
     ) -> SqlResult<()> {
         let RangeFrame { is_descending, is_nulls_first, start, end } = self.frame;
         let direction = SortDirection { is_descending, is_nulls_first };
         let rows = self.buffer.get_rows();
         let compare = |row: &[Value], value: &Value| {
-            compare_keys(&row[key_index], value, key_type, direction, environment)
+            compare_keys(&row[key_index], value, key_type, direction, context)
         };
         let current_row = &rows[self.current_index];
         let (start_value, end_value) = (&current_row[key_index + 1], &current_row[key_index + 2]);
@@ -123,7 +133,7 @@ impl RangeRows {
 fn aggregate_rows<'a>(
     callee: &Callee,
     mut rows: impl DoubleEndedIterator<Item = &'a [Value]>,
-    environment: &Environment,
+    context: &dyn Context,
 ) -> SqlResult<Value> {
     let get_value = |row: Option<&[Value]>| row.map_or(Value::Null, |row| row[0].clone());
     match (callee.routine, callee.get_name()) {
@@ -135,12 +145,14 @@ fn aggregate_rows<'a>(
             _,
         ) => {
             let mut accumulator = create_accumulator();
-            rows.try_for_each(|row| accumulator.add_row(row, environment))?;
-            accumulator.get_result(environment)
+            rows.try_for_each(|row| {
+                count_steps(1).and_then(|()| accumulator.add_row(row, context))
+            })?;
+            accumulator.get_result(context)
         }
         (_, "count") => Ok(Value::Int(rows.filter(|row| !has_null(row)).count() as i64)),
-        (_, "min") => find_extreme(Ordering::Less, callee, rows.flatten(), environment),
-        (_, "max") => find_extreme(Ordering::Greater, callee, rows.flatten(), environment),
+        (_, "min") => find_extreme(Ordering::Less, callee, rows.flatten(), context),
+        (_, "max") => find_extreme(Ordering::Greater, callee, rows.flatten(), context),
         (_, "first_value") => Ok(get_value(rows.next())),
         (_, "last_value") => Ok(get_value(rows.next_back())),
         _ => Err(callee.create_misuse_error()),

@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::hash::Hasher;
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlResult, Type, Value, compare_values, hash_value, sql_error};
+use celldb_sql_types::{
+    SqlResult, Type, Value, compare_values, count_steps, hash_value, sql_error,
+};
 use rustc_hash::{FxHashMap, FxHasher};
 
 use super::split::GroupColumn;
@@ -98,8 +100,15 @@ impl GroupTable {
             groups.push(grouping.create_group(&self.row)?);
         }
         // As after a sort, the order of the result does not depend on the order of the rows.
-        groups.sort_by(|left, right| grouping.compare_keys(&left.key, &right.key, environment));
-        groups.into_iter().map(|group| group.into_row(environment)).collect()
+        groups.sort_by(|left, right| {
+            // An error recurs in the next count.
+            count_steps(1).ok();
+            grouping.compare_keys(&left.key, &right.key, environment)
+        });
+        groups
+            .into_iter()
+            .map(|group| count_steps(1).and_then(|()| group.into_row(environment)))
+            .collect()
     }
 }
 

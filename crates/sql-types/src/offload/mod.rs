@@ -1,0 +1,123 @@
+//! Moves long computations from the event loop to a worker thread, while their statement waits.
+//!
+//! No function decides this for itself. The places through which all calls, casts, aggregates and
+//! codecs pass estimate a [`Cost`] from the inputs, and offload the work if that is high. See
+//! `journal/worker-threads.md`.
+
+mod context;
+mod cost;
+
+use std::sync::{OnceLock, mpsc};
+
+pub use self::context::ContextSnapshot;
+pub use self::cost::Cost;
+use crate::{Context, SqlError, SqlResult, Value};
+
+/// The threads of the engine. Other statements run on the calling thread during a job, so the
+/// caller must not hold a borrow of shared state.
+pub trait Workers: Sync {
+    /// Returns whether the calling code may wait for a job. A job itself may not.
+    fn is_available(&self) -> bool;
+    /// Waits for `job`. If the statement is cancelled, this fails at once and abandons the job.
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> SqlResult<()>;
+    /// Calls `job` once. If the statement is cancelled, [`count_steps`](crate::count_steps) fails
+    /// in the job.
+    fn run_borrowing_job(&self, job: &mut (dyn FnMut() + Send));
+}
+
+static WORKERS: OnceLock<&dyn Workers> = OnceLock::new();
+
+/// Does nothing if the process already has workers. Without any, all work runs on its own thread.
+pub fn set_workers(workers: &'static dyn Workers) {
+    WORKERS.get_or_init(|| workers);
+}
+
+#[cold]
+fn find_workers() -> Option<&'static dyn Workers> {
+    WORKERS.get().copied().filter(|workers| workers.is_available())
+}
+
+#[inline]
+pub fn should_offload(cost: Cost) -> bool {
+    cost.is_high() && find_workers().is_some()
+}
+
+/// Runs `job` on a worker. A cancellation does not wait for it, so it may take any time.
+#[cold]
+pub fn offload<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> SqlResult<T> {
+    let Some(workers) = find_workers() else { return Ok(job()) };
+    let (sender, receiver) = mpsc::channel();
+    workers.run_job(Box::new(move || drop(sender.send(job()))))?;
+    receiver.try_recv().map_err(SqlError::internal)
+}
+
+/// Runs `job` on a worker. A cancellation waits for it, so its time must be linear in the size of
+/// one value.
+#[cold]
+pub fn offload_borrowing<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+    let Some(workers) = find_workers() else { return job() };
+    let (mut job, mut result) = (Some(job), None);
+    workers.run_borrowing_job(&mut || result = job.take().map(|job| job()));
+    result.expect("a borrowing job is called once")
+}
+
+/// Calls `job` directly if `cost` is low, and otherwise through [`offload_borrowing`].
+#[inline(always)]
+pub fn run_with_cost<T: Send>(cost: Cost, job: impl FnOnce() -> T + Send) -> T {
+    if cost.is_high() { offload_borrowing(job) } else { job() }
+}
+
+/// Like [`run_with_cost`], for a `job` that needs `context` and is not volatile.
+#[inline(always)]
+pub fn run_with_context<T: Send>(
+    cost: Cost,
+    context: &dyn Context,
+    job: impl FnOnce(&dyn Context) -> T + Send,
+) -> T {
+    if should_offload(cost) {
+        let snapshot = context.create_snapshot();
+        offload_borrowing(move || job(&snapshot))
+    } else {
+        job(context)
+    }
+}
+
+/// Runs `function`, which is not volatile, through [`offload`] on copies of its inputs.
+#[cold]
+pub fn offload_call<T: Send + 'static>(
+    arguments: &[Value],
+    context: &dyn Context,
+    function: impl FnOnce(&[Value], &dyn Context) -> SqlResult<T> + Send + 'static,
+) -> SqlResult<T> {
+    let arguments = run_with_cost(Cost::of_copies(arguments), || arguments.to_vec());
+    let context = context.create_snapshot();
+    offload(move || function(&arguments, &context))?
+}
+
+/// Drops `owner` on another thread. It never waits, so any code may call it.
+#[cold]
+pub fn drop_in_background(owner: impl Send + 'static) {
+    // If no thread can start, the closure is dropped here.
+    let _ = std::thread::Builder::new().name("sql-drop".to_owned()).spawn(|| drop(owner));
+}
+
+impl Value {
+    /// Clones a value of any size. Unlike `clone`, it may wait for a worker.
+    #[inline]
+    pub fn copy(&self) -> Self {
+        run_with_cost(Cost::of_copies(std::slice::from_ref(self)), || self.clone())
+    }
+
+    /// Replaces the value with null if it has so many parts that dropping it would take long.
+    #[inline]
+    pub fn release_if_large(&mut self) {
+        if self.has_parts() && Cost::of_value(self).is_high() {
+            drop_in_background(std::mem::replace(self, Value::Null));
+        }
+    }
+
+    #[inline]
+    fn has_parts(&self) -> bool {
+        matches!(self, Value::Jsonb(_) | Value::Array(_) | Value::Record(_))
+    }
+}
