@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt::Write;
 
 use celldb_sql_parser::lexer::{Lexer, Token, TokenKind};
-use celldb_sql_types::Type;
+use celldb_sql_types::{Cost, Type, run_with_cost};
 
 use crate::bind::UNTYPED_LITERAL;
 
@@ -29,6 +29,10 @@ fn starts_data_statement(token: &TokenKind) -> bool {
 /// Returns whether `text` is exactly one query, `INSERT`, `UPDATE` or `DELETE`, judging by its
 /// first word and its semicolons.
 pub fn is_data_statement(text: &str) -> bool {
+    run_with_cost(Cost::of_bytes(text.len()), || scan_data_statement(text))
+}
+
+fn scan_data_statement(text: &str) -> bool {
     let mut tokens = Lexer::new(text);
     if !tokens
         .next()
@@ -45,6 +49,10 @@ pub fn is_data_statement(text: &str) -> bool {
 
 /// Returns `None` unless `text` starts a data statement and has no parameters.
 pub(crate) fn normalize_literals(text: &str) -> Option<Normalized<'_>> {
+    run_with_cost(Cost::of_bytes(text.len()), || replace_literals(text))
+}
+
+fn replace_literals(text: &str) -> Option<Normalized<'_>> {
     let mut tokens = Lexer::new(text);
     let mut previous = tokens.next()?.ok().filter(|token| starts_data_statement(&token.kind))?.kind;
     let mut normalized = Normalized {

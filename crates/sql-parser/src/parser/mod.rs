@@ -26,7 +26,7 @@ mod type_name;
 use std::fmt::Display;
 use std::str::FromStr;
 
-use celldb_sql_types::{SqlError, SqlResult, count_steps, sql_error};
+use celldb_sql_types::{Cost, SqlError, SqlResult, count_steps, run_with_cost, sql_error};
 
 use crate::ast::Position;
 use crate::lexer::{Lexer, Token, TokenKind};
@@ -49,8 +49,8 @@ impl<'a> Parser<'a> {
         text: &'a str,
         parse: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let tokens: Vec<_> =
-            Lexer::new(text).take(MAX_TOKEN_COUNT + 1).collect::<SqlResult<_>>()?;
+        let read_tokens = || Lexer::new(text).take(MAX_TOKEN_COUNT + 1).collect::<SqlResult<_>>();
+        let tokens: Vec<_> = run_with_cost(Cost::of_bytes(text.len()), read_tokens)?;
         if tokens.len() > MAX_TOKEN_COUNT {
             let error = sql_error!(
                 STATEMENT_TOO_COMPLEX,

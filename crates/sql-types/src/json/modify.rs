@@ -1,5 +1,7 @@
 //! The operators and functions that return a changed copy of a JSON value.
 
+use std::collections::HashSet;
+
 use super::output::Quoted;
 use super::parser::{split_children, trim_whitespace};
 use super::{
@@ -21,7 +23,8 @@ fn concatenate(left: &Jsonb, right: &Jsonb) -> SqlResult<Jsonb> {
 }
 
 fn delete_keys(json: &Jsonb, keys: &[Value]) -> SqlResult<Jsonb> {
-    let is_deleted = |key: &str| keys.iter().any(|candidate| candidate.as_str() == Some(key));
+    let keys: HashSet<_> = keys.iter().filter_map(Value::as_str).collect();
+    let is_deleted = |key: &str| keys.contains(key);
     let mut json = json.copy()?;
     match &mut json {
         Jsonb::Object(members) => members.retain(|(key, _)| !is_deleted(key)),
