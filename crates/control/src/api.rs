@@ -1,7 +1,12 @@
 //! The messages of the admin API (the `Control` channel).
 
+use std::collections::BTreeMap;
+
 use celldb_protocol::moves::DatabaseAddress;
+use celldb_protocol::{DatabaseId, GroupId};
 use serde::{Deserialize, Serialize};
+
+use crate::StagedDatabase;
 
 /// Bounds the work of one request, and the size of one change to a cell map.
 pub const MAX_NAMES_PER_REQUEST: usize = 1000;
@@ -27,6 +32,12 @@ pub(crate) enum Request {
     Refresh {
         cells: Vec<String>,
     },
+    Stage {
+        name: String,
+        cell: Option<String>,
+    },
+    Publish(DatabaseLocation),
+    Discard(DatabaseLocation),
 }
 
 /// What control does to each of a list of databases.
@@ -53,6 +64,7 @@ pub(crate) enum Reply {
         source: DatabaseAddress,
         map_version: u64,
     },
+    Staged(StagedDatabase),
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,10 +73,14 @@ pub struct DatabaseListing {
     pub databases: Vec<DatabaseLocation>,
     /// Cells whose map control has not been able to read since it started.
     pub unreachable_cells: Vec<String>,
+    /// `CellMap::history_id` of every other cell, by name.
+    pub history_ids: BTreeMap<String, Option<u64>>,
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DatabaseLocation {
     pub name: String,
     pub cell: String,
+    pub group: GroupId,
+    pub id: DatabaseId,
 }

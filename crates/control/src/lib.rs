@@ -18,6 +18,7 @@ mod move_cleanup;
 mod move_client;
 mod quarantine;
 mod server;
+mod staging;
 pub mod status;
 
 pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
@@ -29,4 +30,5 @@ pub use membership::Membership;
 pub use move_client::move_database;
 pub use quarantine::lift_quarantine;
 pub use server::run;
+pub use staging::{StagedDatabase, create_database_atomically};
 pub use status::get_status;

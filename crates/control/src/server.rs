@@ -53,6 +53,17 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         Request::Refresh { cells } => {
             return databases.refresh_cells(&cells).await.map(|()| Reply::Urls(Vec::new()));
         }
+        Request::Stage { name, cell } => {
+            return databases.stage_database(cell.as_deref(), &name).await.map(Reply::Staged);
+        }
+        Request::Publish(location) => {
+            let result = databases.publish_database(&location).await;
+            info!(location.name, is_success = result.is_ok(), "handled a request to publish");
+            return result.map(|()| Reply::Urls(Vec::new()));
+        }
+        Request::Discard(location) => {
+            return databases.discard_database(&location).await.map(|()| Reply::Urls(Vec::new()));
+        }
         Request::Apply { operation, names } => (operation, names),
     };
     ensure!(

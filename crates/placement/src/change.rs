@@ -33,13 +33,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             create_databases(&mut next, map, databases)?;
         }
         MapChange::DeleteDatabases(databases) => {
-            for database in databases {
-                require_no_move(map, *database)?;
-                if let Some(entry) = next.databases.remove(database) {
-                    remove_move_state(&mut next, *database);
-                    next.deleted_databases.insert(*database, entry.group);
-                }
-            }
+            databases.iter().try_for_each(|&database| delete_database(&mut next, database))?;
         }
         MapChange::PurgeDatabases(databases) => {
             for database in databases {
@@ -75,11 +69,23 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::Move(change) => apply_move_change(&mut next, map, change)?,
         MapChange::RaiseControlTerm(term) => next.control_term = map.control_term.max(*term),
         MapChange::CreateDatabasesInTerm { control_term, databases } => {
-            require(*control_term == map.control_term, || {
-                format!("control term {control_term} has ended")
+            create_databases_in_term(&mut next, map, *control_term, databases)?;
+        }
+        MapChange::StageDatabases { control_term, databases } => {
+            create_databases_in_term(&mut next, map, *control_term, databases)?;
+            let new_ids = map.last_database_id.0 + 1..=next.last_database_id.0;
+            next.staged_databases.extend(new_ids.map(DatabaseId));
+        }
+        MapChange::PublishDatabase(database) => {
+            require(map.databases.contains_key(database), || {
+                "the new database was deleted or replaced while it was being loaded".to_owned()
             })?;
-            require_no_arrival(map, databases)?;
-            create_databases(&mut next, map, databases)?;
+            next.staged_databases.remove(database);
+        }
+        MapChange::DiscardStagedDatabase(database) => {
+            if map.staged_databases.contains(database) {
+                delete_database(&mut next, *database)?;
+            }
         }
         MapChange::AddNodes(nodes) => add_nodes(&mut next, nodes)?,
         MapChange::RemoveNode(node) => remove_node(&mut next, *node)?,
@@ -108,6 +114,27 @@ pub fn validate_database_name(name: &str) -> ChangeResult {
              underscores and hyphens, and must not start with a hyphen"
         )
     })
+}
+
+fn delete_database(map: &mut CellMap, database: DatabaseId) -> ChangeResult {
+    require_no_move(map, database)?;
+    if let Some(entry) = map.databases.remove(&database) {
+        remove_move_state(map, database);
+        map.staged_databases.remove(&database);
+        map.deleted_databases.insert(database, entry.group);
+    }
+    Ok(())
+}
+
+fn create_databases_in_term(
+    next: &mut CellMap,
+    map: &CellMap,
+    control_term: u64,
+    databases: &[NewDatabase],
+) -> ChangeResult {
+    require(control_term == map.control_term, || format!("control term {control_term} has ended"))?;
+    require_no_arrival(map, databases)?;
+    create_databases(next, map, databases)
 }
 
 /// Puts each new database in the group that has the fewest.

@@ -1,6 +1,6 @@
 //! The cell map: everything that a cell needs to serve without the control plane.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use crate::quarantine::{CrashCause, CrashRecord};
 use crate::{DatabaseId, GroupId, NodeId, ZoneId};
 
 /// Version of the stored encoding of [`CellMap`].
-pub const MAP_FORMAT_VERSION: u8 = 2;
+pub const MAP_FORMAT_VERSION: u8 = 3;
 
 /// The replicas of the cell map in each zone. It has fewer only while log nodes are absent.
 pub const MAP_MEMBERS_PER_ZONE: usize = 3;
@@ -38,6 +38,8 @@ pub struct CellMap {
     pub crashes: BTreeMap<DatabaseId, CrashRecord>,
     /// The map refuses any change after which its databases would not fit this plan.
     pub capacity_plan: Option<CapacityPlan>,
+    /// Those of `databases` that a restore or an import is still loading.
+    pub staged_databases: BTreeSet<DatabaseId>,
 }
 
 /// The inputs of the capacity check, besides the nodes. The map holds no floating-point numbers, so
@@ -122,6 +124,12 @@ impl CellMap {
         database <= self.last_database_id
             && !self.databases.contains_key(&database)
             && !self.moves.incoming.contains_key(&database)
+    }
+
+    /// Returns the databases that are not staged.
+    pub fn list_published_databases(&self) -> impl Iterator<Item = (DatabaseId, &DatabaseEntry)> {
+        let databases = self.databases.iter().map(|(&id, entry)| (id, entry));
+        databases.filter(|(id, _)| !self.staged_databases.contains(id))
     }
 
     /// Returns the last crash that `database` has caused, if it is quarantined.

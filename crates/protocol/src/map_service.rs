@@ -109,6 +109,15 @@ pub enum MapChange {
         control_term: u64,
         databases: Vec<NewDatabase>,
     },
+    /// `CreateDatabasesInTerm`, which also adds the databases to `CellMap::staged_databases`.
+    StageDatabases {
+        control_term: u64,
+        databases: Vec<NewDatabase>,
+    },
+    /// Ends the staging of a database, unless it has been deleted.
+    PublishDatabase(DatabaseId),
+    /// Deletes a database, if it is staged.
+    DiscardStagedDatabase(DatabaseId),
     /// Removes a node that has no replicas, and spreads ownership over the compute nodes again.
     RemoveNode(NodeId),
     /// If the map group has `generation`: gives it `members`, which are one more or one fewer, and

@@ -16,9 +16,16 @@ use crate::cell::CellHandle;
 /// The names of creations that may still commit, each with the index of its cell.
 pub(super) type PendingNames = Rc<RefCell<BTreeMap<String, usize>>>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Visibility {
+    Published,
+    Staged,
+}
+
 struct Creation {
     /// The term in which the names were found to be unused.
     control_term: u64,
+    visibility: Visibility,
     databases: Vec<NewDatabase>,
     reply: oneshot::Sender<Result<(), String>>,
 }
@@ -37,10 +44,11 @@ impl CreationQueue {
     pub async fn create_databases(
         &self,
         control_term: u64,
+        visibility: Visibility,
         databases: Vec<NewDatabase>,
     ) -> anyhow::Result<()> {
         let (reply, result) = oneshot::channel();
-        self.0.send(Creation { control_term, databases, reply }).ok();
+        self.0.send(Creation { control_term, visibility, databases, reply }).ok();
         result.await.context("control is stopping")?.map_err(|message| anyhow!(message))
     }
 }
@@ -60,10 +68,11 @@ async fn commit_creations(
 
 /// Removes the first creation, and the following ones that fit into the same change.
 fn take_batch(waiting: &mut Vec<Creation>) -> Vec<Creation> {
-    let (control_term, mut name_count) = (waiting[0].control_term, 0);
+    let (first, mut name_count) = (&waiting[0], 0);
     let fitting = waiting.iter().take_while(|creation| {
         name_count += creation.databases.len();
-        creation.control_term == control_term && name_count <= MAX_NAMES_PER_REQUEST
+        (creation.control_term, creation.visibility) == (first.control_term, first.visibility)
+            && name_count <= MAX_NAMES_PER_REQUEST
     });
     let batch_length = fitting.count().max(1);
     waiting.drain(..batch_length).collect()
@@ -72,7 +81,7 @@ fn take_batch(waiting: &mut Vec<Creation>) -> Vec<Creation> {
 /// After an error the change may still be in flight. Its names then stay pending until the cell has
 /// fenced it off, so that a repeated creation cannot put them into a second cell.
 async fn commit_batch(cell: &Rc<CellHandle>, pending_names: &PendingNames, batch: Vec<Creation>) {
-    let control_term = batch[0].control_term;
+    let Creation { control_term, visibility, .. } = batch[0];
     let (databases, replies): (Vec<_>, Vec<_>) =
         batch.into_iter().map(|creation| (creation.databases, creation.reply)).unzip();
     let databases = databases.concat();
@@ -81,7 +90,10 @@ async fn commit_batch(cell: &Rc<CellHandle>, pending_names: &PendingNames, batch
     let release_names = move || {
         names.iter().for_each(|name| _ = pending_names.borrow_mut().remove(name));
     };
-    let change = MapChange::CreateDatabasesInTerm { control_term, databases };
+    let change = match visibility {
+        Visibility::Published => MapChange::CreateDatabasesInTerm { control_term, databases },
+        Visibility::Staged => MapChange::StageDatabases { control_term, databases },
+    };
     let result = cell.change_map(vec![change]).await.map_err(|error| format!("{error:#}"));
     if result.is_ok() {
         release_names();

@@ -2,6 +2,7 @@
 
 mod creation;
 mod moves;
+mod staging;
 mod term;
 
 use std::cmp::Reverse;
@@ -21,7 +22,7 @@ use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use self::creation::{CreationQueue, PendingNames};
+use self::creation::{CreationQueue, PendingNames, Visibility};
 use self::term::TermClaim;
 use crate::cell::{CellHandle, MAP_TIMEOUT};
 use crate::credentials::{build_url, compute_verifiers};
@@ -40,10 +41,12 @@ pub(crate) struct Databases {
     startup_deadline: Instant,
 }
 
+#[derive(Clone)]
 struct Location {
     cell_index: usize,
     id: DatabaseId,
     entry: DatabaseEntry,
+    is_staged: bool,
 }
 
 impl Databases {
@@ -78,12 +81,16 @@ impl Databases {
 
     pub fn list_databases(&self) -> DatabaseListing {
         let maps: Vec<_> = self.list_maps().collect();
-        let describe = |(name, (cell_index, ..)): (&String, (usize, _, _))| DatabaseLocation {
-            name: name.clone(),
-            cell: self.cells[cell_index].config.name.clone(),
+        let locations = index_databases(&maps, |_| true);
+        let published = locations.values().filter(|location| !location.is_staged);
+        let get_history_id = |(index, map): &(usize, Arc<CellMap>)| {
+            (self.cells[*index].config.name.clone(), map.history_id)
         };
-        let databases = index_databases(&maps, |_| true).into_iter().map(describe).collect();
-        DatabaseListing { databases, unreachable_cells: self.list_unreachable_cells() }
+        DatabaseListing {
+            databases: published.map(|location| self.describe_location(location)).collect(),
+            unreachable_cells: self.list_unreachable_cells(),
+            history_ids: maps.iter().map(get_history_id).collect(),
+        }
     }
 
     /// Creates the databases in `cell_name`, or else in the cells that have the most room.
@@ -93,6 +100,17 @@ impl Databases {
         names: &[String],
     ) -> anyhow::Result<Vec<String>> {
         let verifiers = self.generate_verifiers(names.len()).await?;
+        self.commit_creations(cell_name, names, &verifiers, Visibility::Published).await?;
+        self.build_urls(names)
+    }
+
+    async fn commit_creations(
+        &self,
+        cell_name: Option<&str>,
+        names: &[String],
+        verifiers: &[ScramVerifier],
+        visibility: Visibility,
+    ) -> anyhow::Result<()> {
         self.claim_term().await?;
         // Nothing yields until the names are pending and the terms have been read.
         self.check_new_names(names)?;
@@ -101,20 +119,19 @@ impl Databases {
         let databases = names.iter().zip(verifiers).map(|(name, verifier)| NewDatabase {
             name: name.clone(),
             user: name.clone(),
-            verifier,
+            verifier: verifier.clone(),
         });
         let batches = group_by_cell(cell_indexes.into_iter().zip(databases));
         let commits = batches.into_iter().map(|(index, batch)| {
             let control_term = self.cells[index].get_control_term().unwrap_or_default();
-            self.creation_queues[index].create_databases(control_term, batch)
+            self.creation_queues[index].create_databases(control_term, visibility, batch)
         });
-        join_all(commits).await.into_iter().collect::<anyhow::Result<()>>()?;
-        self.build_urls(names)
+        join_all(commits).await.into_iter().collect()
     }
 
     pub async fn delete_databases(&self, names: &[String]) -> anyhow::Result<()> {
         let ids = self
-            .locate_databases(names)?
+            .locate_any_databases(names)?
             .into_iter()
             .map(|location| (location.cell_index, location.id));
         self.change_maps(ids, |ids| vec![MapChange::DeleteDatabases(ids)]).await?;
@@ -173,6 +190,9 @@ impl Databases {
             .map(|forward| &forward.entry);
         let entries = maps.0.values().flat_map(|map| map.databases.values()).chain(moved);
         let new_names = BTreeSet::from_iter(names);
+        let cell_maps: Vec<_> = self.list_maps().collect();
+        let locations = index_databases(&cell_maps, |name| new_names.contains(name));
+        locations.values().try_for_each(Location::require_published)?;
         let mut used_names: BTreeSet<_> =
             entries.map(|entry| &entry.name).filter(|name| new_names.contains(name)).collect();
         for name in names {
@@ -244,21 +264,34 @@ impl Databases {
     }
 
     fn build_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
-        let build = |Location { cell_index, id, entry }| {
-            build_url(&self.config, &self.cells[cell_index].config, id, &entry)
-        };
-        Ok(self.locate_databases(names)?.into_iter().map(build).collect())
+        Ok(self.locate_databases(names)?.iter().map(|location| self.build_url(location)).collect())
+    }
+
+    fn build_url(&self, location: &Location) -> String {
+        let cell = &self.cells[location.cell_index].config;
+        build_url(&self.config, cell, location.id, &location.entry)
+    }
+
+    fn describe_location(&self, location: &Location) -> DatabaseLocation {
+        let Location { cell_index, id, entry, .. } = location;
+        let cell = self.cells[*cell_index].config.name.clone();
+        DatabaseLocation { name: entry.name.clone(), cell, group: entry.group, id: *id }
     }
 
     fn locate_databases(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
+        let locations = self.locate_any_databases(names)?;
+        locations.iter().try_for_each(Location::require_published)?;
+        Ok(locations)
+    }
+
+    /// Also finds staged databases.
+    fn locate_any_databases(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
         let maps: Vec<_> = self.list_maps().collect();
         let selected_names = BTreeSet::from_iter(names);
         let index = index_databases(&maps, |name| selected_names.contains(name));
         let locate = |name: &String| match (index.get(name), self.list_unreachable_cells().first())
         {
-            (Some(&(cell_index, id, entry)), _) => {
-                Ok(Location { cell_index, id, entry: entry.clone() })
-            }
+            (Some(location), _) => Ok(location.clone()),
             (None, Some(cell)) => {
                 bail!("database {name:?} was not found, and {cell} does not answer")
             }
@@ -278,27 +311,38 @@ impl Databases {
     }
 }
 
+impl Location {
+    fn require_published(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.is_staged,
+            "a restore or import of database {:?} has not finished; if it was killed, run it again \
+             or `celldb db delete`",
+            self.entry.name
+        );
+        Ok(())
+    }
+}
+
 fn group_by_cell<T>(items: impl Iterator<Item = (usize, T)>) -> BTreeMap<usize, Vec<T>> {
     let mut batches = BTreeMap::<usize, Vec<T>>::new();
     items.for_each(|(cell_index, item)| batches.entry(cell_index).or_default().push(item));
     batches
 }
 
-/// Returns the cell index, identifier and entry of each selected name. At the end of a move two
-/// maps have the database, and the destination's, which has the higher LSN offset, counts.
+/// Returns the location of each selected name. At the end of a move two maps have the database,
+/// and the destination's, which has the higher LSN offset, counts.
 fn index_databases(
     maps: &[(usize, Arc<CellMap>)],
     is_selected: impl Fn(&String) -> bool,
-) -> BTreeMap<&String, (usize, DatabaseId, &DatabaseEntry)> {
+) -> BTreeMap<&String, Location> {
     let mut databases = Vec::new();
-    for (cell_index, map) in maps {
-        databases.extend(
-            map.databases
-                .iter()
-                .filter(|(_, entry)| is_selected(&entry.name))
-                .map(|(&id, entry)| (map.moves.get_lsn_offset(id), *cell_index, id, entry)),
-        );
+    for &(cell_index, ref map) in maps {
+        for (&id, entry) in map.databases.iter().filter(|(_, entry)| is_selected(&entry.name)) {
+            let is_staged = map.staged_databases.contains(&id);
+            let location = Location { cell_index, id, entry: entry.clone(), is_staged };
+            databases.push((map.moves.get_lsn_offset(id), &entry.name, location));
+        }
     }
     databases.sort_by_key(|(lsn_offset, ..)| *lsn_offset);
-    databases.into_iter().map(|(_, index, id, entry)| (&entry.name, (index, id, entry))).collect()
+    databases.into_iter().map(|(_, name, location)| (name, location)).collect()
 }

@@ -29,8 +29,8 @@ pub(super) fn add_cell(
         .list_placements()
         .map(|(group, placement)| (group, summarizer.summarize_group(group, placement)))
         .collect();
-    let databases = || report.map.iter().flat_map(|map| map.databases.values());
-    status.databases.extend(databases().filter_map(|entry| {
+    let databases = || report.map.iter().flat_map(|map| map.list_published_databases());
+    status.databases.extend(databases().filter_map(|(_, entry)| {
         let group = groups.get(&entry.group)?;
         Some(DatabaseStatus {
             name: entry.name.clone(),

@@ -1,0 +1,50 @@
+//! Control's operations on [staged](crate::staging) databases.
+
+use std::slice;
+
+use anyhow::Context;
+use celldb_protocol::map_service::MapChange;
+
+use super::Databases;
+use super::creation::Visibility;
+use crate::{DatabaseLocation, StagedDatabase};
+
+impl Databases {
+    /// Replaces any staged database of that name.
+    pub async fn stage_database(
+        &self,
+        cell_name: Option<&str>,
+        name: &String,
+    ) -> anyhow::Result<StagedDatabase> {
+        let names = slice::from_ref(name);
+        if let Ok([earlier]) = self.locate_any_databases(names).as_deref()
+            && earlier.is_staged
+        {
+            self.discard_database(&self.describe_location(earlier)).await?;
+        }
+        let verifiers = self.generate_verifiers(1).await?;
+        self.commit_creations(cell_name, names, &verifiers, Visibility::Staged).await?;
+        let location = self.locate_any_databases(names)?.pop();
+        let location = location
+            .filter(|location| location.entry.verifier == verifiers[0])
+            .with_context(|| format!("another command is creating database {name:?}"))?;
+        Ok(StagedDatabase {
+            location: self.describe_location(&location),
+            url: self.build_url(&location),
+        })
+    }
+
+    pub async fn publish_database(&self, location: &DatabaseLocation) -> anyhow::Result<()> {
+        self.change_cell(&location.cell, MapChange::PublishDatabase(location.id)).await
+    }
+
+    pub async fn discard_database(&self, location: &DatabaseLocation) -> anyhow::Result<()> {
+        self.change_cell(&location.cell, MapChange::DiscardStagedDatabase(location.id)).await
+    }
+
+    async fn change_cell(&self, cell_name: &str, change: MapChange) -> anyhow::Result<()> {
+        let cell = self.cells.iter().find(|cell| cell.config.name == cell_name);
+        let cell = cell.with_context(|| format!("control has no cell named {cell_name:?}"))?;
+        cell.change_map(vec![change]).await
+    }
+}

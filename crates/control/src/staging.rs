@@ -1,0 +1,44 @@
+//! Creates a database whose content is complete before anyone else can find it.
+//!
+//! A *staged* database holds its name and serves its creator, who alone has its password. It is not
+//! listed, moved or archived until one change of the cell map publishes it.
+
+use anyhow::{Context, bail};
+use celldb_config::RegionConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::DatabaseLocation;
+use crate::api::{Reply, Request};
+use crate::client::send_request;
+
+#[derive(Serialize, Deserialize)]
+pub struct StagedDatabase {
+    pub location: DatabaseLocation,
+    /// Stays valid after the publication.
+    pub url: String,
+}
+
+/// Stages the database `name`, lets `load` fill it, publishes it, and returns its URL.
+///
+/// A failure of `load` discards the database. The staged database of an earlier call, which may
+/// have been killed or may still be running, is discarded too, and can then never be published.
+pub async fn create_database_atomically(
+    config: &RegionConfig,
+    cell_name: Option<&str>,
+    name: &str,
+    load: impl AsyncFnOnce(&StagedDatabase) -> anyhow::Result<()>,
+) -> anyhow::Result<String> {
+    let request = Request::Stage { name: name.to_owned(), cell: cell_name.map(str::to_owned) };
+    let Reply::Staged(staged) = send_request(config, request).await? else {
+        bail!("control sent an unexpected reply");
+    };
+    if let Err(error) = load(&staged).await {
+        let result = send_request(config, Request::Discard(staged.location)).await;
+        result.with_context(|| {
+            format!("{error:#}; cannot delete the unfinished database {name:?}")
+        })?;
+        return Err(error);
+    }
+    send_request(config, Request::Publish(staged.location)).await?;
+    Ok(staged.url)
+}
