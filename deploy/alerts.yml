@@ -58,7 +58,7 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} will soon refuse new databases"
       - alert: ArchiveBehind
-        # Control runs the archiver, so the last value must outlive it.
+        # Every log node reports the whole cell. The last value must outlive them.
         expr: time() - max by (cell) (max_over_time(celldb_archive_time_seconds[1d])) > 60
         for: 1m
         labels: { severity: page }
@@ -69,3 +69,25 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Some recent times of {{ $labels.cell }} cannot be restored"
+      - alert: ArchiveUnusable
+        expr: celldb_archive_usable == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} cannot reach the archive of {{ $labels.cell }}, or refuses it"
+      - alert: ArchiveDamaged
+        expr: increase(celldb_archive_damage_total[1h]) > 0 or celldb_archive_damage_total > 0 unless celldb_archive_damage_total offset 1h
+        labels: { severity: page }
+        annotations:
+          summary: "The archive of {{ $labels.cell }} has lost objects that restores need"
+      - alert: ArchiveLacksBases
+        expr: sum by (cell) (celldb_archive_due_bases) > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "Some databases of {{ $labels.cell }} cannot be restored to their newest state"
+      - alert: ArchiveNotChecked
+        expr: time() - min by (cell) (celldb_archive_expiry_time_seconds) > 2 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive of {{ $labels.cell }} is neither checked nor expired"

@@ -9,8 +9,8 @@ Backups must not add a dependency to the serving path, and an outage must never 
 | Option | Why not |
 |---|---|
 | The owner, as it commits | It spends compute CPU, and a takeover loses its buffer, so it needs a way to read the log back anyway |
-| A log node | Six replicas must agree on who uploads |
-| A client of the log nodes, inside control | Chosen. It uses the backfill and fetch messages that exist already. The price is that backups pause while control is down |
+| A client of the log nodes, inside control | The first choice. It uses the backfill and fetch messages that exist already. But backups paused while control was down, one process carried all cells, and a control that resumed overwrote its replacement's state |
+| The same client, on a thread of each log node | Chosen. It was first rejected because six replicas must agree on who uploads. With [fenced heads](archive-format.md#one-writer) they need not agree, only be likely to |
 
 Truncation follows a checkpoint at once, so a polling client would miss records all the time. Holding truncation until the archiver confirms would let an archive outage fill the disks. Log nodes instead delay only their local removal, for a bounded time and size, and the archiver records a gap when that is not enough.
 

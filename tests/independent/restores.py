@@ -1,9 +1,10 @@
 """Restores. Each enters the source's history as a read of all lists."""
 
+import ctypes
 import itertools
 import time
 from datetime import UTC, datetime
-from signal import SIGSTOP
+from pathlib import Path
 
 from cells import finish_move
 from clients import KEY_COUNT, read_lists, scan_batches
@@ -16,6 +17,8 @@ ARCHIVE_SETTINGS = {"archive_interval_ms": str(ARCHIVE_INTERVAL_SECONDS * 1000)}
 # docs/backup.md lets a restore lack the commits of this period before its time.
 RESTORE_LAG_SECONDS = ARCHIVE_INTERVAL_SECONDS + 3
 COPY_NAMES = (f"copy{index}" for index in itertools.count())
+AT_FDCWD = -100
+RENAME_EXCHANGE = 2
 
 
 def restore_target(fault: Fault, restore_time: float) -> str:
@@ -92,23 +95,23 @@ def restore_after_control_outage(fault: Fault) -> None:
     expect_restores(fault, start_time, time.monotonic())
 
 
+def exchange_paths(first: Path, second: Path) -> None:
+    """Is atomic, so that no log node finds the archive absent and starts a new one."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(AT_FDCWD, bytes(first), AT_FDCWD, bytes(second), RENAME_EXCHANGE) != 0:
+        raise OSError(ctypes.get_errno(), f"cannot exchange {first} and {second}")
+
+
 def restore_after_store_outage(fault: Fault) -> None:
     """A regular file in place of the archive's directory fails every access to it."""
     wait_for_base(fault)
-    start_time, control = time.monotonic(), fault.region.get_nodes("control")
-    directory = fault.region.directory / "archive"
-    fault.region.signal_nodes(control, SIGSTOP)
-    time.sleep(0.2)
-    saved_directory = directory.rename(directory.with_suffix(".saved"))
-    directory.touch()
-    fault.region.start_nodes(control)
+    start_time, directory = time.monotonic(), fault.region.directory / "archive"
+    regular_file = directory.with_suffix(".saved")
+    regular_file.touch()
+    exchange_paths(directory, regular_file)
     with fault.expect_no_errors(fault.databases):
         time.sleep(3 * RESTORE_LAG_SECONDS)
-    fault.region.signal_nodes(control, SIGSTOP)
-    time.sleep(0.2)
-    directory.unlink()
-    saved_directory.rename(directory)
-    fault.region.start_nodes(control)
+    exchange_paths(directory, regular_file)
     expect_restores(fault, start_time, time.monotonic())
 
 

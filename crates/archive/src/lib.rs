@@ -1,28 +1,25 @@
 //! Continuous backup of a cell to an object store, and point-in-time restore.
 //!
-//! The archiver is a client of the log nodes, so no commit ever waits for it. It copies each
-//! group's committed records into *segments*, and each database's pages into a *base* once a day.
-//! A restore replays segments over a base, and verifies every page before it loads any.
+//! Each log node runs an `archiver` on a thread of its own. It is a client of the cell's log nodes,
+//! so no commit ever waits for it. It splits a group's committed records into one log per database,
+//! and copies a database's pages into a *base* once that log has outgrown them. A `restore` replays
+//! the log over a base, and verifies every page before it loads any. `format` defines the objects,
+//! and `identity` decides whose they are.
 //!
 //! Log nodes keep records until they are archived, within a bound on size and time, and note when
 //! they were committed. The archiver thus catches up after an outage. If the records are gone, it
 //! stores a *gap* in their place and takes new bases. No restore crosses a gap.
 
 mod archiver;
-mod base;
-mod catalog;
-mod cell_reader;
-mod expiry;
-mod image;
-mod import;
+mod format;
+mod identity;
 mod restore;
-mod state;
 mod store;
-mod timeline;
 
-pub use archiver::start_archivers;
-pub use catalog::list_archived_names;
-pub use image::DatabaseImage;
-pub use import::import_image;
+pub use archiver::start_archiver;
+pub use identity::{HistoryId, LiveHistories, adopt_histories};
 pub use jiff::Timestamp;
-pub use restore::{RestorePoint, RestoreTarget, rebuild_database};
+pub use restore::{
+    DatabaseImage, HistorySummary, LiveDatabase, RestorePoint, RestoreRequest, RestoreTarget,
+    import_image, list_archived_names, rebuild_database, summarize_histories,
+};

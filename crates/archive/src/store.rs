@@ -1,219 +1,243 @@
-//! The objects of an archive.
-//!
-//! ```text
-//! HISTORY/state                              ArchiveState
-//! HISTORY/log/GROUP/FIRST-LAST-START-END.log Vec<Record>; an empty ".gap" object marks a gap
-//! HISTORY/bases/DATABASE/LSN-TIME            Base, written after its pages
-//! HISTORY/pages/DATABASE/LSN-TIME/FIRST_PAGE Vec<Bytes>
-//! ```
-//!
-//! `HISTORY` is [`CellMap::history_id`](celldb_protocol::CellMap::history_id), so a cell that is
-//! rebuilt from empty disks never mixes its LSNs with those of its predecessor.
+//! Checksummed objects in a directory or an S3 bucket.
 
+use std::env;
+use std::fs::{self, DirBuilder, Permissions};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::sync::Arc;
-use std::{env, fs};
 
 use anyhow::{Context, ensure};
 use celldb_config::ArchiveLocation;
-use celldb_protocol::encoding::{decode_sealed, encode_sealed};
-use celldb_protocol::{DatabaseId, GroupId, Lsn, PageNumber};
+use celldb_protocol::encoding::{SealError, decode_sealed, encode_sealed};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{
+    GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::state::{ArchiveState, Base, Segment};
+/// An object of version 2 holds its own path before its value, so it cannot pass for another.
+const FORMAT_VERSION: u8 = 2;
+/// Few, because another node takes over from an archiver that fails.
+const MAX_RETRY_COUNT: usize = 4;
+const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
 
-const FORMAT_VERSION: u8 = 1;
-
-/// Hides the causes of an error of the store, whose own message repeats them all.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct StoreError(object_store::Error);
+pub(crate) enum StoreError {
+    #[error("archive object {0} is missing")]
+    Missing(Path),
+    #[error("cannot read archive object {path}: {reason}")]
+    Damaged { path: Path, reason: String },
+    /// A later release may have written the object, so it must not be treated as damaged.
+    #[error("archive object {0} has format version {1}, but this release reads {FORMAT_VERSION}")]
+    UnknownVersion(Path, u8),
+    /// Has no source, because the store's own message repeats all causes.
+    #[error("{0}")]
+    Unavailable(object_store::Error),
+}
 
-/// One history of one cell.
+pub(crate) type StoreResult<T = ()> = Result<T, StoreError>;
+
+/// The objects below one directory of an archive. Keys are relative to that directory.
 #[derive(Clone)]
-pub(crate) struct Archive {
-    store: Arc<dyn ObjectStore>,
+pub(crate) struct Store {
+    objects: Arc<dyn ObjectStore>,
     root: Path,
 }
 
-/// Identifies the objects of one base. Two attempts at the same LSN have different names.
-#[derive(Clone)]
-pub(crate) struct BaseName {
-    database: DatabaseId,
-    name: String,
+pub(crate) struct ListedObject {
+    /// Relative to the listed directory.
+    pub key: String,
+    /// When the object was written, by the store's clock.
+    pub time: Timestamp,
 }
 
-pub(crate) fn open_store(location: &ArchiveLocation) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    Ok(match location {
-        ArchiveLocation::Directory(path) => {
-            fs::create_dir_all(path)
-                .with_context(|| format!("cannot create archive directory {}", path.display()))?;
-            Arc::new(
-                LocalFileSystem::new_with_prefix(path)?
-                    .with_fsync(true)
-                    .with_automatic_cleanup(true),
-            )
-        }
-        ArchiveLocation::S3(url) => {
-            let (bucket, prefix) =
-                ArchiveLocation::parse_s3_url(url).context("archive.s3 is not an S3 URL")?;
-            // Without a key, the client would silently ask the machine's metadata service for one.
-            ensure!(
-                env::var_os("AWS_ACCESS_KEY_ID").is_some(),
-                "the archive {url} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-            );
-            // This fails only if a provider is installed already.
-            drop(Arc::unwrap_or_clone(celldb_transport::create_provider()).install_default());
-            Arc::new(PrefixStore::new(
-                AmazonS3Builder::from_env().with_bucket_name(bucket).build()?,
-                prefix,
-            ))
-        }
-    })
+/// Creates the directory of `location`, if it has one that does not exist yet.
+pub(crate) fn create_directory(location: &ArchiveLocation) -> anyhow::Result<()> {
+    let ArchiveLocation::Directory(path) = location else { return Ok(()) };
+    let result = DirBuilder::new().recursive(true).mode(PRIVATE_DIRECTORY_MODE).create(path);
+    result.with_context(|| format!("cannot create archive directory {}", path.display()))
 }
 
-impl Archive {
-    pub fn new(store: Arc<dyn ObjectStore>, history_id: u64) -> Self {
-        Self { store, root: format!("{history_id:016x}").into() }
-    }
+/// Denies other users access to the directory of `location`, if it has one.
+pub(crate) fn make_directory_private(location: &ArchiveLocation) -> anyhow::Result<()> {
+    let ArchiveLocation::Directory(path) = location else { return Ok(()) };
+    let restrict = || match fs::metadata(path)?.permissions().mode() & 0o077 {
+        0 => Ok(()),
+        _ => fs::set_permissions(path, Permissions::from_mode(PRIVATE_DIRECTORY_MODE)),
+    };
+    restrict().with_context(|| format!("cannot make archive directory {} private", path.display()))
+}
 
-    pub async fn list_histories(store: Arc<dyn ObjectStore>) -> anyhow::Result<Vec<Self>> {
-        let roots = store.list_with_delimiter(None).await.map_err(StoreError)?.common_prefixes;
-        Ok(roots.into_iter().map(|root| Self { store: Arc::clone(&store), root }).collect())
-    }
-
-    /// Returns an empty state for a new history.
-    pub async fn read_state(&self) -> anyhow::Result<ArchiveState> {
-        Ok(self.find_object("state").await?.unwrap_or_default())
-    }
-
-    /// Returns when the state was last written, by the store's clock, or `None` for a new history.
-    pub async fn read_state_time(&self) -> anyhow::Result<Option<Timestamp>> {
-        match self.store.head(&self.get_path("state")).await {
-            Ok(object) => {
-                Ok(Some(Timestamp::from_millisecond(object.last_modified.timestamp_millis())?))
+impl Store {
+    pub fn open(location: &ArchiveLocation) -> anyhow::Result<Self> {
+        let objects: Arc<dyn ObjectStore> = match location {
+            ArchiveLocation::Directory(path) => {
+                let files = LocalFileSystem::new_with_prefix(path).map_err(StoreError::from)?;
+                Arc::new(files.with_fsync(true).with_automatic_cleanup(true))
             }
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(StoreError(error).into()),
-        }
+            ArchiveLocation::S3(url) => Arc::new(open_bucket(url)?),
+        };
+        Ok(Self { objects, root: Path::default() })
     }
 
-    pub async fn write_state(&self, state: &ArchiveState) -> anyhow::Result<()> {
-        self.write_object("state", state).await
+    #[cfg(test)]
+    pub fn open_in_memory() -> Self {
+        Self { objects: Arc::new(object_store::memory::InMemory::new()), root: Path::default() }
     }
 
-    /// Returns the group's segments in LSN order. After a crash of the archiver, some may overlap.
-    pub async fn list_segments(&self, group: GroupId) -> anyhow::Result<Vec<Segment>> {
-        let names = self.list_keys(&format!("log/{group}")).await?;
-        let mut segments: Vec<_> =
-            names.iter().filter_map(|name| Segment::parse_name(name)).collect();
-        segments.sort_unstable();
-        Ok(segments)
+    pub fn open_directory(&self, name: &str) -> Self {
+        Self { objects: Arc::clone(&self.objects), root: self.get_path(name) }
     }
 
-    /// Returns the complete bases of `database`, oldest first.
-    pub async fn list_base_names(&self, database: DatabaseId) -> anyhow::Result<Vec<BaseName>> {
-        let mut names = self.list_keys(&format!("bases/{database}")).await?;
-        names.sort_unstable();
-        Ok(names.into_iter().map(|name| BaseName { database, name }).collect())
+    pub async fn read_object<T: DeserializeOwned>(&self, key: &str) -> StoreResult<T> {
+        self.find_object(key).await?.ok_or_else(|| StoreError::Missing(self.get_path(key)))
     }
 
-    /// Returns `None` if the base has expired since it was listed.
-    pub async fn find_base(&self, name: &BaseName) -> anyhow::Result<Option<Base>> {
-        self.find_object(&name.get_manifest_key()).await
-    }
-
-    /// Deletes the bases of `database` that precede `first_kept`, or all, including unfinished ones.
-    pub async fn delete_bases(
-        &self,
-        database: DatabaseId,
-        first_kept: Option<&BaseName>,
-    ) -> anyhow::Result<()> {
-        for directory in [format!("bases/{database}"), format!("pages/{database}")] {
-            let mut keys = self.list_keys(&directory).await?;
-            keys.retain(|key| first_kept.is_none_or(|kept| *key < kept.name));
-            self.delete_objects(keys.iter().map(|key| format!("{directory}/{key}"))).await?;
-        }
-        Ok(())
-    }
-
-    pub async fn delete_objects(&self, keys: impl Iterator<Item = String>) -> anyhow::Result<()> {
-        let paths: Vec<_> = keys.map(|key| Ok(self.get_path(&key))).collect();
-        let deletions = self.store.delete_stream(stream::iter(paths).boxed());
-        Ok(deletions.try_for_each(async |_| Ok(())).await.map_err(StoreError)?)
-    }
-
-    pub async fn read_object<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<T> {
+    pub async fn find_object<T: DeserializeOwned>(&self, key: &str) -> StoreResult<Option<T>> {
         let path = self.get_path(key);
-        let bytes = self.store.get(&path).and_then(GetResult::bytes).await.map_err(StoreError)?;
-        decode_sealed(FORMAT_VERSION, &bytes)
-            .with_context(|| format!("cannot read archive object {path}"))
+        match self.objects.get(&path).and_then(GetResult::bytes).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            bytes => decode_object(path, &bytes?).map(Some),
+        }
     }
 
-    pub async fn write_object(
+    /// Writes the object atomically, unless it exists. In that case it returns the existing value.
+    pub async fn create_object<T: Serialize + DeserializeOwned>(
         &self,
         key: &str,
-        value: &(impl Serialize + ?Sized),
-    ) -> anyhow::Result<()> {
-        self.store
-            .put(&self.get_path(key), encode_sealed(FORMAT_VERSION, value).into())
-            .await
-            .map_err(StoreError)?;
-        Ok(())
-    }
-
-    /// Returns the keys of all objects below `directory`, relative to it.
-    pub async fn list_keys(&self, directory: &str) -> anyhow::Result<Vec<String>> {
-        let prefix = self.get_path(directory);
-        let get_key = |object: ObjectMeta| {
-            Path::from_iter(object.location.prefix_match(&prefix).into_iter().flatten()).into()
-        };
-        Ok(self
-            .store
-            .list(Some(&prefix))
-            .map_ok(get_key)
-            .try_collect()
-            .await
-            .map_err(StoreError)?)
-    }
-
-    async fn find_object<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<Option<T>> {
-        let is_missing = |error: &anyhow::Error| {
-            matches!(error.downcast_ref(), Some(StoreError(object_store::Error::NotFound { .. })))
-        };
-        match self.read_object(key).await {
-            Err(error) if is_missing(&error) => Ok(None),
-            result => result.map(Some),
+        value: &T,
+    ) -> StoreResult<Option<T>> {
+        let path = self.get_path(key);
+        let payload = encode_object(&path, value);
+        match self.objects.put_opts(&path, payload, PutMode::Create.into()).await {
+            Ok(_) => Ok(None),
+            Err(object_store::Error::AlreadyExists { .. }) => self.read_object(key).await.map(Some),
+            Err(error) => Err(error.into()),
         }
     }
 
-    fn get_path(&self, key: &str) -> Path {
+    /// Creates or replaces the object atomically.
+    pub async fn write_object(&self, key: &str, value: &(impl Serialize + ?Sized)) -> StoreResult {
+        let path = self.get_path(key);
+        self.objects.put(&path, encode_object(&path, value)).await?;
+        Ok(())
+    }
+
+    /// Returns all objects, also those of subdirectories, sorted by key.
+    pub async fn list_objects(&self) -> StoreResult<Vec<ListedObject>> {
+        self.list_objects_after("").await
+    }
+
+    /// Returns the objects whose keys sort after `offset`, sorted by key.
+    pub async fn list_objects_after(&self, offset: &str) -> StoreResult<Vec<ListedObject>> {
+        let describe = |object: ObjectMeta| ListedObject {
+            key: Path::from_iter(object.location.prefix_match(&self.root).into_iter().flatten())
+                .into(),
+            time: Timestamp::from_millisecond(object.last_modified.timestamp_millis())
+                .unwrap_or_default(),
+        };
+        let listing = self.objects.list_with_offset(Some(&self.root), &self.get_path(offset));
+        let mut objects: Vec<_> = listing.map_ok(describe).try_collect().await?;
+        objects.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        Ok(objects)
+    }
+
+    pub async fn list_directories(&self) -> StoreResult<Vec<String>> {
+        let paths = self.objects.list_with_delimiter(Some(&self.root)).await?.common_prefixes;
+        Ok(paths.iter().filter_map(Path::filename).map(String::from).collect())
+    }
+
+    /// An object that does not exist is no error.
+    pub async fn delete_objects(&self, keys: impl IntoIterator<Item = String>) -> StoreResult {
+        let paths: Vec<_> = keys.into_iter().map(|key| Ok(self.get_path(&key))).collect();
+        let mut results = self.objects.delete_stream(stream::iter(paths).boxed());
+        while let Some(result) = results.next().await {
+            if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                result?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn delete_matching_objects(&self, is_match: impl Fn(&str) -> bool) -> StoreResult {
+        let keys = self.list_objects().await?.into_iter().map(|object| object.key);
+        self.delete_objects(keys.filter(|key| is_match(key))).await
+    }
+
+    pub fn get_path(&self, key: &str) -> Path {
         format!("{}/{key}", self.root).into()
     }
 }
 
-impl BaseName {
-    /// Names sort by `start_lsn`, and then by `start_time`.
-    pub fn new(database: DatabaseId, start_lsn: Lsn, start_time: Timestamp) -> Self {
-        Self { database, name: format!("{:020}-{}", start_lsn.0, start_time.as_millisecond()) }
-    }
-
-    pub fn get_manifest_key(&self) -> String {
-        format!("bases/{}/{}", self.database, self.name)
-    }
-
-    pub fn get_chunk_key(&self, first_page: PageNumber) -> String {
-        format!("pages/{}/{}/{first_page:010}", self.database, self.name)
+impl StoreError {
+    /// Returns whether the object is lost, so that a later attempt would fail too.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged { .. })
     }
 }
 
-pub(crate) fn get_segment_key(group: GroupId, segment: &Segment) -> String {
-    format!("log/{group}/{}", segment.format_name())
+impl From<object_store::Error> for StoreError {
+    fn from(error: object_store::Error) -> Self {
+        Self::Unavailable(error)
+    }
+}
+
+fn open_bucket(url: &str) -> anyhow::Result<impl ObjectStore + use<>> {
+    let (bucket, prefix) =
+        ArchiveLocation::parse_s3_url(url).context("archive.s3 is not an S3 URL")?;
+    // Without a key, the client would silently ask the machine's metadata service for one.
+    ensure!(
+        env::var_os("AWS_ACCESS_KEY_ID").is_some(),
+        "the archive {url} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+    );
+    // This fails only if a provider is installed already.
+    drop(Arc::unwrap_or_clone(celldb_transport::create_provider()).install_default());
+    let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
+    let client = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
+    Ok(PrefixStore::new(client, prefix))
+}
+
+fn encode_object(path: &Path, value: &(impl Serialize + ?Sized)) -> PutPayload {
+    encode_sealed(FORMAT_VERSION, &(path.as_ref(), value)).into()
+}
+
+fn decode_object<T: DeserializeOwned>(path: Path, bytes: &[u8]) -> StoreResult<T> {
+    let result = match bytes.first() {
+        Some(1) => decode_sealed(1, bytes).map(|value| (path.as_ref(), value)),
+        Some(&FORMAT_VERSION) => decode_sealed::<(&str, T)>(FORMAT_VERSION, bytes),
+        Some(&version) if decode_sealed::<()>(version, bytes).is_ok() => {
+            return Err(StoreError::UnknownVersion(path, version));
+        }
+        _ => Err(SealError::Checksum),
+    };
+    let reason = match result {
+        Ok((original_path, value)) if original_path == path.as_ref() => return Ok(value),
+        Ok((original_path, _)) => format!("it is a copy of {original_path}"),
+        Err(error) => error.to_string(),
+    };
+    Err(StoreError::Damaged { path, reason })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distinguishes_damage_from_later_format() {
+        let decode = |bytes: &[u8]| decode_object::<u32>("a/b".into(), bytes);
+        assert_eq!(decode(&encode_sealed(1, &7_u32)).unwrap(), 7);
+        assert_eq!(decode(&encode_sealed(2, &("a/b", 7_u32))).unwrap(), 7);
+        assert_eq!(
+            decode(&encode_sealed(2, &("c/b", 7_u32))).unwrap_err().to_string(),
+            "cannot read archive object a/b: it is a copy of c/b"
+        );
+        assert!(decode(b"text that no release wrote").unwrap_err().is_damage());
+        assert!(decode(b"").unwrap_err().is_damage());
+        assert!(matches!(decode(&encode_sealed(3, &7_u32)), Err(StoreError::UnknownVersion(_, 3))));
+    }
 }

@@ -45,6 +45,9 @@ async fn process_cell(
     config: &RegionConfig,
     cell: &CellConfig,
 ) -> anyhow::Result<()> {
+    if let ConfigCommand::Check { .. } = command {
+        config.validate_archive(cell)?;
+    }
     match command {
         ConfigCommand::Check { live: false } => Ok(()),
         ConfigCommand::Check { live: true } => {

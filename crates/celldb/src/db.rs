@@ -96,7 +96,9 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
 
 async fn print_archived_names(config: &RegionConfig, cell: Option<String>) -> anyhow::Result<()> {
     cell.as_deref().map(|name| config.get_cell(name)).transpose()?;
-    let names = celldb_archive::list_archived_names(config, cell.as_deref()).await?;
+    // Without control, the archive itself must show which history is the cell's.
+    let histories = list_databases(config).await.unwrap_or_default().history_ids;
+    let names = celldb_archive::list_archived_names(config, &histories, cell.as_deref()).await?;
     Ok(names.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?)
 }
 

@@ -1,5 +1,6 @@
 //! The `celldb` command line.
 
+mod archive;
 mod certs;
 mod config;
 mod config_option;
@@ -20,7 +21,8 @@ use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::task::LocalSet;
 
 #[global_allocator]
@@ -43,6 +45,8 @@ enum Command {
     Node(node::NodeArgs),
     /// Create, list, restore, export and delete databases
     Db(db::DbArgs),
+    /// List the histories in a cell's archive, or adopt them after a rebuild
+    Archive(archive::ArchiveArgs),
     /// Show nodes, zones, headroom and owners; works while control is down
     Status(status::StatusArgs),
     /// Run the sale against any PostgreSQL-protocol URLs, and verify every answer
@@ -82,6 +86,10 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    if matches!(command, Command::Node(_) | Command::Dev(_) | Command::Archive(_)) {
+        // The files of these commands hold tenants' rows, or logs that may quote them.
+        umask(Mode::RWXG | Mode::RWXO);
+    }
     match command {
         Command::Dev(arguments) => run_event_loop(dev::run(arguments)),
         Command::Demo(arguments) => celldb_bench::run_demo(arguments),
@@ -90,6 +98,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verify(arguments) => celldb_bench::run_verify(arguments),
         Command::Node(arguments) => run_event_loop(node::run(arguments)),
         Command::Db(arguments) => run_event_loop(db::run(arguments)),
+        Command::Archive(arguments) => run_event_loop(archive::run(arguments)),
         Command::Status(arguments) => run_event_loop(status::run(arguments)),
         Command::Drain(arguments) => run_event_loop(drain::run(arguments, true)),
         Command::Undrain(arguments) => run_event_loop(drain::run(arguments, false)),

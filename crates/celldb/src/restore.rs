@@ -1,12 +1,13 @@
 //! `celldb db restore`: a new database from an archive.
 
 use std::io::{Write, stdout};
-use std::slice;
 
-use anyhow::{Context, ensure};
-use celldb_archive::{DatabaseImage, RestoreTarget, Timestamp, import_image, rebuild_database};
+use anyhow::ensure;
+use celldb_archive::{
+    LiveDatabase, RestoreRequest, RestoreTarget, Timestamp, import_image, rebuild_database,
+};
 use celldb_config::RegionConfig;
-use celldb_control::{Operation, apply_operation, create_databases, list_databases};
+use celldb_control::{DatabaseLocation, create_database_atomically, list_databases};
 use celldb_protocol::Lsn;
 
 use crate::progress::ProgressReporter;
@@ -26,27 +27,33 @@ pub struct RestoreArgs {
     /// The cell of the new database [default: the one with the most room]
     #[arg(long)]
     cell: Option<String>,
+    /// Read only the archive of this cell [default: those of all cells]
+    #[arg(long, value_name = "CELL")]
+    source_cell: Option<String>,
 }
 
 pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Result<()> {
-    let RestoreArgs { source, name, time, lsn, cell } = arguments;
+    let RestoreArgs { source, name, time, lsn, cell, source_cell } = arguments;
     let target = time.map(RestoreTarget::Time).or(lsn.map(Lsn).map(RestoreTarget::Lsn));
+    let listing = list_databases(config).await?;
+    let find_database = |name| listing.databases.iter().find(|database| database.name == name);
     // Fail before the long part.
-    ensure!(find_cell(config, &name).await?.is_none(), "database {name:?} already exists");
-    let progress = create_progress_reporter("objects read");
+    ensure!(find_database(name.as_str()).is_none(), "database {name:?} already exists");
+    let request = RestoreRequest {
+        name: source.clone(),
+        target: target.unwrap_or(RestoreTarget::Latest),
+        source_cell,
+        live_database: find_database(&source).map(convert_location),
+        live_histories: listing.history_ids,
+    };
     let (image, point) =
-        rebuild_database(config, &source, target.unwrap_or(RestoreTarget::Latest), progress)
-            .await?;
+        rebuild_database(config, &request, create_progress_reporter("objects read")).await?;
 
-    let names = slice::from_ref(&name);
-    let url = create_databases(config, cell.as_deref(), names).await?.concat();
-    if let Err(error) = load_image(config, &name, &image).await {
-        let deletion = apply_operation(config, &Operation::Delete, names).await;
-        deletion.with_context(|| {
-            format!("{error:#}; cannot delete the unfinished database {name:?}")
-        })?;
-        return Err(error);
-    }
+    let creation = create_database_atomically(config, cell.as_deref(), &name, async |staged| {
+        let progress = create_progress_reporter("pages loaded");
+        import_image(config, &convert_location(&staged.location), &image, progress).await
+    });
+    let url = creation.await?;
     eprintln!("restored {source} as of {point}");
     Ok(writeln!(stdout(), "{url}")?)
 }
@@ -55,18 +62,8 @@ fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     text.parse().map_err(|_| "expected a date, a time and a UTC offset, as in 2030-01-31T12:00:00Z")
 }
 
-async fn load_image(
-    config: &RegionConfig,
-    name: &str,
-    image: &DatabaseImage,
-) -> anyhow::Result<()> {
-    let cell = find_cell(config, name).await?.context("the new database was deleted")?;
-    import_image(config, &cell, name, image, create_progress_reporter("pages loaded")).await
-}
-
-async fn find_cell(config: &RegionConfig, name: &str) -> anyhow::Result<Option<String>> {
-    let databases = list_databases(config).await?.databases;
-    Ok(databases.into_iter().find(|database| database.name == name).map(|database| database.cell))
+fn convert_location(location: &DatabaseLocation) -> LiveDatabase {
+    LiveDatabase { cell: location.cell.clone(), group: location.group, id: location.id }
 }
 
 fn create_progress_reporter(unit: &str) -> impl FnMut(usize, usize) {

@@ -59,7 +59,7 @@ pub struct CellConfig {
     pub name: String,
     /// Authenticates every connection to a node of this cell.
     pub secret: Secret,
-    /// Where control keeps the cell's backups.
+    /// Where the log nodes keep the cell's backups.
     pub archive: Option<ArchiveLocation>,
     #[serde(default)]
     pub settings: CellSettings,

@@ -52,6 +52,10 @@ pub struct CellSettings {
     pub archive_retention_ms: u64,
     /// How far back a restore can go. Older objects of the archive are deleted.
     pub restore_window_days: f64,
+    /// How often the archive is checked for damage, and its old objects are deleted.
+    pub archive_check_interval_ms: u64,
+    /// Lets `celldb config check` accept a cell that has no backups.
+    pub allow_no_archive: bool,
     /// For the capacity check: memory of each compute node for sessions, besides its page cache.
     pub session_memory_mib: u64,
     /// For the capacity check: disk space of each log node for pages, besides its log.
@@ -84,6 +88,8 @@ impl Default for CellSettings {
             archive_interval_ms: 5000,
             archive_retention_ms: 86_400_000,
             restore_window_days: 35.0,
+            archive_check_interval_ms: 3_600_000,
+            allow_no_archive: false,
             session_memory_mib: 1024,
             page_disk_mib: 128 * 1024,
             planned_requests_per_second: 1.0,
@@ -104,6 +110,11 @@ impl CellSettings {
 
     pub fn get_archive_interval(&self) -> Duration {
         Duration::from_millis(self.archive_interval_ms)
+    }
+
+    /// A short restore window needs more frequent checks, because each also expires objects.
+    pub fn get_archive_check_interval(&self) -> Duration {
+        Duration::from_millis(self.archive_check_interval_ms).min(self.get_restore_window() / 4)
     }
 
     pub fn get_archive_retention(&self) -> Duration {
@@ -186,6 +197,7 @@ impl CellSettings {
                 64..=1 << 24,
             ),
             ("archive_interval_ms", self.archive_interval_ms, 100..=3_600_000),
+            ("archive_check_interval_ms", self.archive_check_interval_ms, 100..=86_400_000),
             ("archive_retention_ms", self.archive_retention_ms, 0..=7 * 86_400_000),
             ("session_memory_mib", self.session_memory_mib, 1..=1 << 24),
             ("page_disk_mib", self.page_disk_mib, 1..=1 << 42),

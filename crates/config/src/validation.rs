@@ -65,6 +65,12 @@ pub enum ValidationError {
         "archive.s3 of {0} must have the form s3://BUCKET/PREFIX; the credentials and the endpoint belong in AWS_* variables"
     )]
     S3Url(String),
+    #[error(
+        "{0} has no archive, so nothing can bring back a deleted database or a lost cell; set `archive`, or `allow_no_archive = true` in its settings"
+    )]
+    NoArchive(String),
+    #[error("{0} and {1} have the same archive, but each cell needs one of its own")]
+    SharedArchive(String, String),
     #[error("{user} has the address {address}, but needs one that its peers and clients can dial")]
     UnspecifiedAddress { user: String, address: Address },
 }
@@ -91,6 +97,22 @@ impl RegionConfig {
         match self.list_addresses().find(|(address, _)| !address.is_loopback()) {
             Some((address, user)) if !is_decided => {
                 Err(ValidationError::Plaintext { user: user.to_owned(), address: address.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that `cell` will have backups. A node starts without them, because a cell that stays
+    /// down protects no data.
+    pub fn validate_archive(&self, cell: &CellConfig) -> Result<(), ValidationError> {
+        let mut others = self.cells.iter().filter(|other| other.name != cell.name);
+        let is_local = cell.nodes.iter().all(|node| node.address.is_loopback());
+        match (&cell.archive, others.find(|other| other.archive == cell.archive)) {
+            (None, _) if !is_local && !cell.settings.allow_no_archive => {
+                Err(ValidationError::NoArchive(cell.name.clone()))
+            }
+            (Some(_), Some(other)) => {
+                Err(ValidationError::SharedArchive(cell.name.clone(), other.name.clone()))
             }
             _ => Ok(()),
         }

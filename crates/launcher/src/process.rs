@@ -16,15 +16,16 @@ type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 pub(crate) struct Spawner {
     requests: mpsc::Sender<SpawnRequest>,
     kills_orphans: bool,
+    environment: Vec<(String, String)>,
 }
 
 impl Spawner {
-    pub fn start(kills_orphans: bool) -> io::Result<Self> {
+    pub fn start(kills_orphans: bool, environment: Vec<(String, String)>) -> io::Result<Self> {
         let (requests, receiver) = mpsc::channel::<SpawnRequest>();
         thread::Builder::new().name("spawner".to_owned()).spawn(move || {
             receiver.into_iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn())));
         })?;
-        Ok(Self { requests, kills_orphans })
+        Ok(Self { requests, kills_orphans, environment })
     }
 
     /// Runs `argv` and appends its output to the file at `log_path`.
@@ -32,6 +33,7 @@ impl Spawner {
         let log = File::options().create(true).append(true).open(log_path)?;
         let mut command = Command::new(&argv[0]);
         command.args(&argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.envs(self.environment.iter().cloned());
         if self.kills_orphans {
             let set_signal = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
             // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.

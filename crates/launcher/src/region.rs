@@ -35,6 +35,8 @@ pub struct LaunchOptions {
     pub base_port: Option<u16>,
     /// Whether the kernel kills the nodes if this process dies without stopping them.
     pub kills_orphans: bool,
+    /// Variables that the nodes get besides those of this process.
+    pub environment: Vec<(String, String)>,
 }
 
 impl LaunchOptions {
@@ -45,6 +47,7 @@ impl LaunchOptions {
             layout: LocalLayout::default(),
             base_port: None,
             kills_orphans: true,
+            environment: Vec::new(),
         }
     }
 }
@@ -104,7 +107,7 @@ impl LocalRegion {
             nodes: describe_nodes(&config, &options.executable, &directory),
             config,
             children: Mutex::default(),
-            spawner: Spawner::start(options.kills_orphans)?,
+            spawner: Spawner::start(options.kills_orphans, options.environment)?,
             directory,
             _ports: ports,
         };

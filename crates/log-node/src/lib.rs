@@ -1,9 +1,9 @@
 //! A log node: it stores log replicas, page files and the cell map.
 //!
 //! This crate connects [`LogServer`] to sockets, timers and four threads that wait for the disk:
-//! one for group commits, one for log maintenance, one for pages and one for checkpoints.
+//! one for group commits, one for log maintenance, one for pages and one for checkpoints. It also
+//! starts the archiver, which reaches the server only through sockets.
 
-mod commit_samples;
 mod driver;
 mod emergency_space;
 mod free_space;
@@ -20,7 +20,6 @@ use celldb_protocol::{BootId, PAGE_SIZE};
 use celldb_replication::{LogServer, LogServerOptions, count_ticks};
 use celldb_storage::{LogOptions, LogStore, PageOptions, PageService};
 
-use crate::commit_samples::serve_commit_samples;
 use crate::driver::Driver;
 use crate::emergency_space::EmergencySpace;
 use crate::free_space::FreeSpaceMonitor;
@@ -67,10 +66,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             .map_or(0, |_| count_ticks(settings.get_archive_retention())),
     };
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
-    if cell.archive.is_some() {
-        let interval = settings.get_archive_interval();
-        tokio::task::spawn_local(serve_commit_samples(network.clone(), node.id, interval));
-    }
+    celldb_archive::start_archiver(cell, node.id, &network)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.update_server(&mut server)?;
     Driver::new(&network, server, PageThread::start(pages)?, free_space)?.run().await

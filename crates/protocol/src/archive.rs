@@ -1,4 +1,4 @@
-//! What the archiver asks a log node about the past (the `Control` channel).
+//! Messages between the archivers of a cell's log nodes (the `Control` channel).
 
 use std::time::Duration;
 
@@ -11,14 +11,19 @@ pub const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveMessage {
-    GetCommitSamples { max_age: Duration },
+    GetCommitSamples {
+        group: GroupId,
+        max_age: Duration,
+    },
     CommitSamples(Vec<CommitSample>),
+    /// The sender is archiving these groups, each complete up to a Unix time in milliseconds.
+    Progress(Vec<(GroupId, i64)>),
 }
 
-/// The commit LSNs that a log node knew at one moment, for its groups that had a live owner.
+/// The commit LSN that a log node knew at one moment, while the group had a live owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitSample {
     /// The time from the sample to the reply. Unlike a time of day, it needs no common clock.
     pub age: Duration,
-    pub commit_lsns: Vec<(GroupId, Lsn)>,
+    pub commit_lsn: Lsn,
 }

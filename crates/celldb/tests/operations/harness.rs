@@ -23,6 +23,7 @@ pub type CommandResult = Result<String, String>;
 pub struct TestRegion {
     pub region: LocalRegion,
     pub directory: TempDir,
+    environment: Vec<(String, String)>,
     _cores: fs::File,
 }
 
@@ -36,9 +37,19 @@ impl TestRegion {
         cell_count: u16,
         edit_config: impl FnOnce(&mut RegionConfig, &Path),
     ) -> Self {
+        Self::start_with_environment(cell_count, Vec::new(), edit_config).await
+    }
+
+    /// The nodes and the commands of [`run`](Self::run) get the variables in `environment`.
+    pub async fn start_with_environment(
+        cell_count: u16,
+        environment: Vec<(String, String)>,
+        edit_config: impl FnOnce(&mut RegionConfig, &Path),
+    ) -> Self {
         let cores = acquire_cores().unwrap();
         let directory = tempfile::tempdir().unwrap();
         let mut options = LaunchOptions::new(EXECUTABLE, directory.path());
+        options.environment = environment.clone();
         options.layout.cell_count = cell_count;
         options.layout.compute_nodes_per_zone = 1;
         options.layout.gateways_per_zone = 1;
@@ -49,7 +60,7 @@ impl TestRegion {
             Ok(())
         })
         .unwrap();
-        let test = Self { region, directory, _cores: cores };
+        let test = Self { region, directory, environment, _cores: cores };
         test.region.wait_until_serving().await.unwrap();
         test.region.publish_files().unwrap();
         test
@@ -61,7 +72,9 @@ impl TestRegion {
 
     /// Runs `celldb` with the words of `arguments` on this region.
     pub async fn run(&self, arguments: &str) -> CommandResult {
-        run_with_config(&self.region.get_config_path(), arguments).await
+        let mut command = build_command(arguments.split(' '));
+        command.arg("--config").arg(self.region.get_config_path());
+        run_command(command.envs(self.environment.iter().cloned())).await
     }
 
     /// Returns the URL of the new database. `arguments` follow `db create`.

@@ -35,7 +35,7 @@ async fn count_owned_groups(config: &celldb_config::RegionConfig, name: &str) ->
     nodes.iter().find(|node| node.name == name).unwrap().owned_group_count
 }
 
-async fn fetch_page(address: &Address, path: &str) -> String {
+pub async fn fetch_page(address: &Address, path: &str) -> String {
     let mut socket = TcpStream::connect(address.as_tuple()).await.unwrap();
     socket
         .write_all(format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").as_bytes())

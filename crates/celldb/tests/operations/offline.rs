@@ -95,6 +95,24 @@ async fn accepts_example_configuration() {
 }
 
 #[tokio::test]
+async fn requires_archive_off_loopback_unless_turned_off_by_name() {
+    let template = include_str!("../../../../deploy/region.toml");
+    let template = template.replacen("CHANGE-ME", &"1".repeat(16), 1);
+    let template = template.replace("CHANGE-ME", &"2".repeat(16));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let check_config = async |text: &str| {
+        fs::write(&file, text).unwrap();
+        run_with_config(file.path(), "config check").await
+    };
+    check_config(&template).await.unwrap();
+    let text = template.replace("\narchive = ", "\n# archive = ");
+    let error = check_config(&text).await.unwrap_err();
+    assert!(error.contains("cell1 has no archive"), "{error}");
+    let text = text.replace("[cells.settings]", "[cells.settings]\nallow_no_archive = true");
+    check_config(&text).await.unwrap();
+}
+
+#[tokio::test]
 async fn plans_pool_for_workload() {
     let arguments = "plan --databases 40000 --data-gib 200000 --requests-per-second 400000";
     let output = run_command(&mut build_command(arguments.split(' '))).await.unwrap();
@@ -144,7 +162,7 @@ async fn explains_typing_mistakes_without_repeating_secrets() {
         ),
         ("celldb/log-a1", "celldb/gateway-a1/", "is used by both gateway-a1 and log-a1"),
         (
-            r#"# archive = { s3 = "s3://"#,
+            r#"archive = { s3 = "s3://"#,
             r#"archive = { s3 = "s3://KEY:1111@"#,
             "endpoint belong in AWS_* variables",
         ),

@@ -1,12 +1,19 @@
 //! The archive and `celldb db restore`.
 
+mod damage;
+mod identity;
+mod mock_s3;
+mod s3;
+mod staging;
+mod takeover;
+
 use std::cell::Cell;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use celldb_archive::Timestamp;
-use celldb_config::{ArchiveLocation, RegionConfig};
+use celldb_config::{ArchiveLocation, NodeConfig, RegionConfig};
 use celldb_control::get_status;
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map::Role;
@@ -18,7 +25,9 @@ use futures_util::future::join_all;
 use tokio::task::LocalSet;
 use tokio_postgres::Client;
 
+use self::mock_s3::{MockS3, Verdict};
 use crate::harness::{TestRegion, build_failure, connect, get_sqlstate, list_files, wait_until};
+use crate::maintenance::fetch_page;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const SCHEMA: &str = "
@@ -30,6 +39,51 @@ const SCHEMA: &str = "
 pub fn enable_archive(config: &mut RegionConfig, directory: &Path) {
     config.cells[0].archive = Some(ArchiveLocation::Directory(directory.join("archive")));
     config.cells[0].settings.archive_interval_ms = 100;
+}
+
+fn get_archive_path(region: &TestRegion) -> PathBuf {
+    region.directory.path().join("archive")
+}
+
+/// Returns the files of the archive that are below `directory` of their history.
+fn list_objects(region: &TestRegion, directory: &str) -> Vec<PathBuf> {
+    let mut paths = list_files(&get_archive_path(region));
+    paths.retain(|path| path.ancestors().any(|ancestor| ancestor.ends_with(directory)));
+    // A file has a temporary name until it is complete.
+    paths.retain(|path| !path.to_str().unwrap().contains('#'));
+    paths
+}
+
+fn list_log_nodes(region: &TestRegion) -> impl Iterator<Item = &NodeConfig> {
+    region.get_config().cells[0].list_nodes(Role::Log)
+}
+
+async fn read_metric(region: &TestRegion, name: &str) -> Vec<f64> {
+    read_node_metric(list_log_nodes(region), name).await
+}
+
+/// Returns the values of the metric `celldb_archive_{name}` on those of `nodes` that export it.
+async fn read_node_metric(nodes: impl Iterator<Item = &NodeConfig>, name: &str) -> Vec<f64> {
+    let pages = nodes.map(|node| fetch_page(&node.address, "/metrics"));
+    let (text, prefix) = (join_all(pages).await.concat(), format!("celldb_archive_{name}{{"));
+    let lines = text.lines().filter(|line| line.starts_with(&prefix));
+    lines.map(|line| line.rsplit(' ').next().unwrap().parse().unwrap()).collect()
+}
+
+async fn sum_metric(region: &TestRegion, name: &str) -> f64 {
+    read_metric(region, name).await.iter().sum()
+}
+
+/// Starts every process again with an empty `data_dir`.
+async fn rebuild_region(region: &TestRegion) {
+    for process in region.get_config().list_processes() {
+        region.region.kill_node(process.name).unwrap();
+        fs::remove_dir_all(process.data_dir).unwrap();
+    }
+    for process in region.get_config().list_processes() {
+        region.region.start_node(process.name).unwrap();
+    }
+    region.region.wait_until_serving().await.unwrap();
 }
 
 /// Appends `count` numbered entries in one transaction.
@@ -105,21 +159,21 @@ async fn wait_until_truncated(region: &TestRegion) {
     LocalSet::new().run_until(wait_until("the log is truncated", condition)).await;
 }
 
-/// Adds one entry before an outage of control and two during it, which the log then truncates.
+/// Adds one entry before an outage of the store and two during it, which the log then truncates.
 /// Returns the option for a time between those two.
-async fn write_through_outage(region: &TestRegion) -> String {
+async fn write_through_outage(region: &TestRegion, store: &MockS3) -> String {
     let client = create_source(region).await;
     add_entries(&client, 1).await;
     wait_until_archived(region, 1).await;
 
-    region.region.kill_node("control").unwrap();
+    store.set_rule(|_| Verdict::Deny);
     add_entries(&client, 1).await;
     // Longer than the tolerance of a restore.
     tokio::time::sleep(Duration::from_secs(4)).await;
     let time_option = format!("--time {}", Timestamp::now());
     wait_until_truncated(region).await;
     add_entries(&client, 1).await;
-    region.region.start_node("control").unwrap();
+    store.set_rule(|_| Verdict::Serve);
     wait_until_archived(region, 3).await;
     time_option
 }
@@ -148,15 +202,10 @@ async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
     let list_archived = async || region.run("db list --archived").await.unwrap();
     wait_until("the deletions are archived", async || list_archived().await == "kept\n").await;
 
-    for process in region.get_config().list_processes() {
-        region.region.kill_node(process.name).unwrap();
-        fs::remove_dir_all(process.data_dir).unwrap();
-    }
-    region
-        .get_config()
-        .list_processes()
-        .for_each(|process| region.region.start_node(process.name).unwrap());
-    region.region.wait_until_serving().await.unwrap();
+    rebuild_region(&region).await;
+    let history = region.run("archive list --cell cell1").await.unwrap();
+    assert!(history[16..].starts_with(" databases=1 cell=cell1 end="), "{history}");
+    region.run(&format!("archive adopt --cell cell1 {}", &history[..16])).await.unwrap();
     assert_eq!(list_archived().await, "kept\n");
     assert_eq!(restore(&region, &time_option).await, Ok(3000));
 
@@ -174,13 +223,12 @@ async fn restores_time_between_first_base_and_next_round() {
     })
     .await;
     let client = create_source(&region).await;
-    let archive_path = region.directory.path().join("archive");
     // Each commit has several records, and the base follows its round by a few commits.
     let mut entry_count = 0;
     wait_until("the first base is archived", async || {
         add_entries(&client, 300).await;
         entry_count += 300;
-        list_files(&archive_path).iter().any(|path| path.parent().unwrap().ends_with("bases/1"))
+        !list_objects(&region, "bases/1").is_empty()
     })
     .await;
     // The archive rounds its times up to milliseconds.
@@ -194,7 +242,8 @@ async fn restores_time_between_first_base_and_next_round() {
 
 #[tokio::test]
 async fn restores_consistent_states_from_base_taken_under_load() {
-    let region = TestRegion::start_with(1, enable_archive).await;
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    store.set_rule(|_| Verdict::Deny);
     let client = create_source(&region).await;
     add_entries(&client, 10_000).await;
     let (is_done, acknowledged_count) = (Cell::new(false), Cell::new(10_000));
@@ -205,10 +254,8 @@ async fn restores_consistent_states_from_base_taken_under_load() {
         }
     };
     let check_restores = async {
-        // Without its archive, control must take a base while the writes continue.
-        region.region.kill_node("control").unwrap();
-        fs::remove_dir_all(region.directory.path().join("archive")).unwrap();
-        region.region.start_node("control").unwrap();
+        // The first base is taken while the writes continue.
+        store.set_rule(|_| Verdict::Serve);
         let mut min_count = acknowledged_count.get();
         for _ in 0..2 {
             wait_until("a restore has the acknowledged entries", async || {
@@ -234,13 +281,11 @@ async fn refuses_damaged_and_incomplete_archive() {
     let region = TestRegion::start_with(1, enable_archive).await;
     let client = create_source(&region).await;
     wait_until_archived(&region, 0).await;
-    let old_files = list_files(&region.directory.path().join("archive"));
     add_entries(&client, 100).await;
     wait_until_archived(&region, 100).await;
 
     // `shop` is in group 1, and its 100 entries are the only large segment there.
-    let mut files = list_files(&region.directory.path().join("archive"));
-    files.retain(|path| path.parent().unwrap().ends_with("log/1") && !old_files.contains(path));
+    let files = list_objects(&region, "segments/1");
     let path = files.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let mut content = fs::read(path).unwrap();
     *content.last_mut().unwrap() ^= 1;
@@ -261,25 +306,18 @@ async fn refuses_damaged_and_incomplete_archive() {
 
 #[tokio::test]
 async fn keeps_committing_through_archive_outage_and_never_restores_into_gap() {
-    let region = TestRegion::start_with(1, |config, directory| {
-        enable_archive(config, directory);
-        config.cells[0].settings.archive_retention_ms = 0;
-    })
-    .await;
-    let time_option = write_through_outage(&region).await;
-    let files = list_files(&region.directory.path().join("archive"));
-    let is_gap = |path: &Path| path.extension().is_some_and(|extension| extension == "gap");
-    assert!(files.iter().any(|path| is_gap(path) && path.parent().unwrap().ends_with("log/1")));
+    let (region, store) = MockS3::start_region(|settings| settings.archive_retention_ms = 0).await;
+    let time_option = write_through_outage(&region, &store).await;
+    assert!(sum_metric(&region, "gaps_total").await > 0.0);
     let error = restore(&region, &time_option).await.unwrap_err();
     assert!(error.starts_with("error: the archive has no state between "), "{error}");
 }
 
 #[tokio::test]
 async fn restores_time_inside_outage_after_log_was_truncated() {
-    let region = TestRegion::start_with(1, enable_archive).await;
-    let time_option = write_through_outage(&region).await;
-    let files = list_files(&region.directory.path().join("archive"));
-    assert!(files.iter().all(|path| path.extension().is_none_or(|extension| extension != "gap")));
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    let time_option = write_through_outage(&region, &store).await;
+    assert_eq!(read_metric(&region, "gaps_total").await, [0.0; 9]);
     assert_eq!(restore(&region, &time_option).await, Ok(2));
 
     // The archiver's confirmation releases the records long before `archive_retention_ms`.
@@ -298,19 +336,15 @@ async fn restores_time_inside_outage_after_log_was_truncated() {
 
 #[tokio::test]
 async fn commits_more_than_log_limit_during_archive_outage() {
-    let region = TestRegion::start_with(1, |config, directory| {
-        enable_archive(config, directory);
-        config.cells[0].settings.log_disk_limit_mib = 32;
-    })
-    .await;
+    let (region, store) = MockS3::start_region(|settings| settings.log_disk_limit_mib = 32).await;
     let client = create_source(&region).await;
     wait_until_archived(&region, 0).await;
-    region.region.kill_node("control").unwrap();
+    store.set_rule(|_| Verdict::Deny);
     // Each transaction writes about 400 KB.
     for _ in 0..100 {
         add_entries(&client, 400).await;
     }
-    region.region.start_node("control").unwrap();
+    store.set_rule(|_| Verdict::Serve);
     wait_until_archived(&region, 40_000).await;
 }
 
@@ -325,24 +359,32 @@ async fn expires_old_objects_and_keeps_newest_state() {
     add_entries(&client, 1).await;
     wait_until_archived(&region, 1).await;
     let time_option = format!("--time {}", Timestamp::now());
-    let mut old_files = list_files(&region.directory.path().join("archive"));
-    old_files.retain(|path| !path.ends_with("state"));
-    add_entries(&client, 1).await;
+    let mut old_files = list_files(&get_archive_path(&region));
+    old_files.retain(|path| !path.ends_with("identity"));
+    // The log of the updates is far larger than the database, so a new base becomes due.
+    add_entries(&client, 299).await;
+    for letter in 'a'..='z' {
+        client
+            .batch_execute(&format!("UPDATE entries SET note = repeat('{letter}', 1000)"))
+            .await
+            .unwrap();
+    }
 
     wait_until("the old objects are deleted", async || old_files.iter().all(|path| !path.exists()))
         .await;
-    assert_eq!(restore(&region, "").await, Ok(2));
+    assert_eq!(restore(&region, "").await, Ok(300));
     let error = restore(&region, &time_option).await.unwrap_err();
     assert!(error.starts_with(r#"error: the archive of database "shop" starts at "#), "{error}");
 
     // Without its tombstone, the name would resolve to a database of an earlier history.
     region.run("db delete shop").await.unwrap();
-    wait_until("the bases of the deleted database are gone", async || {
-        let files = list_files(&region.directory.path().join("archive"));
-        files.iter().all(|path| !path.parent().unwrap().ends_with("bases/1"))
+    wait_until("the objects of the deleted database are gone", async || {
+        let directories = ["bases/1", "pages/1", "changes/1"];
+        directories.iter().all(|directory| list_objects(&region, directory).is_empty())
     })
     .await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let error = restore(&region, "").await.unwrap_err();
     assert!(error.starts_with(r#"error: database "shop" was deleted at "#), "{error}");
+    assert_eq!(read_metric(&region, "damage_total").await, [0.0; 9]);
 }

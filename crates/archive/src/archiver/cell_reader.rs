@@ -1,43 +1,39 @@
-//! Reads committed records and pages from a cell's log nodes.
+//! Requests to a cell's log nodes.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use celldb_config::RegionConfig;
+use anyhow::{Context, bail, ensure};
 use celldb_protocol::archive::{ArchiveMessage, CommitSample};
 use celldb_protocol::history::EpochHistory;
-use celldb_protocol::map::Role;
-use celldb_protocol::map_service::{MapChange, MapMessage, ReplicaStatus};
+use celldb_protocol::map_service::{MapChange, MapMessage};
 use celldb_protocol::page::{FetchedPages, verify_page};
 use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
-use celldb_protocol::{
-    BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber, Record,
-};
+use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber, Record};
 use celldb_transport::{Channel, Event, MapClient, MapSubscription, Network, Receiver, Sender};
 use futures_util::future::join_all;
 use jiff::Timestamp;
 use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::state::get_current_time;
-use crate::timeline::{Observation, SamplesByGroup};
+use super::cell_view::Replicas;
+use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
+use crate::HistoryId;
+use crate::format::get_current_time;
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay of a reply shifts its samples' times, and an outage without matching samples can never
+/// be restored by time. A slow or failed request is therefore repeated.
+const MAX_SAMPLE_DELAY: Duration = Duration::from_millis(200);
+const MAX_SAMPLE_ATTEMPT_COUNT: usize = 4;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAP_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// The replicas of one group that have answered.
-pub(crate) type Replicas = Vec<(NodeId, ReplicaStatus)>;
 
 type Connections = (Sender<TransferMessage>, Receiver<TransferMessage>);
 
 pub(crate) struct CellReader {
-    pub network: Network,
-    maps: MapSubscription,
+    network: Network,
     map_client: Mutex<MapClient>,
     /// Channels without a request in flight, so that any message on one answers its next request.
     idle_channels: RefCell<Vec<Connections>>,
@@ -45,80 +41,97 @@ pub(crate) struct CellReader {
 }
 
 impl CellReader {
-    pub fn connect(config: &RegionConfig, cell_name: &str) -> anyhow::Result<Self> {
-        let network = Network::connect(config, cell_name)?;
-        Ok(Self {
-            maps: MapSubscription::start(&network)?,
+    pub fn new(network: Network) -> Self {
+        Self {
             map_client: MapClient::new(&network).into(),
             idle_channels: RefCell::default(),
             confirmation_channel: network.open_client_channel(Channel::Map).into(),
             network,
-        })
+        }
     }
 
-    /// Commits `change`, and returns a map that contains it and every earlier change.
-    pub async fn change_map(&self, change: MapChange) -> anyhow::Result<Arc<CellMap>> {
-        let version = self.map_client.lock().await.change_map(change, MAP_TIMEOUT).await?;
-        let result = timeout(MAP_TIMEOUT, self.maps.wait_for_version(version)).await;
-        result.ok().and(self.maps.get_map()).context("cannot read the cell map")
-    }
-
-    pub async fn list_replicas(&self) -> BTreeMap<GroupId, Replicas> {
-        let requests = self.network.list_peers(Role::Log).into_iter().map(async |node| {
-            (
-                node,
-                self.network
-                    .send_request(node, Channel::Map, &MapMessage::GetStatus, STATUS_TIMEOUT)
-                    .await,
-            )
-        });
-        let mut groups = BTreeMap::<_, Replicas>::new();
-        for (node, reply) in join_all(requests).await {
-            let Ok(MapMessage::Status(status)) = reply else { continue };
-            for replica in
-                status.replicas.into_iter().filter(|replica| replica.group != GroupId::MAP)
-            {
-                groups.entry(replica.group).or_default().push((node, replica));
+    /// Returns the name of the cell's history, and chooses one if the cell has none yet.
+    pub async fn read_history_id(&self) -> anyhow::Result<HistoryId> {
+        self.change_map(MapChange::NameHistory(rand::random())).await?;
+        let mut maps = MapSubscription::start(&self.network)?;
+        loop {
+            let map = timeout(MAP_TIMEOUT, maps.wait_for_new_map()).await;
+            if let Some(id) = map.context("cannot read the cell map")?.history_id {
+                return Ok(HistoryId(id));
             }
         }
-        groups
     }
 
-    /// Returns the samples that the log nodes have taken since `start_time`. Each has a time that is
+    /// Returns a version of the map that contains every earlier change.
+    pub(super) async fn read_map_version(&self) -> anyhow::Result<u64> {
+        self.change_map(MapChange::ReadVersion).await
+    }
+
+    async fn change_map(&self, change: MapChange) -> anyhow::Result<u64> {
+        Ok(self.map_client.lock().await.change_map(change, MAP_TIMEOUT).await?)
+    }
+
+    /// Returns the samples that `replicas` have taken since `start_time`. Each has a time that is
     /// no earlier than the true one.
-    pub async fn collect_samples(&self, start_time: Timestamp) -> SamplesByGroup {
-        let max_age = get_current_time().duration_since(start_time).try_into().unwrap_or_default();
-        let request = ArchiveMessage::GetCommitSamples { max_age };
-        let requests = self.network.list_peers(Role::Log).into_iter().map(async |node| {
-            let reply = self.network.send_request(node, Channel::Control, &request, STATUS_TIMEOUT);
-            (node, reply.await, get_current_time())
-        });
-        let mut groups = SamplesByGroup::new();
-        for (node, reply, reply_time) in join_all(requests).await {
-            let Ok(ArchiveMessage::CommitSamples(samples)) = reply else { continue };
-            for CommitSample { age, commit_lsns } in samples {
-                let age = Duration::from_millis(age.min(max_age).as_millis() as u64);
-                for (group, commit_lsn) in commit_lsns {
-                    let observation = Observation { time: reply_time - age, commit_lsn };
-                    groups.entry(group).or_default().push((node, observation));
+    pub(super) async fn collect_samples(
+        &self,
+        group: GroupId,
+        replicas: &Replicas,
+        start_time: Timestamp,
+    ) -> Samples {
+        let requests = replicas.iter().map(async |&(node, _)| {
+            let mut replies = Vec::new();
+            for _ in 0..MAX_SAMPLE_ATTEMPT_COUNT {
+                let request_time = Instant::now();
+                let Some(samples) = self.request_samples(node, group, start_time).await else {
+                    continue;
+                };
+                let delay = request_time.elapsed();
+                replies.push((delay, samples));
+                if delay <= MAX_SAMPLE_DELAY {
+                    break;
                 }
             }
-        }
-        groups
+            replies.into_iter().min_by_key(|(delay, _)| *delay).map(|(_, samples)| samples)
+        });
+        join_all(requests).await.into_iter().flatten().flatten().collect()
     }
 
-    /// Lets the log nodes remove each group's records up to its LSN. A node that misses the message
-    /// gets the next one.
-    pub fn confirm_archived(&self, positions: Vec<(GroupId, Lsn)>) {
+    async fn request_samples(
+        &self,
+        node: NodeId,
+        group: GroupId,
+        start_time: Timestamp,
+    ) -> Option<Samples> {
+        let max_age = get_current_time().duration_since(start_time).try_into().unwrap_or_default();
+        let request = ArchiveMessage::GetCommitSamples { group, max_age };
+        let reply = self.network.send_request(node, Channel::Control, &request, SAMPLE_TIMEOUT);
+        let Ok(ArchiveMessage::CommitSamples(samples)) = reply.await else { return None };
+        let reply_time = get_current_time();
+        let convert_sample = |CommitSample { age, commit_lsn }| {
+            let age = Duration::from_millis(age.min(max_age).as_millis() as u64);
+            (node, Observation { time: reply_time - age, commit_lsn })
+        };
+        Some(samples.into_iter().map(convert_sample).collect())
+    }
+
+    /// Lets `nodes` remove the group's records up to `lsn`. A node that misses the message gets the
+    /// next one.
+    pub(super) fn confirm_archived(
+        &self,
+        group: GroupId,
+        nodes: impl Iterator<Item = NodeId>,
+        lsn: Lsn,
+    ) {
         let (sender, receiver) = &mut *self.confirmation_channel.borrow_mut();
         while receiver.try_recv().is_some() {}
-        let message = MapMessage::Archived(positions);
-        self.network.list_peers(Role::Log).into_iter().for_each(|node| sender.send(node, &message));
+        let message = MapMessage::Archived(vec![(group, lsn)]);
+        nodes.for_each(|node| sender.send(node, &message));
     }
 
     /// Returns verified records from `first_lsn` on. The result is empty only if every one of
     /// `replicas` has answered that it lacks that record.
-    pub async fn read_records(
+    pub(super) async fn read_records(
         &self,
         group: GroupId,
         replicas: &Replicas,
@@ -142,13 +155,15 @@ impl CellReader {
                 _ => failed_node = Some(node),
             }
         }
-        failed_node.map_or(Ok(Vec::new()), |node| {
-            bail!("node {node} does not return the records of group {group}")
-        })
+        if let Some(node) = failed_node {
+            bail!("node {node} does not return the records of group {group}");
+        }
+        ensure!(replicas.len() >= MIN_REPLICA_COUNT, "too few replicas of group {group} answer");
+        Ok(Vec::new())
     }
 
     /// Returns verified pages that are at least as new as `min_lsn`.
-    pub async fn fetch_pages(
+    pub(super) async fn fetch_pages(
         &self,
         group: GroupId,
         replicas: &Replicas,

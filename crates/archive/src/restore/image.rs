@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Context, ensure};
 use celldb_engine::{HEADER_PAGE_COUNT, remove_receipts};
 use celldb_protocol::commit::Commit;
-use celldb_protocol::page::{get_page_lsn, verify_page};
+use celldb_protocol::page::{PAGE_CONTENT_SIZE, get_page_lsn, verify_page};
 use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page, PageNumber};
 use tempfile::NamedTempFile;
 
@@ -64,6 +64,12 @@ impl DatabaseImage {
                 "the archive does not yield an intact version of page {page_number}"
             );
         }
+        // Format 1 also archived the copies that restores were loading, whose first page was zero.
+        ensure!(
+            self.page_count == 0
+                || self.read_page(0)?[..PAGE_CONTENT_SIZE] != [0; PAGE_CONTENT_SIZE],
+            "the database is the unfinished copy of a restore; an earlier --time selects its source"
+        );
         if self.page_count > HEADER_PAGE_COUNT {
             let file = self.sqlite_file.as_file();
             file.set_len(self.locate_page(self.page_count).1)?;

@@ -1,16 +1,18 @@
-//! Notes each group's commit LSN at intervals, so that an archiver that was down can tell when the
+//! Notes each group's commit LSN at intervals, so that a writer can tell after an outage when the
 //! commits that it missed were made. Records carry no time.
 //!
 //! The sampler is an ordinary client of its own node's status, and keeps its samples in memory.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
 use celldb_event_loop::compute_delay;
-use celldb_protocol::archive::{ArchiveMessage, CommitSample, MIN_SAMPLE_INTERVAL};
+use celldb_protocol::archive::{CommitSample, MIN_SAMPLE_INTERVAL};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::{GroupId, Lsn, NodeId};
-use celldb_transport::{Channel, Event, Network};
+use celldb_transport::{Channel, Network};
 use tokio::time::sleep;
 
 /// 4 MiB. With the default settings, these are the samples of about eight hours.
@@ -18,49 +20,43 @@ const MAX_LSN_COUNT: usize = 1 << 18;
 /// A later reply would make the sample look newer than it is.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
+type Entry = (Instant, Vec<(GroupId, Lsn)>);
+
 #[derive(Default)]
-struct Samples {
+pub(super) struct CommitSampler {
     /// Oldest first. No entry has an empty list.
-    entries: VecDeque<(Instant, Vec<(GroupId, Lsn)>)>,
-    lsn_count: usize,
+    entries: RefCell<VecDeque<Entry>>,
 }
 
-impl Samples {
-    fn add_sample(&mut self, time: Instant, commit_lsns: Vec<(GroupId, Lsn)>) {
-        self.lsn_count += commit_lsns.len();
-        self.entries.push_back((time, commit_lsns));
-        while self.lsn_count > MAX_LSN_COUNT
-            && let Some((_, oldest_lsns)) = self.entries.pop_front()
-        {
-            self.lsn_count -= oldest_lsns.len();
+impl CommitSampler {
+    pub async fn take_samples(
+        &self,
+        network: &Network,
+        node: NodeId,
+        interval: Duration,
+    ) -> Infallible {
+        let mut lsn_count = 0;
+        loop {
+            sleep(compute_sample_delay(interval.max(MIN_SAMPLE_INTERVAL))).await;
+            let Some(commit_lsns) = read_commit_lsns(network, node).await else { continue };
+            let mut entries = self.entries.borrow_mut();
+            lsn_count += commit_lsns.len();
+            entries.push_back((Instant::now(), commit_lsns));
+            while lsn_count > MAX_LSN_COUNT
+                && let Some((_, oldest_lsns)) = entries.pop_front()
+            {
+                lsn_count -= oldest_lsns.len();
+            }
         }
     }
 
-    fn list_samples(&self, max_age: Duration) -> Vec<CommitSample> {
-        let samples = self.entries.iter().rev().map(|(time, commit_lsns)| CommitSample {
-            age: time.elapsed(),
-            commit_lsns: commit_lsns.clone(),
+    pub fn list_samples(&self, group: GroupId, max_age: Duration) -> Vec<CommitSample> {
+        let entries = self.entries.borrow();
+        let samples = entries.iter().rev().filter_map(|(time, commit_lsns)| {
+            let &(_, commit_lsn) = commit_lsns.iter().find(|(other, _)| *other == group)?;
+            Some(CommitSample { age: time.elapsed(), commit_lsn })
         });
         samples.take_while(|sample| sample.age <= max_age).collect()
-    }
-}
-
-pub(crate) async fn serve_commit_samples(network: Network, node: NodeId, interval: Duration) {
-    let (sender, mut receiver) = network.open_channel(Channel::Control);
-    let (interval, mut samples) = (interval.max(MIN_SAMPLE_INTERVAL), Samples::default());
-    loop {
-        tokio::select! {
-            () = sleep(compute_sample_delay(interval)) => {
-                if let Some(commit_lsns) = read_commit_lsns(&network, node).await {
-                    samples.add_sample(Instant::now(), commit_lsns);
-                }
-            }
-            event = receiver.recv() => {
-                if let Event::Message(peer, ArchiveMessage::GetCommitSamples { max_age }) = event {
-                    sender.send(peer, &ArchiveMessage::CommitSamples(samples.list_samples(max_age)));
-                }
-            }
-        }
     }
 }
 

@@ -4,27 +4,26 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use celldb_protocol::archive::MIN_SAMPLE_INTERVAL;
-use celldb_protocol::{GroupId, Lsn, NodeId};
+use celldb_protocol::{Lsn, NodeId};
 use jiff::Timestamp;
 
 /// Fewer replicas may be cut off from the owner, and then say nothing about the present.
-pub(crate) const MIN_REPLICA_COUNT: usize = 3;
+pub(super) const MIN_REPLICA_COUNT: usize = 3;
 /// Samples of different nodes that are this close belong to one round.
 const MAX_SAMPLE_SPREAD: Duration = MIN_SAMPLE_INTERVAL.checked_div(2).unwrap();
 
 /// A group's log was committed up to `commit_lsn` at `time`, and no further shortly before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Observation {
+pub(super) struct Observation {
     pub time: Timestamp,
     pub commit_lsn: Lsn,
 }
 
 /// What each replica of one group has observed.
-pub(crate) type Samples = Vec<(NodeId, Observation)>;
-pub(crate) type SamplesByGroup = BTreeMap<GroupId, Samples>;
+pub(super) type Samples = Vec<(NodeId, Observation)>;
 
 /// Returns one observation, oldest first, for each moment at which enough replicas took a sample.
-pub(crate) fn merge_samples(mut samples: Samples) -> Vec<Observation> {
+pub(super) fn merge_samples(mut samples: Samples) -> Vec<Observation> {
     samples.sort_unstable_by_key(|(_, sample)| sample.time);
     let (mut observations, mut remaining) = (Vec::new(), samples.as_slice());
     while let [(_, first), ..] = remaining {

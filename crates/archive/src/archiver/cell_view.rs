@@ -1,0 +1,164 @@
+//! Polls the log nodes for the cell map and the state of every replica, once for all writers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use celldb_protocol::map::{GroupPlacement, Role};
+use celldb_protocol::map_service::{MapMessage, ReplicaStatus};
+use celldb_protocol::{CellMap, GroupId, Lsn, NodeId};
+use celldb_transport::{Channel, Event, Network, Receiver, Sender};
+use jiff::Timestamp;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
+
+use super::timeline::MIN_REPLICA_COUNT;
+use crate::format::get_current_time;
+
+/// A poll takes this long while a node is dark.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+/// The replies of a poll that took longer, as through a pause of the process, are too old.
+const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
+
+/// The replicas of one group that have answered.
+pub(super) type Replicas = [(NodeId, ReplicaStatus)];
+
+pub(super) struct CellView {
+    /// No earlier than any reply.
+    pub time: Timestamp,
+    /// The newest map that any of the nodes had.
+    pub map: Arc<CellMap>,
+    replicas: BTreeMap<GroupId, Vec<(NodeId, ReplicaStatus)>>,
+}
+
+#[derive(Default)]
+pub(super) struct CellObserver {
+    views: watch::Sender<Option<Rc<CellView>>>,
+    poll_request: Notify,
+}
+
+struct MapChannel(Sender<MapMessage>, Receiver<MapMessage>);
+
+impl CellView {
+    /// Returns the groups that hold databases.
+    pub fn list_groups(&self) -> impl Iterator<Item = (GroupId, &GroupPlacement)> {
+        let groups = self.map.groups.iter().map(|(&group, placement)| (group, placement));
+        groups.filter(|&(group, _)| group != GroupId::MAP)
+    }
+
+    /// Returns the replicas in the order in which to ask them for records.
+    pub fn get_replicas(&self, group: GroupId) -> &Replicas {
+        self.replicas.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the end of the group's log, or `None` if too few replicas hear from an owner.
+    pub fn find_commit_lsn(&self, group: GroupId) -> Option<Lsn> {
+        let replicas = || self.get_replicas(group).iter().map(|(_, replica)| replica);
+        let live_count = replicas().filter(|replica| replica.is_owner_live).count();
+        let commit_lsn = replicas().map(|replica| replica.commit_lsn).max();
+        commit_lsn.filter(|_| live_count >= MIN_REPLICA_COUNT)
+    }
+}
+
+impl CellObserver {
+    pub fn get_view(&self) -> Option<Rc<CellView>> {
+        self.views.borrow().clone()
+    }
+
+    /// Returns a receiver of all later views, and starts the next poll at once.
+    pub fn subscribe(&self) -> watch::Receiver<Option<Rc<CellView>>> {
+        self.poll_request.notify_one();
+        self.views.subscribe()
+    }
+
+    pub async fn wait_for_map(&self, version: u64) -> Arc<CellMap> {
+        loop {
+            match self.get_view().filter(|view| view.map.version >= version) {
+                Some(view) => return Arc::clone(&view.map),
+                None => drop(self.subscribe().changed().await),
+            }
+        }
+    }
+
+    pub async fn observe_cell(&self, network: &Network, poll_interval: Duration) -> Infallible {
+        let (sender, receiver) = network.open_client_channel(Channel::Map);
+        let (mut channel, mut timer) = (MapChannel(sender, receiver), interval(poll_interval));
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = timer.tick() => {}
+                () = self.poll_request.notified() => {}
+            }
+            let nodes = network.list_peers(Role::Log).into_iter().collect();
+            match self.poll_nodes(&mut channel, nodes).await {
+                Some(view) => drop(self.views.send_replace(Some(Rc::new(view)))),
+                None => timer.reset_after(REPLY_TIMEOUT.min(poll_interval)),
+            }
+        }
+    }
+
+    async fn poll_nodes(
+        &self,
+        channel: &mut MapChannel,
+        nodes: BTreeSet<NodeId>,
+    ) -> Option<CellView> {
+        let start_time = Instant::now();
+        let replies = channel.send_requests(nodes, &MapMessage::GetStatus).await;
+        let time =
+            Some(get_current_time()).filter(|_| start_time.elapsed() <= MAX_POLL_DURATION)?;
+        let (mut replicas, mut newest_map) = (BTreeMap::<_, Vec<_>>::new(), None);
+        for (node, reply) in replies {
+            let MapMessage::Status(status) = reply else { continue };
+            newest_map = newest_map.max(Some((status.map_version, node)));
+            for replica in status.replicas {
+                replicas.entry(replica.group).or_default().push((node, replica));
+            }
+        }
+        // Tail replicas come first, because they serve no page fetches.
+        for replicas in replicas.values_mut() {
+            replicas.sort_by_key(|(_, replica)| {
+                (!replica.is_owner_live, replica.applied_lsn.is_some())
+            });
+        }
+        let (version, node) = newest_map?;
+        let map = match self.get_view().filter(|view| view.map.version >= version) {
+            Some(view) => Arc::clone(&view.map),
+            None => channel.fetch_map(node).await?,
+        };
+        Some(CellView { time, map, replicas })
+    }
+}
+
+impl MapChannel {
+    async fn fetch_map(&mut self, node: NodeId) -> Option<Arc<CellMap>> {
+        let request = MapMessage::GetMap { known_version: 0 };
+        match self.send_requests([node].into(), &request).await.pop()? {
+            (_, MapMessage::Map(map)) => Some(map),
+            _ => None,
+        }
+    }
+
+    /// Returns the replies that `nodes` send within [`REPLY_TIMEOUT`].
+    async fn send_requests(
+        &mut self,
+        mut nodes: BTreeSet<NodeId>,
+        request: &MapMessage,
+    ) -> Vec<(NodeId, MapMessage)> {
+        let (Self(sender, receiver), mut replies) = (self, Vec::new());
+        while receiver.try_recv().is_some() {}
+        nodes.iter().for_each(|&node| sender.send(node, request));
+        let deadline = Instant::now() + REPLY_TIMEOUT;
+        while !nodes.is_empty()
+            && let Ok(event) = timeout_at(deadline, receiver.recv()).await
+        {
+            match event {
+                Event::Message(node, reply) if nodes.remove(&node) => replies.push((node, reply)),
+                Event::Message(..) => {}
+                Event::Disconnected(node) => drop(nodes.remove(&node)),
+            }
+        }
+        replies
+    }
+}

@@ -1,0 +1,152 @@
+//! The scheduled check, which finds the damage that would fail a restore.
+//!
+//! Every pass verifies that all objects of each database exist, from its first intact base to its
+//! newest state, and reads a share of them. Damage makes a new base due. Expiry follows the check,
+//! so that no base is deleted in favour of one that is known to be damaged.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+
+use celldb_protocol::{DatabaseId, GroupId, Lsn};
+use jiff::Timestamp;
+use tokio::time::timeout;
+use tracing::warn;
+
+use super::expiry::{expire_database, expire_segments, find_cutoff};
+use super::report_damage;
+use super::writer::{GroupWriter, StoredHead};
+use crate::format::base::{BaseName, list_chunks};
+use crate::format::database_log::SegmentBatches;
+use crate::format::state::{DatabaseState, GroupState};
+use crate::format::{History, get_current_time};
+use crate::store::StoreError;
+
+/// A pass reads about this many objects of a database, or more to read all within `MAX_PASS_COUNT`.
+const OBJECTS_PER_PASS: usize = 16;
+/// Eleven days with the default interval.
+const MAX_PASS_COUNT: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+enum CheckError {
+    #[error("the base at LSN {0} is missing")]
+    MissingBase(Lsn),
+    #[error("the records after LSN {0} are missing")]
+    MissingRecords(Lsn),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl GroupWriter {
+    pub(super) async fn run_checks(&self) -> Infallible {
+        let interval = self.archiver.cell.settings.get_archive_check_interval();
+        let mut previous_state = GroupState::default();
+        loop {
+            let (head, time) = (self.wait_until_stored().await, get_current_time());
+            let result = self.check_group(&head, compute_pass_number(time, interval)).await;
+            let expiry = expire_segments(&self.history, self.group, &previous_state).await;
+            match result.and(expiry) {
+                Ok(()) => self.check_time.set(time),
+                Err(error) => warn!(group = %self.group, "cannot check the archive: {error}"),
+            }
+            previous_state = head.state.clone();
+            timeout(interval, self.check_request.notified()).await.ok();
+        }
+    }
+
+    /// A database that fails does not hold the others back.
+    async fn check_group(&self, head: &StoredHead, pass_number: u64) -> Result<(), StoreError> {
+        let Self { history, group, .. } = self;
+        let (state, window) = (&head.state, self.archiver.cell.settings.get_restore_window());
+        let cutoff = find_cutoff(get_current_time(), head.store_time, window);
+        let mut segments = history.read_segments(*group, &state.segments).await?;
+        let (mut outcome, mut unneeded_lsn) = (Ok(()), state.cursor.last_lsn);
+        for (&id, database) in &state.databases {
+            let checked_base = database.first_base.filter(|_| !database.is_expired(cutoff));
+            let result = async {
+                if let Some(base) = checked_base {
+                    check_database(history, (*group, state), &mut segments, id, base, pass_number)
+                        .await?;
+                }
+                let keep_base = async |name| self.advance_first_base(id, name).await;
+                Ok(expire_database(history, state, id, cutoff, keep_base).await?)
+            };
+            let result = result.await;
+            unneeded_lsn = unneeded_lsn.min(*result.as_ref().unwrap_or(&Lsn::ZERO));
+            match result {
+                Ok(_) => {}
+                Err(CheckError::Store(error)) if !error.is_damage() => outcome = Err(error),
+                Err(damage) => self.handle_damage(id, database, damage).await,
+            }
+        }
+        self.state.borrow_mut().trim_tombstones(cutoff);
+        if state.legacy_lsn > Lsn::ZERO {
+            history.delete_legacy_segments(*group, unneeded_lsn).await?;
+        }
+        outcome
+    }
+
+    async fn handle_damage(&self, id: DatabaseId, database: &DatabaseState, damage: CheckError) {
+        self.update_database(id, DatabaseState::invalidate_bases);
+        // A fenced writer misses the objects that its successor has expired, and ends here.
+        self.wait_until_stored().await;
+        report_damage(format_args!("database {:?} needs a new base: {damage}", database.name));
+    }
+
+    /// Returns once no head expects a base before `name` any more.
+    async fn advance_first_base(&self, database: DatabaseId, name: BaseName) {
+        let replaced_name = self.update_database(database, |state| {
+            state.first_base.as_mut().filter(|first| **first < name).map(|first| *first = name)
+        });
+        if replaced_name.flatten().is_some() {
+            self.wait_until_stored().await;
+        }
+    }
+}
+
+/// Passes are numbered by the clock, so that a new writer continues where its predecessor was.
+fn compute_pass_number(time: Timestamp, interval: Duration) -> u64 {
+    time.as_millisecond() as u64 / interval.as_millis() as u64
+}
+
+async fn check_database(
+    history: &History,
+    group: (GroupId, &GroupState),
+    segments: &mut SegmentBatches,
+    database: DatabaseId,
+    first_base: BaseName,
+    pass_number: u64,
+) -> Result<(), CheckError> {
+    let mut names = history.list_base_names(database).await?;
+    names.retain(|&name| name >= first_base);
+    if names.first().is_none_or(|name| name.start_lsn != first_base.start_lsn) {
+        return Err(CheckError::MissingBase(first_base.start_lsn));
+    }
+    let mut chunk_keys = Vec::new();
+    for name in names {
+        let chunks = list_chunks(0..history.read_base(database, name).await?.page_count);
+        chunk_keys.extend(chunks.map(|chunk| name.format_chunk_key(chunk.start)));
+    }
+    let log = history.open_log(group, segments, database, first_base.start_lsn).await?;
+    if let Some(lsn) = log.hole_lsn {
+        return Err(CheckError::MissingRecords(lsn));
+    }
+
+    let pass_count = (chunk_keys.len() + log.parts.len()).div_ceil(OBJECTS_PER_PASS);
+    let pass_count = pass_count.next_power_of_two().min(MAX_PASS_COUNT) as u64;
+    let is_due = |key: &str| {
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(key);
+        hash % pass_count == pass_number % pass_count
+    };
+    let pages = history.open_pages(database);
+    let listed_keys: BTreeSet<_> =
+        pages.list_objects().await?.into_iter().map(|object| object.key).collect();
+    for key in chunk_keys.iter().filter(|&key| is_due(key) || !listed_keys.contains(key)) {
+        pages.read_object::<()>(key).await?;
+    }
+    for part in log.parts.iter().filter(|part| is_due(&part.get_span().format_key())) {
+        log.read_part(part).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! The writer of one group, from its election until it is fenced or fails.
+//!
+//! Its jobs run concurrently on one thread, so a slow one delays no other. Each changes `state` only
+//! after it has stored the objects that the change refers to. The exception is the round, which is
+//! also the only job that turns `state` into a head.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use anyhow::Context;
+use celldb_protocol::{DatabaseId, GroupId};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use jiff::Timestamp;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::cell_view::CellView;
+use super::{Archiver, base, get_time_tolerance, report_damage, upload};
+use crate::format::state::{DatabaseState, GroupState};
+use crate::format::{History, get_current_time};
+
+pub(super) struct GroupWriter {
+    pub archiver: Rc<Archiver>,
+    pub history: History,
+    pub group: GroupId,
+    /// The content of the next head.
+    pub state: RefCell<GroupState>,
+    /// The last head that this writer has stored. Deletions and the content of objects derive only
+    /// from a stored head, which makes them harmless even if the writer has been fenced since.
+    heads: watch::Sender<Option<Rc<StoredHead>>>,
+    /// Asks for a head before the next round.
+    pub head_request: Notify,
+    /// Asks for a check before the next scheduled one.
+    pub check_request: Notify,
+    /// When the last complete check began, or else when the writer started.
+    pub check_time: Cell<Timestamp>,
+}
+
+pub(super) struct StoredHead {
+    pub state: GroupState,
+    /// When it was written, by the store's clock.
+    pub store_time: Timestamp,
+    local_time: Instant,
+}
+
+impl GroupWriter {
+    pub fn new(archiver: Rc<Archiver>, history: History, group: GroupId) -> Self {
+        Self {
+            archiver,
+            history,
+            group,
+            state: RefCell::default(),
+            heads: watch::Sender::default(),
+            head_request: Notify::new(),
+            check_request: Notify::new(),
+            check_time: get_current_time().into(),
+        }
+    }
+
+    pub async fn archive_group(&self) -> anyhow::Result<Infallible> {
+        self.state.replace(self.load_state().await?);
+        tokio::select! {
+            result = self.run_rounds() => result,
+            never = self.run_database_jobs(upload::is_due, Self::upload_batches) => Ok(never),
+            never = self.run_database_jobs(base::is_due, Self::take_base) => Ok(never),
+            never = self.run_compaction() => Ok(never),
+            never = self.run_checks() => Ok(never),
+        }
+    }
+
+    async fn load_state(&self) -> anyhow::Result<GroupState> {
+        let head = self.history.load_head(self.group).await?;
+        head.damage.into_iter().for_each(report_damage);
+        let state = match head.state {
+            Some(state) => state,
+            None => match self.history.read_legacy_groups().await {
+                Err(error) if error.is_damage() => {
+                    report_damage(error);
+                    GroupState::default()
+                }
+                states => states?.remove(&self.group).unwrap_or_default(),
+            },
+        };
+        Ok(GroupState { sequence: head.sequence, ..state })
+    }
+
+    /// Stores `state` as the next head, and then lets the log nodes drop the records that it covers.
+    pub async fn store_head(&self) -> anyhow::Result<()> {
+        self.state.borrow_mut().sequence += 1;
+        let state = self.state.borrow().clone();
+        let store_time = self.history.store_head(self.group, &state).await?;
+        let view = self.get_view()?;
+        let nodes = view.get_replicas(self.group).iter().map(|&(node, _)| node);
+        self.archiver.reader.confirm_archived(self.group, nodes, state.get_archived_lsn());
+        let head = StoredHead { state, store_time, local_time: Instant::now() };
+        self.heads.send_replace(Some(Rc::new(head)));
+        Ok(())
+    }
+
+    /// Returns the last stored head, once it satisfies `condition`.
+    pub async fn wait_for_head(&self, condition: impl Fn(&GroupState) -> bool) -> Rc<StoredHead> {
+        let mut heads = self.heads.subscribe();
+        loop {
+            let head = heads.borrow_and_update().clone();
+            match head.filter(|head| condition(&head.state)) {
+                Some(head) => return head,
+                None => drop(heads.changed().await),
+            }
+        }
+    }
+
+    /// Returns once a stored head has every change that has been made to `state` so far.
+    pub async fn wait_until_stored(&self) -> Rc<StoredHead> {
+        let sequence = self.state.borrow().sequence;
+        self.head_request.notify_one();
+        self.wait_for_head(|state| state.sequence > sequence).await
+    }
+
+    /// Returns the time up to which the group is archived, unless the writer has stalled.
+    pub fn get_recent_progress(&self) -> Option<Timestamp> {
+        let (head, settings) = (self.heads.borrow().clone()?, &self.archiver.cell.settings);
+        let is_recent = head.local_time.elapsed() <= get_time_tolerance(settings);
+        is_recent.then(|| head.state.get_complete_time())
+    }
+
+    pub fn count_missing_bases(&self) -> usize {
+        self.state.borrow().databases.values().filter(|database| database.lacks_base()).count()
+    }
+
+    pub fn get_view(&self) -> anyhow::Result<Rc<CellView>> {
+        self.archiver.observer.get_view().context("no log node has answered yet")
+    }
+
+    /// Returns `None` if the database's tombstone has been dropped.
+    pub fn update_database<T>(
+        &self,
+        database: DatabaseId,
+        update: impl FnOnce(&mut DatabaseState) -> T,
+    ) -> Option<T> {
+        self.state.borrow_mut().databases.get_mut(&database).map(update)
+    }
+
+    /// Runs `job` for each database for which `is_due` holds. No database waits for another's job.
+    async fn run_database_jobs(
+        &self,
+        is_due: fn(&DatabaseState) -> bool,
+        job: impl AsyncFn(&Self, DatabaseId) -> anyhow::Result<()>,
+    ) -> Infallible {
+        let run_job = async |database| {
+            if let Err(error) = job(self, database).await {
+                warn!(group = %self.group, %database, "cannot archive the database: {error:#}");
+                sleep(self.archiver.cell.settings.get_archive_interval()).await;
+            }
+            // The job must not start again because of a head that predates its result.
+            self.wait_until_stored().await;
+            database
+        };
+        let (mut jobs, mut active_databases) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut heads = self.heads.subscribe();
+        loop {
+            let head = heads.borrow_and_update().clone();
+            for (&id, database) in head.iter().flat_map(|head| &head.state.databases) {
+                if is_due(database) && active_databases.insert(id) {
+                    jobs.push(run_job(id));
+                }
+            }
+            tokio::select! {
+                _ = heads.changed() => {}
+                Some(database) = jobs.next() => drop(active_databases.remove(&database)),
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The objects of one history.
+//!
+//! ```text
+//! identity                             the cell, and the histories that it has adopted
+//! heads/GROUP/SEQUENCE                 GroupState; the highest SEQUENCE is current
+//! segments/GROUP/SEQUENCE-NONCE        the small batches of one round, of all databases
+//! changes/DATABASE/LAST-PREVIOUS       consecutive batches of one database
+//! bases/DATABASE/LSN-TIME              Base, written after its pages
+//! pages/DATABASE/LSN-TIME/FIRST_PAGE   one chunk of a base
+//! ```
+//!
+//! A head is written after every object that it covers. A history that began in format 1 also has
+//! the objects of [`legacy`].
+
+pub(crate) mod base;
+pub(crate) mod batch;
+pub(crate) mod database_log;
+pub(crate) mod head;
+pub(crate) mod legacy;
+pub(crate) mod state;
+
+use celldb_protocol::{DatabaseId, GroupId};
+use jiff::Timestamp;
+
+use crate::HistoryId;
+use crate::store::Store;
+
+/// What one incarnation of one cell has archived.
+#[derive(Clone)]
+pub(crate) struct History {
+    pub store: Store,
+}
+
+impl History {
+    pub fn new(store: &Store, id: HistoryId) -> Self {
+        Self { store: store.open_directory(&id.to_string()) }
+    }
+
+    fn open_heads(&self, group: GroupId) -> Store {
+        self.store.open_directory(&format!("heads/{group}"))
+    }
+
+    pub fn open_segments(&self, group: GroupId) -> Store {
+        self.store.open_directory(&format!("segments/{group}"))
+    }
+
+    pub fn open_changes(&self, database: DatabaseId) -> Store {
+        self.store.open_directory(&format!("changes/{database}"))
+    }
+
+    pub fn open_bases(&self, database: DatabaseId) -> Store {
+        self.store.open_directory(&format!("bases/{database}"))
+    }
+
+    pub fn open_pages(&self, database: DatabaseId) -> Store {
+        self.store.open_directory(&format!("pages/{database}"))
+    }
+}
+
+/// Returns the current time, rounded up to the milliseconds that keys hold.
+pub(crate) fn get_current_time() -> Timestamp {
+    Timestamp::from_millisecond(Timestamp::now().as_millisecond() + 1)
+        .expect("the clock is in range")
+}
+
+/// Parses a key that consists of `N` decimal numbers, separated by hyphens.
+fn parse_numbers<const N: usize>(key: &str) -> Option<[u64; N]> {
+    key.split('-').map(|field| field.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+fn convert_milliseconds(milliseconds: u64) -> Option<Timestamp> {
+    Timestamp::from_millisecond(milliseconds.try_into().ok()?).ok()
+}

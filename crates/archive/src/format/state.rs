@@ -1,0 +1,244 @@
+//! What the archive holds of one group and its databases.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use celldb_protocol::commit::{Commit, CommitError};
+use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, PageNumber, Record, RecordKind};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::base::BaseName;
+use super::batch::BatchHeader;
+use super::parse_numbers;
+
+/// Bounds the size of the state, which is written in every round.
+const MAX_TOMBSTONE_COUNT: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupState {
+    /// The number of the head that holds this state.
+    pub sequence: u64,
+    pub cursor: LogCursor,
+    /// When the archiver last saw a commit LSN up to which it has since read everything.
+    pub time: Timestamp,
+    /// The records up to this LSN are in segments of format 1.
+    pub legacy_lsn: Lsn,
+    /// The segments that have not been compacted, oldest first.
+    pub segments: Vec<SegmentEntry>,
+    pub databases: BTreeMap<DatabaseId, DatabaseState>,
+}
+
+/// A position in a group's log, which may be in the middle of a commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogCursor {
+    pub last_lsn: Lsn,
+    /// The commit that continues after `last_lsn`.
+    open_commit: Option<CommitHeader>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CommitHeader {
+    pub database: DatabaseId,
+    pub page_count: u32,
+    first_lsn: Lsn,
+}
+
+/// A position between two commits, and a time up to which it includes every commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Watermark {
+    pub lsn: Lsn,
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentEntry {
+    pub name: SegmentName,
+    pub time: Timestamp,
+    pub byte_count: usize,
+    pub databases: BTreeSet<DatabaseId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentName {
+    /// The only head that can add the segment to the state.
+    pub sequence: u64,
+    /// Keeps a fenced writer from replacing its successor's segment.
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DatabaseState {
+    pub name: String,
+    /// When the archiver noticed the creation and the deletion.
+    pub creation_time: Timestamp,
+    pub deletion_time: Option<Timestamp>,
+    /// When the archiver last saw that the database existed.
+    pub last_seen_time: Timestamp,
+    /// Where the span of the last batch ends.
+    pub last_lsn: Lsn,
+    /// Large batches whose records only the log nodes have so far, oldest first.
+    pub pending_batches: Vec<PendingBatch>,
+    /// The base from which on the archive has neither a gap nor known damage. While there is none,
+    /// the newest state may not be restorable.
+    pub first_base: Option<BaseName>,
+    pub unfinished_base: Option<UnfinishedBase>,
+    /// The size after the last archived commit.
+    pub page_count: u32,
+    /// What a restore must read besides the newest base.
+    pub changed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PendingBatch {
+    pub header: BatchHeader,
+    /// The position before the first record.
+    pub cursor: LogCursor,
+}
+
+/// The progress of a base, from which any node can continue it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UnfinishedBase {
+    pub name: BaseName,
+    /// `None` until the first fetch.
+    pub page_count: Option<u32>,
+    pub next_page: PageNumber,
+    pub max_page_lsn: Lsn,
+}
+
+impl GroupState {
+    pub fn get_watermark(&self) -> Watermark {
+        Watermark { lsn: self.cursor.get_commit_boundary(), time: self.time }
+    }
+
+    /// Returns the newest point to which `database` can be restored.
+    pub fn get_database_watermark(&self, database: &DatabaseState) -> Watermark {
+        database.pending_batches.first().map_or(self.get_watermark(), PendingBatch::get_watermark)
+    }
+
+    /// Returns the time up to which every database is archived.
+    pub fn get_complete_time(&self) -> Timestamp {
+        self.list_pending_batches().map(|batch| batch.header.start_time).fold(self.time, Ord::min)
+    }
+
+    /// Returns the LSN up to which the archiver needs no record of the log nodes any more.
+    pub fn get_archived_lsn(&self) -> Lsn {
+        let lsns = self.list_pending_batches().map(|batch| batch.cursor.last_lsn);
+        lsns.fold(self.cursor.last_lsn, Lsn::min)
+    }
+
+    fn list_pending_batches(&self) -> impl Iterator<Item = &PendingBatch> {
+        self.databases.values().flat_map(|database| &database.pending_batches)
+    }
+
+    /// Records the creations and deletions in `map`, which may be stale. A staged database is left
+    /// out, so no restore can find an unfinished copy.
+    pub fn update_databases(&mut self, group: GroupId, map: &CellMap, now: Timestamp) {
+        // A database's log must not start in the middle of one of its commits.
+        let committing_database = self.cursor.open_commit.map(|commit| commit.database);
+        for (id, entry) in map.list_published_databases() {
+            if entry.group == group && Some(id) != committing_database {
+                self.databases.entry(id).or_insert_with(|| DatabaseState {
+                    name: entry.name.clone(),
+                    creation_time: now,
+                    last_lsn: self.cursor.get_commit_boundary(),
+                    ..DatabaseState::default()
+                });
+            }
+        }
+        for (&id, database) in &mut self.databases {
+            match database.deletion_time {
+                None if map.is_removed(id) => database.deletion_time = Some(now),
+                None => database.last_seen_time = now,
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Drops the oldest databases that were deleted before `cutoff`. The others stay as tombstones,
+    /// which keep a restore from falling back to an earlier database of that name.
+    pub fn trim_tombstones(&mut self, cutoff: Timestamp) {
+        let databases = self.databases.iter().filter(|(_, database)| database.is_expired(cutoff));
+        let mut tombstones: Vec<_> =
+            databases.map(|(&id, database)| (database.deletion_time, id)).collect();
+        tombstones.sort_unstable();
+        for (_, id) in tombstones.iter().rev().skip(MAX_TOMBSTONE_COUNT) {
+            self.databases.remove(id);
+        }
+    }
+}
+
+impl LogCursor {
+    /// `last_lsn` must be between two commits.
+    pub fn new(last_lsn: Lsn) -> Self {
+        Self { last_lsn, open_commit: None }
+    }
+
+    /// Moves past `record`, and returns the commit that it belongs to or voids.
+    pub fn pass_record(&mut self, record: &Record) -> Result<Option<CommitHeader>, CommitError> {
+        let mut commit = self.open_commit;
+        if commit.is_none() && record.kind != RecordKind::Marker {
+            let Commit { database, page_count, .. } = Commit::decode(&record.payload)?;
+            commit = Some(CommitHeader { database, page_count, first_lsn: record.lsn });
+        }
+        self.last_lsn = record.lsn;
+        self.open_commit = commit.filter(|_| record.kind == RecordKind::Partial);
+        Ok(commit)
+    }
+
+    /// Moves past `records`, and returns those of `database`.
+    pub fn select_records(
+        &mut self,
+        records: Vec<Record>,
+        database: DatabaseId,
+    ) -> Result<Vec<Record>, CommitError> {
+        let mut selected = Vec::new();
+        for record in records {
+            if self.pass_record(&record)?.is_some_and(|commit| commit.database == database) {
+                selected.push(record);
+            }
+        }
+        Ok(selected)
+    }
+
+    /// Returns the end of the last whole commit.
+    pub fn get_commit_boundary(&self) -> Lsn {
+        self.open_commit.map_or(self.last_lsn, |commit| commit.first_lsn.previous())
+    }
+}
+
+impl PendingBatch {
+    /// Returns how far the database can be restored without this batch.
+    fn get_watermark(&self) -> Watermark {
+        Watermark { lsn: self.cursor.get_commit_boundary(), time: self.header.start_time }
+    }
+}
+
+impl SegmentName {
+    pub fn format_key(&self) -> String {
+        format!("{:020}-{}", self.sequence, self.nonce)
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        parse_numbers(key).map(|[sequence, nonce]| Self { sequence, nonce })
+    }
+}
+
+impl DatabaseState {
+    /// Returns where the last span ends that no pending batch precedes.
+    pub fn get_stored_lsn(&self) -> Lsn {
+        self.pending_batches.first().map_or(self.last_lsn, |batch| batch.header.span.previous_lsn)
+    }
+
+    /// Makes a new base due, because the existing ones do not lead to the newest state.
+    pub fn invalidate_bases(&mut self) {
+        (self.first_base, self.unfinished_base) = (None, None);
+    }
+
+    pub fn lacks_base(&self) -> bool {
+        self.deletion_time.is_none() && self.first_base.is_none()
+    }
+
+    pub fn is_expired(&self, cutoff: Timestamp) -> bool {
+        self.deletion_time.is_some_and(|time| time < cutoff)
+    }
+}

@@ -1,0 +1,243 @@
+//! Whose archive a location holds (I9).
+//!
+//! Each incarnation of a cell writes one *history*: a directory named after the random
+//! `CellMap::history_id`. A cell reads its own history, and the earlier ones that an operator has
+//! adopted for it by name. It starts no history in a location that holds somebody else's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use celldb_config::{ArchiveLocation, CellConfig, RegionConfig};
+use celldb_transport::Network;
+use serde::{Deserialize, Serialize};
+
+use crate::archiver::CellReader;
+use crate::format::History;
+use crate::store::{Store, StoreError, create_directory};
+
+const IDENTITY_KEY: &str = "identity";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HistoryId(pub u64);
+
+/// `CellMap::history_id` by cell name, for the cells whose map is known.
+pub type LiveHistories = BTreeMap<String, Option<u64>>;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cell: String,
+    /// The earlier histories from which the cell may restore.
+    pub adopted_histories: BTreeSet<HistoryId>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum ClaimOutcome {
+    Intact,
+    /// The identity was damaged. Its replacement has no adopted histories.
+    Repaired,
+}
+
+/// Checks that `cell` may write its history `id` to `store`, and records that it does.
+pub(crate) async fn claim_history(
+    store: &Store,
+    cell: &str,
+    id: HistoryId,
+) -> anyhow::Result<ClaimOutcome> {
+    let history = History::new(store, id);
+    let new_identity = Identity { cell: cell.to_owned(), adopted_histories: BTreeSet::new() };
+    let identity = match find_identity(&history).await {
+        Ok(None) => {
+            // Only this cell knows `id`, so a history of format 1 with that name is its own.
+            if !history.has_legacy_state().await? {
+                require_no_other_history(store, cell, Some(id)).await?;
+            }
+            history.store.create_object(IDENTITY_KEY, &new_identity).await?
+        }
+        Err(error) if error.is_damage() => {
+            history.store.write_object(IDENTITY_KEY, &new_identity).await?;
+            return Ok(ClaimOutcome::Repaired);
+        }
+        result => result?,
+    };
+    identity.map(|identity| identity.require_cell(cell, id)).transpose()?;
+    Ok(ClaimOutcome::Intact)
+}
+
+/// Lets the running cell `cell_name` archive to its location although that holds other histories,
+/// and restore from exactly `ids` among them. It changes none of those.
+pub async fn adopt_histories(
+    config: &RegionConfig,
+    cell_name: &str,
+    ids: BTreeSet<HistoryId>,
+) -> anyhow::Result<()> {
+    let location = get_location(config.get_cell(cell_name)?)?;
+    let own_id = CellReader::new(Network::connect(config, cell_name)?).read_history_id().await?;
+    create_directory(location)?;
+    record_adoption(&Store::open(location)?, cell_name, own_id, ids).await
+}
+
+async fn record_adoption(
+    store: &Store,
+    cell: &str,
+    own_id: HistoryId,
+    mut ids: BTreeSet<HistoryId>,
+) -> anyhow::Result<()> {
+    ids.remove(&own_id);
+    if let Some(id) = ids.difference(&list_history_ids(store).await?).next() {
+        bail!("the archive of {cell} has no history {id}");
+    }
+    for &id in &ids {
+        match find_identity(&History::new(store, id)).await {
+            Ok(Some(identity)) => identity.require_cell(cell, id)?,
+            Err(error) if !error.is_damage() => bail!(error),
+            _ => {}
+        }
+    }
+    let identity = Identity { cell: cell.to_owned(), adopted_histories: ids };
+    Ok(History::new(store, own_id).store.write_object(IDENTITY_KEY, &identity).await?)
+}
+
+/// Returns the histories from which `cell` may restore, its own first.
+pub(crate) async fn list_readable_histories(
+    store: &Store,
+    cell: &str,
+    live_histories: &LiveHistories,
+) -> anyhow::Result<Vec<HistoryId>> {
+    let own_id = match live_histories.get(cell) {
+        Some(id) => id.map(HistoryId),
+        None => infer_own_history(store, cell).await?,
+    };
+    if let Some(id) = own_id {
+        let history = History::new(store, id);
+        if let Some(identity) = find_identity(&history).await? {
+            identity.require_cell(cell, id)?;
+            return Ok([id].into_iter().chain(identity.adopted_histories).collect());
+        }
+        if history.has_legacy_state().await? {
+            return Ok(vec![id]);
+        }
+    }
+    require_no_other_history(store, cell, own_id).await?;
+    Ok(Vec::from_iter(own_id))
+}
+
+/// For a cell that cannot be asked: returns the only history that no other has adopted.
+async fn infer_own_history(store: &Store, cell: &str) -> anyhow::Result<Option<HistoryId>> {
+    let mut candidates = list_history_ids(store).await?;
+    for id in candidates.clone() {
+        if let Some(identity) = find_identity(&History::new(store, id)).await? {
+            candidates.retain(|id| !identity.adopted_histories.contains(id));
+        }
+    }
+    ensure!(
+        candidates.len() <= 1,
+        "the archive of {cell} has the unrelated histories {}, and the cell does not answer",
+        join_ids(&candidates)
+    );
+    Ok(candidates.pop_first())
+}
+
+async fn require_no_other_history(
+    store: &Store,
+    cell: &str,
+    own_id: Option<HistoryId>,
+) -> anyhow::Result<()> {
+    let mut ids = list_history_ids(store).await?;
+    ids.retain(|&id| Some(id) != own_id);
+    // Several histories may include a foreign one, so the operator must choose among them.
+    let argument = match ids.len() {
+        0 => return Ok(()),
+        1 => join_ids(&ids),
+        _ => "HISTORY...".to_owned(),
+    };
+    bail!(
+        "the archive of {cell} belongs to another cell, or to an earlier incarnation of this one; \
+         correct `archive` in the configuration, or if the cell was rebuilt, run \
+         `celldb archive adopt --cell {cell} {argument}`"
+    )
+}
+
+pub(crate) async fn list_history_ids(store: &Store) -> Result<BTreeSet<HistoryId>, StoreError> {
+    Ok(store.list_directories().await?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
+pub(crate) async fn find_identity(history: &History) -> Result<Option<Identity>, StoreError> {
+    history.store.find_object(IDENTITY_KEY).await
+}
+
+pub(crate) fn get_location(cell: &CellConfig) -> anyhow::Result<&ArchiveLocation> {
+    cell.archive.as_ref().with_context(|| format!("{} has no archive", cell.name))
+}
+
+fn join_ids(ids: &BTreeSet<HistoryId>) -> String {
+    ids.iter().map(HistoryId::to_string).collect::<Vec<_>>().join(" ")
+}
+
+impl Identity {
+    fn require_cell(&self, cell: &str, id: HistoryId) -> anyhow::Result<()> {
+        ensure!(self.cell == cell, "history {id} belongs to {}, not to {cell}", self.cell);
+        Ok(())
+    }
+}
+
+impl fmt::Display for HistoryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for HistoryId {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let id = u64::from_str_radix(text, 16).ok().map(Self);
+        id.filter(|id| id.to_string() == text).ok_or(anyhow!("expected 16 hexadecimal digits"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: HistoryId = HistoryId(1);
+    const SECOND: HistoryId = HistoryId(2);
+
+    async fn list_readable(store: &Store, id: HistoryId) -> anyhow::Result<Vec<HistoryId>> {
+        list_readable_histories(store, "cell1", &[("cell1".to_owned(), Some(id.0))].into()).await
+    }
+
+    #[tokio::test]
+    async fn refuses_other_incarnation_until_it_adopts() {
+        let store = Store::open_in_memory();
+        claim_history(&store, "cell1", FIRST).await.unwrap();
+        let errors = [
+            claim_history(&store, "cell1", SECOND).await.unwrap_err(),
+            list_readable(&store, SECOND).await.unwrap_err(),
+        ];
+        for error in errors {
+            assert!(error.to_string().ends_with("adopt --cell cell1 0000000000000001`"), "{error}");
+        }
+        assert_eq!(store.list_objects().await.unwrap().len(), 1);
+
+        record_adoption(&store, "cell1", SECOND, [FIRST].into()).await.unwrap();
+        assert_eq!(claim_history(&store, "cell1", SECOND).await.unwrap(), ClaimOutcome::Intact);
+        assert_eq!(list_readable(&store, SECOND).await.unwrap(), [SECOND, FIRST]);
+        assert_eq!(list_readable(&store, FIRST).await.unwrap(), [FIRST]);
+        assert_eq!(infer_own_history(&store, "cell1").await.unwrap(), Some(SECOND));
+
+        record_adoption(&store, "cell1", SECOND, [].into()).await.unwrap();
+        assert_eq!(list_readable(&store, SECOND).await.unwrap(), [SECOND]);
+        let error = infer_own_history(&store, "cell1").await.unwrap_err();
+        assert!(error.to_string().contains("unrelated histories"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn never_adopts_history_of_other_cell() {
+        let store = Store::open_in_memory();
+        claim_history(&store, "cell2", FIRST).await.unwrap();
+        let error = record_adoption(&store, "cell1", SECOND, [FIRST].into()).await.unwrap_err();
+        assert_eq!(error.to_string(), "history 0000000000000001 belongs to cell2, not to cell1");
+    }
+}

@@ -1,0 +1,156 @@
+//! The databases and histories that the archives of a region hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, ensure};
+use celldb_config::{CellConfig, RegionConfig};
+use celldb_protocol::GroupId;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use jiff::Timestamp;
+
+use crate::format::History;
+use crate::format::state::GroupState;
+use crate::identity::{find_identity, get_location, list_history_ids, list_readable_histories};
+use crate::store::{Store, StoreResult};
+use crate::{HistoryId, LiveHistories};
+
+const CONCURRENT_GROUP_COUNT: usize = 16;
+
+#[derive(Clone)]
+pub(super) struct ArchivedGroup<'a> {
+    pub cell: &'a CellConfig,
+    pub history: History,
+    /// Whether `history` is that of an earlier incarnation, which has ended at `state.time`.
+    pub is_adopted: bool,
+    pub id: GroupId,
+    pub state: GroupState,
+}
+
+/// What can be read of one cell's archive.
+pub(super) struct CellCatalog<'a> {
+    pub groups: Vec<ArchivedGroup<'a>>,
+    /// Why `groups` is incomplete.
+    pub error: Option<anyhow::Error>,
+}
+
+/// What an operator needs to recognize a history.
+pub struct HistorySummary {
+    pub id: HistoryId,
+    /// `None` in format 1, or if the identity is unreadable.
+    pub cell: Option<String>,
+    pub adopted_histories: BTreeSet<HistoryId>,
+    pub database_count: usize,
+    pub end_time: Option<Timestamp>,
+}
+
+/// Returns the cells that have an archive: all of them, or the one named `cell_name`.
+pub(super) fn list_archived_cells<'a>(
+    config: &'a RegionConfig,
+    cell_name: Option<&str>,
+) -> anyhow::Result<Vec<&'a CellConfig>> {
+    if let Some(name) = cell_name {
+        let cell = config.get_cell(name)?;
+        return get_location(cell).map(|_| vec![cell]);
+    }
+    let cells: Vec<_> = config.cells.iter().filter(|cell| cell.archive.is_some()).collect();
+    ensure!(!cells.is_empty(), "no cell has archived anything; see `archive` in the configuration");
+    Ok(cells)
+}
+
+/// Reads every group of every history from which `cell` may restore, or only `selected_group`.
+pub(super) async fn read_catalog<'a>(
+    cell: &'a CellConfig,
+    live_histories: &LiveHistories,
+    selected_group: Option<GroupId>,
+) -> CellCatalog<'a> {
+    let mut groups = Vec::new();
+    let read_histories = async {
+        let (store, mut outcome) = (Store::open(get_location(cell)?)?, Ok(()));
+        let ids = list_readable_histories(&store, &cell.name, live_histories).await?;
+        for (index, history) in ids.into_iter().map(|id| History::new(&store, id)).enumerate() {
+            for result in read_groups(&history, selected_group).await {
+                outcome = outcome.and(result.map(|(id, state)| {
+                    let (history, is_adopted) = (history.clone(), index > 0);
+                    groups.push(ArchivedGroup { cell, history, is_adopted, id, state });
+                }));
+            }
+        }
+        outcome.with_context(|| format!("cannot read the archive of {}", cell.name))
+    };
+    let error = read_histories.await.err();
+    CellCatalog { groups, error }
+}
+
+/// A group that is unreadable does not hide the others.
+async fn read_groups(
+    history: &History,
+    selected_group: Option<GroupId>,
+) -> Vec<StoreResult<(GroupId, GroupState)>> {
+    // The state of format 1 is read first, because it is deleted after the heads are written.
+    let legacy_groups = history.read_legacy_groups().await;
+    let mut groups = match history.list_groups().await {
+        Ok(groups) => groups,
+        Err(error) => return vec![Err(error)],
+    };
+    let mut results = match legacy_groups {
+        Ok(states) => states.into_iter().filter(|(id, _)| !groups.contains(id)).map(Ok).collect(),
+        Err(error) => vec![Err(error)],
+    };
+    groups.retain(|&group| selected_group.is_none_or(|selected| selected == group));
+    let reads = stream::iter(groups).map(async |group| match history.load_head(group).await {
+        Ok(head) => head.state.map(|state| Ok((group, state))).or(head.damage.map(Err)),
+        Err(error) => Some(Err(error)),
+    });
+    let heads: Vec<_> = reads.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
+    results.extend(heads.into_iter().flatten());
+    results
+}
+
+/// Returns the names whose newest database was not deleted, and is in the cell `cell_name`, if any.
+/// It reads only the archives, so it also lists the databases of a cell that is lost. The archives
+/// of other cells than `cell_name` count only as far as they are readable.
+pub async fn list_archived_names(
+    config: &RegionConfig,
+    live_histories: &LiveHistories,
+    cell_name: Option<&str>,
+) -> anyhow::Result<BTreeSet<String>> {
+    let cells = list_archived_cells(config, None)?;
+    let catalogs = join_all(cells.iter().map(|cell| read_catalog(cell, live_histories, None)));
+    let mut databases = Vec::new();
+    for (cell, CellCatalog { groups, error }) in cells.iter().zip(catalogs.await) {
+        let is_selected = cell_name.is_none_or(|name| name == cell.name);
+        if let Some(error) = error.filter(|_| is_selected) {
+            return Err(error);
+        }
+        let states = groups.into_iter().flat_map(|group| group.state.databases.into_values());
+        databases.extend(states.map(|database| (is_selected, database)));
+    }
+    databases.sort_by_key(|(_, database)| database.creation_time);
+    let mut newest_names = BTreeMap::new();
+    for (is_selected, database) in databases {
+        newest_names.insert(database.name, is_selected && database.deletion_time.is_none());
+    }
+    Ok(newest_names.into_iter().filter_map(|(name, is_listed)| is_listed.then_some(name)).collect())
+}
+
+/// Describes every history in the location of `cell`, whoever wrote it, oldest first.
+pub async fn summarize_histories(cell: &CellConfig) -> anyhow::Result<Vec<HistorySummary>> {
+    let (store, mut summaries) = (Store::open(get_location(cell)?)?, Vec::new());
+    for id in list_history_ids(&store).await? {
+        let history = History::new(&store, id);
+        let identity = find_identity(&history).await.ok().flatten();
+        let groups = read_groups(&history, None).await.into_iter().flatten();
+        let states: Vec<_> = groups.map(|(_, state)| state).collect();
+        let databases = states.iter().flat_map(|state| state.databases.values());
+        summaries.push(HistorySummary {
+            id,
+            cell: identity.as_ref().map(|identity| identity.cell.clone()),
+            adopted_histories: identity.map_or([].into(), |identity| identity.adopted_histories),
+            database_count: databases.filter(|database| database.deletion_time.is_none()).count(),
+            end_time: states.iter().map(|state| state.time).max(),
+        });
+    }
+    summaries.sort_by_key(|summary| summary.end_time);
+    Ok(summaries)
+}

@@ -1,0 +1,103 @@
+//! Lost objects are noticed and replaced, and concern only their own cell.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use celldb_config::ArchiveLocation;
+use celldb_protocol::map::Role;
+
+use super::{
+    add_entries, create_source, enable_archive, get_archive_path, list_objects, restore,
+    sum_metric, wait_until_archived,
+};
+use crate::harness::{TestRegion, list_files, wait_until};
+
+fn overwrite_file(path: &Path) {
+    fs::write(path, "not an object of an archive").unwrap();
+}
+
+fn remove_file(path: &Path) {
+    fs::remove_file(path).unwrap();
+}
+
+#[tokio::test]
+async fn rebases_emptied_directory_and_keeps_it_private() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    let path = get_archive_path(&region);
+    fs::rename(&path, path.with_extension("old")).unwrap();
+    wait_until("the loss is reported", async || sum_metric(&region, "damage_total").await > 0.0)
+        .await;
+    wait_until_archived(&region, 5).await;
+    for path in list_objects(&region, "pages").into_iter().chain([path]) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+}
+
+#[tokio::test]
+async fn scheduled_check_reports_and_replaces_each_kind_of_lost_object() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[0].settings.archive_check_interval_ms = 500;
+    })
+    .await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let mut entry_count = 0;
+    for directory in ["changes/1", "pages/1", "bases/1"] {
+        for damage_file in [overwrite_file, remove_file] {
+            let old_changes = list_objects(&region, "changes/1");
+            add_entries(&client, 1).await;
+            entry_count += 1;
+            wait_until("the entry is compacted", async || {
+                let changes = list_objects(&region, "changes/1");
+                changes.len() > old_changes.len() && list_objects(&region, "segments/1").is_empty()
+            })
+            .await;
+            let damage_count = sum_metric(&region, "damage_total").await;
+            list_objects(&region, directory).iter().for_each(|path| damage_file(path));
+            wait_until(&format!("the damage in {directory} is reported"), async || {
+                sum_metric(&region, "damage_total").await > damage_count
+            })
+            .await;
+            wait_until_archived(&region, entry_count).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn restores_beside_unreadable_archive_of_other_cell() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[1].archive = Some(ArchiveLocation::Directory(directory.join("other")));
+        config.cells[1].settings.archive_interval_ms = 100;
+    })
+    .await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    let time_option = format!("--cell cell1 --time {}", celldb_archive::Timestamp::now());
+    region.create_database("--cell cell2 other").await;
+    let list_archived = async |cell| region.run(&format!("db list --archived --cell {cell}")).await;
+    wait_until("cell2 is archived", async || list_archived("cell2").await == Ok("other\n".into()))
+        .await;
+    // Its log nodes would repair the archive.
+    for node in region.get_config().cells[1].list_nodes(Role::Log) {
+        region.region.kill_node(&node.name).unwrap();
+    }
+    list_files(&region.directory.path().join("other")).iter().for_each(|path| overwrite_file(path));
+
+    assert_eq!(restore(&region, "--cell cell1").await, Ok(5));
+    let error = list_archived("cell2").await.unwrap_err();
+    assert!(error.ends_with("it is truncated or damaged\n"), "{error}");
+
+    region.run("db delete shop").await.unwrap();
+    wait_until("the deletion is archived", async || list_archived("cell1").await == Ok("".into()))
+        .await;
+    assert_eq!(restore(&region, &time_option).await, Ok(5));
+    // The name may have been used again in cell2, so only the operator can tell which is meant.
+    let error = restore(&region, "--cell cell1").await.unwrap_err();
+    assert!(error.contains("--source-cell cell1 ignores the other cells"), "{error}");
+    assert_eq!(restore(&region, "--cell cell1 --source-cell cell1").await, Ok(5));
+}

@@ -1,0 +1,110 @@
+//! A cell uses only its own histories, also among those of format 1.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use celldb_config::ArchiveLocation;
+
+use super::{
+    add_entries, create_source, enable_archive, get_archive_path, read_metric, rebuild_region,
+    restore, wait_until_archived,
+};
+use crate::harness::{TestRegion, connect, list_files, wait_until};
+
+/// The log nodes of a cell in which `shop` has 302 entries, and a location with two histories in
+/// format 1. In the cell's own, `shop` has 1 entry at `FIRST_ENTRY_TIME` and 301 at the end. In that
+/// of another region, a newer `shop` has 7.
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/archive-1.tar.gz");
+const OWN_HISTORY: &str = "e002fa1a8248af8f";
+const FOREIGN_HISTORY: &str = "a36521a36dfa5187";
+const FIRST_ENTRY_TIME: &str = "--time 2027-01-08T03:58:05.890Z";
+const FIRST_ENTRY_LSN: &str = "--lsn 5";
+
+/// Extracts `members` of the fixture, or all of it.
+async fn start_from_fixture(members: &[&str]) -> TestRegion {
+    TestRegion::start_with(1, |config, directory| {
+        let mut command = Command::new("tar");
+        command.args(["-xzf", FIXTURE_PATH, "-C"]).arg(directory).args(members);
+        assert!(command.status().unwrap().success());
+        let cell = &mut config.cells[0];
+        cell.archive = Some(ArchiveLocation::Directory(directory.join("archive/cell1")));
+        (cell.settings.archive_interval_ms, cell.settings.restore_window_days) = (100, 36_500.0);
+    })
+    .await
+}
+
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    list_files(directory).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+async fn assert_refused(region: &TestRegion) {
+    let files = read_files(&get_archive_path(region));
+    add_entries(&create_source(region).await, 2).await;
+    wait_until("every log node refuses", async || read_metric(region, "usable").await == [0.0; 9])
+        .await;
+    for arguments in ["db restore shop copy", "db list --archived"] {
+        let error = region.run(arguments).await.unwrap_err();
+        assert!(
+            error.starts_with("error: the archive of cell1 belongs to another cell"),
+            "{error}"
+        );
+    }
+    assert!(read_files(&get_archive_path(region)) == files, "the cell changed the archive");
+}
+
+#[tokio::test]
+async fn refuses_archive_of_other_incarnation_and_recovers_when_it_is_moved_away() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    rebuild_region(&region).await;
+    assert_refused(&region).await;
+
+    let path = get_archive_path(&region);
+    fs::rename(&path, path.with_extension("old")).unwrap();
+    wait_until_archived(&region, 2).await;
+}
+
+#[tokio::test]
+async fn continues_own_history_of_format_1_and_ignores_foreign_one() {
+    let region = start_from_fixture(&[]).await;
+    let path = get_archive_path(&region).join("cell1");
+    let foreign_files = read_files(&path.join(FOREIGN_HISTORY));
+    wait_until_archived(&region, 302).await;
+    wait_until("the migration ends", async || !path.join(OWN_HISTORY).join("state").exists()).await;
+
+    // Passwords derive from the control secret, which is new.
+    let url = region.run("db rotate-password shop").await.unwrap();
+    add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    wait_until_archived(&region, 303).await;
+    assert_eq!(restore(&region, FIRST_ENTRY_LSN).await, Ok(1));
+    assert_eq!(restore(&region, "--lsn 10").await, Ok(301));
+    // This state needs a base and segments of format 1, and a batch of the current format.
+    assert_eq!(restore(&region, "--lsn 11").await, Ok(302));
+    region.run("db delete shop").await.unwrap();
+    assert_eq!(restore(&region, "").await, Ok(303));
+
+    for name in ["gaps_total", "damage_total"] {
+        assert_eq!(read_metric(&region, name).await, [0.0; 9], "{name}");
+    }
+    assert!(read_files(&path.join(FOREIGN_HISTORY)) == foreign_files);
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[tokio::test]
+async fn restores_history_of_format_1_only_after_adoption_by_name() {
+    let region = start_from_fixture(&["archive"]).await;
+    assert_refused(&region).await;
+    region.run("db delete shop").await.unwrap();
+
+    region.run(&format!("archive adopt --cell cell1 {OWN_HISTORY}")).await.unwrap();
+    assert_eq!(restore(&region, "").await, Ok(301));
+    assert_eq!(restore(&region, FIRST_ENTRY_TIME).await, Ok(1));
+    wait_until("every log node archives", async || {
+        read_metric(&region, "usable").await == [1.0; 9]
+    })
+    .await;
+}

@@ -1,0 +1,139 @@
+//! What the archiver and a restore ask of the store, and what a slow object delays.
+
+use std::sync::OnceLock;
+
+use hyper::Method;
+
+use super::mock_s3::{MockS3, Operation, Verdict};
+use super::{
+    SCHEMA, add_entries, create_source, list_log_nodes, restore, sum_metric, wait_until_archived,
+};
+use crate::harness::{connect, wait_until};
+
+const MIB: usize = 1 << 20;
+
+fn hold_if(condition: bool) -> Verdict {
+    if condition { Verdict::Hold } else { Verdict::Serve }
+}
+
+fn count_uploaded_bytes(operations: &[Operation], directory: &str) -> usize {
+    let uploads = operations.iter().filter(|operation| operation.is_match(Method::PUT, directory));
+    uploads.map(|operation| operation.byte_count).sum()
+}
+
+#[tokio::test]
+async fn archives_neighbor_while_large_commit_and_base_are_stalled() {
+    let (region, store) = MockS3::start_region(|settings| settings.group_count = 2).await;
+    store.set_rule(|operation| {
+        let is_base = operation.is_match(Method::PUT, "bases/1");
+        hold_if(is_base || operation.byte_count > MIB)
+    });
+    let large_client = connect(&region.create_database("large").await).await.unwrap();
+    large_client.batch_execute(SCHEMA).await.unwrap();
+    add_entries(&large_client, 20_000).await;
+
+    region.create_database("in_second_group").await;
+    let client = create_source(&region).await;
+    let status = celldb_control::get_status(region.get_config()).await.unwrap();
+    let get_group = |name| status.find_database(name).unwrap().group;
+    assert_eq!(get_group("shop"), get_group("large"));
+    for count in 1..=2 {
+        add_entries(&client, 1).await;
+        wait_until_archived(&region, count).await;
+    }
+
+    store.set_rule(|_| Verdict::Serve);
+    wait_until("the large commit is archived", async || {
+        let Ok(url) = region.run("db restore large copy").await else { return false };
+        let client = connect(url.trim_end()).await.unwrap();
+        let row = client.query_one("SELECT count(*) FROM entries", &[]).await;
+        region.run("db delete copy").await.unwrap();
+        row.is_ok_and(|row| row.get::<_, i64>(0) == 20_000)
+    })
+    .await;
+    let operations = store.take_operations();
+    assert!(operations.iter().all(|operation| operation.byte_count < 6 * MIB));
+
+    // The neighbor's restore reads none of the 20 MB.
+    assert_eq!(restore(&region, "").await, Ok(2));
+    let reads = store.take_operations().into_iter().filter(|read| read.method == Method::GET);
+    let reads = reads.filter(|read| !read.key.contains("/heads/"));
+    let read_bytes: usize = reads.map(|read| read.byte_count).sum();
+    assert!(read_bytes < MIB, "{read_bytes}");
+}
+
+#[tokio::test]
+async fn continues_past_one_request_that_never_ends() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let held_key = OnceLock::new();
+    store.set_rule(move |operation| {
+        hold_if(
+            operation.is_match(Method::PUT, "segments/1")
+                && *held_key.get_or_init(|| operation.key.clone()) == operation.key,
+        )
+    });
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, 1).await;
+}
+
+#[tokio::test]
+async fn uploads_only_changes_after_first_base() {
+    // Several restore windows pass during the test.
+    let (region, store) =
+        MockS3::start_region(|settings| settings.restore_window_days = 0.0001).await;
+    let client = create_source(&region).await;
+    add_entries(&client, 10_000).await;
+    wait_until_archived(&region, 10_000).await;
+    store.take_operations();
+    for _ in 0..20 {
+        add_entries(&client, 1).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    let operations = store.take_operations();
+    let byte_counts = ["pages/1", "changes/1", "segments/1"]
+        .map(|directory| count_uploaded_bytes(&operations, directory));
+    assert!(matches!(byte_counts, [0, 1..MIB, 1..MIB]), "{byte_counts:?}");
+    wait_until_archived(&region, 10_020).await;
+}
+
+#[tokio::test]
+async fn resumes_base_on_another_process() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    store.set_rule(|_| Verdict::Deny);
+    let client = create_source(&region).await;
+    add_entries(&client, 12_000).await;
+    // The first two chunks are stored, and the third never is.
+    store.set_rule(|operation| hold_if(operation.key.ends_with("/0000002048")));
+    let mut operations = Vec::new();
+    wait_until("two heads follow the second chunk", async || {
+        operations.extend(store.take_operations());
+        let is_chunk = |operation: &&Operation| operation.is_match(Method::PUT, "pages/1");
+        let later_operations = operations.iter().rev().take_while(|operation| !is_chunk(operation));
+        let heads = later_operations.filter(|operation| operation.is_match(Method::PUT, "heads/1"));
+        count_uploaded_bytes(&operations, "pages/1") >= 8 * MIB && heads.count() >= 2
+    })
+    .await;
+
+    list_log_nodes(&region).for_each(|node| region.region.kill_node(&node.name).unwrap());
+    store.set_rule(|_| Verdict::Serve);
+    list_log_nodes(&region).for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, 12_001).await;
+    let operations = store.take_operations();
+    let mut chunks = operations.iter().filter(|upload| upload.is_match(Method::PUT, "pages/1"));
+    assert!(chunks.all(|chunk| chunk.key.rsplit('/').next() >= Some("0000002048")));
+}
+
+#[tokio::test]
+async fn rebases_emptied_bucket() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    store.delete_all_objects();
+    wait_until("the loss is reported", async || sum_metric(&region, "damage_total").await > 0.0)
+        .await;
+    wait_until_archived(&region, 5).await;
+}

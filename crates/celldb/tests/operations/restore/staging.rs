@@ -1,0 +1,69 @@
+//! A restore is whole or absent.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use celldb_control::create_database_atomically;
+use celldb_protocol::map::Role;
+
+use super::{add_entries, count_entries, create_source, enable_archive, wait_until_archived};
+use crate::harness::{TestRegion, build_command, read_value, wait_until, write_value};
+
+#[tokio::test]
+async fn repeats_killed_restore_under_name_of_deleted_source() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    add_entries(&create_source(&region).await, 1000).await;
+    wait_until_archived(&region, 1000).await;
+    region.run("db delete shop").await.unwrap();
+    let compute_nodes = || region.get_config().cells[0].list_nodes(Role::Compute);
+
+    for deletes_copy in [true, false] {
+        // The restore then stops between the creation of the copy and its first page.
+        compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+        let mut command = build_command(["db", "restore", "shop", "shop", "--config"]);
+        let mut restore = command.arg(region.region.get_config_path()).spawn().unwrap();
+        wait_until("the copy exists", async || {
+            !region.run("db url shop").await.is_err_and(|error| error.contains("does not exist"))
+        })
+        .await;
+        restore.kill().await.unwrap();
+        compute_nodes().for_each(|node| region.restart_node(&node.name));
+        region.region.wait_until_serving().await.unwrap();
+        // Many rounds, in which the archiver must ignore the copy.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        for arguments in ["db list", "db list --archived"] {
+            assert_eq!(region.run(arguments).await.unwrap(), "");
+        }
+        if deletes_copy {
+            region.run("db delete shop").await.unwrap();
+        }
+    }
+    assert_eq!(count_entries(&region.run("db restore shop shop").await.unwrap()).await, 1000);
+}
+
+#[tokio::test]
+async fn publishes_only_last_of_overlapping_loads_and_discards_failed_one() {
+    let region = TestRegion::start(1).await;
+    let config = region.get_config();
+    let result = create_database_atomically(config, None, "shop", async |first| {
+        write_value(&first.url, 1).await;
+        for arguments in ["db create shop", "db url shop", "db rotate-password shop"] {
+            let error = region.run(arguments).await.unwrap_err();
+            assert!(error.contains("has not finished"), "{error}");
+        }
+        let load = async |second: &celldb_control::StagedDatabase| {
+            write_value(&second.url, 2).await;
+            Ok(())
+        };
+        create_database_atomically(config, None, "shop", load).await.map(drop)
+    });
+    assert_eq!(
+        result.await.unwrap_err().to_string(),
+        "the new database was deleted or replaced while it was being loaded"
+    );
+    assert_eq!(read_value(region.run("db url shop").await.unwrap().trim_end()).await, Ok(2));
+
+    let result = create_database_atomically(config, None, "other", async |_| bail!("failed"));
+    assert_eq!(result.await.unwrap_err().to_string(), "failed");
+    region.create_database("other").await;
+}

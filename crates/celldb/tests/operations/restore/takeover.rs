@@ -1,0 +1,56 @@
+//! Backups continue without control and without a zone.
+
+use std::time::Duration;
+
+use celldb_archive::Timestamp;
+
+use super::{
+    add_entries, create_source, enable_archive, list_log_nodes, read_metric, read_node_metric,
+    restore, wait_until_archived,
+};
+use crate::harness::{TestRegion, connect, replace_hosts, wait_until};
+
+async fn wait_for_archive_time(region: &TestRegion, dark_zone: &str, time: Timestamp) {
+    let live_nodes = || list_log_nodes(region).filter(|node| node.zone != dark_zone);
+    wait_until("every group is archived", async || {
+        let times = read_node_metric(live_nodes(), "time_seconds").await;
+        times.iter().any(|seconds| seconds * 1e3 > time.as_millisecond() as f64)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn archives_without_control_and_zone_and_fences_resumed_writers() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let (config, url) = (region.get_config(), region.run("db url shop").await.unwrap());
+    let (nodes, mut time_options) = (&config.cells[0].nodes, Vec::new());
+
+    // The writer of `shop` is in one of the zones, wherever it was elected.
+    for zone in &config.zones {
+        let zone_nodes = || nodes.iter().filter(|node| node.zone == *zone);
+        let mut other_nodes = nodes.iter().filter(|node| node.zone != *zone);
+        let gateway = other_nodes.find_map(|node| node.client_address.as_ref()).unwrap();
+        let client = connect(&replace_hosts(url.trim_end(), gateway)).await.unwrap();
+        region.region.kill_node("control").unwrap();
+        zone_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+        add_entries(&client, 1).await;
+
+        // Replicas learn of a commit shortly after its client does.
+        wait_for_archive_time(&region, zone, Timestamp::now() + Duration::from_secs(1)).await;
+        time_options.push(format!("--time {}", Timestamp::now()));
+        zone_nodes().for_each(|node| region.region.resume_node(&node.name).unwrap());
+        region.region.start_node("control").unwrap();
+        region.wait_until_healthy().await;
+    }
+
+    add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    wait_until_archived(&region, 4).await;
+    for (entry_count, time_option) in (1..).zip(&time_options) {
+        assert_eq!(restore(&region, time_option).await, Ok(entry_count));
+    }
+    for name in ["gaps_total", "damage_total"] {
+        assert_eq!(read_metric(&region, name).await, [0.0; 9], "{name}");
+    }
+}
