@@ -53,6 +53,7 @@ async fn run_process(arguments: &NodeArgs) -> anyhow::Result<()> {
     let role = process.role;
     let _lock = lock_data_dir(process.data_dir)?;
     abort_on_panic();
+    celldb_transport::load_host_cache(process.data_dir);
     celldb_transport::start_monitoring(&process)?;
     tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");
     // The path is lost once an upgrade has replaced the file.

@@ -7,7 +7,7 @@ use std::{fmt, io};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
-/// A host name or IP address, and a TCP port. Host names are resolved on each use.
+/// A host name or IP address, and a TCP port.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Address {

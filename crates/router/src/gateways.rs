@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_postgres_wire::startup::TLS_REQUEST;
-use celldb_transport::{GatewayMonitor, MonitoredGateway, TlsContext};
+use celldb_transport::{GatewayMonitor, MonitoredGateway, TlsContext, resolve_address};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -23,7 +23,8 @@ pub(crate) struct Gateways {
 impl Gateways {
     pub async fn connect(&self) -> Option<(&MonitoredGateway, TcpStream)> {
         for gateway in self.monitor.list_candidates() {
-            let connection = TcpStream::connect(gateway.config.client_address.as_ref()?.as_tuple());
+            let address = gateway.config.client_address.as_ref()?;
+            let connection = async { TcpStream::connect(resolve_address(address).await?).await };
             if let Ok(Ok(socket)) = timeout(CONNECT_TIMEOUT, connection).await
                 && socket.set_nodelay(true).is_ok()
             {

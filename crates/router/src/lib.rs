@@ -33,6 +33,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     for cell in router.cell_cpus.keys() {
         config.get_cell(cell).context("cell_cpus is invalid")?;
     }
+    let network = Network::bind(&config, node_name)?;
     let listener = bind_listener(&router.client_address)?;
     let table = Rc::new(RoutingTable::load(
         &router.data_dir,
@@ -48,7 +49,6 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let cells = cells.collect::<anyhow::Result<_>>()?;
     let shared_port =
         SharedPort::new(&config, node_name, Rc::clone(&table), cells, limits.pending_count)?;
-    let network = Network::bind(&config, node_name)?;
     tokio::select! {
         () = shared_port.serve(listener) => Ok(()),
         () = receive_routes(&network, &table) => Ok(()),

@@ -33,6 +33,7 @@ mod network;
 mod page_importer;
 mod process;
 mod request;
+mod resolver;
 mod socket;
 mod stream;
 mod tls;
@@ -55,6 +56,7 @@ pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
 pub use process::{read_resident_bytes, record_usage};
 pub use request::RequestError;
+pub use resolver::{load_host_cache, resolve_address};
 pub use socket::{ListenError, bind_listener, serve_connections};
 pub use stream::{read_message, write_message};
 pub use tls::{

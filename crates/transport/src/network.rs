@@ -9,6 +9,7 @@ use celldb_config::{ConfigError, RegionConfig};
 use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
+use futures_util::future::join_all;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -20,6 +21,7 @@ use crate::endpoint::{Endpoint, Realm};
 use crate::handshake::{HANDSHAKE_TIMEOUT, HandshakeError, Preamble};
 use crate::incarnation::request_restart_after_rebuild;
 use crate::link::Links;
+use crate::resolver::{HostCacheFile, resolve_address};
 use crate::{ListenError, Message, Receiver, SOLE_NODE_ID, Sender, TlsError, monitoring, socket};
 
 const CHANNEL_COUNT: usize = Channel::Load as usize + 1;
@@ -80,15 +82,17 @@ struct Listener {
 impl Network {
     /// Listens on the address of the process named `node_name`.
     pub fn bind(config: &RegionConfig, node_name: &str) -> Result<Self, NetworkError> {
+        let process = config.get_process(node_name)?;
+        let host_cache = HostCacheFile::new(config, &process);
         let (realm, local_id) = match config.get_node(node_name) {
             Ok((cell, node)) => (Realm::from_cell(cell), node.id),
-            Err(_) => (Realm::from_process(config, &config.get_process(node_name)?), SOLE_NODE_ID),
+            Err(_) => (Realm::from_process(config, &process), SOLE_NODE_ID),
         };
         let mut endpoint = Endpoint::load(config, realm, node_name)?;
         let port = socket::bind_listener(&endpoint.realm.peers[&local_id].address)?;
         endpoint.source_ip = Some(port.local_addr()?.ip()).filter(|ip| !ip.is_unspecified());
         let mut network = Self::from_endpoint(endpoint);
-        network.listener = Some(Arc::new(network.start_listener(port, local_id)?));
+        network.listener = Some(Arc::new(network.start_listener(port, local_id, host_cache)?));
         Ok(network)
     }
 
@@ -144,11 +148,22 @@ impl Network {
         peers.filter(|(_, peer)| peer.role == role).map(|(&id, _)| id).collect()
     }
 
+    /// Waits for the first lookup of each peer's host name, which short timeouts must not include.
+    pub async fn resolve_peers(&self) {
+        join_all(self.endpoint.realm.peers.values().map(|peer| resolve_address(&peer.address)))
+            .await;
+    }
+
     fn from_endpoint(endpoint: Endpoint) -> Self {
         Self { endpoint: Arc::new(endpoint), listener: None, map_versions: Arc::default() }
     }
 
-    fn start_listener(&self, port: TcpListener, local_id: NodeId) -> io::Result<Listener> {
+    fn start_listener(
+        &self,
+        port: TcpListener,
+        local_id: NodeId,
+        host_cache: HostCacheFile,
+    ) -> io::Result<Listener> {
         let mut receivers = array::from_fn(|_| None);
         let senders = array::from_fn(|index| {
             let (sender, receiver) = mpsc::channel(MAX_PENDING_CONNECTIONS);
@@ -161,7 +176,15 @@ impl Network {
         spawn_event_loop("listener", async move || {
             let listener = admin_sockets.map(|sockets| (local_id, sockets));
             let admin_channel = open_channel(&endpoint, Channel::Admin, listener);
+            let refresh_hosts = async {
+                // A log node writes nothing to a directory that may not be its own.
+                if endpoint.realm.peers[&local_id].role == Role::Log {
+                    endpoint.incarnation.wait_for_incarnation().await;
+                }
+                host_cache.refresh_forever().await;
+            };
             tokio::select! {
+                () = refresh_hosts => {}
                 () = accept_all(port, Arc::clone(&endpoint), senders) => {}
                 () = admin::serve(admin_channel, &map_versions, &endpoint) => {}
                 () = request_restart_after_rebuild(&endpoint) => {}

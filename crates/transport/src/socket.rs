@@ -5,12 +5,14 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_config::{Address, pick_socket_address};
+use celldb_config::Address;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
+
+use crate::resolver::{resolve_address, resolve_listen_address};
 
 /// Holds every client of a zone reconnecting at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
@@ -33,7 +35,7 @@ pub struct ListenError {
 /// Returns a non-blocking listener on `address`, with a large backlog.
 pub fn bind_listener(address: &Address) -> Result<TcpListener, ListenError> {
     let bind = || {
-        let socket = address.bind_socket()?;
+        let socket = Address::from(resolve_listen_address(address)?).bind_socket()?;
         socket.set_nonblocking(true)?;
         socket.listen(LISTEN_BACKLOG)?;
         Ok(socket.into())
@@ -75,7 +77,7 @@ pub(crate) fn configure_relayed_socket(socket: &TcpStream) -> io::Result<()> {
 
 /// Connects to `address`, from `source_ip` if that can reach it.
 pub(crate) async fn connect(address: &Address, source_ip: Option<IpAddr>) -> io::Result<TcpStream> {
-    let target = pick_socket_address(lookup_host(address.as_tuple()).await?)?;
+    let target = resolve_address(address).await?;
     let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let can_reach_target = |ip: &IpAddr| {
         ip.is_ipv4() == target.is_ipv4() && ip.is_loopback() == target.ip().is_loopback()

@@ -19,21 +19,27 @@ use crate::harness::{TestRegion, connect, get_sqlstate, wait_until};
 const ROWS_PER_MIB: i64 = 1024;
 const DISK_FULL: &str = "53100";
 
+/// Makes later mounts visible only to the calling thread and its children.
+pub fn enter_mount_namespace() -> Option<()> {
+    // SAFETY: `NEWNS` does not unshare the descriptor table.
+    match unsafe { unshare_unsafe(UnshareFlags::NEWNS) } {
+        Err(Errno::PERM) => {
+            eprintln!("skipped: this process may not mount a file system");
+            return None;
+        }
+        result => result.unwrap(),
+    }
+    mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
+    Some(())
+}
+
 /// A file system of 512 MiB that only the calling thread and its children see, so that it cannot
 /// outlive the test.
 struct SmallDisk(TempDir);
 
 impl SmallDisk {
     fn mount() -> Option<Self> {
-        // SAFETY: `NEWNS` does not unshare the descriptor table.
-        match unsafe { unshare_unsafe(UnshareFlags::NEWNS) } {
-            Err(Errno::PERM) => {
-                eprintln!("skipped: this process may not mount a file system");
-                return None;
-            }
-            result => result.unwrap(),
-        }
-        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
+        enter_mount_namespace()?;
         let directory = tempfile::tempdir().unwrap();
         mount("tmpfs", directory.path(), "tmpfs", MountFlags::empty(), c"size=512m").unwrap();
         Some(Self(directory))

@@ -9,6 +9,7 @@ mod formats;
 mod full_disk;
 mod functions;
 mod harness;
+mod host_names;
 mod identity;
 mod isolation;
 mod large_transactions;

@@ -53,24 +53,34 @@ pub(crate) async fn get_cell_status(
     config: &RegionConfig,
     cell: &CellConfig,
 ) -> anyhow::Result<CellStatus> {
+    Ok(observe_cell(config, cell, &config.control.name).await?.cells.remove(0))
+}
+
+/// Returns the state of `cell` and its nodes alone, asked with the certificate of `observer_name`.
+pub(crate) async fn observe_cell(
+    config: &RegionConfig,
+    cell: &CellConfig,
+    observer_name: &str,
+) -> anyhow::Result<RegionStatus> {
     let mut status = RegionStatus::default();
-    add_cell(&mut status, config, cell, &collect_cell(config, cell).await?);
-    Ok(status.cells.remove(0))
+    add_cell(&mut status, config, cell, &collect_cell(config, cell, observer_name).await?);
+    Ok(status)
 }
 
 async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
     let regional_processes = config.list_processes().filter(|process| process.cell.is_none());
     let regional_statuses = regional_processes.map(async |process| {
-        let report = query_process(
-            &Network::connect_to_process(config, process.name)?,
-            SOLE_NODE_ID,
-            REPLY_TIMEOUT,
-        )
-        .await;
+        let network = Network::connect_to_process(config, process.name)?;
+        network.resolve_peers().await;
+        let report = query_process(&network, SOLE_NODE_ID, REPLY_TIMEOUT).await;
         Ok(summarize_process(process.name, process.role, process.zone, &report))
     });
     let (cell_reports, regional_statuses) = tokio::try_join!(
-        try_join_all(config.cells.iter().map(|cell| collect_cell(config, cell))),
+        try_join_all(config.cells.iter().map(|cell| collect_cell(
+            config,
+            cell,
+            &config.control.name
+        ))),
         try_join_all(regional_statuses),
     )?;
     let mut status = RegionStatus::default();
@@ -81,8 +91,13 @@ async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
     Ok(status)
 }
 
-async fn collect_cell(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<CellReport> {
-    let network = &Network::connect(config, &cell.name)?;
+async fn collect_cell(
+    config: &RegionConfig,
+    cell: &CellConfig,
+    observer_name: &str,
+) -> anyhow::Result<CellReport> {
+    let network = &Network::connect_as(config, &cell.name, observer_name)?;
+    network.resolve_peers().await;
     let report = query_cell(network, cell, REPLY_TIMEOUT).await;
     Ok(match report.map {
         Some(_) => report,
