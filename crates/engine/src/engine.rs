@@ -57,6 +57,9 @@ pub struct EscalationThresholds {
     pub replay_bytes: usize,
     /// How often it is overtaken in one statement or commit.
     pub attempt_count: u32,
+    /// Once it has the lock, it stages new pages in batches of this size. The default is half of the
+    /// log's window, so that one batch is replicated while the next is written.
+    pub staging_batch_page_count: usize,
 }
 
 impl Default for EscalationThresholds {
@@ -68,6 +71,7 @@ impl Default for EscalationThresholds {
             history_bytes: 4 << 20,
             replay_bytes: 16 << 20,
             attempt_count: 4,
+            staging_batch_page_count: (1 << 20) / PAGE_SIZE,
         }
     }
 }

@@ -17,12 +17,11 @@ use celldb_sql_types::SqlResult;
 
 use super::sqlite_file::{FIRST_PAGE_NUMBER, UnusedPages, create_empty_database};
 use super::{Overlay, PageMap, Snapshot};
+use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 
 /// A smaller transaction is one commit.
-const MIN_OVERLAY_PAGE_COUNT: usize = (4 << 20) / PAGE_SIZE;
-/// Half of the log's window, so that one batch is replicated while the next is written.
-const PAGES_PER_BATCH: usize = (1 << 20) / PAGE_SIZE;
+const MIN_OVERLAY_BATCH_COUNT: usize = 4;
 /// Each search for pages to stage reads the whole overlay, which must have grown by this part since.
 const GROWTH_DIVISOR: usize = 16;
 
@@ -35,14 +34,17 @@ pub(crate) struct Stager {
     /// A page that changes after it was staged, such as a leaf of an index on random keys, is likely
     /// to change again. This many of them stay in the overlay.
     max_rewritten_page_count: usize,
+    batch_page_count: usize,
 }
 
 impl Stager {
-    pub fn new(max_transaction_bytes: usize) -> Self {
-        let max_page_count = max_transaction_bytes / PAGE_SIZE;
+    pub fn new(options: &EngineOptions) -> Self {
+        let max_page_count = options.max_transaction_bytes / PAGE_SIZE;
+        let batch_page_count = options.escalation.staging_batch_page_count;
         Self {
             unused_pages: None,
-            due_page_count: MIN_OVERLAY_PAGE_COUNT.min(max_page_count / 2),
+            batch_page_count,
+            due_page_count: (MIN_OVERLAY_BATCH_COUNT * batch_page_count).min(max_page_count / 2),
             max_rewritten_page_count: max_page_count / 8,
         }
     }
@@ -58,13 +60,15 @@ impl Stager {
         if overlay.pages.len() < self.due_page_count {
             return Ok(());
         }
-        for batch in self.select_pages(overlay, snapshot, interrupt)?.chunks(PAGES_PER_BATCH) {
+        for batch in self.select_pages(overlay, snapshot, interrupt)?.chunks(self.batch_page_count)
+        {
             interrupt.check()?;
             interrupt.wait(snapshot.store.log.wait_for_capacity())??;
             snapshot.stage_batch(overlay.take_for_staging(batch), interrupt)?;
+            metrics::counter!("celldb_compute_staged_pages_total").increment(batch.len() as u64);
         }
         let page_count = overlay.pages.len();
-        self.due_page_count = page_count + PAGES_PER_BATCH.max(page_count / GROWTH_DIVISOR);
+        self.due_page_count = page_count + self.batch_page_count.max(page_count / GROWTH_DIVISOR);
         Ok(())
     }
 

@@ -24,6 +24,7 @@ impl Attempts {
         transaction: &TransactionContext,
         progress: Progress,
     ) -> SqlResult<()> {
+        metrics::counter!("celldb_compute_discarded_runs_total").increment(1);
         match self.best_progress.is_some_and(|best_progress| progress > best_progress) {
             true => self.progressing_count += 1,
             false => self.overtaken_count += 1,

@@ -91,6 +91,7 @@ impl LockSet {
         if self.mode.get() == LockingMode::Optimistic {
             self.session.database.locks.enqueue(&self.session.lock_owner, EXCLUSIVE_DATABASE);
             self.mode.set(LockingMode::Queued);
+            metrics::counter!("celldb_compute_escalations_total").increment(1);
         }
     }
 
@@ -109,6 +110,7 @@ impl LockSet {
             );
         } else if snapshot_lsn == head_lsn && self.has_database_lock() {
             self.mode.set(LockingMode::Pinned);
+            metrics::counter!("celldb_compute_pinned_transactions_total").increment(1);
         }
         self.is_pinned()
     }

@@ -76,7 +76,7 @@ impl View {
     /// Lets written pages go to the log before the commit. The snapshot must be the head, and stay so
     /// for as long as it is attached.
     pub fn enable_staging(&self) {
-        let create_stager = || Stager::new(self.options.max_transaction_bytes);
+        let create_stager = || Stager::new(&self.options);
         self.stager.borrow_mut().get_or_insert_with(create_stager);
     }
 

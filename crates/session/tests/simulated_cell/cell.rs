@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -175,7 +175,7 @@ impl ComputeNode {
         node: NodeId,
         network: &Rc<Network>,
         mutation: Option<Mutation>,
-        time_slice: Duration,
+        options: EngineOptions,
     ) -> Rc<Self> {
         let (endpoint, inbox) = network.add_node(node);
         let is_epoch_ignored = mutation == Some(Mutation::IgnoreEpoch);
@@ -183,7 +183,7 @@ impl ComputeNode {
         let server = SessionServer::new(Rc::clone(&directory) as _, &CellSettings::default());
         let task_server = Rc::clone(&server);
         spawn_local(async move { task_server.serve(Rc::new(endpoint), inbox).await });
-        let engine = Engine::new(EngineOptions { time_slice, ..EngineOptions::default() });
+        let engine = Engine::new(options);
         Rc::new(Self { engine, directory, server })
     }
 
@@ -220,14 +220,14 @@ pub struct SimulatedCell {
 }
 
 impl SimulatedCell {
-    fn start(seed: u64, mutation: Option<Mutation>, time_slice: Duration) -> Rc<Self> {
+    fn start(seed: u64, mutation: Option<Mutation>, options: EngineOptions) -> Rc<Self> {
         let environment =
             Rc::new(Environment { random: RefCell::new(StdRng::seed_from_u64(seed)), mutation });
         let network = Network::new(Rc::clone(&environment));
         let cell = Self {
             gateways: GATEWAYS.map(|node| Gateway::start(node, &network)),
             compute_nodes: COMPUTE_NODES
-                .map(|node| ComputeNode::start(node, &network, mutation, time_slice)),
+                .map(|node| ComputeNode::start(node, &network, mutation, options.clone())),
             epoch: Cell::new(Epoch { node: COMPUTE_NODES[0], ..Epoch::default() }),
             log: RefCell::new(EpochLog::start(Rc::clone(&environment), MemoryLog::new())),
             environment,
@@ -286,13 +286,18 @@ pub fn simulate<T>(
     scenario: impl AsyncFnOnce(Rc<SimulatedCell>) -> T,
 ) -> T {
     // Time slices are measured in real time, which would make runs differ.
-    simulate_with_time_slice(seed, mutation, Duration::MAX, scenario)
+    simulate_with_options(
+        seed,
+        mutation,
+        EngineOptions { time_slice: Duration::MAX, ..EngineOptions::default() },
+        scenario,
+    )
 }
 
-pub fn simulate_with_time_slice<T>(
+pub fn simulate_with_options<T>(
     seed: u64,
     mutation: Option<Mutation>,
-    time_slice: Duration,
+    options: EngineOptions,
     scenario: impl AsyncFnOnce(Rc<SimulatedCell>) -> T,
 ) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -301,7 +306,7 @@ pub fn simulate_with_time_slice<T>(
         .build()
         .unwrap();
     LocalSet::new().block_on(&runtime, async {
-        let run = scenario(SimulatedCell::start(seed, mutation, time_slice));
+        let run = scenario(SimulatedCell::start(seed, mutation, options));
         tokio::time::timeout(Duration::from_secs(3600), run).await.expect("the scenario is stuck")
     })
 }
@@ -313,4 +318,10 @@ pub fn run_scenario(scenario: impl AsyncFnOnce(Rc<SimulatedCell>)) {
 
 pub async fn sleep_millis(milliseconds: u64) {
     tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+}
+
+pub fn get_seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("CELLDB_SEEDS") else { return default };
+    let (start, end) = text.split_once("..").expect("CELLDB_SEEDS has the form START..END");
+    start.parse().unwrap()..end.parse().unwrap()
 }

@@ -4,14 +4,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::NodeId;
 use tokio::task::spawn_local;
 
-use crate::cell::{COMPUTE_NODES, GATEWAYS, Mutation, SimulatedCell, simulate, sleep_millis};
+use crate::cell::{
+    COMPUTE_NODES, GATEWAYS, Mutation, SimulatedCell, get_seeds, simulate, sleep_millis,
+};
 use crate::client::{Client, Messages};
 use crate::replicated_log::ReplicatedLog;
 
@@ -357,17 +358,11 @@ async fn run_clients(
     }
 }
 
-fn get_seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("CELLDB_SEEDS") else { return 0..60 };
-    let (start, end) = text.split_once("..").expect("CELLDB_SEEDS has the form START..END");
-    start.parse().unwrap()..end.parse().unwrap()
-}
-
 type RunSeed = fn(u64, Option<Mutation>) -> Result<History, Violation>;
 
 fn check_seeds(run_seed: RunSeed) {
     let (mut commit_count, mut abort_count) = (0, 0);
-    for seed in get_seeds() {
+    for seed in get_seeds(0..60) {
         let history =
             run_seed(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         commit_count += history.committed_numbers.len();
@@ -452,7 +447,7 @@ fn the_real_log_also_needs_the_durability_wait_and_receipts() {
 
 #[test]
 fn the_real_log_also_needs_a_round_sent_after_the_request() {
-    for seed in get_seeds() {
+    for seed in get_seeds(0..60) {
         assert_eq!(read_from_replaced_owner(seed, None).err(), None, "seed {seed}");
     }
     assert_violation_in(read_from_replaced_owner, Mutation::AcceptEarlierRound, "missing row");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_session::HoldScope;
 
-use crate::cell::{GROUP, run_scenario, simulate_with_time_slice, sleep_millis};
+use crate::cell::{GROUP, run_scenario, simulate_with_options, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -203,7 +203,8 @@ fn a_conflict_is_retried_unseen_while_the_output_fits_one_reply() {
 
 #[test]
 fn database_with_full_run_queue_refuses_further_statements() {
-    simulate_with_time_slice(0, None, Duration::ZERO, async |cell| {
+    let options = celldb_engine::EngineOptions { time_slice: Duration::ZERO, ..Default::default() };
+    simulate_with_options(0, None, options, async |cell| {
         let mut clients = Vec::new();
         for _ in 0..400 {
             let mut client = Client::connect(&cell, 1).await;
