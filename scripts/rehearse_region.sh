@@ -25,7 +25,7 @@ format_hosts() {
 ip link set lo up
 router_count=0
 if [[ $1 == isolation ]]; then
-    router_count=3
+    router_count=$((3 * cell_count))
 fi
 cat > "$directory/hosts.toml" << EOF
 clients = $(format_hosts 0 $((2 * cell_count)))

@@ -112,9 +112,8 @@ class Host:
             names = tenant_set.list_names()[clients.index(self.name) :: len(clients)]
             urls = self.run_celldb("db", "create", f"--cell={cell}", *names).split()
             if tenant_set.is_routed:
-                urls = replace_hosts(
-                    urls, [router.client_address for router in self.layout.routers]
-                )
+                routers = self.layout.find_nodes(role="router", cell=cell)
+                urls = replace_hosts(urls, [router.client_address for router in routers])
             path = self.get_url_path(tenant_set)
             path.touch(mode=0o600)
             path.write_text("\n".join(urls))

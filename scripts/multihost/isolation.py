@@ -113,7 +113,7 @@ def describe_fault(results: Results, name: str) -> dict[str, str]:
     faulty_cell, other_cell, *_ = layout.cells
     periods = list_periods(results, name)
     offsets = set(itertools.chain(*periods))
-    routers = [node.host for node in layout.routers]
+    routers = [node.host for node in layout.find_nodes(role="router", cell=faulty_cell)]
 
     def compute_rate(hosts: list[str], key: str) -> float:
         increases = (

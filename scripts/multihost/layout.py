@@ -22,7 +22,7 @@ class Node:
     name: str
     role: str
     cell: str | None
-    """None for control and routers."""
+    """None for control."""
     zone: str
     host: str
     port: int
@@ -41,7 +41,7 @@ class TenantSet:
     prefix: str
     count: int
     is_routed: bool = False
-    """Whether its clients use the routers' shared ports."""
+    """Whether its clients use the cell's routers."""
 
     def list_names(self) -> list[str]:
         return [f"{self.prefix}{index}" for index in range(self.count)]
@@ -98,8 +98,12 @@ class Layout:
         clients = itertools.chain(*self.clients.values())
         return list(dict.fromkeys([*(node.host for node in self.nodes), *clients]))
 
+    def find_servers(self, **attributes: str) -> list[Node]:
+        """Like `find_nodes`, without control and routers."""
+        return [node for node in self.find_nodes(**attributes) if node.role in ROLES]
+
     def list_server_hosts(self, **attributes: str) -> list[str]:
-        return list(dict.fromkeys(node.host for node in self.find_nodes(**attributes) if node.cell))
+        return list(dict.fromkeys(node.host for node in self.find_servers(**attributes)))
 
     def find_client_cell(self, host: str) -> str | None:
         return next((cell for cell, hosts in self.clients.items() if host in hosts), None)
@@ -160,8 +164,10 @@ def place_region(
     zones, cells = list(hosts["zones"]), [f"cell{index + 1}" for index in range(cell_count)]
     clients = divide_hosts(hosts["clients"], cell_count, 1, "clients")
     nodes = [Node("control", "control", None, zones[0], clients[0][0], base_port)]
-    for index, (zone, host) in enumerate(zip(itertools.cycle(zones), hosts.get("routers", []))):
-        nodes.append(Node(f"router{index + 1}", "router", None, zone, host, base_port))
+    if routers := hosts.get("routers"):
+        for cell, share in zip(cells, divide_hosts(routers, cell_count, 1, "routers"), strict=True):
+            for number, (zone, host) in enumerate(zip(itertools.cycle(zones), share), start=1):
+                nodes.append(Node(f"{cell}-router{number}", "router", cell, zone, host, base_port))
     for zone in zones:
         shares = divide_hosts(hosts["zones"][zone], cell_count, node_counts["log"], f"zones.{zone}")
         for cell, cell_hosts in zip(cells, shares, strict=True):
@@ -186,14 +192,9 @@ def format_config(layout: Layout, settings: str) -> str:
         format_table("[security]", allow_plaintext=True),
         format_node("[control]", control, secret=secrets.token_hex(16)),
     ]
-    cell_cpus = {cell: [cpu] for cpu, cell in enumerate(layout.cells, start=1)}
-    for node in layout.routers:
-        tables += [
-            format_node("[[routers]]", node),
-            format_table("[routers.cell_cpus]", **cell_cpus),
-        ]
+    tables += [format_node("[[routers]]", node, cell=node.cell) for node in layout.routers]
     for cell in layout.cells:
         tables += [format_table("[[cells]]", name=cell, secret=secrets.token_hex(16)), settings]
-        for node_id, node in enumerate(layout.find_nodes(cell=cell), start=1):
+        for node_id, node in enumerate(layout.find_servers(cell=cell), start=1):
             tables.append(format_node("[[cells.nodes]]", node, id=node_id, role=node.role))
     return "\n\n".join(tables) + "\n"

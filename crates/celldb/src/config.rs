@@ -31,6 +31,9 @@ enum ConfigCommand {
 pub async fn run(arguments: ConfigArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     config.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    if let ConfigCommand::Check { .. } = arguments.command {
+        config.validate_isolation()?;
+    }
     for cell in &config.cells {
         let result = process_cell(&arguments.command, &config, cell).await;
         result.with_context(|| format!("stopped at {}", cell.name))?;

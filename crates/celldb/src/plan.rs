@@ -70,10 +70,15 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         (Role::Log, pool.log_nodes),
     ];
     let table = format_table(header, roles.into_iter().map(format_role));
+    // A router relays the connections and bytes of one gateway.
+    let routers_per_zone = pool.gateways[0];
+    let router_count = routers_per_zone * 3 * cell_count;
     let DatabaseDemand { requests_per_second, connection_count, size_mib } = demand;
     writeln!(
         stdout(),
         "Cells: {cell_count}, each with {databases_per_cell} databases. Each node needs one core.\n\n{table}\n\
+         If clients use routers, give each cell its own: {routers_per_zone} per zone, {router_count} in total.\n\
+         Put no two cells, or their routers, on one machine.\n\n\
          [cells.settings]\npage_disk_mib = {}\nplanned_requests_per_second = {requests_per_second:?}\n\
          planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}",
         settings.page_disk_mib

@@ -5,6 +5,7 @@
 
 mod address;
 mod file;
+mod isolation;
 mod local;
 mod process;
 mod region;
@@ -16,6 +17,7 @@ mod warnings;
 
 pub use address::{Address, AddressError, pick_socket_address};
 pub use file::write_private_file;
+pub use isolation::{IsolationConfig, IsolationError};
 pub use local::{LocalLayout, PortReservation};
 pub use process::Process;
 pub use region::{

@@ -78,6 +78,7 @@ impl LocalLayout {
         RegionConfig {
             zones: ZONES.map(String::from).into(),
             security: SecurityConfig::default(),
+            isolation: Default::default(),
             control: ControlConfig {
                 name: "control".to_owned(),
                 zone: ZONES[0].to_owned(),
@@ -145,6 +146,7 @@ fn build_router(
             .iter()
             .map(|cell| (cell.name.clone(), allocator.allocate_port(host)))
             .collect(),
+        cell: None,
         cell_cpus: Default::default(),
         data_dir: data_dir.join(&name),
         name,

@@ -8,7 +8,7 @@ use celldb_protocol::map::{NodeEntry, Role};
 use celldb_protocol::{NodeId, ZoneId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, CellSettings, Secret, SecurityConfig, ValidationError};
+use crate::{Address, CellSettings, IsolationConfig, Secret, SecurityConfig, ValidationError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,6 +17,8 @@ pub struct RegionConfig {
     pub zones: Vec<String>,
     #[serde(default)]
     pub security: SecurityConfig,
+    #[serde(default, skip_serializing_if = "IsolationConfig::is_default")]
+    pub isolation: IsolationConfig,
     pub control: ControlConfig,
     #[serde(default)]
     pub routers: Vec<RouterConfig>,
@@ -40,9 +42,11 @@ pub struct ControlConfig {
 pub struct RouterConfig {
     pub name: String,
     pub zone: String,
+    /// The only cell that the router serves. Without it, the router is shared by all cells.
+    pub cell: Option<String>,
     /// Where the router accepts its routing table from control.
     pub address: Address,
-    /// Where the router accepts PostgreSQL clients of any cell.
+    /// Where the router accepts PostgreSQL clients of any cell that it serves.
     pub client_address: Address,
     /// By cell name: where the router accepts PostgreSQL clients of only that cell.
     #[serde(default)]
@@ -150,6 +154,15 @@ impl RegionConfig {
     pub fn get_node(&self, node_name: &str) -> Result<(&CellConfig, &NodeConfig), ConfigError> {
         let node = self.list_nodes().find(|(_, node)| node.name == node_name);
         node.ok_or_else(|| ConfigError::UnknownNode(node_name.to_owned()))
+    }
+
+    pub fn find_router(&self, name: &str) -> Option<&RouterConfig> {
+        self.routers.iter().find(|router| router.name == name)
+    }
+
+    /// Returns the cells that `router` serves.
+    pub fn list_router_cells(&self, router: &RouterConfig) -> impl Iterator<Item = &CellConfig> {
+        self.cells.iter().filter(|cell| router.cell.as_ref().is_none_or(|name| *name == cell.name))
     }
 
     /// Returns every log node, compute node and gateway, with its cell.

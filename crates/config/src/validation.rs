@@ -8,7 +8,9 @@ use celldb_protocol::map::Role;
 use celldb_protocol::{NodeId, ZONE_COUNT};
 
 use crate::settings::RESTORE_WINDOW_DAYS;
-use crate::{Address, ArchiveLocation, CellConfig, NodeConfig, Process, RegionConfig, Secret};
+use crate::{
+    Address, ArchiveLocation, CellConfig, NodeConfig, Process, RegionConfig, RouterConfig, Secret,
+};
 
 /// Node identifiers from this one up are assigned to the connections of clients, such as control.
 pub const FIRST_TEMPORARY_NODE_ID: NodeId = NodeId(1 << 31);
@@ -33,8 +35,10 @@ pub enum ValidationError {
     Duplicate { field: &'static str, value: String, first_user: String, second_user: String },
     #[error("{node} is in zone {zone:?}, which is not listed in zones")]
     UnknownZone { node: String, zone: String },
-    #[error("cell_addresses of {node} names {cell:?}, which is not a cell")]
-    UnknownCell { node: String, cell: String },
+    #[error("{key} of {node} names {cell:?}, which is not a cell")]
+    UnknownCell { key: &'static str, node: String, cell: String },
+    #[error("cell_addresses of {node} names {cell:?}, but the router serves only another cell")]
+    UnservedCell { node: String, cell: String },
     #[error("the secret of {0} must have at least {length} characters", length = Secret::MIN_LENGTH)]
     ShortSecret(String),
     #[error("{0} and {1} must not have the same secret")]
@@ -86,6 +90,7 @@ impl RegionConfig {
             return Err(ValidationError::NoCells);
         }
         self.list_processes().try_for_each(|process| self.validate_process(&process))?;
+        self.routers.iter().try_for_each(|router| self.validate_router(router))?;
         self.cells.iter().try_for_each(|cell| self.validate_cell(cell))?;
         self.validate_secrets()?;
         self.validate_uniqueness()?;
@@ -172,15 +177,21 @@ impl RegionConfig {
         if self.zones.iter().all(|zone| zone != process.zone) {
             return Err(ValidationError::UnknownZone { node, zone: process.zone.to_owned() });
         }
-        match process
-            .cell_addresses
-            .into_iter()
-            .flatten()
-            .find(|(cell, _)| self.get_cell(cell).is_err())
-        {
-            Some((cell, _)) => Err(ValidationError::UnknownCell { node, cell: cell.clone() }),
-            None => Ok(()),
+        Ok(())
+    }
+
+    fn validate_router(&self, router: &RouterConfig) -> Result<(), ValidationError> {
+        let port_cells = router.cell_addresses.keys().map(|cell| ("cell_addresses", cell));
+        for (key, cell) in router.cell.iter().map(|cell| ("cell", cell)).chain(port_cells) {
+            let (node, cell) = (router.name.clone(), cell.clone());
+            if self.get_cell(&cell).is_err() {
+                return Err(ValidationError::UnknownCell { key, node, cell });
+            }
+            if self.list_router_cells(router).all(|served| served.name != cell) {
+                return Err(ValidationError::UnservedCell { node, cell });
+            }
         }
+        Ok(())
     }
 
     fn validate_secrets(&self) -> Result<(), ValidationError> {

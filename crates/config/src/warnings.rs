@@ -11,16 +11,15 @@ impl RegionConfig {
     /// A region on loopback has no warnings.
     pub fn list_warnings(&self) -> Vec<String> {
         let mut hosts = BTreeMap::<_, Vec<_>>::new();
-        for (cell, node) in self.list_nodes().filter(|(_, node)| !node.address.is_loopback()) {
-            hosts.entry(&node.address.host).or_default().push((&cell.name, node));
+        for (_, node) in self.list_nodes().filter(|(_, node)| !node.address.is_loopback()) {
+            hosts.entry(&node.address.host).or_default().push(node);
         }
         let mut warnings = Vec::new();
         for (host, nodes) in hosts {
-            for (index, (cell, node)) in nodes.iter().enumerate() {
-                warnings.extend(nodes[..index].iter().find_map(|(other_cell, other)| {
+            for (index, node) in nodes.iter().enumerate() {
+                warnings.extend(nodes[..index].iter().find_map(|other| {
                     let relation = match (other.role, node.role) {
                         _ if other.zone != node.zone => "in different zones",
-                        _ if other_cell != cell => "in different cells",
                         (Role::Log, Role::Log) => "both log nodes",
                         _ => return None,
                     };

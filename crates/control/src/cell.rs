@@ -10,7 +10,7 @@ use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::CellMap;
 
 use celldb_protocol::map_service::MapChange;
-use celldb_protocol::routing::{CellRoutes, RouterMessage};
+use celldb_protocol::routing::{CellRoutes, RouterMessage, RoutesVersion};
 use celldb_transport::{
     Channel, MapClient, MapClientError, MapSubscription, Network, SOLE_NODE_ID,
 };
@@ -40,8 +40,9 @@ impl CellHandle {
         let network = Network::connect(config, &cell.name)?;
         let subscription = MapSubscription::start(&network)?;
         spawn_local(network.clone().request_restart_after_rebuild());
+        let shared_routers = config.routers.iter().filter(|router| router.cell.is_none());
         let routers =
-            config.routers.iter().map(|router| Network::connect_to_process(config, &router.name));
+            shared_routers.map(|router| Network::connect_to_process(config, &router.name));
         let routers = routers.collect::<Result<_, _>>()?;
         let handle = Rc::new(Self {
             config: cell.clone(),
@@ -112,9 +113,13 @@ impl CellHandle {
             router.send_request(SOLE_NODE_ID, Channel::Control, &request, DELIVERY_TIMEOUT).await
         };
         let cell = self.config.name.clone();
-        if let Ok(RouterMessage::Version(version)) =
+        let version = RoutesVersion {
+            incarnation: self.network.get_cell_incarnation(),
+            map_version: map.version,
+        };
+        if let Ok(RouterMessage::Version(stored_version)) =
             send(RouterMessage::GetVersion { cell: cell.clone() }).await
-            && version < map.version
+            && version.supersedes(stored_version)
         {
             let names = map.databases.values().map(|entry| entry.name.clone()).collect();
             let moved_names =
@@ -122,7 +127,7 @@ impl CellHandle {
             drop(
                 send(RouterMessage::Update {
                     cell,
-                    routes: CellRoutes { version: map.version, names, moved_names },
+                    routes: CellRoutes { version, names, moved_names },
                 })
                 .await,
             );

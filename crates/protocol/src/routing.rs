@@ -4,24 +4,41 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::CellIncarnation;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RouterMessage {
     GetVersion {
         cell: String,
     },
-    /// The router stores `routes` durably, unless it has a newer version.
+    /// The router stores `routes` durably, if they supersede its own.
     Update {
         cell: String,
         routes: CellRoutes,
     },
-    /// The reply to both requests: the router's version for the cell, or 0 if it has none.
-    Version(u64),
+    /// The reply to both requests: the router's version for the cell.
+    Version(RoutesVersion),
+}
+
+/// Identifies a cell map. The default stands for no map.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoutesVersion {
+    /// `None` in a table that was stored without one.
+    pub incarnation: Option<CellIncarnation>,
+    pub map_version: u64,
+}
+
+impl RoutesVersion {
+    /// The map versions of different incarnations are not comparable, so `self` then prevails.
+    pub fn supersedes(self, stored: Self) -> bool {
+        self.incarnation != stored.incarnation || self.map_version > stored.map_version
+    }
 }
 
 /// The names of a cell's databases as of one version of its cell map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRoutes {
-    pub version: u64,
+    pub version: RoutesVersion,
     pub names: BTreeSet<String>,
     /// The databases that have left. The cell forwards their clients, so it is the second choice.
     pub moved_names: BTreeSet<String>,

@@ -4,6 +4,8 @@
 //! up in a table on the router's own disk, and hands the connection to that cell's thread. Each
 //! cell's thread has its own connection limit, and optionally its own port, which shares no queue
 //! with any other cell. The router asks nobody anything per connection, and never tries another cell.
+//!
+//! A router that belongs to one cell needs no table: it hands every client to that cell.
 
 mod cell;
 mod gateways;
@@ -28,34 +30,34 @@ use crate::table::RoutingTable;
 
 /// Runs the router named `node_name`. It must be called on a `LocalSet`.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
-    let router = config.routers.iter().find(|router| router.name == node_name);
-    let router = router.with_context(|| format!("{node_name} is not a router"))?;
+    let router =
+        config.find_router(node_name).with_context(|| format!("{node_name} is not a router"))?;
     for cell in router.cell_cpus.keys() {
         config.get_cell(cell).context("cell_cpus is invalid")?;
     }
     let network = Network::bind(&config, node_name)?;
     let listener = bind_listener(&router.client_address)?;
-    let table = Rc::new(RoutingTable::load(
-        &router.data_dir,
-        config.cells.iter().map(|cell| cell.name.as_str()),
-    ));
-    let limits = ConnectionLimits::from_process_limit(config.cells.len());
+    let cell_names = config.cells.iter().map(|cell| cell.name.as_str());
+    let table =
+        router.cell.is_none().then(|| Rc::new(RoutingTable::load(&router.data_dir, cell_names)));
+    let limits = ConnectionLimits::from_process_limit(config.list_router_cells(router).count());
     leave_cell_cpus(router).context("cell_cpus leaves no CPU for the shared port")?;
-    let cells = config.cells.iter().map(|cell| {
+    let cells = config.list_router_cells(router).map(|cell| {
         let cpus = router.cell_cpus.get(&cell.name).map_or(&[][..], Vec::as_slice);
         spawn_on_cpus(cpus, || CellProxy::start(&config, router, cell, limits.relayed_count))
             .with_context(|| format!("cannot use the CPUs {cpus:?} for {}", cell.name))?
     });
     let cells = cells.collect::<anyhow::Result<_>>()?;
     let shared_port =
-        SharedPort::new(&config, node_name, Rc::clone(&table), cells, limits.pending_count)?;
-    tokio::select! {
-        () = shared_port.serve(listener) => Ok(()),
-        () = receive_routes(&network, &table) => Ok(()),
+        SharedPort::new(&config, node_name, table.clone(), cells, limits.pending_count)?;
+    if let Some(table) = table {
+        tokio::task::spawn_local(receive_routes(network.clone(), table));
     }
+    shared_port.serve(listener).await;
+    Ok(())
 }
 
-async fn receive_routes(network: &Network, table: &RoutingTable) {
+async fn receive_routes(network: Network, table: Rc<RoutingTable>) {
     let (sender, mut receiver) = network.open_channel(Channel::Control);
     loop {
         let (peer, cell) = match receiver.recv().await {

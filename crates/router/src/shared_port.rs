@@ -26,7 +26,8 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct SharedPort {
-    table: Rc<RoutingTable>,
+    /// `None` on the router of one cell.
+    table: Option<Rc<RoutingTable>>,
     /// In the order of the routing table's cells.
     cells: Vec<CellProxy>,
     tls_acceptor: Option<TlsAcceptor>,
@@ -41,7 +42,7 @@ impl SharedPort {
     pub fn new(
         config: &RegionConfig,
         node_name: &str,
-        table: Rc<RoutingTable>,
+        table: Option<Rc<RoutingTable>>,
         cells: Vec<CellProxy>,
         pending_limit: usize,
     ) -> anyhow::Result<Rc<Self>> {
@@ -94,7 +95,9 @@ impl SharedPort {
             StartupPacket::Startup(_) if self.is_tls_required && !has_tls => {
                 Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "the router requires TLS"))
             }
-            StartupPacket::Startup(startup) => self.table.find_cell(&startup.database),
+            StartupPacket::Startup(startup) => {
+                self.table.as_ref().map_or(Ok(0), |table| table.find_cell(&startup.database))
+            }
             StartupPacket::CancelRequest { process_id, secret } => {
                 // As in PostgreSQL, a request with an unknown key gets no answer.
                 let index =

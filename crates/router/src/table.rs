@@ -7,11 +7,11 @@ use std::{fs, io};
 use anyhow::Context;
 use celldb_config::write_private_file;
 use celldb_protocol::encoding::{decode_sealed, encode_sealed};
-use celldb_protocol::routing::CellRoutes;
+use celldb_protocol::routing::{CellRoutes, RoutesVersion};
 use celldb_sql_types::{SqlResult, sql_error};
 use tokio::task::spawn_blocking;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 pub(crate) struct RoutingTable {
     /// In the order of the configuration's cells.
@@ -21,7 +21,7 @@ pub(crate) struct RoutingTable {
 struct CellEntry {
     name: String,
     path: PathBuf,
-    /// Has version 0 until control has sent the cell's routes.
+    /// Has the default version until control has sent the cell's routes.
     routes: RefCell<CellRoutes>,
 }
 
@@ -47,7 +47,11 @@ impl RoutingTable {
         let index = find(|routes, name| routes.names.contains(name))
             .or_else(|| find(|routes, name| routes.moved_names.contains(name)));
         index.ok_or_else(|| {
-            match self.cells.iter().find(|cell| cell.routes.borrow().version == 0) {
+            match self
+                .cells
+                .iter()
+                .find(|cell| cell.routes.borrow().version == RoutesVersion::default())
+            {
                 Some(cell) => {
                     sql_error!(CANNOT_CONNECT_NOW, "the router has no routes for {} yet", cell.name)
                 }
@@ -56,15 +60,15 @@ impl RoutingTable {
         })
     }
 
-    pub fn get_version(&self, cell_name: &str) -> u64 {
-        self.find_entry(cell_name).map_or(0, |cell| cell.routes.borrow().version)
+    pub fn get_version(&self, cell_name: &str) -> RoutesVersion {
+        self.find_entry(cell_name).map(|cell| cell.routes.borrow().version).unwrap_or_default()
     }
 
     /// Stores `routes` durably and then uses them, unless they are older than the current ones.
     pub async fn update_routes(&self, cell_name: &str, routes: CellRoutes) -> anyhow::Result<()> {
         let cell =
             self.find_entry(cell_name).context("the router's configuration has no such cell")?;
-        if routes.version > self.get_version(cell_name) {
+        if routes.version.supersedes(self.get_version(cell_name)) {
             let path = cell.path.clone();
             let write = spawn_blocking(move || write_routes(&path, &routes).map(|()| routes));
             cell.routes.replace(write.await??);
@@ -82,11 +86,12 @@ fn read_routes(path: &Path) -> anyhow::Result<CellRoutes> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(CellRoutes::default()),
         result => result?,
     };
-    if content.first() == Some(&1) {
-        let (version, names) = decode_sealed(1, &content)?;
-        return Ok(CellRoutes { version, names, ..CellRoutes::default() });
-    }
-    Ok(decode_sealed(FORMAT_VERSION, &content)?)
+    let ((map_version, names), moved_names) = match content.first() {
+        Some(1) => (decode_sealed(1, &content)?, [].into()),
+        Some(2) => decode_sealed(2, &content)?,
+        _ => return Ok(decode_sealed(FORMAT_VERSION, &content)?),
+    };
+    Ok(CellRoutes { version: RoutesVersion { incarnation: None, map_version }, names, moved_names })
 }
 
 fn write_routes(path: &Path, routes: &CellRoutes) -> io::Result<()> {
@@ -95,10 +100,25 @@ fn write_routes(path: &Path, routes: &CellRoutes) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use celldb_protocol::CellIncarnation;
+
     use super::*;
 
-    fn build_routes(version: u64, name: &str) -> CellRoutes {
+    fn build_routes(map_version: u64, name: &str) -> CellRoutes {
+        let version = RoutesVersion { incarnation: Some(CellIncarnation(1)), map_version };
         CellRoutes { version, names: [name.to_owned()].into(), ..CellRoutes::default() }
+    }
+
+    #[tokio::test]
+    async fn reads_format_2_and_replaces_routes_of_other_incarnation() {
+        // Release 0.1.0 wrote these bytes for version 4 of a map.
+        let content = b"\x02\x91\x05\x1a\x9f\xf5\x15\xba\x46\x04\x02\x03dev\x04shop\x00";
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("cell1.routes"), content).unwrap();
+        let table = RoutingTable::load(directory.path(), ["cell1"].into_iter());
+        assert_eq!(table.find_cell("shop").ok(), Some(0));
+        table.update_routes("cell1", build_routes(1, "bank")).await.unwrap();
+        assert_eq!(["shop", "bank"].map(|name| table.find_cell(name).ok()), [None, Some(0)]);
     }
 
     #[tokio::test]

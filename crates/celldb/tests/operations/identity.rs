@@ -8,7 +8,8 @@ use celldb_protocol::map::Role;
 
 use crate::formats::unpack_fixture;
 use crate::harness::{
-    TestRegion, connect, list_files, read_value, run_with_config, wait_until, write_value,
+    TestRegion, connect, list_files, read_value, replace_hosts, run_with_config, wait_until,
+    write_value,
 };
 
 const NODE: &str = "cell1-log-a1";
@@ -174,6 +175,8 @@ async fn rebuilt_cell_refuses_old_disk_and_restarts_surviving_processes() {
     let new_url = run_until_success(&region, "db create new").await;
     wait_until("the gateways know the database", async || connect(&new_url).await.is_ok()).await;
     write_value(&new_url, 2).await;
+    wait_for_value(&replace_hosts(&new_url, &region.get_config().routers[0].client_address), 2)
+        .await;
     assert!(old_client.query_one("SELECT value FROM item", &[]).await.is_err());
     kill_nodes(&region, &[NODE]);
     let own = region.get_data_dir(NODE);

@@ -1,5 +1,6 @@
 //! Tests of the command line and the regional processes, against real processes.
 
+mod cell_routers;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
