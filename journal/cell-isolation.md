@@ -82,3 +82,9 @@ One continuous sale in cell B, directly, on 32 virtual cores with separate cores
 | Empty loops, without system calls | 14.0 | 4.75 | 2.04 | 599 | 89 |
 
 Loops that touch neither celldb nor the kernel have the same effect as the storm, and B's own code takes 3-9% more CPU time beside each of them. I had suspected the kernel's socket locks. The cause is below the guest: busy virtual cores slow the others down. Whether through SMT siblings or the host's scheduler cannot be seen from inside.
+
+## Routers per cell
+
+Neither separate cores nor a rate limit showed that a shared router keeps the bound, because the machine's network stays shared. So a router now belongs to one cell, and `config check` refuses sharing that the file does not accept by name. It costs three more processes per cell, and clients lose the one address for all cells. In return such a router needs no routing table, and so no control.
+
+Nodes still start with a shared layout, because refusing would turn an upgrade into an outage. `celldb dev` keeps shared routers: one machine isolates nothing either way, and scripts rely on their names. The p99 ratio through per-cell routers has not been measured.

@@ -31,7 +31,7 @@ pub struct ControlConfig {
     pub name: String,
     pub zone: String,
     pub address: Address,
-    /// Only locked, so that one control process runs per directory. Control stores nothing.
+    /// Locked, so that one control process runs per directory. It holds only a cache.
     pub data_dir: PathBuf,
     /// Authenticates callers of the admin API, and is the key from which passwords are derived.
     pub secret: Secret,
