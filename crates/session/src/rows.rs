@@ -5,7 +5,7 @@ use std::rc::Rc;
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, FieldDescription};
 use celldb_postgres_wire::frontend::FormatCodes;
-use celldb_sql::{Plan, ResultColumn, RowSink};
+use celldb_sql::{CursorPosition, Plan, ResultColumn, RowSink};
 use celldb_sql_types::{
     NO_TYPMOD, SqlResult, TimeZone, Type, Value, sql_error, write_binary, write_text,
 };
@@ -130,18 +130,28 @@ pub struct Destination {
 
 /// What happens to rows beyond the row limit.
 pub enum Overflow {
-    Spool(Box<SpoolWriter>),
+    Spool {
+        writer: Box<SpoolWriter>,
+        position: CursorPosition,
+    },
     /// Nobody can fetch them, so the first one stops the statement.
     Stop {
         is_reached: bool,
     },
 }
 
+pub struct UnfetchedRows {
+    pub reader: SpoolReader,
+    pub position: CursorPosition,
+}
+
 impl Overflow {
     /// Returns the spooled rows.
-    pub fn finish_spool(self) -> SqlResult<Option<Box<SpoolReader>>> {
+    pub fn finish_spool(self) -> SqlResult<Option<Box<UnfetchedRows>>> {
         match self {
-            Self::Spool(spool) => Ok(Some(Box::new(spool.finish()?))),
+            Self::Spool { writer, position } => {
+                Ok(Some(Box::new(UnfetchedRows { reader: writer.finish()?, position })))
+            }
             Self::Stop { .. } => Ok(None),
         }
     }
@@ -193,7 +203,7 @@ impl RowSink for ClientSink<'_> {
         self.write_pending_description();
         let Some(remaining_count) = self.destination.remaining_count.checked_sub(1) else {
             return match &mut self.destination.overflow {
-                Overflow::Spool(spool) => spool.write_row(row, self.columns),
+                Overflow::Spool { writer, .. } => writer.write_row(row, self.columns),
                 Overflow::Stop { is_reached } => {
                     *is_reached = true;
                     Err(sql_error!(QUERY_CANCELED, "the row limit is reached"))
@@ -205,6 +215,14 @@ impl RowSink for ClientSink<'_> {
             write_fields(output, row, self.columns, &self.destination.formats, &self.time_zone)
         })?;
         if self.output.is_full() { self.output.flush(true) } else { Ok(()) }
+    }
+
+    fn get_cursor_position(&self) -> Option<CursorPosition> {
+        if let Overflow::Spool { position, .. } = self.destination.overflow {
+            Some(position)
+        } else {
+            None
+        }
     }
 
     fn get_fetch_limit(&self) -> u64 {

@@ -13,7 +13,7 @@ use crate::bind::TableUse;
 use crate::catalog::Catalog;
 use crate::execute::{CallHistory, GroupTable};
 use crate::hash_table::HashTable;
-use crate::{Host, SqlConnection};
+use crate::{Host, RowId, SqlConnection};
 
 pub(crate) type StoredRows = Rc<Vec<Vec<Value>>>;
 
@@ -29,6 +29,8 @@ pub(crate) struct Environment<'a> {
     pub stored_rows: RefCell<Vec<StoredRows>>,
     /// The tables of the hash joins of all open cursors. A cursor removes its own when it closes.
     pub hash_tables: RefCell<Vec<Rc<HashTable>>>,
+    /// The rows that `FOR UPDATE` has locked since the last result row, if a cursor needs them.
+    pub locked_rows: RefCell<Option<Vec<RowId>>>,
     /// Receives the rows of the SQLite aggregate `add_to_group`.
     pub group_table: RefCell<Option<Box<GroupTable>>>,
 }
@@ -47,6 +49,7 @@ impl<'a> Environment<'a> {
             call_history: CallHistory::default(),
             stored_rows: RefCell::default(),
             hash_tables: RefCell::default(),
+            locked_rows: RefCell::default(),
             group_table: RefCell::default(),
         }
     }

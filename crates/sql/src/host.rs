@@ -161,6 +161,13 @@ pub trait Host {
     fn handle_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool>;
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct CursorPosition {
+    /// Unique within the transaction.
+    pub cursor_id: u64,
+    pub fetched_count: u64,
+}
+
 /// Receives the result rows of a statement. It may block, and an error ends the statement.
 pub trait RowSink {
     /// `row` has one value for each of [`Plan::get_columns`](crate::Plan::get_columns).
@@ -169,6 +176,11 @@ pub trait RowSink {
     /// Returns the number of rows after which a query stops. A modification runs to its end.
     fn get_fetch_limit(&self) -> u64 {
         u64::MAX
+    }
+
+    /// Returns where the cursor will be after the statement, if the sink keeps rows for later fetches.
+    fn get_cursor_position(&self) -> Option<CursorPosition> {
+        None
     }
 }
 

@@ -25,8 +25,8 @@ mod tree;
 
 pub use execute::{TransactionState, execute};
 pub use host::{
-    AdvisoryKey, AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, RowSink,
-    SettingDescription, WaitPolicy,
+    AdvisoryKey, AdvisoryRequest, CursorPosition, Host, KeyId, LockMark, LockMode, RaiseLevel,
+    RowId, RowSink, SettingDescription, WaitPolicy,
 };
 pub use normalize::is_data_statement;
 pub use plan::{

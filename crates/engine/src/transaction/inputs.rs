@@ -5,7 +5,7 @@
 use std::any::Any;
 use std::cell::RefCell;
 
-use celldb_sql::{AdvisoryRequest, RowId, SettingDescription};
+use celldb_sql::{AdvisoryRequest, CursorPosition, RowId, SettingDescription};
 use celldb_sql_types::{SqlResult, TimeZone, Timestamp};
 use rustc_hash::FxHashSet;
 
@@ -98,6 +98,7 @@ pub(super) struct Inputs {
     is_read_only: bool,
     /// The number of rows after which a query stops.
     pub fetch_limit: u64,
+    pub cursor_position: Option<CursorPosition>,
     /// The rows that `SKIP LOCKED` did not skip. A replay skips all others.
     pub unskipped_rows: RefCell<FxHashSet<RowId>>,
     recording: RefCell<Recording>,
@@ -114,6 +115,7 @@ impl Inputs {
             settings: AmbientSettings::from_context(context),
             is_read_only,
             fetch_limit: u64::MAX,
+            cursor_position: None,
             unskipped_rows: RefCell::default(),
             recording: RefCell::default(),
         }

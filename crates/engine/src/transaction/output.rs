@@ -2,7 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use celldb_sql::RowSink;
+use celldb_sql::{CursorPosition, RowSink};
 use celldb_sql_types::{SqlResult, Value, sql_error};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -72,6 +72,10 @@ impl RowSink for RunOutput<'_> {
             true => client.write_row(row),
             false => self.run.effects.borrow_mut().rows.add_row(row),
         }
+    }
+
+    fn get_cursor_position(&self) -> Option<CursorPosition> {
+        self.run.inputs.cursor_position
     }
 
     fn get_fetch_limit(&self) -> u64 {

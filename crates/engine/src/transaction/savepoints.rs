@@ -24,6 +24,13 @@ pub(super) struct SavepointMark {
 }
 
 impl Transaction {
+    pub fn get_sql_state(&self) -> TransactionState {
+        self.workspace
+            .as_ref()
+            .map(|workspace| workspace.connection.sql.get_transaction_state())
+            .unwrap_or_default()
+    }
+
     pub fn create_savepoint(&mut self) -> SqlResult<Savepoint> {
         self.check_not_failed()?;
         let depth = self.savepoints.len();
@@ -36,11 +43,7 @@ impl Transaction {
         self.limit_history()?;
         self.run_savepoint_command(SavepointCommand::Create)?;
         let lock_count = self.context.locks.get_lock_count();
-        let state = self
-            .workspace
-            .as_ref()
-            .map(|workspace| workspace.connection.sql.get_transaction_state())
-            .unwrap_or_default();
+        let state = self.get_sql_state();
         self.savepoints.push(SavepointMark {
             state,
             step_count: self.history.steps.len(),

@@ -51,6 +51,7 @@ impl Transaction {
             let (context, workspace) = self.split_workspace();
             let mut inputs = context.create_inputs();
             inputs.statement_time = statement_time;
+            inputs.cursor_position = sink.get_cursor_position();
             if plan.has_effects_per_row() {
                 inputs.fetch_limit = sink.get_fetch_limit();
             }

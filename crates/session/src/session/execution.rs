@@ -7,7 +7,7 @@ use std::rc::Rc;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::EmptyMessage;
 use celldb_sql::catalog::{Catalog, check_search_path};
-use celldb_sql::{CommandTag, Plan, ResultColumn, RowSink};
+use celldb_sql::{CommandTag, CursorPosition, Plan, ResultColumn, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_error};
 
@@ -219,11 +219,16 @@ impl Session {
 
     /// Returns a destination that sends `row_limit` rows to the client and spools the rest.
     pub(super) fn create_spooling_destination(
-        &self,
+        &mut self,
         formats: Formats,
         row_limit: u64,
     ) -> Destination {
-        let overflow = Overflow::Spool(Box::new(SpoolWriter::new(&self.shared.spool_budget)));
+        let position =
+            CursorPosition { cursor_id: self.portals.allocate_id(), fetched_count: row_limit };
+        let overflow = Overflow::Spool {
+            writer: Box::new(SpoolWriter::new(&self.shared.spool_budget)),
+            position,
+        };
         Destination { formats, is_simple: false, remaining_count: row_limit, overflow }
     }
 
@@ -247,6 +252,9 @@ impl Session {
                 "portal \"{name}\" cannot be run"
             ));
         };
+        if let Some(rows) = rows {
+            self.block.check_unfetched_rows(rows.position)?;
+        }
         let (columns, time_zone) = (columns.as_slice(), self.context.get_time_zone());
         let mut sink = destination
             .map(|destination| destination.open_sink(&mut self.output, Some(columns), time_zone));
@@ -256,10 +264,11 @@ impl Session {
             && let Some(spool) = rows
         {
             self.attachment.engine.check_interrupt()?;
-            match spool.read_row(columns)? {
+            match spool.reader.read_row(columns)? {
                 Some(row) => {
                     sink.as_mut().map_or(Ok(()), |sink| sink.write_row(&row))?;
                     row_count += 1;
+                    spool.position.fetched_count += 1;
                 }
                 None => *rows = None,
             }

@@ -5,8 +5,7 @@ use std::rc::Rc;
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
 use super::statements::{Command, PreparedStatement};
-use crate::rows::{Columns, Formats};
-use crate::spool::SpoolReader;
+use crate::rows::{Columns, Formats, UnfetchedRows};
 
 const MAX_PORTAL_COUNT: usize = 256;
 
@@ -24,7 +23,7 @@ pub enum PortalState {
     /// The statement has not run.
     Bound { statement: Rc<PreparedStatement>, parameters: Vec<Value> },
     /// The statement has run. `command` begins its tag, and `rows` have not been fetched.
-    Open { command: &'static str, rows: Option<Box<SpoolReader>> },
+    Open { command: &'static str, rows: Option<Box<UnfetchedRows>> },
     /// The query has stopped at a row limit, because further rows would have side effects.
     Stopped,
     /// The statement is running, or has failed.
@@ -78,15 +77,8 @@ impl PortalTable {
             self.remove(name);
         }
         self.check_new_name(name)?;
-        self.last_id += 1;
-        self.portals.push(Portal {
-            name: name.into(),
-            id: self.last_id,
-            columns,
-            formats,
-            state,
-            lifetime,
-        });
+        let id = self.allocate_id();
+        self.portals.push(Portal { name: name.into(), id, columns, formats, state, lifetime });
         Ok(())
     }
 
@@ -119,6 +111,11 @@ impl PortalTable {
 
     pub fn has_held_cursor(&self) -> bool {
         self.portals.iter().any(|portal| portal.lifetime == Lifetime::Held)
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
     }
 
     pub fn get_last_id(&self) -> u64 {

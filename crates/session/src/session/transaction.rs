@@ -5,6 +5,7 @@ use std::rc::Rc;
 use celldb_engine::{Isolation, Transaction, TransactionOptions};
 use celldb_postgres_wire::backend::TransactionStatus;
 use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
+use celldb_sql::CursorPosition;
 use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
 
 use crate::context::Context;
@@ -196,6 +197,12 @@ impl TransactionBlock {
         if self.is_unused() && self.has_snapshot {
             self.take_transaction();
         }
+    }
+
+    /// See [`celldb_sql::TransactionState::check_unfetched_rows`].
+    pub fn check_unfetched_rows(&self, position: CursorPosition) -> SqlResult<()> {
+        let state = self.transaction.as_ref().map(Transaction::get_sql_state);
+        state.map_or(Ok(()), |state| state.check_unfetched_rows(position))
     }
 
     /// Dropping the result rolls the transaction back.

@@ -389,12 +389,8 @@ impl Session {
         if portal.is_bound_to_query()
             && let Some((statement, parameters)) = portal.take_binding()
         {
-            self.start_portal(
-                name,
-                &statement,
-                &parameters,
-                self.create_spooling_destination(formats.clone(), 0),
-            )?;
+            let destination = self.create_spooling_destination(formats.clone(), 0);
+            self.start_portal(name, &statement, &parameters, destination)?;
         }
         if let Some(destination) = destination.as_mut().filter(|destination| destination.is_simple)
         {

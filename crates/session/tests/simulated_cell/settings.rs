@@ -80,3 +80,18 @@ fn search_path_without_public_resolves_no_name_to_it() {
             .await;
     });
 }
+
+#[test]
+fn prepared_literal_keeps_its_time_zone_through_a_takeover() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("SET timezone = 'Asia/Tokyo'").await;
+        client.send(Messages::new().parse("start", "SELECT TIMESTAMPTZ '2025-01-01'").sync()).await;
+        client.query("SET timezone = 'UTC'").await;
+        for _ in 0..2 {
+            let reply = client.send(Messages::new().run_prepared("start", &[]).sync()).await;
+            assert!(reply.contains("(2024-12-31 15:00:00+00)"), "{reply}");
+            cell.fail_over(true);
+        }
+    });
+}

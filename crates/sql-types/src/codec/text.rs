@@ -58,7 +58,7 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
         Float8 => Value::Float8(float::parse(input)?),
         Text | Varchar | Bpchar | Unknown | Enum(_) => input.into(),
         Name => input[..input.floor_char_boundary(text::MAX_NAME_BYTES)].into(),
-        Char => input[..input.floor_char_boundary(1)].into(),
+        Char => parse_char(input)?,
         Int2Vector => Value::Text(crate::vector::normalize(input, Int2)?),
         OidVector => Value::Text(crate::vector::normalize(input, Oid)?),
         Void => "".into(),
@@ -147,4 +147,20 @@ pub(crate) fn split_sign(text: &str) -> (bool, &str) {
 /// Splits `text` before the first character that does not satisfy `predicate`.
 pub(crate) fn split_while(text: &str, predicate: impl Fn(char) -> bool) -> (&str, &str) {
     text.split_at(text.find(|character| !predicate(character)).unwrap_or(text.len()))
+}
+
+/// Parses a `"char"`: one byte, which may be written as an octal escape.
+fn parse_char(input: &str) -> SqlResult<Value> {
+    let byte = match *input.as_bytes() {
+        [b'\\', high @ b'0'..=b'7', middle @ b'0'..=b'7', low @ b'0'..=b'7'] => {
+            (high - b'0') << 6 | (middle - b'0') << 3 | (low - b'0')
+        }
+        [first, ..] => first,
+        [] => 0,
+    };
+    match byte {
+        0 => Ok("".into()),
+        1..=127 => Ok(Value::Text(char::from(byte).into())),
+        _ => Err(SqlError::unsupported("a \"char\" outside ASCII")),
+    }
 }

@@ -117,7 +117,7 @@ impl Numeric {
         self.as_decimal().is_some()
     }
 
-    fn is_nan(&self) -> bool {
+    pub fn is_nan(&self) -> bool {
         matches!(self.0, NaN)
     }
 

@@ -68,7 +68,8 @@ impl Binder<'_> {
         let (end, end_value) = self.bind_range_bound(&frame.end, &key)?;
         let mut values = [key.expr, start_value, end_value];
         self.unify(&mut values.each_mut(), "RANGE")?;
-        call.arguments.extend([filter].into_iter().chain(values));
+        let are_offsets_valid = self.test_range_offsets(&frame)?;
+        call.arguments.extend([filter].into_iter().chain(values).chain([are_offsets_valid]));
         callee.argument_types = get_types(&call.arguments);
         callee.options = AggregateMode::Range(RangeFrame {
             is_descending: key.is_descending,
@@ -88,6 +89,21 @@ impl Binder<'_> {
             })
         });
         Ok(expr)
+    }
+
+    /// Returns the condition that no numeric offset of `frame` is negative or NaN, which its sum
+    /// with a large sort key would not show.
+    fn test_range_offsets(&mut self, frame: &Frame) -> SqlResult<Expr> {
+        let mut conditions = Vec::new();
+        let offsets = [&frame.start, &frame.end].into_iter().filter_map(get_offset);
+        for offset in offsets.filter(|offset| offset.data_type != Type::Interval) {
+            for (symbol, limit) in [(">=", "0"), ("<", "NaN")] {
+                let limit = Expr::from_constant(limit.into(), Type::Unknown);
+                conditions.push(self.apply_operator(symbol, vec![offset.clone(), limit])?);
+            }
+        }
+        Ok(Expr::from_conjuncts(conditions)
+            .unwrap_or(Expr::from_constant(Value::Bool(true), Type::Bool)))
     }
 
     /// Also returns the value of the sort key at `bound`.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlError, SqlResult, TimeContext, TimeZone, Type, format_text, parse_text};
+use celldb_sql_types::{
+    Category, SqlError, SqlResult, TimeContext, TimeZone, Type, format_text, parse_text,
+};
 
 use super::{Binder, Parameters};
 use crate::catalog::{Bindings, BoundLiteral, Catalog, Item};
@@ -12,11 +14,11 @@ use crate::catalog::{Bindings, BoundLiteral, Catalog, Item};
 pub(crate) struct Recording {
     /// Lacks the `time_literals`, because a binder has no session that could give them values.
     pub bindings: Bindings,
-    /// The text and the type of each literal that depends on the time or the time zone.
-    pub(super) time_literals: BTreeMap<u32, (String, Type)>,
-    /// The type of each string literal, or `None` for one with several, as `BETWEEN` can give it.
-    pub(super) literal_types: BTreeMap<u32, Option<Type>>,
-    /// A literal needs a binding, but has several types.
+    /// The text of each literal that depends on the time or the time zone.
+    pub(super) time_literals: BTreeMap<u32, String>,
+    /// The distinct types of each string literal. The left operand of `BETWEEN` can have two.
+    pub(super) literal_types: BTreeMap<u32, Vec<Type>>,
+    /// A label or an object's name also has another type, so no binding can replace it.
     has_ambiguous_literal: bool,
     /// The text has `(value).*`, for which no binding lists the fields.
     pub(super) expands_row_value: bool,
@@ -46,22 +48,16 @@ impl Recording {
     }
 
     fn remove_ambiguous_literals(&mut self) {
-        for (position, _) in self.literal_types.iter().filter(|(_, found)| found.is_none()) {
-            if self.time_literals.remove(position).is_some()
-                | self.bindings.literals.remove(position).is_some()
-            {
-                self.has_ambiguous_literal = true;
-            }
-        }
+        let literals = &mut self.bindings.literals;
+        let literal_count = literals.len();
+        literals.retain(|position, _| self.literal_types[position].len() == 1);
+        self.has_ambiguous_literal = literals.len() < literal_count;
     }
 
     /// Returns the bindings of a definition that is created in the session `context`.
     pub fn finish(&self, context: &dyn TimeContext) -> SqlResult<Rc<Bindings>> {
         if self.has_ambiguous_literal {
-            return Err(SqlError::unsupported(
-                "a literal with several types in a stored definition",
-            )
-            .with_hint("Cast the literal to one type."));
+            return Err(create_ambiguity_error());
         }
         if self.expands_row_value {
             return Err(SqlError::unsupported(
@@ -74,12 +70,24 @@ impl Recording {
     /// Returns the bindings, with the values that the time literals have in the session `context`.
     pub fn evaluate_time_literals(&self, context: &dyn TimeContext) -> SqlResult<Bindings> {
         let mut bindings = self.bindings.clone();
-        for (&position, (text, data_type)) in &self.time_literals {
-            let text = format_text(&parse_text(text, *data_type, context)?, &TimeZone::default());
+        let is_time = |data_type: &Type| data_type.get_category() == Category::DateTime;
+        for (&position, text) in &self.time_literals {
+            let (data_type, time_zone) = match &self.literal_types[&position][..] {
+                &[data_type] => (data_type, TimeZone::default()),
+                // The types without a time zone ignore the offset of a local time.
+                types if types.iter().all(is_time) => (Type::Timestamptz, context.get_time_zone()),
+                _ => return Err(create_ambiguity_error()),
+            };
+            let text = format_text(&parse_text(text, data_type, context)?, &time_zone);
             bindings.literals.insert(position, BoundLiteral::Time(text));
         }
         Ok(bindings)
     }
+}
+
+fn create_ambiguity_error() -> SqlError {
+    SqlError::unsupported("storing or preparing a literal that has several types")
+        .with_hint("Cast the literal to one type.")
 }
 
 impl Binder<'_> {

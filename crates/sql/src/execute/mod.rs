@@ -13,6 +13,7 @@ mod search;
 mod table_writer;
 mod transaction_state;
 mod trigger;
+mod unfetched_rows;
 mod write;
 
 use std::borrow::Cow;
@@ -64,15 +65,13 @@ pub fn execute(
     let row_count = match plan.get_kind() {
         PlanKind::Program(program) => {
             let parameters = check_parameters(parameters, plan.get_parameter_types(), environment)?;
-            let row_count = if plan
-                .get_columns()
-                .iter()
-                .any(|column| is_object_name(column.data_type))
-            {
-                program.run(executor, &parameters, &mut NamingSink { plan, environment, sink })?
-            } else {
-                program.run(executor, &parameters, sink)?
-            };
+            let row_count = unfetched_rows::watch_locked_rows(program, executor, sink, |sink| {
+                if plan.get_columns().iter().any(|column| is_object_name(column.data_type)) {
+                    program.run(executor, &parameters, &mut NamingSink { plan, environment, sink })
+                } else {
+                    program.run(executor, &parameters, sink)
+                }
+            })?;
             Some(row_count)
         }
         PlanKind::Definition(definition) if let Definition::Do(body) = &**definition => {

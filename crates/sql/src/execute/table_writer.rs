@@ -417,6 +417,12 @@ fn run_statement<'v>(
     }
     let connection = executor.connection;
     executor.environment.call_history.has_written_row.set(true);
+    if let RowOperation::Update(rowid) | RowOperation::Delete(rowid) = operation {
+        connection
+            .transaction_state
+            .borrow_mut()
+            .record_row_change(RowId { table_id: table.id, rowid });
+    }
     connection
         .procedural
         .track_write(connection, table.id, operation, || cursor.advance().map(drop))

@@ -8,6 +8,7 @@ use rpds::List;
 
 use super::foreign_key::{ConstraintTiming, KeyEvent};
 use super::procedural::{Access, TriggerEvent};
+use super::unfetched_rows::LockedResult;
 use crate::SqlConnection;
 use crate::catalog::{Oid, Sequence};
 use crate::row_buffer::MemoryBudget;
@@ -23,6 +24,7 @@ pub struct TransactionState {
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,
     /// What the `BEFORE` and the `AFTER` triggers of the running `COPY` have used.
     pub(super) copy_access: [Access; 2],
+    pub(super) locked_results: Vec<LockedResult>,
     /// By [`Sequence::state_id`].
     sequence_changes: BTreeMap<Oid, SequenceChange>,
 }

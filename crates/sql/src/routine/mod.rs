@@ -14,8 +14,8 @@ mod session;
 
 use celldb_sql_types::{
     Context, Cost, Function, Implementation, MAX_VALUE_BYTES, ResolvedCall, RowIterator, SqlError,
-    SqlResult, Type, Value, Volatility, compare_values, count_steps, offload_call, should_offload,
-    sql_error,
+    SqlResult, Type, Value, Volatility, compare_values, count_steps, find_cast, offload_call,
+    should_offload, sql_error,
 };
 
 pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
@@ -97,7 +97,8 @@ impl Callee {
             }
             _ => vec![result_type],
         };
-        let (routine, volatility) = (create_routine(function), function.volatility);
+        let (routine, volatility) =
+            (create_routine(function), get_call_volatility(function, &argument_types));
         Self { routine, argument_types, result_types, options: Vec::new(), volatility }
     }
 
@@ -308,4 +309,14 @@ pub(crate) fn collect_arguments(
         values.push(value);
     }
     Ok(values)
+}
+
+/// PostgreSQL inlines the functions that only cast their arguments to `text`, so a call is as
+/// stable as those casts.
+fn get_call_volatility(function: &Function, argument_types: &[Type]) -> Volatility {
+    if !matches!(function.name, "||" | "quote_literal" | "quote_nullable") {
+        return function.volatility;
+    }
+    let casts = argument_types.iter().filter_map(|&source| find_cast(source, Type::Text));
+    function.volatility.min(casts.map(|cast| cast.volatility).max().unwrap_or(function.volatility))
 }

@@ -32,9 +32,10 @@ pub(crate) struct RangeFrame {
 }
 
 impl RangeFrame {
-    /// After the function's own arguments come the result of `FILTER`, the sort key, and the
-    /// values of the sort key at the start and at the end of the row's frame.
-    pub const ARGUMENT_COUNT: usize = 4;
+    /// After the function's own arguments come the result of `FILTER`, the sort key, the
+    /// values of the sort key at the start and at the end of the row's frame, and whether the
+    /// offsets are valid.
+    pub const ARGUMENT_COUNT: usize = 5;
 
     pub fn to_options(self) -> [i64; 4] {
         [self.is_descending.into(), self.is_nulls_first.into(), self.start as i64, self.end as i64]
@@ -102,18 +103,28 @@ impl RangeRows {
         let RangeFrame { is_descending, is_nulls_first, start, end } = self.frame;
         let direction = SortDirection { is_descending, is_nulls_first };
         let rows = self.buffer.get_rows();
-        let compare = |row: &[Value], value: &Value| {
-            compare_keys(&row[key_index], value, key_type, direction, context)
-        };
         let current_row = &rows[self.current_index];
+        let compare = |row: &[Value], value: &Value| {
+            let (key, current_key) = (&row[key_index], &current_row[key_index]);
+            // An infinite offset from the opposite infinity reaches every number.
+            let value = match is_nan(value) && !is_nan(current_key) {
+                true if !is_null(key) && !is_nan(key) => key,
+                true => current_key,
+                false => value,
+            };
+            compare_keys(key, value, key_type, direction, context)
+        };
         let (start_value, end_value) = (&current_row[key_index + 1], &current_row[key_index + 2]);
         for (bound, value) in [(start, start_value), (end, end_value)] {
             if is_null(value) != is_null(&current_row[key_index]) {
                 return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "frame offset must not be null"));
             }
-            if let (RangeBound::Preceding, Ordering::Less)
-            | (RangeBound::Following, Ordering::Greater) = (bound, compare(current_row, value))
-            {
+            let is_reversed = matches!(
+                (bound, compare(current_row, value)),
+                (RangeBound::Preceding, Ordering::Less)
+                    | (RangeBound::Following, Ordering::Greater)
+            );
+            if is_reversed || current_row[key_index + 3] == Value::Bool(false) {
                 return Err(sql_error!(
                     INVALID_PRECEDING_OR_FOLLOWING_SIZE,
                     "invalid preceding or following size in window function"
@@ -127,6 +138,15 @@ impl RangeRows {
         self.start_index += rows[self.start_index..].iter().take_while(is_before_start).count();
         self.end_index += rows[self.end_index..].iter().take_while(is_before_end).count();
         Ok(())
+    }
+}
+
+fn is_nan(value: &Value) -> bool {
+    match value {
+        Value::Float4(number) => number.is_nan(),
+        Value::Float8(number) => number.is_nan(),
+        Value::Numeric(number) => number.is_nan(),
+        _ => false,
     }
 }
 

@@ -6,6 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, sql_error}
 use super::statement::{Outcome, RowLimit};
 use super::{Interpreter, ResultKind};
 
+use crate::CursorPosition;
 use crate::routine::Callee;
 use crate::routine::internal::{self, into_field_values};
 
@@ -15,6 +16,8 @@ const STEPS_PER_INSTRUCTION: usize = 16;
 /// In a function, PostgreSQL computes this many rows of a `FOR` query before the first iteration,
 /// and the others between later ones. In `DO` it computes one. Here all rows come first.
 const PREFETCHED_ROW_COUNT: usize = 10;
+/// The number of rows that PostgreSQL computes at once after the first ones.
+const FETCHED_ROW_COUNT: u64 = 50;
 
 /// Where execution goes after an instruction.
 #[derive(Clone, Copy)]
@@ -257,9 +260,16 @@ impl Interpreter<'_> {
                 })?
             }
             LoopKind::Rows { targets, command } => {
+                let (max_row_count, fetch_size) = if self.cache_key.is_some() {
+                    (PREFETCHED_ROW_COUNT, FETCHED_ROW_COUNT)
+                } else {
+                    (1, 1)
+                };
+                let cursor_id = self.get_state().allocate_cursor_id();
+                let mut position =
+                    CursorPosition { cursor_id, fetched_count: max_row_count as u64 };
                 let Outcome { columns, rows, has_effects_per_row, .. } =
-                    self.run_command(command, RowLimit::Keep(usize::MAX))?;
-                let max_row_count = if self.cache_key.is_some() { PREFETCHED_ROW_COUNT } else { 1 };
+                    self.run_command(command, RowLimit::Cursor(position))?;
                 if has_effects_per_row && rows.len() > max_row_count {
                     return Err(SqlError::unsupported(format!(
                         "FOR over {} rows of a query whose functions have side effects",
@@ -270,14 +280,18 @@ impl Interpreter<'_> {
                 if rows.is_empty() {
                     self.assign_row(targets, &columns, Vec::new())?;
                 }
-                let mut rows = rows.into_iter();
-                iterate(self, &mut |interpreter| {
-                    Ok(rows
-                        .next()
-                        .map(|row| interpreter.assign_row(targets, &columns, row))
-                        .transpose()?
-                        .is_some())
-                })?
+                let (state, mut rows) =
+                    (&self.caller.connection.transaction_state, (0..).zip(rows));
+                let flow = iterate(self, &mut |interpreter| {
+                    let Some((index, row)) = rows.next() else { return Ok(false) };
+                    if index == position.fetched_count {
+                        state.borrow().check_unfetched_rows(position)?;
+                        position.fetched_count += fetch_size;
+                    }
+                    interpreter.assign_row(targets, &columns, row).map(|()| true)
+                })?;
+                state.borrow_mut().close_cursor(cursor_id);
+                flow
             }
             LoopKind::Elements { target, array } => {
                 let (elements, element_type) = self.evaluate_array(array)?;

@@ -55,6 +55,8 @@ pub(crate) struct ProceduralState {
     unwritten_ids: RefCell<Vec<Oid>>,
     /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
     raised_error: RefCell<Option<SqlError>>,
+    /// The number of `FOR` loops over a query so far.
+    cursor_count: Cell<u64>,
     /// The value of `pg_trigger_depth`.
     trigger_depth: Cell<u32>,
     /// The innermost running function that has `SET search_path`.
@@ -71,6 +73,12 @@ impl ProceduralState {
     /// Returns the schemas with which a running function has replaced the session's `search_path`.
     pub(crate) fn find_search_path<'a>(&self, catalog: &'a Catalog) -> Option<&'a [String]> {
         catalog.get_object(self.search_path_owner_id.get()?)?.as_function()?.search_path.as_deref()
+    }
+
+    /// The ids of loops count down, because those of the session's cursors count up.
+    fn allocate_cursor_id(&self) -> u64 {
+        self.cursor_count.update(|count| count + 1);
+        u64::MAX - self.cursor_count.get()
     }
 
     pub(crate) fn get_trigger_depth(&self) -> u32 {

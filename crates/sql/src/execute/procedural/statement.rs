@@ -18,10 +18,11 @@ use crate::bind::{Binder, Parameters, Recording, Shape, TableUse, Variable};
 use crate::catalog::{Bindings, CatalogCache, Domain, TypeDescriptor, USER_SCHEMA};
 use crate::environment::Environment;
 use crate::execute::evaluate::Inputs;
+use crate::execute::unfetched_rows::watch_locked_rows;
 use crate::execute::{Executor, Program};
 use crate::row_buffer::RowBuffer;
 use crate::tree::{self, Expr, QueryBody, Select, Step};
-use crate::{ResultColumn, RowSink};
+use crate::{CursorPosition, ResultColumn, RowSink};
 
 const MAX_CACHED_STATEMENTS: usize = 256;
 
@@ -69,6 +70,8 @@ pub(super) enum RowLimit {
     Keep(usize),
     /// Stops a query after this many rows, so later rows cause no side effect and no error.
     Fetch(usize),
+    /// Keeps all rows for a loop, which has fetched only some of them.
+    Cursor(CursorPosition),
 }
 
 /// Keeps the first rows of a statement.
@@ -79,8 +82,18 @@ struct LimitedSink {
 
 impl RowSink for LimitedSink {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        let (RowLimit::Keep(limit) | RowLimit::Fetch(limit)) = self.limit;
-        if self.rows.get_rows().len() < limit { self.rows.write_row(row) } else { Ok(()) }
+        match self.limit {
+            RowLimit::Keep(limit) | RowLimit::Fetch(limit)
+                if self.rows.get_rows().len() >= limit =>
+            {
+                Ok(())
+            }
+            _ => self.rows.write_row(row),
+        }
+    }
+
+    fn get_cursor_position(&self) -> Option<CursorPosition> {
+        if let RowLimit::Cursor(position) = self.limit { Some(position) } else { None }
     }
 
     fn get_fetch_limit(&self) -> u64 {
@@ -270,7 +283,9 @@ impl Interpreter<'_> {
                 count_steps(value.get_size() / BYTES_PER_STEP)?;
                 sink.write_row(std::slice::from_ref(&value)).map(|()| 1)?
             }
-            None => program.run(executor, parameters, &mut sink)?,
+            None => watch_locked_rows(program, executor, &mut sink, |sink| {
+                program.run(executor, parameters, sink)
+            })?,
         };
         Ok(Outcome {
             columns: Rc::clone(columns),
