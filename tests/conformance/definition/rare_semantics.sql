@@ -69,3 +69,36 @@ ALTER TABLE old_uses ADD FOREIGN KEY (rate) REFERENCES codes (rate);
 CREATE FUNCTION describe_path() RETURNS text LANGUAGE sql SET search_path = pg_catalog, "$user", public
     AS $$ SELECT concat_ws(' | ', current_setting('search_path'), current_schema(), current_schemas(true)) $$;
 SELECT describe_path(), current_setting('search_path'), current_schema(), current_schemas(true);
+
+-- kind: range_offsets
+SELECT n, count(*) OVER (ORDER BY n RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING) FROM unnest('{-inf,1,inf,NaN}'::float8[]) n;
+SELECT n, count(*) OVER (ORDER BY n RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING) FROM unnest('{-inf,1,inf,NaN}'::numeric[]) n;
+SELECT n, count(*) OVER (ORDER BY n DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) FROM unnest('{-inf,1,inf,NaN,NULL}'::float4[]) n;
+-- error: 22013
+SELECT count(*) OVER (ORDER BY n RANGE BETWEEN CURRENT ROW AND 'NaN' FOLLOWING) FROM unnest('{1}'::float8[]) n;
+-- error: 22013
+SELECT count(*) OVER (ORDER BY n RANGE BETWEEN CURRENT ROW AND -1 FOLLOWING) FROM unnest('{1e300}'::float8[]) n;
+
+-- kind: conversions
+SELECT '\102'::"char", '\000'::"char", '\1023'::"char", '\102'::text::"char";
+CREATE TABLE labels (id int, label text GENERATED ALWAYS AS ('item ' || id || quote_nullable(id)) STORED);
+CREATE UNIQUE INDEX ON labels ((id % 10 || '-'));
+INSERT INTO labels VALUES (1) RETURNING label;
+-- error: 23505
+INSERT INTO labels VALUES (11);
+-- error: 42P17
+CREATE TABLE days (day date, label text GENERATED ALWAYS AS ('on ' || day) STORED);
+
+-- kind: locking_cursors
+CREATE TABLE jobs AS SELECT id, false AS is_done FROM generate_series(1, 30) id;
+BEGIN;
+DECLARE pending CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE;
+FETCH 2 pending;
+UPDATE jobs SET is_done = true WHERE id <= 2;
+SAVEPOINT attempt;
+DELETE FROM jobs;
+ROLLBACK TO attempt;
+FETCH 2 pending;
+COMMIT;
+DO $$ DECLARE job record; BEGIN FOR job IN SELECT * FROM jobs ORDER BY id FOR UPDATE LOOP DELETE FROM jobs WHERE id = job.id; END LOOP; END $$;
+TABLE jobs;

@@ -24,6 +24,7 @@ CREATE TABLE events (id int, started_at timestamptz DEFAULT get_time('2025-01-01
 PREPARE count_entries (int) AS SELECT count(*), '2025-01-01'::timestamptz FROM entries WHERE posted_at >= '2025-01-01' AND id >= $1;
 PREPARE add_entry AS INSERT INTO entries VALUES (3, '2025-06-01') RETURNING posted_at;
 PREPARE is_earlier AS SELECT 'now'::timestamptz < now();
+PREPARE is_between AS SELECT '2025-01-01 02:00' BETWEEN DATE '2025-01-01' AND posted_at FROM entries;
 SET timezone = 'UTC';
 SELECT * FROM this_year;
 SELECT * FROM constants;
@@ -35,6 +36,7 @@ INSERT INTO events (id) VALUES (1) RETURNING *;
 EXECUTE count_entries (1);
 EXECUTE add_entry;
 EXECUTE is_earlier;
+EXECUTE is_between;
 -- parameters: ["1"]
 SELECT 'now'::timestamptz = now(), 'today'::date = current_date, '2025-01-01'::timestamptz, $1::int;
 
