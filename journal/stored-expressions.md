@@ -32,5 +32,6 @@ original. The comparison of a restored dump showed it.
 
 ## Views
 
-A view is stored as written, because printing a whole query in canonical form would need a second binder. Two rules keep its meaning. It records the last
-column id of each table and does not see later columns, which freezes `*`. Renaming something that it uses is refused with 0A000.
+A view was stored as written, with the last column id of each table to freeze `*`, because printing a whole query in canonical form would need a second
+binder. That did not keep its meaning, and canonical text did not always keep that of an expression. Both now have [bindings](bound-definitions.md), which also
+drive renames and dependencies.
