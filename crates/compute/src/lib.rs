@@ -49,6 +49,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
     let engine = Engine::new(EngineOptions {
         page_cache_bytes: settings.get_compute_cache_bytes() as usize,
+        working_memory_bytes: watchdog::get_working_capacity(settings) as usize,
         max_database_memory_bytes: settings.get_max_database_memory_bytes() as usize,
         max_transaction_bytes: settings.get_max_transaction_bytes() as usize,
         max_database_bytes: settings.get_max_database_bytes(),

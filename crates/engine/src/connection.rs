@@ -2,12 +2,14 @@
 
 use std::rc::Rc;
 
+use celldb_quota::Charge;
 use celldb_sql::SqlConnection;
 use celldb_sql::catalog::Catalog;
 use celldb_sql_types::{SqlError, SqlResult};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::memory::{MemoryBudget, MemoryCharge};
 use crate::pages::{Overlay, Snapshot};
 use crate::vfs::{VfsHandle, View};
 
@@ -25,6 +27,9 @@ const CONNECTION_SETTINGS: &str = "
     PRAGMA mmap_size = 1073741824;
     PRAGMA cache_size = 64;";
 
+/// The approximate memory of a connection, apart from its schema and its changed pages.
+const BASE_BYTES: usize = 128 << 10;
+
 /// A cryptographic hash of the catalog and of SQLite's schema, root pages included.
 /// The default belongs to a database in which nothing has been created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,6 +42,9 @@ pub(crate) struct Connection {
     pub catalog: Rc<Catalog>,
     /// `None` once the connection has run DDL. It is then closed instead of being pooled.
     pub schema: Option<SchemaFingerprint>,
+    pub schema_bytes: usize,
+    /// What the transaction that has the connection is charged for it.
+    charges: Option<(Charge, MemoryCharge)>,
 }
 
 impl Connection {
@@ -47,7 +55,30 @@ impl Connection {
             |error| view.take_failure().unwrap_or_else(|| SqlError::internal(error));
         let (vfs, sqlite) = opened.map_err(convert_error)?;
         sqlite.execute_batch(CONNECTION_SETTINGS).map_err(convert_error)?;
-        Ok(Self { sql: SqlConnection::new(sqlite)?, vfs, catalog: Rc::default(), schema: None })
+        Ok(Self {
+            sql: SqlConnection::new(sqlite)?,
+            vfs,
+            catalog: Rc::default(),
+            schema: None,
+            schema_bytes: 0,
+            charges: None,
+        })
+    }
+
+    /// Keeps `transaction_slot` and charges the memory of the connection, until
+    /// [`release_charges`](Self::release_charges).
+    pub fn add_charges(
+        &mut self,
+        transaction_slot: Charge,
+        budget: &Rc<MemoryBudget>,
+    ) -> SqlResult<()> {
+        let (_, memory) = self.charges.insert((transaction_slot, MemoryCharge::new(budget)));
+        memory.resize(BASE_BYTES + self.schema_bytes)
+    }
+
+    pub fn release_charges(&mut self) {
+        self.charges = None;
+        self.get_view().release_page_charge();
     }
 
     pub fn get_view(&self) -> &View {

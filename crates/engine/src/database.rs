@@ -5,8 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, Lsn};
+use celldb_quota::Account;
 use celldb_sql::catalog::Sequence;
-use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::connection::{Connection, SchemaFingerprint};
@@ -14,7 +15,7 @@ use crate::engine::EngineState;
 use crate::header::{Header, Position, SequenceMove};
 use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
-use crate::memory::MemoryBudget;
+use crate::memory::{MemoryBudget, open_memory_account};
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
 use crate::scheduler::Tenant;
@@ -31,7 +32,7 @@ pub(crate) struct DatabaseState {
     pub store: Rc<PageStore>,
     pub tenant: Rc<Tenant>,
     pub memory: Rc<MemoryBudget>,
-    connection_count: Cell<usize>,
+    transactions: Account,
     pub locks: LockTable,
     pub recent_commits: RefCell<RecentCommits>,
     pub header: RefCell<Header>,
@@ -42,12 +43,14 @@ pub(crate) struct DatabaseState {
 
 impl Database {
     pub(crate) fn new(engine: Rc<EngineState>, id: DatabaseId, log: Rc<dyn DatabaseLog>) -> Self {
+        let max_memory_bytes = engine.options.max_database_memory_bytes;
+        let memory = open_memory_account(&engine.memory, max_memory_bytes);
         Self(Rc::new(DatabaseState {
             id,
             store: PageStore::new(id, log.clone(), engine.page_cache.clone()),
-            tenant: Rc::new(Tenant::new(engine.scheduler.clone())),
-            memory: MemoryBudget::new(engine.options.max_database_memory_bytes),
-            connection_count: Cell::new(0),
+            tenant: Rc::new(Tenant::new(engine.scheduler.clone(), id, memory.clone())),
+            memory: MemoryBudget::new(max_memory_bytes, &memory),
+            transactions: engine.pool.transaction_quota.open_account(),
             engine,
             log,
             locks: LockTable::default(),
@@ -146,19 +149,13 @@ impl DatabaseState {
     /// Returns a connection that shows the newest version.
     pub fn acquire_connection(&self, interrupt: Rc<Interrupt>) -> SqlResult<Box<Connection>> {
         self.wait_for_connection(&interrupt)?;
-        let node_limit = self.engine.options.max_active_connections;
-        for (subject, count, limit) in [
-            ("node", self.engine.pool.get_active_count(), node_limit),
-            ("database", self.connection_count.get(), node_limit.div_ceil(2)),
-        ] {
-            if count >= limit {
-                return Err(sql_error!(
-                    TOO_MANY_CONNECTIONS,
-                    "the {subject} has reached its limit of {limit} open transactions"
-                ));
-            }
+        let transaction_slot = self.transactions.charge(1)?;
+        let mut connection = self.take_connection(interrupt)?;
+        if let Err(error) = connection.add_charges(transaction_slot, &self.memory) {
+            self.release_connection(connection);
+            return Err(error);
         }
-        self.take_connection(interrupt)
+        Ok(connection)
     }
 
     fn wait_for_connection(&self, interrupt: &Interrupt) -> SqlResult<()> {
@@ -176,18 +173,15 @@ impl DatabaseState {
 
     fn take_connection(&self, interrupt: Rc<Interrupt>) -> SqlResult<Box<Connection>> {
         let schema = self.header.borrow().schema;
-        self.connection_count.update(|count| count + 1);
         self.engine
             .pool
             .acquire_connection(self.store.open_snapshot(), schema, interrupt)
             .inspect(|connection| connection.get_view().charge_pages_to(&self.memory))
-            .inspect_err(|_| self.connection_count.update(|count| count - 1))
     }
 
     /// Rolls back and pools `connection`. It never blocks.
-    pub fn release_connection(&self, connection: Box<Connection>) {
-        self.connection_count.update(|count| count - 1);
-        connection.get_view().release_page_charge();
+    pub fn release_connection(&self, mut connection: Box<Connection>) {
+        connection.release_charges();
         self.engine.pool.release_connection(connection);
         if self.store.get_oldest_snapshot_lsn().is_none() {
             self.recent_commits.borrow_mut().forget_commits(self.store.get_head().lsn);

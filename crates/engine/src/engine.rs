@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, PAGE_SIZE};
+use celldb_quota::Pool;
 
+use crate::memory::create_memory_pool;
 use crate::pages::PageCache;
 use crate::pool::ConnectionPool;
 use crate::scheduler::Scheduler;
@@ -24,13 +26,15 @@ pub struct EngineOptions {
     pub max_transaction_bytes: usize,
     /// Limit on the changed pages, histories and buffered results of all transactions of one database.
     pub max_database_memory_bytes: usize,
+    /// Memory that all databases share for their transactions and running statements.
+    pub working_memory_bytes: usize,
     pub max_database_bytes: u64,
     /// Where large sorts spill.
     pub temporary_directory: PathBuf,
     /// Limit on the spill files of one transaction. The size of its database applies if that is larger.
     pub max_temporary_bytes: u64,
     /// Limit on open transactions, each of which holds a SQLite connection. One database may have
-    /// half of them.
+    /// half of those that the others leave.
     pub max_active_connections: usize,
     pub max_idle_connections: usize,
     /// How long a statement runs before it lets other work use the thread. With `Duration::ZERO` or
@@ -83,6 +87,7 @@ impl Default for EngineOptions {
             snapshot_bytes: 256 << 20,
             max_transaction_bytes: 1 << 30,
             max_database_memory_bytes: 2 << 30,
+            working_memory_bytes: usize::MAX,
             max_database_bytes: 1 << 40,
             temporary_directory: std::env::temp_dir(),
             max_temporary_bytes: 16 << 30,
@@ -114,6 +119,7 @@ pub(crate) struct EngineState {
     pub options: Rc<EngineOptions>,
     pub page_cache: Rc<PageCache>,
     pub pool: ConnectionPool,
+    pub memory: Pool,
     pub scheduler: Rc<Scheduler>,
     pub commit_count: Cell<u64>,
     pub replay_count: Cell<u64>,
@@ -126,6 +132,7 @@ impl Engine {
         Self(Rc::new(EngineState {
             page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),
             pool: ConnectionPool::new(options.clone()),
+            memory: create_memory_pool(options.working_memory_bytes),
             scheduler: Rc::new(Scheduler::new(options.time_slice)),
             options,
             commit_count: Cell::new(0),

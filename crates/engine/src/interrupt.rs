@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 
+use celldb_quota::Account;
 use celldb_sql_types::{SqlError, SqlResult};
 use tokio::sync::Notify;
 
@@ -72,6 +73,10 @@ impl Interrupt {
         } else {
             Ok(())
         }
+    }
+
+    pub fn get_memory_account(&self) -> &Account {
+        &self.tenant.memory
     }
 
     pub fn get_workers(&self) -> Option<&WorkerSet> {

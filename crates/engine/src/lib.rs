@@ -41,4 +41,4 @@ pub use pages::HEADER_PAGE_COUNT;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
 pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions};
-pub use workers::is_on_worker;
+pub use workers::{find_job_database, find_newest_job_database};

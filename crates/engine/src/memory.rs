@@ -1,18 +1,34 @@
-//! The limit on the memory that all transactions of one database hold together.
+//! The limits on the memory of one database's transactions and running statements.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_quota::{Account, Pool, Refusal, WorkingMemory};
+use celldb_sql_types::{SqlResult, SqlState, sql_error};
 
+/// What the running statements of a database may hold when its transactions are at their limit.
+const MIN_WORKING_BYTES: usize = 1 << 30;
+
+pub(crate) fn create_memory_pool(capacity_bytes: usize) -> Pool {
+    let message = "the compute node is nearly out of memory";
+    Pool::new(capacity_bytes, Refusal { state: SqlState::OUT_OF_MEMORY, message, unit: "bytes" })
+}
+
+pub(crate) fn open_memory_account(pool: &Pool, max_transaction_bytes: usize) -> Account {
+    pool.open_limited_account(max_transaction_bytes.saturating_add(MIN_WORKING_BYTES))
+}
+
+/// The memory that all transactions of one database hold together.
 pub(crate) struct MemoryBudget {
     max_bytes: usize,
     used_bytes: Cell<usize>,
+    node_memory: RefCell<WorkingMemory>,
 }
 
 impl MemoryBudget {
-    pub fn new(max_bytes: usize) -> Rc<Self> {
-        Rc::new(Self { max_bytes, used_bytes: Cell::new(0) })
+    pub fn new(max_bytes: usize, account: &Account) -> Rc<Self> {
+        let node_memory = RefCell::new(WorkingMemory::new(account));
+        Rc::new(Self { max_bytes, used_bytes: Cell::new(0), node_memory })
     }
 }
 
@@ -29,22 +45,26 @@ impl MemoryCharge {
 
     /// Sets the size of the buffer. Fails with 53200 if it has grown and the budget is exceeded.
     pub fn resize(&self, byte_count: usize) -> SqlResult<()> {
-        let MemoryBudget { max_bytes, used_bytes } = &*self.budget;
+        let MemoryBudget { max_bytes, used_bytes, node_memory } = &*self.budget;
         let previous_count = self.byte_count.replace(byte_count);
         used_bytes.update(|used| used - previous_count + byte_count);
-        if byte_count > previous_count && used_bytes.get() > *max_bytes {
+        let node_result = node_memory.borrow_mut().resize(used_bytes.get());
+        if byte_count <= previous_count {
+            return Ok(());
+        }
+        if used_bytes.get() > *max_bytes {
             return Err(sql_error!(
                 OUT_OF_MEMORY,
                 "the open transactions of the database hold more than {max_bytes} bytes of memory"
             )
             .with_hint("Run fewer large transactions at the same time."));
         }
-        Ok(())
+        node_result
     }
 }
 
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
-        self.budget.used_bytes.update(|used| used - self.byte_count.get());
+        self.resize(0).expect("shrinking a charge succeeds");
     }
 }

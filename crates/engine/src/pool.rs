@@ -8,8 +8,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 
+use celldb_quota::{Pool, Refusal};
 use celldb_sql::catalog::CatalogCache;
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, SqlState};
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
@@ -17,9 +18,16 @@ use crate::EngineOptions;
 use crate::connection::{Connection, SchemaFingerprint};
 use crate::interrupt::Interrupt;
 use crate::pages::Snapshot;
-use crate::vfs::View;
+use crate::vfs::{View, measure_schema_bytes};
+
+const TRANSACTION_REFUSAL: Refusal = Refusal {
+    state: SqlState::TOO_MANY_CONNECTIONS,
+    message: "the database has too many open transactions",
+    unit: "transactions",
+};
 
 pub(crate) struct ConnectionPool {
+    pub transaction_quota: Pool,
     options: Rc<EngineOptions>,
     catalogs: CatalogCache,
     /// Least recently used first.
@@ -32,6 +40,7 @@ pub(crate) struct ConnectionPool {
 impl ConnectionPool {
     pub fn new(options: Rc<EngineOptions>) -> Self {
         Self {
+            transaction_quota: Pool::new(options.max_active_connections, TRANSACTION_REFUSAL),
             options,
             catalogs: CatalogCache::default(),
             idle: RefCell::default(),
@@ -105,6 +114,7 @@ impl ConnectionPool {
     pub fn load_catalog(&self, connection: &mut Connection) -> SqlResult<()> {
         connection.catalog =
             connection.check_result(self.catalogs.load(connection.sql.get_sqlite()))?;
+        connection.schema_bytes = measure_schema_bytes(connection.sql.get_sqlite());
         Ok(())
     }
 

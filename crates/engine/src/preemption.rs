@@ -12,7 +12,7 @@ use celldb_sql_types::{
 };
 
 use crate::interrupt::Interrupt;
-use crate::workers::{WorkerSet, check_job_cancellation};
+use crate::workers::{WorkerSet, check_job_cancellation, find_job_account};
 
 /// Limits the sum of SQLite's allocations for one statement. It copies a subquery's output
 /// expression to each reference, so a short text can expand exponentially.
@@ -67,10 +67,13 @@ pub(crate) fn clear_scope() {
     COMPILATION_BYTES.set(None);
 }
 
-/// Connects [`count_steps`] and the offloading of work to the running statement.
+/// Connects [`count_steps`], the offloading of work and memory charges to the running statement.
 pub(crate) fn install_handlers() {
     set_interrupt_handler(|| check_job_cancellation().and_then(|()| check_scope(Interrupt::check)));
     set_workers(&ScopeWorkers);
+    celldb_quota::set_account_source(|| {
+        find_job_account().or_else(|| Some(find_interrupt()?.get_memory_account().clone()))
+    });
 }
 
 /// The workers of the database whose statement is running.
@@ -115,11 +118,16 @@ pub(crate) fn admit_allocation(byte_count: usize) -> bool {
     if total_bytes <= MAX_COMPILATION_BYTES {
         return count_steps(STEPS_PER_ALLOCATION).is_ok();
     }
-    let error = sql_error!(
+    fail_statement(sql_error!(
         STATEMENT_TOO_COMPLEX,
         "planning the statement takes more than {MAX_COMPILATION_BYTES} bytes of memory"
-    );
-    check_scope(|_| Err(error)).is_ok()
+    ));
+    false
+}
+
+/// Makes [`run_preemptible`] fail, for a caller that cannot return `error`.
+pub(crate) fn fail_statement(error: SqlError) {
+    let _ = check_scope(|_| Err(error));
 }
 
 fn check_scope(check: impl FnOnce(&Interrupt) -> SqlResult<()>) -> SqlResult<()> {

@@ -12,6 +12,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use celldb_protocol::DatabaseId;
+use celldb_quota::Account;
 use tokio::sync::Mutex;
 
 use crate::coroutine::get_resume_time;
@@ -73,18 +75,21 @@ pub(crate) struct Tenant {
     pub running_time: Cell<Duration>,
     /// Triggered when the database is closed.
     pub cancellation: Cancellation,
+    /// For its transactions and its running statements.
+    pub memory: Account,
     /// `None` if the engine must be deterministic.
     pub workers: Option<WorkerSet>,
 }
 
 impl Tenant {
-    pub fn new(scheduler: Rc<Scheduler>) -> Self {
+    pub fn new(scheduler: Rc<Scheduler>, database: DatabaseId, memory: Account) -> Self {
         let now = Instant::now();
         Self {
             charged_until: scheduler.charged_until.clone(),
             shared_until: Cell::new(now),
             workers: (!matches!(scheduler.time_slice, Duration::ZERO | Duration::MAX))
-                .then(WorkerSet::new),
+                .then(|| WorkerSet::new(database, memory.clone())),
+            memory,
             scheduler,
             run_queue: Mutex::new(()),
             waiter_token: Rc::default(),
@@ -93,6 +98,15 @@ impl Tenant {
             running_time: Cell::default(),
             cancellation: Cancellation::default(),
         }
+    }
+
+    #[cfg(test)]
+    pub fn new_unlimited(scheduler: Rc<Scheduler>) -> Self {
+        Self::new(
+            scheduler,
+            DatabaseId(1),
+            crate::memory::create_memory_pool(usize::MAX).open_account(),
+        )
     }
 
     /// Charges the current coroutine's time to this database. Returns how long that coroutine has
@@ -180,7 +194,7 @@ mod tests {
     #[tokio::test]
     async fn shortens_slices_of_preempted_transactions_while_another_database_is_active() {
         let scheduler = Rc::new(Scheduler::new(Duration::from_secs(50)));
-        let [tenant, other_tenant] = [(); 2].map(|()| Tenant::new(scheduler.clone()));
+        let [tenant, other_tenant] = [(); 2].map(|()| Tenant::new_unlimited(scheduler.clone()));
         run_coroutine(move || {
             let start_time = Instant::now();
             let get_seconds = |kind, time| tenant.get_time_slice(kind, time).as_secs();
@@ -207,7 +221,7 @@ mod tests {
         let local_set = LocalSet::new();
         let mut tasks = JoinSet::new();
         for (name, coroutine_count) in [('a', 5), ('b', 1)] {
-            let tenant = Rc::new(Tenant::new(scheduler.clone()));
+            let tenant = Rc::new(Tenant::new_unlimited(scheduler.clone()));
             for _ in 0..coroutine_count {
                 let (interrupt, turns) = (Interrupt::new(tenant.clone()), turns.clone());
                 let coroutine = run_coroutine(move || {

@@ -3,12 +3,13 @@
 //! Each job gets a new thread, which costs a small part of the shortest job. Databases therefore
 //! share no pool and no queue, and a job that never ends takes nothing from another database.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::panic::resume_unwind;
-use std::sync::atomic::{AtomicI32, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread;
 
+use celldb_protocol::DatabaseId;
+use celldb_quota::Account;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -22,11 +23,12 @@ const MAX_WORKER_COUNT: usize = 4;
 const FIRST_NICENESS: i32 = 5;
 const NICENESS_STEP: i32 = 3;
 
-static RUNNING_COUNT: AtomicI32 = AtomicI32::new(0);
+/// The database of each job of the process, oldest first. The event loop never takes this lock.
+static RUNNING_JOBS: Mutex<Vec<DatabaseId>> = Mutex::new(Vec::new());
 
 /// What a worker knows of the statement that waits for it.
-#[derive(Clone)]
 struct JobControl {
+    memory: Account,
     cancellation: Arc<OnceLock<SqlError>>,
     /// The job shares no data with its statement, so it can stop at any point.
     can_unwind: bool,
@@ -34,31 +36,43 @@ struct JobControl {
 
 thread_local! {
     static CURRENT_JOB: OnceCell<JobControl> = const { OnceCell::new() };
+    static JOB_DATABASE: Cell<Option<DatabaseId>> = const { Cell::new(None) };
 }
 
-pub fn is_on_worker() -> bool {
-    CURRENT_JOB.with(|job| job.get().is_some())
+/// Returns the database whose job the calling thread runs. This function is async-signal-safe.
+pub fn find_job_database() -> Option<DatabaseId> {
+    JOB_DATABASE.get()
+}
+
+/// Returns the database of the running job that has started last.
+pub fn find_newest_job_database() -> Option<DatabaseId> {
+    lock_running_jobs().last().copied()
+}
+
+pub(crate) fn find_job_account() -> Option<Account> {
+    CURRENT_JOB.with(|job| Some(job.get()?.memory.clone()))
 }
 
 /// Stops the job of this thread, if it has one and its statement is cancelled.
 pub(crate) fn check_job_cancellation() -> SqlResult<()> {
-    let Some(job) = CURRENT_JOB.with(|job| job.get().cloned()) else { return Ok(()) };
-    match job.cancellation.get() {
+    CURRENT_JOB.with(|job| match job.get().and_then(|job| Some((job, job.cancellation.get()?))) {
         None => Ok(()),
         // Unlike an error, this also stops code that cannot fail.
-        Some(_) if job.can_unwind => resume_unwind(Box::new(())),
-        Some(error) => Err(error.clone()),
-    }
+        Some((job, _)) if job.can_unwind => resume_unwind(Box::new(())),
+        Some((_, error)) => Err(error.clone()),
+    })
 }
 
 /// The workers of one database.
 pub(crate) struct WorkerSet {
+    database: DatabaseId,
+    memory: Account,
     permits: Arc<Semaphore>,
 }
 
 impl WorkerSet {
-    pub fn new() -> Self {
-        Self { permits: Arc::new(Semaphore::new(MAX_WORKER_COUNT)) }
+    pub fn new(database: DatabaseId, memory: Account) -> Self {
+        Self { database, memory, permits: Arc::new(Semaphore::new(MAX_WORKER_COUNT)) }
     }
 
     /// See [`celldb_sql_types::Workers::run_job`].
@@ -68,7 +82,7 @@ impl WorkerSet {
         interrupt: &Interrupt,
     ) -> SqlResult<()> {
         let permit = self.acquire_permit(interrupt)?;
-        let (body, mut handle) = prepare_job(job, Some(permit), true);
+        let (body, mut handle) = self.prepare_job(job, Some(permit), true);
         let thread = create_builder().spawn(body).map_err(|error| {
             sql_error!(INSUFFICIENT_RESOURCES, "cannot start a worker thread: {error}")
         })?;
@@ -82,7 +96,7 @@ impl WorkerSet {
     pub fn run_borrowing_job(&self, job: &mut (dyn FnMut() + Send), interrupt: &Interrupt) {
         // The caller needs a result even after a cancellation, which must not wait for other jobs.
         let permit = self.acquire_permit(interrupt).ok();
-        let (body, mut handle) = prepare_job(&mut *job, permit, false);
+        let (body, mut handle) = self.prepare_job(&mut *job, permit, false);
         let has_run = thread::scope(|scope| {
             let Ok(thread) = create_builder().spawn_scoped(scope, body) else { return false };
             if handle.wait(interrupt).unwrap_or_else(|_| block_on(handle.completion)).is_err() {
@@ -98,6 +112,28 @@ impl WorkerSet {
     fn acquire_permit(&self, interrupt: &Interrupt) -> SqlResult<OwnedSemaphorePermit> {
         interrupt.check()?;
         interrupt.wait(Arc::clone(&self.permits).acquire_owned())?.map_err(SqlError::internal)
+    }
+
+    /// Returns the body of the thread that runs `job`.
+    fn prepare_job<Job: FnOnce() + Send>(
+        &self,
+        job: Job,
+        permit: Option<OwnedSemaphorePermit>,
+        can_unwind: bool,
+    ) -> (impl FnOnce() + Send + use<Job>, JobHandle) {
+        let (completion_sender, completion) = oneshot::channel();
+        let (database, cancellation) = (self.database, Arc::default());
+        let handle = JobHandle { cancellation: Arc::clone(&cancellation), completion };
+        let control = JobControl { memory: self.memory.clone(), cancellation, can_unwind };
+        let body = move || {
+            let _running_job = RunningJob::register(database);
+            JOB_DATABASE.set(Some(database));
+            CURRENT_JOB.with(|current| drop(current.set(control)));
+            job();
+            drop(permit);
+            let _ = completion_sender.send(());
+        };
+        (body, handle)
     }
 }
 
@@ -117,41 +153,30 @@ impl JobHandle {
     }
 }
 
-/// Returns the body of the thread that runs `job`.
-fn prepare_job(
-    job: impl FnOnce() + Send,
-    permit: Option<OwnedSemaphorePermit>,
-    can_unwind: bool,
-) -> (impl FnOnce() + Send, JobHandle) {
-    let (completion_sender, completion) = oneshot::channel();
-    let handle = JobHandle { cancellation: Arc::default(), completion };
-    let control = JobControl { cancellation: Arc::clone(&handle.cancellation), can_unwind };
-    let body = move || {
-        let _priority = LowPriority::set();
-        CURRENT_JOB.with(|current| drop(current.set(control)));
-        job();
-        drop(permit);
-        let _ = completion_sender.send(());
-    };
-    (body, handle)
-}
+/// An entry of [`RUNNING_JOBS`], which is removed when this is dropped.
+struct RunningJob(DatabaseId);
 
-/// Counts the calling thread as a worker until it is dropped.
-struct LowPriority;
-
-impl LowPriority {
-    fn set() -> Self {
-        let other_count = RUNNING_COUNT.fetch_add(1, Ordering::Relaxed);
+impl RunningJob {
+    /// Also lowers the priority of the calling thread.
+    fn register(database: DatabaseId) -> Self {
+        let mut jobs = lock_running_jobs();
+        let niceness = FIRST_NICENESS + NICENESS_STEP * jobs.len() as i32;
+        jobs.push(database);
+        drop(jobs);
         // On Linux this affects only the calling thread. A job also works at normal priority.
-        let _ = rustix::process::nice(FIRST_NICENESS + NICENESS_STEP * other_count);
-        Self
+        let _ = rustix::process::nice(niceness);
+        Self(database)
     }
 }
 
-impl Drop for LowPriority {
+impl Drop for RunningJob {
     fn drop(&mut self) {
-        RUNNING_COUNT.fetch_sub(1, Ordering::Relaxed);
+        lock_running_jobs().extract_if(.., |database| *database == self.0).next();
     }
+}
+
+fn lock_running_jobs() -> MutexGuard<'static, Vec<DatabaseId>> {
+    RUNNING_JOBS.lock().expect("no holder of the lock panics")
 }
 
 fn create_builder() -> thread::Builder {

@@ -1,4 +1,4 @@
-//! The table of authenticated clients, and the limits on their number.
+//! The table of authenticated clients, and the limits on their number and their memory.
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
@@ -6,12 +6,18 @@ use std::rc::Rc;
 use celldb_config::CellSettings;
 use celldb_protocol::DatabaseId;
 use celldb_protocol::session::{CancelKey, SessionId};
+use celldb_quota::{Account, Pool};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 
 use crate::mailbox::Mailbox;
 use crate::multiplexer::Delivery;
+use crate::quotas::{Quotas, charge_bytes};
+use crate::stream::SMALL_INPUT_BYTES;
 use crate::throttle::RequestThrottle;
+
+/// One reply of this size per connection is always accepted.
+const SMALL_REPLY_BYTES: usize = 128 << 10;
 
 pub struct Client {
     pub database: DatabaseId,
@@ -20,16 +26,17 @@ pub struct Client {
 }
 
 /// What the clients of one database share.
-#[derive(Default)]
-struct DatabaseClients {
+pub struct DatabaseClients {
     count: u32,
-    throttle: Rc<RequestThrottle>,
+    pub throttle: Rc<RequestThrottle>,
+    pub accounts: Quotas<Account>,
 }
 
 pub struct ClientTable {
     clients: FxHashMap<SessionId, Client>,
     sessions_by_key: FxHashMap<CancelKey, SessionId>,
     databases: FxHashMap<DatabaseId, DatabaseClients>,
+    pools: Quotas<Pool>,
     max_count: u32,
     max_database_count: u32,
 }
@@ -40,6 +47,7 @@ impl ClientTable {
             clients: FxHashMap::default(),
             sessions_by_key: FxHashMap::default(),
             databases: FxHashMap::default(),
+            pools: Quotas::new(settings),
             max_count: settings.max_client_connections,
             max_database_count: settings.max_database_connections,
         }
@@ -69,13 +77,17 @@ impl ClientTable {
         ))
     }
 
-    /// Returns the throttle of the client's database.
-    pub fn insert(&mut self, id: SessionId, client: Client) -> Rc<RequestThrottle> {
-        let database_clients = self.databases.entry(client.database).or_default();
+    pub fn insert(&mut self, id: SessionId, client: Client) -> &DatabaseClients {
+        let database_clients =
+            self.databases.entry(client.database).or_insert_with(|| DatabaseClients {
+                count: 0,
+                throttle: Rc::default(),
+                accounts: self.pools.open_accounts(),
+            });
         database_clients.count += 1;
         self.sessions_by_key.insert(client.cancel_key, id);
         self.clients.insert(id, client);
-        Rc::clone(&database_clients.throttle)
+        database_clients
     }
 
     pub fn remove(&mut self, id: SessionId) {
@@ -104,6 +116,18 @@ impl ClientTable {
             .filter(|(_, client)| is_selected(client.database))
             .map(|(id, client)| (*id, client.database))
             .collect()
+    }
+
+    /// Charges the data of `delivery` to the client's database, until it has been written.
+    pub fn charge_reply(&self, id: SessionId, delivery: &mut Delivery) -> SqlResult<()> {
+        if let Delivery::Partial(data) | Delivery::Last(data) = delivery
+            && data.len() > SMALL_INPUT_BYTES
+            && let Some(client) = self.clients.get(&id)
+            && (data.len() > SMALL_REPLY_BYTES || !client.mailbox.is_empty())
+        {
+            charge_bytes(data, &self.databases[&client.database].accounts.buffers)?;
+        }
+        Ok(())
     }
 
     pub fn deliver(&self, id: SessionId, delivery: Delivery) {

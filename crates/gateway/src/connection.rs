@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::{RequestScanner, backend};
+use celldb_quota::WorkingMemory;
 use celldb_sql_types::sql_error;
 
 use crate::databases::create_deletion_error;
@@ -56,6 +57,7 @@ async fn run_session(
     let mut output = std::mem::take(&mut client.output);
     let connection = Connection { gateway, registration: gateway.register_client(client)? };
     let Registration { id, cancel_key: key, .. } = connection.registration;
+    stream.set_account(&connection.registration.accounts.buffers);
     backend::write_backend_key(&mut output, key.process_id, key.secret);
     stream.write_output(&output).await?;
     drop(output);
@@ -74,9 +76,10 @@ impl Connection<'_> {
     /// Continues a session that a gateway of another cell has handed over. `stream` starts with the
     /// `request_length` bytes of its request in flight.
     pub async fn serve_imported_session(self, mut stream: ClientStream, request_length: usize) {
+        stream.set_account(&self.registration.accounts.buffers);
         while stream.get_input().len() < request_length {
             // No error is sent, because the request may have committed in the other cell.
-            if stream.check_input_budget().is_err() || stream.read_input().await.is_err() {
+            if stream.charge_input().is_err() || stream.read_input().await.is_err() {
                 return;
             }
         }
@@ -94,6 +97,7 @@ impl Connection<'_> {
     ) -> Result<Bytes, ConnectionEnd> {
         let Registration { id, ref mailbox, ref throttle, .. } = self.registration;
         let mut scanner = RequestScanner::default();
+        let mut state_memory = WorkingMemory::new(&self.registration.accounts.session_state);
         loop {
             // Errors about the input are raised only between requests, when no commit is in doubt.
             if !is_busy {
@@ -122,6 +126,7 @@ impl Connection<'_> {
                     stream.release_taken_input();
                     stream.write_output(&data).await?;
                     is_busy = false;
+                    state_memory.resize(self.gateway.get_state_bytes(id))?;
                 }
                 Delivery::Fatal(error) => return Ok(error),
                 Delivery::Moved => return Box::pin(self.follow_database(stream)).await,
@@ -146,7 +151,7 @@ impl Connection<'_> {
         scanner: &mut RequestScanner,
     ) -> Result<bool, ConnectionEnd> {
         let Registration { id, ref mailbox, ref throttle, .. } = self.registration;
-        stream.check_input_budget()?;
+        stream.charge_input()?;
         let Some(length) = scanner.take_request(stream.get_input())? else {
             return if scanner.is_terminated() { Err(ConnectionEnd::Closed) } else { Ok(false) };
         };

@@ -13,7 +13,8 @@ use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
 };
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId};
-use celldb_sql_types::SqlResult;
+use celldb_quota::Account;
+use celldb_sql_types::{SqlResult, SqlState};
 use celldb_transport::{Event, Sender, set_problem};
 use rand::Rng;
 use tokio::sync::watch;
@@ -26,6 +27,7 @@ use crate::forwarding::Forwarder;
 use crate::handshake::AuthenticatedClient;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, ExportedSession, Multiplexer, MultiplexerOptions};
+use crate::quotas::Quotas;
 use crate::throttle::RequestThrottle;
 
 /// Wake-ups are coalesced from this many sessions with a request in one tick.
@@ -38,6 +40,7 @@ pub struct Registration {
     pub cancel_key: CancelKey,
     pub mailbox: Rc<Mailbox>,
     pub throttle: Rc<RequestThrottle>,
+    pub accounts: Quotas<Account>,
 }
 
 pub struct Gateway {
@@ -85,10 +88,26 @@ impl Gateway {
         while let Some(action) = multiplexer.poll_action() {
             match action {
                 Action::Send(node, message) => self.sender.send(node, &message),
-                Action::Deliver(id, delivery) => self.clients.borrow().deliver(id, delivery),
+                Action::Deliver(id, delivery) => self.deliver(id, delivery, &mut multiplexer),
             }
         }
         result
+    }
+
+    fn deliver(&self, id: SessionId, mut delivery: Delivery, multiplexer: &mut Multiplexer) {
+        let clients = self.clients.borrow();
+        match clients.charge_reply(id, &mut delivery) {
+            Ok(()) => clients.deliver(id, delivery),
+            Err(mut error) => {
+                // The discarded reply may have reported a commit (I4).
+                error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+                multiplexer.abort_session(id, error);
+            }
+        }
+    }
+
+    pub fn get_state_bytes(&self, id: SessionId) -> usize {
+        self.multiplexer.borrow().get_state_bytes(id)
     }
 
     pub fn handle_event(&self, event: Event<SessionMessage>) {
@@ -209,11 +228,15 @@ impl Gateway {
         let id = open_session(&mut self.multiplexer.borrow_mut(), group, lsn_offset, cancel_key);
         let mailbox = Rc::<Mailbox>::default();
         let client = Client { database, cancel_key, mailbox: Rc::clone(&mailbox) };
-        let throttle = self.clients.borrow_mut().insert(id, client);
+        let (throttle, accounts) = {
+            let mut clients = self.clients.borrow_mut();
+            let shared = clients.insert(id, client);
+            (Rc::clone(&shared.throttle), shared.accounts.clone())
+        };
         if !map.databases.contains_key(&database) {
             self.update_multiplexer(|multiplexer| multiplexer.suspend_session(id));
         }
-        Ok(Registration { id, database, cancel_key, mailbox, throttle })
+        Ok(Registration { id, database, cancel_key, mailbox, throttle, accounts })
     }
 
     pub fn unregister_client(&self, id: SessionId) {

@@ -15,6 +15,7 @@ mod heartbeats;
 mod listener;
 mod mailbox;
 pub mod multiplexer;
+mod quotas;
 mod scram;
 mod stream;
 mod throttle;

@@ -1,6 +1,6 @@
 //! A client's socket and its unprocessed input.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -8,15 +8,14 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use celldb_sql_types::{SqlError, sql_error};
+use celldb_quota::{Account, Charge};
+use celldb_sql_types::{SqlError, SqlResult};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_rustls::TlsAcceptor;
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
-/// The limit on the input of all connections together. Input up to [`SMALL_INPUT_BYTES`] per
-/// connection is always accepted.
-const MAX_TOTAL_INPUT_BYTES: usize = 1 << 30;
+/// This much input per connection is always accepted.
 pub const SMALL_INPUT_BYTES: usize = 16 << 10;
 
 /// How long a closing connection discards input. Closing a socket with unread input sends a reset,
@@ -28,7 +27,6 @@ const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 thread_local! {
     /// Connections share one read buffer, so that an idle one has none.
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
-    static TOTAL_INPUT_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
 /// Why a connection ends.
@@ -58,13 +56,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
 pub struct ClientStream {
     socket: Box<dyn Socket>,
     input: Vec<u8>,
-    /// This connection's share of `TOTAL_INPUT_BYTES`: `input` and the request in flight.
-    charged_bytes: usize,
+    /// For `input` and the request in flight, once the client's database is known.
+    charge: Option<Charge>,
 }
 
 impl ClientStream {
     pub fn new(socket: impl Socket + 'static) -> Self {
-        Self { socket: Box::new(socket), input: Vec::new(), charged_bytes: 0 }
+        Self { socket: Box::new(socket), input: Vec::new(), charge: None }
+    }
+
+    pub fn set_account(&mut self, account: &Account) {
+        self.charge = Some(account.create_charge());
     }
 
     pub fn get_socket(&mut self) -> &mut impl Socket {
@@ -83,7 +85,9 @@ impl ClientStream {
     }
 
     pub fn release_taken_input(&mut self) {
-        self.set_charge(self.input.len());
+        if let Some(charge) = &mut self.charge {
+            charge.shrink_to(self.input.len().saturating_sub(SMALL_INPUT_BYTES));
+        }
     }
 
     /// Appends at least one byte to the input. It is cancel safe.
@@ -97,23 +101,13 @@ impl ClientStream {
             })
         })
         .await?;
-        if length == 0 {
-            return Err(ConnectionEnd::Closed);
-        }
-        self.set_charge(self.charged_bytes + length);
-        Ok(())
+        if length == 0 { Err(ConnectionEnd::Closed) } else { Ok(()) }
     }
 
-    /// Fails if this connection has much input while the gateway has too much.
-    pub fn check_input_budget(&self) -> Result<(), SqlError> {
-        if self.input.len() <= SMALL_INPUT_BYTES || TOTAL_INPUT_BYTES.get() <= MAX_TOTAL_INPUT_BYTES
-        {
-            return Ok(());
-        }
-        Err(sql_error!(
-            INSUFFICIENT_RESOURCES,
-            "the gateway already holds {MAX_TOTAL_INPUT_BYTES} bytes of requests"
-        ))
+    /// Charges the input to the database. Call this before reading more than [`SMALL_INPUT_BYTES`].
+    pub fn charge_input(&mut self) -> SqlResult<()> {
+        let byte_count = self.input.len().saturating_sub(SMALL_INPUT_BYTES);
+        self.charge.as_mut().map_or(Ok(()), |charge| charge.resize(byte_count))
     }
 
     pub async fn write_output(&mut self, data: &[u8]) -> io::Result<()> {
@@ -140,16 +134,5 @@ impl ClientStream {
             tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await
         };
         let _ = tokio::time::timeout(LINGER_TIMEOUT, linger).await;
-    }
-
-    fn set_charge(&mut self, bytes: usize) {
-        TOTAL_INPUT_BYTES.set(TOTAL_INPUT_BYTES.get() + bytes - self.charged_bytes);
-        self.charged_bytes = bytes;
-    }
-}
-
-impl Drop for ClientStream {
-    fn drop(&mut self) {
-        self.set_charge(0);
     }
 }

@@ -3,19 +3,11 @@
 //! It holds no keys and no rows, so it takes 21 to 26 bytes per row, and the join repeats its
 //! condition on each row that it finds.
 
-use std::cell::Cell;
-
+use celldb_quota::WorkingMemory;
 use celldb_sql_types::{SqlResult, count_steps, sql_error};
 
-/// For all tables of a node together: about 768 MiB.
-const MAX_ROW_COUNT: usize = 1 << 25;
-/// A table may always have this many rows, so that one tenant's large joins do not fail small ones.
-const GUARANTEED_ROW_COUNT: usize = 1 << 16;
+const BYTES_PER_ROW: usize = 26;
 const END_OF_CHAIN: u32 = u32::MAX;
-
-thread_local! {
-    static TOTAL_ROW_COUNT: Cell<usize> = const { Cell::new(0) };
-}
 
 struct Entry {
     hash: u32,
@@ -31,6 +23,7 @@ pub(crate) struct HashTable {
     /// A Bloom filter of one or two bytes per row. It stays in the processor's cache during a scan,
     /// which evicts the chains.
     filter: Vec<u64>,
+    memory: WorkingMemory,
 }
 
 /// The position of a search for one hash.
@@ -42,14 +35,14 @@ pub(crate) struct Probe {
 
 impl HashTable {
     pub fn add_row(&mut self, hash: u32, rowid: i64) -> SqlResult<()> {
-        if TOTAL_ROW_COUNT.get() >= MAX_ROW_COUNT && self.entries.len() >= GUARANTEED_ROW_COUNT {
-            let error = sql_error!(
+        if self.entries.len() >= END_OF_CHAIN as usize {
+            return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
-                "the hash tables of joins without an index exceed {MAX_ROW_COUNT} rows on this node"
-            );
-            return Err(error.with_hint("Create an index on the joined columns."));
+                "a hash table exceeds {END_OF_CHAIN} rows"
+            ));
         }
-        TOTAL_ROW_COUNT.set(TOTAL_ROW_COUNT.get() + 1);
+        (self.memory.resize(self.entries.len() * BYTES_PER_ROW))
+            .map_err(|error| error.with_hint("Create an index on the joined columns."))?;
         self.entries.push(Entry { hash, next_index: END_OF_CHAIN, rowid });
         Ok(())
     }
@@ -100,28 +93,9 @@ fn find_filter_bits(hash: u32, word_count: usize) -> (usize, u64) {
     (((u64::from(hash) * word_count as u64) >> 32) as usize, mask)
 }
 
-impl Drop for HashTable {
-    fn drop(&mut self) {
-        TOTAL_ROW_COUNT.set(TOTAL_ROW_COUNT.get() - self.entries.len());
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use celldb_sql_types::SqlState;
-
     use super::*;
-
-    #[test]
-    fn tables_share_one_limit() {
-        TOTAL_ROW_COUNT.set(MAX_ROW_COUNT - 1);
-        let (mut first, mut second) = (HashTable::default(), HashTable::default());
-        first.add_row(0, 0).unwrap();
-        (0..GUARANTEED_ROW_COUNT).for_each(|_| second.add_row(0, 0).unwrap());
-        assert_eq!(second.add_row(0, 0).unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
-        drop((first, second));
-        assert_eq!(TOTAL_ROW_COUNT.replace(0), MAX_ROW_COUNT - 1);
-    }
 
     #[test]
     fn finds_the_rows_of_one_hash_in_order() {

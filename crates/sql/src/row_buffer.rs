@@ -1,5 +1,6 @@
 //! Rows that a statement holds in memory.
 
+use celldb_quota::WorkingMemory;
 use celldb_sql_types::{Cost, SqlResult, Value, drop_in_background, sql_error};
 
 use crate::RowSink;
@@ -50,10 +51,11 @@ impl RowSink for RowBuffer {
     }
 }
 
-/// Counts the bytes of the rows in one collection.
+/// Counts the bytes of the rows in one collection, and charges them to the database.
 #[derive(Clone, Default)]
 pub(crate) struct MemoryBudget {
     used_bytes: usize,
+    memory: WorkingMemory,
 }
 
 impl MemoryBudget {
@@ -70,6 +72,6 @@ impl MemoryBudget {
             );
             return Err(error.with_hint("Process the rows in several statements."));
         }
-        Ok(())
+        self.memory.resize(self.used_bytes)
     }
 }

@@ -1,12 +1,14 @@
 //! Detects a database that is about to exhaust the memory, since the kernel kills without notice.
 //!
-//! It works like a sampling profiler: growth counts for the database that is running at a sample.
+//! It works like a sampling profiler: growth counts for the database that is running at a sample,
+//! on the event loop or on a worker. It covers the memory that no account is charged for.
 
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use celldb_config::CellSettings;
+use celldb_engine::find_newest_job_database;
 use celldb_protocol::DatabaseId;
 use celldb_transport::{read_resident_bytes, record_usage};
 use rustc_hash::FxHashMap;
@@ -31,6 +33,7 @@ pub(super) struct MemoryMonitor {
     session_memory_bytes: u64,
     /// The size of the page cache, which has its own bound and counts for no database.
     cache_bytes: Arc<AtomicU64>,
+    fault_counts: FaultCounts,
     tracker: GrowthTracker,
 }
 
@@ -40,17 +43,49 @@ impl MemoryMonitor {
             limit_bytes: settings.get_compute_memory_limit_bytes(),
             session_memory_bytes: settings.get_session_memory_bytes(),
             cache_bytes,
+            fault_counts: FaultCounts::default(),
             tracker: GrowthTracker::default(),
         }
     }
 
     pub fn take_sample(&mut self, running_database: Option<DatabaseId>) -> Option<MemoryAction> {
+        let running_database = self.find_allocating_job().or(running_database);
         let resident_bytes = read_resident_bytes();
         let working_bytes = resident_bytes.saturating_sub(self.cache_bytes.load(Ordering::Relaxed));
         record_usage(working_bytes, self.session_memory_bytes);
         self.tracker.handle_sample(working_bytes, running_database, || {
             let max_bytes = read_available_bytes().map_or(u64::MAX, |free| resident_bytes + free);
             100 * resident_bytes / self.limit_bytes.min(max_bytes).max(1)
+        })
+    }
+
+    /// Returns the database of a job, if other threads have touched more new pages than the event loop.
+    fn find_allocating_job(&mut self) -> Option<DatabaseId> {
+        let database = find_newest_job_database()?;
+        let previous = std::mem::replace(&mut self.fault_counts, FaultCounts::read()?);
+        let FaultCounts { process, event_loop } = self.fault_counts;
+        (process - previous.process > 2 * (event_loop - previous.event_loop)).then_some(database)
+    }
+}
+
+/// The numbers of minor page faults.
+#[derive(Clone, Copy, Default)]
+struct FaultCounts {
+    process: u64,
+    event_loop: u64,
+}
+
+impl FaultCounts {
+    fn read() -> Option<Self> {
+        const FIELD_INDEX_AFTER_NAME: usize = 7;
+        let read_count = |path: &str| {
+            let text = fs::read_to_string(path).ok()?;
+            text.rsplit_once(')')?.1.split_whitespace().nth(FIELD_INDEX_AFTER_NAME)?.parse().ok()
+        };
+        let main_thread_path = format!("/proc/self/task/{}/stat", std::process::id());
+        Some(Self {
+            process: read_count("/proc/self/stat")?,
+            event_loop: read_count(&main_thread_path)?,
         })
     }
 }
@@ -111,9 +146,20 @@ impl GrowthTracker {
     }
 }
 
+/// Returns the memory that the node has for transactions and running statements.
+pub(crate) fn get_working_capacity(settings: &CellSettings) -> u64 {
+    let machine_bytes = read_memory_counter("MemTotal:").unwrap_or(u64::MAX);
+    let node_bytes = settings.get_compute_memory_limit_bytes().min(machine_bytes);
+    node_bytes - settings.get_compute_cache_bytes().min(node_bytes / 2)
+}
+
 fn read_available_bytes() -> Option<u64> {
+    read_memory_counter("MemAvailable:")
+}
+
+fn read_memory_counter(label: &str) -> Option<u64> {
     let text = fs::read_to_string("/proc/meminfo").ok()?;
-    let value = text.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+    let value = text.lines().find_map(|line| line.strip_prefix(label))?;
     Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }
 

@@ -25,6 +25,7 @@ use celldb_transport::{MapClient, Network};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, sleep};
 
+pub(crate) use self::memory::get_working_capacity;
 use self::memory::{MemoryAction, MemoryMonitor};
 pub use self::signals::start_crash_report;
 use self::stall::StallMonitor;

@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
+use celldb_engine::find_job_database;
 use celldb_protocol::DatabaseId;
 use celldb_session::find_running_request;
 
@@ -19,7 +20,8 @@ const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 
 static PREVIOUS_ACTIONS: [OnceLock<libc::sigaction>; SIGNALS.len()] =
     [const { OnceLock::new() }; SIGNALS.len()];
-static HAS_CRASHED: AtomicBool = AtomicBool::new(false);
+/// The identifier of the cell map until a request crashes.
+static CRASHED_DATABASE: AtomicU64 = AtomicU64::new(DatabaseId::MAP.0);
 static IS_REPORTED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
@@ -47,15 +49,14 @@ pub(super) fn install_handlers() -> io::Result<()> {
 /// Makes the watchdog report the running request, and returns whether this thread has one. The
 /// thread must then end the process. This function is async-signal-safe.
 pub fn start_crash_report() -> bool {
-    let is_in_request = IS_EVENT_LOOP.get() && find_running_request().is_some();
-    HAS_CRASHED.fetch_or(is_in_request, Ordering::Release);
-    is_in_request
+    let request = find_running_request().filter(|_| IS_EVENT_LOOP.get());
+    let database = request.map(|request| request.database).or_else(find_job_database);
+    database.inspect(|database| CRASHED_DATABASE.store(database.0, Ordering::Release)).is_some()
 }
 
-/// Returns the database in whose request the event loop has crashed.
+/// Returns the database in whose request the event loop or a worker has crashed.
 pub(super) fn find_crashed_database() -> Option<DatabaseId> {
-    let request = HAS_CRASHED.load(Ordering::Acquire).then(find_running_request)??;
-    Some(request.database)
+    Some(DatabaseId(CRASHED_DATABASE.load(Ordering::Acquire))).filter(|id| *id != DatabaseId::MAP)
 }
 
 pub(super) fn release_crashed_thread() {

@@ -25,7 +25,7 @@ struct Fixture {
 }
 
 fn create_interrupt() -> Interrupt {
-    Interrupt::new(Rc::new(Tenant::new(Rc::new(Scheduler::new(Duration::MAX)))))
+    Interrupt::new(Rc::new(Tenant::new_unlimited(Rc::new(Scheduler::new(Duration::MAX)))))
 }
 
 /// Returns the first byte of the page.

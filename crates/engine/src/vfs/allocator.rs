@@ -1,22 +1,23 @@
-//! Wraps SQLite's allocator, to limit the copies of large values and to interrupt the compiler,
+//! Wraps SQLite's allocator, to charge the copies of large values and to interrupt the compiler,
 //! whose loops reach no other callback.
 //!
 //! An allocation may yield. With `SQLITE_CONFIG_MEMSTATUS` off, the compiler holds no mutex of the
 //! process while it allocates.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ptr;
 use std::sync::OnceLock;
 
+use celldb_quota::WorkingMemory;
 use rusqlite::ffi;
+use rustc_hash::FxHashMap;
 
-use crate::preemption::admit_allocation;
+use crate::preemption::{admit_allocation, fail_statement};
 
-const MIN_LARGE_BLOCK_BYTES: usize = 1 << 20;
-/// Limits the large blocks of a thread. SQLite copies a value for each column that refers to it.
-const MAX_LARGE_BYTES: usize = 1 << 30;
+/// Larger blocks are charged to a database. SQLite copies a value for each column that refers to it.
+const MIN_LARGE_BLOCK_BYTES: usize = 256 << 10;
 
 /// SQLite's own allocator.
 struct Allocator {
@@ -29,7 +30,7 @@ struct Allocator {
 static ALLOCATOR: OnceLock<Allocator> = OnceLock::new();
 
 thread_local! {
-    static LARGE_BYTES: Cell<usize> = const { Cell::new(0) };
+    static LARGE_BLOCKS: RefCell<FxHashMap<*mut c_void, WorkingMemory>> = RefCell::default();
 }
 
 /// Does nothing if SQLite is already in use.
@@ -59,56 +60,55 @@ fn get_allocator() -> &'static Allocator {
     ALLOCATOR.get().expect("the allocator is set before its wrappers are installed")
 }
 
-/// Returns the size of `block` if it is large, and otherwise 0.
+/// Removes and returns the charge of `block`, if it is large.
 ///
 /// # Safety
 /// `block` must be a live block of SQLite's allocator.
-unsafe fn get_large_bytes(block: *mut c_void) -> usize {
+unsafe fn take_charge(block: *mut c_void) -> Option<WorkingMemory> {
     // SAFETY: the caller guarantees `block`.
-    let size = unsafe { (get_allocator().get_size)(block) } as usize;
-    if size >= MIN_LARGE_BLOCK_BYTES { size } else { 0 }
+    if (unsafe { (get_allocator().get_size)(block) } as usize) < MIN_LARGE_BLOCK_BYTES {
+        return None;
+    }
+    LARGE_BLOCKS.try_with(|blocks| blocks.borrow_mut().remove(&block)).ok()?
 }
 
-/// Calls `create` if a block of `size` bytes is allowed in place of `released_bytes` large ones.
-///
-/// # Safety
-/// `create` must return null or a live block of SQLite's allocator.
-unsafe fn create_block(
-    size: c_int,
-    released_bytes: usize,
-    create: impl FnOnce() -> *mut c_void,
-) -> *mut c_void {
+/// Calls `create`, which returns null or a block of `size` bytes, if such a block is allowed.
+fn create_block(size: c_int, create: impl FnOnce() -> *mut c_void) -> *mut c_void {
     let size = size as usize;
-    let get_other_bytes = || LARGE_BYTES.get().saturating_sub(released_bytes);
-    if !admit_allocation(size)
-        || size >= MIN_LARGE_BLOCK_BYTES && get_other_bytes() + size > MAX_LARGE_BYTES
-    {
+    if !admit_allocation(size) {
+        return ptr::null_mut();
+    } else if size < MIN_LARGE_BLOCK_BYTES {
+        return create();
+    }
+    let mut memory = WorkingMemory::default();
+    if let Err(error) = memory.resize(size) {
+        fail_statement(error);
         return ptr::null_mut();
     }
     let block = create();
     if !block.is_null() {
-        // SAFETY: the caller guarantees `block`.
-        LARGE_BYTES.set(get_other_bytes() + unsafe { get_large_bytes(block) });
+        LARGE_BLOCKS.with_borrow_mut(|blocks| blocks.insert(block, memory));
     }
     block
 }
 
 unsafe extern "C" fn allocate(size: c_int) -> *mut c_void {
     // SAFETY: SQLite passes a size that is valid for its own allocator.
-    unsafe { create_block(size, 0, || (get_allocator().allocate)(size)) }
+    create_block(size, || unsafe { (get_allocator().allocate)(size) })
 }
 
 unsafe extern "C" fn reallocate(block: *mut c_void, size: c_int) -> *mut c_void {
     // SAFETY: SQLite passes a live block and a valid size.
-    unsafe {
-        create_block(size, get_large_bytes(block), || (get_allocator().reallocate)(block, size))
-    }
+    create_block(size, || unsafe {
+        take_charge(block);
+        (get_allocator().reallocate)(block, size)
+    })
 }
 
 unsafe extern "C" fn free(block: *mut c_void) {
     // SAFETY: SQLite passes a live block.
     unsafe {
-        LARGE_BYTES.set(LARGE_BYTES.get().saturating_sub(get_large_bytes(block)));
+        take_charge(block);
         (get_allocator().free)(block);
     }
 }

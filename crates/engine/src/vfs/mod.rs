@@ -141,6 +141,16 @@ impl Drop for VfsHandle {
     }
 }
 
+/// Returns the memory of the parsed schema, of which each connection has a copy.
+pub(crate) fn measure_schema_bytes(sqlite: &rusqlite::Connection) -> usize {
+    let (counter, mut byte_count, mut peak_count) = (ffi::SQLITE_DBSTATUS_SCHEMA_USED, 0, 0);
+    // SAFETY: the connection is open, and both pointers are valid.
+    unsafe {
+        ffi::sqlite3_db_status(sqlite.handle(), counter, &mut byte_count, &mut peak_count, 0)
+    };
+    byte_count as usize
+}
+
 /// Sets the options of the process. SQLite ignores them if it is already in use, which costs speed
 /// and the limit on compilation.
 fn configure_sqlite() {

@@ -132,10 +132,14 @@ fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
         assert_eq!(clients.each_ref().map(|client| client.run(query)), ["3", "3", "53300"]);
         assert_eq!(Fixture::create(&fixture.engine).run(query), "3");
         let other_clients = Fixture::create(&fixture.engine).begin::<2>("BEGIN");
-        other_clients.iter().for_each(|client| client.run_all(query));
+        assert_eq!(other_clients.each_ref().map(|client| client.run(query)), ["3", "53300"]);
+        let [third_client] = Fixture::create(&fixture.engine).begin("BEGIN");
+        assert_eq!(third_client.run(query), "3");
         assert_eq!(Fixture::open(&fixture.engine, fixture.log.clone()).run(query), "53300");
         assert_eq!(fixture.database.find_receipt(7, 1, Lsn::ZERO), Ok(ReceiptStatus::NotCommitted));
         clients[0].run_all("COMMIT");
+        assert_eq!(fixture.run(query), "53300");
+        third_client.run_all("COMMIT");
         assert_eq!(fixture.run(query), "3");
     });
 }

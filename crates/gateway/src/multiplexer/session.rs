@@ -2,22 +2,28 @@
 
 use bytes::Bytes;
 use celldb_protocol::session::{
-    Attachment, AttachmentId, FRAGMENT_BYTES, LinkId, Reply, Request, Retry, ServedGroup,
-    SessionId, SessionState, ToCompute, TransactionState, join_fragments,
+    Attachment, AttachmentId, FRAGMENT_BYTES, LinkId, Reply, Request, Retry, SavedStatement,
+    ServedGroup, SessionId, SessionState, StateChange, ToCompute, TransactionState, join_fragments,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn};
 use celldb_sql_types::{SqlError, sql_error};
 use serde::{Deserialize, Serialize};
 
+use super::Multiplexer;
+
 /// A request is quarantined once this many owner processes have failed while they had it. Without
 /// a limit, retries would carry a statement that crashes its owner to every compute node.
 const MAX_OWNER_FAILURE_COUNT: u32 = 2;
+/// The memory of a saved statement, apart from its name, text and parameter types.
+const STATEMENT_OVERHEAD_BYTES: usize = 160;
 
 pub(super) struct Session {
     pub id: AttachmentId,
     pub group: GroupId,
     database: DatabaseId,
     state: SessionState,
+    /// The size of the settings and the named statements in `state`.
+    named_state_bytes: usize,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
     pub binding: Option<Binding>,
@@ -89,7 +95,18 @@ pub(super) struct PendingRequest {
 impl Session {
     pub fn new(id: SessionId, group: GroupId, database: DatabaseId, state: SessionState) -> Self {
         let id = AttachmentId { session: id, number: 0 };
-        Self { id, group, database, state, sequence: 0, binding: None, request: None, hold: None }
+        let named_state_bytes = measure_named_state(&state);
+        Self {
+            id,
+            group,
+            database,
+            state,
+            named_state_bytes,
+            sequence: 0,
+            binding: None,
+            request: None,
+            hold: None,
+        }
     }
 
     pub fn into_exported(mut self, gateway_boot: BootId) -> (ExportedSession, Bytes) {
@@ -207,13 +224,48 @@ impl Session {
         retry.reply_count += 1;
         retry.message_offset = reply.progress.message_offset;
         request.held_tick_count = 0;
+        let has_named_change = reply.progress.changes.iter().any(changes_named_state);
         self.state.apply_progress(reply.progress, &request.data);
+        if has_named_change {
+            self.named_state_bytes = measure_named_state(&self.state);
+        }
         let prefix = std::mem::take(&mut request.reply_prefix);
         if reply.is_last {
             self.request = None;
         }
         Some(join_fragments(prefix, reply.data))
     }
+}
+
+impl Multiplexer {
+    /// Returns the size of the statements and settings that are saved for the session.
+    pub fn get_state_bytes(&self, id: SessionId) -> usize {
+        let Some(session) = self.sessions.get(&id) else { return 0 };
+        let unnamed =
+            session.state.statements.first_key_value().filter(|(name, _)| name.is_empty());
+        session.named_state_bytes + unnamed.map_or(0, measure_statement)
+    }
+}
+
+fn changes_named_state(change: &StateChange) -> bool {
+    match change {
+        StateChange::Parse { name, .. } => name.length > 0,
+        StateChange::Deallocate { name } => !name.is_empty(),
+        _ => true,
+    }
+}
+
+fn measure_named_state(state: &SessionState) -> usize {
+    let statements = state.statements.iter().filter(|(name, _)| !name.is_empty());
+    let setting_sizes = state.settings.iter().map(|(name, value)| name.len() + value.len());
+    statements.map(measure_statement).chain(setting_sizes).sum()
+}
+
+fn measure_statement((name, statement): (&Bytes, &SavedStatement)) -> usize {
+    STATEMENT_OVERHEAD_BYTES
+        + name.len()
+        + statement.text.len()
+        + size_of_val(&statement.parameter_oids[..])
 }
 
 impl PendingRequest {

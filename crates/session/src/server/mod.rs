@@ -438,7 +438,7 @@ pub fn is_panic_confined(location: &Location<'_>) -> bool {
         && components
             .next()
             .is_some_and(|name| name == "sql" || name == "sql-parser" || name == "sql-types");
-    is_sql_crate && celldb_engine::is_on_coroutine() || celldb_engine::is_on_worker()
+    is_sql_crate && celldb_engine::is_on_coroutine() || celldb_engine::find_job_database().is_some()
 }
 
 /// Ends the session of a request that has panicked. An earlier part of it may have committed.

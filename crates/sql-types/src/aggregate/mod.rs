@@ -72,6 +72,12 @@ impl SlidingAccumulator {
         self.accumulator.insert(accumulator).get_result(context)
     }
 
+    /// Returns the approximate number of bytes that the rows of the frame occupy.
+    pub fn get_size(&self) -> usize {
+        let value_bytes = self.rows.front().map_or(0, |row| size_of_val(&row[..]));
+        self.rows.len() * (value_bytes + self.max_row_cost.to_byte_count())
+    }
+
     /// Returns the cost of the next result.
     pub fn estimate_cost(&self) -> Cost {
         match &self.accumulator {

@@ -32,6 +32,11 @@ impl Cost {
         self.0 / BYTES_PER_STEP
     }
 
+    /// Returns the length of a string over which one pass has this cost.
+    pub fn to_byte_count(self) -> usize {
+        self.0
+    }
+
     #[inline]
     pub fn of_bytes(byte_count: usize) -> Self {
         Self(byte_count)

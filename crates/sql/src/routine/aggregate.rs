@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
+use celldb_quota::WorkingMemory;
 use celldb_sql_types::{
     Accumulator, AccumulatorFactory, Context, Cost, Function, Implementation, SlidingAccumulator,
     SqlResult, Type, Value, compare_values, count_steps, drop_in_background, offload,
@@ -85,6 +86,10 @@ impl AggregateMode {
 pub(crate) struct AggregateState {
     pub callee: Rc<Callee>,
     rows: RowState,
+    /// For an accumulator. A [`RowBuffer`] charges its own memory.
+    memory: WorkingMemory,
+    /// The cost of the rows since `memory` was updated.
+    uncharged_cost: Cost,
 }
 
 enum RowState {
@@ -132,15 +137,19 @@ impl AggregateState {
                 RowState::Sorted(SortedRows { create_accumulator, is_distinct, directions, buffer })
             }
         };
-        Ok(Self { callee, rows })
+        Ok(Self { callee, rows, memory: WorkingMemory::default(), uncharged_cost: Cost::default() })
     }
 
     #[inline(always)]
     pub fn add_row(&mut self, arguments: &[Value], context: &dyn Context) -> SqlResult<()> {
-        let (rows, callee) = (&mut self.rows, &*self.callee);
-        run_with_context(Cost::of_row(arguments), context, move |context| {
-            rows.add_row(arguments, callee, context)
-        })
+        let (rows, callee, cost) = (&mut self.rows, &*self.callee, Cost::of_row(arguments));
+        self.uncharged_cost += cost;
+        if !self.uncharged_cost.is_high() {
+            return rows.add_row(arguments, callee, context);
+        }
+        run_with_context(cost, context, |context| rows.add_row(arguments, callee, context))?;
+        self.uncharged_cost = Cost::default();
+        self.memory.resize(self.rows.get_accumulator_size())
     }
 
     /// Returns the size of the row that [`internal::FIRST`] holds, and 0 for other aggregates.
@@ -203,6 +212,14 @@ impl RowState {
                 first.add_row(arguments, &callee.argument_types, context);
                 Ok(())
             }
+        }
+    }
+
+    fn get_accumulator_size(&self) -> usize {
+        match self {
+            Self::Plain(accumulator) => accumulator.estimate_cost().to_byte_count(),
+            Self::Sliding(accumulator) => accumulator.get_size(),
+            Self::Range(_) | Self::Sorted(_) | Self::First(_) => 0,
         }
     }
 

@@ -6,13 +6,16 @@ use std::rc::Rc;
 use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
 use celldb_sql_types::{
     Category, Context, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod,
-    assign_json_subscripts, cast_value, check_value_size, compare_values, sql_error,
+    assign_json_subscripts, cast_value, check_value_size, compare_values, count_steps, sql_error,
 };
 
 use super::{Body, Builtin, Callee, PureBody, ScalarBody, enumeration, is_distinct, is_null};
 use crate::catalog::{Domain, Object};
 use crate::environment::Environment;
 use crate::{LockMode, RowId, WaitPolicy, system_catalog};
+
+/// Resolving the name of a function searches all functions.
+const STEPS_PER_OBJECT_NAME: usize = 128;
 
 type SetBody = fn(&Callee, Vec<Value>, &Environment) -> SqlResult<RowIterator>;
 
@@ -233,7 +236,10 @@ pub fn convert_value(
         (Value::Array(elements), Some(source), Some(target))
             if is_object_name(source) || is_object_name(target) =>
         {
-            let convert = |element| convert_value(element, source, target, environment);
+            let convert = |element| {
+                count_steps(STEPS_PER_OBJECT_NAME)?;
+                convert_value(element, source, target, environment)
+            };
             elements.into_iter().map(convert).collect::<SqlResult<_>>().map(Value::Array)
         }
         (Value::Text(text), _, Some(_)) if is_object_name(target) => {

@@ -1,0 +1,10 @@
+//! Limits of a node that its databases share, in such a way that no few databases can use one up.
+//!
+//! A [`Pool`] is one resource of a node, an [`Account`] is one database's use of it, and a [`Charge`]
+//! is the part that one buffer or transaction holds. See `journal/shared-limits.md`.
+
+mod pool;
+mod working_memory;
+
+pub use pool::{Account, Charge, Pool, Refusal};
+pub use working_memory::{WorkingMemory, set_account_source};
