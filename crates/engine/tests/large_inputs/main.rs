@@ -1,0 +1,11 @@
+//! Tests that no statement holds the event loop, however large its inputs are.
+
+mod harness;
+mod samples;
+
+mod registry;
+mod statements;
+mod workers;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,0 +1,81 @@
+//! Cases that the registry does not generate: syntax, long texts, and small inputs that cause much work.
+
+use crate::harness::run_test;
+use crate::samples::create_samples;
+
+fn join_numbers(count: usize, separator: &str, format: impl Fn(usize) -> String) -> String {
+    (0..count).map(format).collect::<Vec<_>>().join(separator)
+}
+
+#[test]
+fn syntax_yields_on_large_values() {
+    run_test(|fixture| {
+        create_samples(fixture);
+        fixture.run("CREATE EXTENSION pgcrypto");
+        fixture.run("CREATE TABLE documents (body jsonb CHECK (body::text <> ''))");
+        let statements = [
+            "SELECT 'x' = ANY (value), 'x' LIKE ANY (value), 'x' <> ALL (value) FROM large_array",
+            "SELECT value[5], value[2:90000], nullif(value, value) FROM large_array",
+            "SELECT greatest(value, value), ARRAY[value], (ROW(value)).f1 FROM large_jsonb_object",
+            "SELECT DISTINCT value FROM large_jsonb_object, generate_series(1, 3)",
+            "SELECT g * 7919 % 100003, count(*) FROM generate_series(1, 50000) g GROUP BY 1",
+            "SELECT * FROM jsonb_to_record((SELECT value FROM large_jsonb_object)) r (\"1\" int)",
+            "SELECT count(*) FROM json_to_recordset(('[' || repeat('{\"a\": 1},', 30000) || '{}]')::json) r (a int)",
+            "SELECT digest(value, 'sha512'), hmac(value, value, 'sha512') FROM large_text",
+            "INSERT INTO documents SELECT value FROM large_jsonb_object RETURNING body - '1'",
+            "DO $$ DECLARE a jsonb := (SELECT value FROM large_jsonb_object); b jsonb;
+             BEGIN LOOP b := a; END LOOP; END $$",
+            "SELECT sum(g) OVER (ORDER BY to_timestamp(g) RANGE BETWEEN CURRENT ROW AND '2 days' FOLLOWING)
+             FROM generate_series(1, 50000) g",
+        ];
+        fixture.check_statements(statements.map(String::from));
+    });
+}
+
+#[test]
+fn small_inputs_that_cause_much_work_yield() {
+    run_test(|fixture| {
+        let statements = [
+            "SELECT repeat('ab', 10000) ~ '([ab]{50}){50}[cd]'",
+            "SELECT regexp_replace(repeat('a', 30000), 'a.*[bc]|a', 'x', 'g')",
+            "SELECT repeat('a', 100000) LIKE '%' || repeat('_', 2000) || 'b'",
+            "SELECT replace(repeat('a', 2000), 'a', repeat('b', 2000))",
+            "SELECT format('%4000000s', 1), 'a'::char(4000000)",
+            "SELECT exp(5000.0 + g), 7.0 ^ (100000 + g) FROM generate_series(1, 100) g",
+            "SELECT ln(g * 1e-999), ('1e' || 130000 + g)::numeric FROM generate_series(1, 100) g",
+            "SELECT sum(g) OVER (ROWS 5000 PRECEDING) FROM generate_series(1, 100000) g",
+        ];
+        fixture.check_statements(statements.map(String::from));
+    });
+}
+
+#[test]
+fn long_statements_yield() {
+    run_test(|fixture| {
+        fixture.run("CREATE TABLE numbers (n int)");
+        let list = join_numbers(50_000, ",", |index| index.to_string());
+        fixture.check_statements([
+            format!("SELECT * FROM numbers WHERE n IN ({list})"),
+            format!("SELECT '{{{list},{list},{list}}}'::int[], '[{list},{list},{list}]'::jsonb"),
+            format!("SELECT E'{}'", "\\n''".repeat(2_000_000)),
+            format!("SELECT 1 /* {} */", "* ".repeat(4_000_000)),
+            format!(
+                "INSERT INTO numbers VALUES {}",
+                join_numbers(20_000, ",", |n| format!("({n})"))
+            ),
+            format!(
+                "SELECT * FROM numbers WHERE {}",
+                join_numbers(5000, " AND ", |n| format!("n <> {n}"))
+            ),
+            format!(
+                "SELECT * FROM numbers WHERE {}",
+                join_numbers(5000, " OR ", |n| format!("n + 1 = {n}"))
+            ),
+            format!(
+                "SELECT CASE {} END FROM numbers",
+                join_numbers(5000, " ", |n| format!("WHEN n = {n} THEN {n}"))
+            ),
+            format!("SELECT {} FROM numbers", join_numbers(300, ",", |n| format!("sum(n + {n})"))),
+        ]);
+    });
+}

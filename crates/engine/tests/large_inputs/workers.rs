@@ -1,0 +1,77 @@
+//! The answers of offloaded work, and what happens to work that cannot be stopped.
+
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use celldb_engine::testing::MemoryLog;
+use celldb_engine::{Database, find_job_database};
+use celldb_protocol::DatabaseId;
+use celldb_sql_types::{SqlResult, SqlState, offload, sql_error};
+use tokio::task::spawn_local;
+
+use crate::harness::{open_session, run_test};
+use crate::samples::create_samples;
+
+#[test]
+fn workers_see_enums_and_return_errors() {
+    run_test(|fixture| {
+        create_samples(fixture);
+        for (sql, expected) in [
+            (
+                "SELECT j.value ?& a.value, j.value ?& (a.value || '{x}'), j.value ?| '{x,5}' FROM large_jsonb_array j, large_array a",
+                "t|f|t",
+            ),
+            (
+                "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY -g) FROM generate_series(1, 100000) g",
+                "-50000.5",
+            ),
+            (
+                "SELECT (array_agg(s ORDER BY s DESC))[50000:50001] FROM (SELECT (g % 2 + 1)::text::status s FROM generate_series(1, 100000) g) t",
+                "{2,1}",
+            ),
+            (
+                "SELECT (string_to_array(repeat('now,', 50000) || 'now', ',')::timestamptz[])[9] = now()",
+                "t",
+            ),
+            (
+                "DO $$ BEGIN PERFORM decode(value, 'hex') FROM large_text; RAISE 'no error'; EXCEPTION WHEN invalid_parameter_value THEN END $$",
+                "",
+            ),
+        ] {
+            assert_eq!(fixture.run(sql), expected, "{sql}");
+        }
+    });
+}
+
+/// Offloads `job` in a statement that is cancelled once it waits.
+fn run_cancelled_job(database: &Database, job: impl FnOnce() + Send + 'static) -> SqlResult<()> {
+    let session = open_session(database);
+    let cancelled_session = session.clone();
+    spawn_local(async move {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        cancelled_session.cancel(sql_error!(QUERY_CANCELED, "statement timeout"));
+    });
+    session.run_preemptible(|| offload(job))
+}
+
+#[test]
+fn endless_jobs_are_cancellable_limited_and_block_no_other_database() {
+    run_test(|fixture| {
+        let lock = Arc::new(RwLock::new(()));
+        let guard = lock.write();
+        for _ in 0..20 {
+            let lock = Arc::clone(&lock);
+            let result = run_cancelled_job(&fixture.database, move || drop(lock.read()));
+            assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);
+        }
+        let running_job_count = Arc::strong_count(&lock) - 1;
+        assert_eq!(running_job_count, 4);
+
+        let run_job =
+            |database| open_session(database).run_preemptible(|| offload(find_job_database));
+        let other_database = fixture.engine.open_database(DatabaseId(2), MemoryLog::new());
+        assert_eq!(run_job(&other_database), Ok(Some(DatabaseId(2))));
+        drop(guard);
+        assert_eq!(run_job(&fixture.database), Ok(Some(DatabaseId(1))));
+    });
+}
