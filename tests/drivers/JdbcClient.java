@@ -23,6 +23,7 @@ public class JdbcClient {
       checkTypes(connection);
       checkBulkTransfers(connection);
       checkCancellation(connection);
+      checkSchemaChange(connection);
       makePayments(connection);
     }
   }
@@ -75,6 +76,19 @@ public class JdbcClient {
       throw new AssertionError("pg_sleep was not cancelled");
     } catch (SQLException error) {
       checkEqual(error.getSQLState(), "57014");
+    }
+  }
+
+  /** The driver prepares a named statement again after its result columns have changed. */
+  private static void checkSchemaChange(Connection connection) throws SQLException {
+    try (Statement migration = connection.createStatement();
+        PreparedStatement query = connection.prepareStatement("SELECT * FROM jdbc_migration")) {
+      migration.execute("CREATE TABLE jdbc_migration AS SELECT 1 AS id");
+      for (int iteration = 0; iteration < 8; iteration++) {
+        checkEqual(query.executeQuery().getMetaData().getColumnCount(), 1);
+      }
+      migration.execute("ALTER TABLE jdbc_migration ADD COLUMN fee int");
+      checkEqual(query.executeQuery().getMetaData().getColumnCount(), 2);
     }
   }
 

@@ -40,6 +40,15 @@ async def check_features(connection: Any) -> None:
         assert await connection.fetchval("SELECT 1") == 1
 
 
+async def check_schema_change(connection: Any) -> None:
+    """The driver prepares a cached statement again after its result columns have changed."""
+    query = "SELECT * FROM asyncpg_migration"
+    await connection.execute("CREATE TABLE asyncpg_migration AS SELECT 1 AS id")
+    assert tuple(await connection.fetchrow(query)) == (1,)
+    await connection.execute("ALTER TABLE asyncpg_migration ADD COLUMN fee int DEFAULT 2")
+    assert tuple(await connection.fetchrow(query)) == (1, 2)
+
+
 async def make_payment(connection: Any, number: int) -> None:
     if number % 2 == 0:
         assert await connection.fetchval(INSERT, number, Decimal("9.99")) == Decimal("9.99")
@@ -52,6 +61,7 @@ async def main() -> None:
     async with asyncpg.create_pool(sys.argv[1], min_size=1, max_size=1) as pool:
         async with pool.acquire() as connection:
             await check_features(connection)
+            await check_schema_change(connection)
         async with pool.acquire() as connection:
             number = 1
             while await connection.fetch("SELECT * FROM control"):

@@ -219,6 +219,7 @@ pub fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
         (b't', error.table.as_deref()),
         (b'c', error.column.as_deref()),
         (b'n', error.constraint.as_deref()),
+        (b'R', error.routine.as_deref()),
     ];
     write_message(output, tag, |output| {
         for (code, text) in fields {

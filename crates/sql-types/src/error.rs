@@ -23,6 +23,8 @@ pub struct ErrorFields {
     pub constraint: Option<String>,
     pub table: Option<String>,
     pub column: Option<String>,
+    /// The function of PostgreSQL that reports this error, if drivers depend on it.
+    pub routine: Option<String>,
     /// One-based character index into the statement text.
     pub position: Option<u32>,
 }
@@ -47,6 +49,7 @@ impl SqlError {
             constraint: None,
             table: None,
             column: None,
+            routine: None,
             position: None,
         }))
     }
@@ -54,6 +57,15 @@ impl SqlError {
     /// Returns 0A000 with the message "`feature` is not supported".
     pub fn unsupported(feature: impl fmt::Display) -> Self {
         sql_error!(FEATURE_NOT_SUPPORTED, "{feature} is not supported")
+    }
+
+    /// Returns the error of a prepared statement whose result columns have changed. JDBC and
+    /// asyncpg recognize it by its routine, and prepare the statement again.
+    pub fn changed_result_type() -> Self {
+        let mut error =
+            sql_error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        error.routine = Some("RevalidateCachedQuery".to_owned());
+        error
     }
 
     /// Returns XX000, for a state that only a bug can produce.

@@ -180,10 +180,7 @@ pub(super) fn update_plan(plan: &mut Rc<Plan>, catalog: &Rc<Catalog>) -> SqlResu
         if new_plan.get_columns() != plan.get_columns()
             || new_plan.get_parameter_types() != plan.get_parameter_types()
         {
-            return Err(sql_error!(
-                FEATURE_NOT_SUPPORTED,
-                "cached plan must not change result type"
-            ));
+            return Err(SqlError::changed_result_type());
         }
         *plan = new_plan;
     }
