@@ -276,6 +276,8 @@ pub enum StateChange {
     /// Replaces [`SessionState::settings`].
     Settings(Vec<(String, String)>),
     SessionLocks(bool),
+    /// Sets [`SessionState::database_settings`].
+    DatabaseSettings(Vec<(String, String)>),
 }
 
 /// A part of a request.
@@ -300,6 +302,8 @@ pub struct SessionState {
     pub database_name: String,
     pub process_id: i32,
     pub startup_settings: Vec<(String, String)>,
+    /// The results of `ALTER DATABASE` as of the login. `None` until an owner has read them.
+    pub database_settings: Option<Vec<(String, String)>>,
     /// The results of committed `SET` statements.
     pub settings: Vec<(String, String)>,
     pub statements: BTreeMap<Bytes, SavedStatement>,
@@ -333,6 +337,7 @@ impl SessionState {
                 }
                 StateChange::DeallocateAll => self.statements.retain(|name, _| name.is_empty()),
                 StateChange::Settings(settings) => self.settings = settings,
+                StateChange::DatabaseSettings(settings) => self.database_settings = Some(settings),
                 StateChange::SessionLocks(has_locks) => self.has_session_locks = has_locks,
             }
         }

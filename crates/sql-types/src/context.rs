@@ -1,6 +1,6 @@
 //! The inputs of a function or a cast other than its arguments.
 
-use crate::{ContextSnapshot, EnumType, SqlError, SqlResult, TimeZone, Timestamp};
+use crate::{CaseMapping, ContextSnapshot, EnumType, SqlError, SqlResult, TimeZone, Timestamp};
 
 /// What text input depends on: the session's time zone, and the meaning of `'now'`.
 pub trait TimeContext {
@@ -13,6 +13,7 @@ pub trait Context: TimeContext {
     fn get_statement_time(&self) -> Timestamp;
     fn get_clock_time(&self) -> Timestamp;
     fn fill_random_bytes(&self, bytes: &mut [u8]);
+    fn get_case_mapping(&self) -> CaseMapping;
     fn find_enum(&self, oid: u32) -> Option<&EnumType>;
     fn create_snapshot(&self) -> ContextSnapshot;
 }

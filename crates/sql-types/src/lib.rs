@@ -1,8 +1,8 @@
 //! PostgreSQL's data types: codecs, casts, operators and functions.
 //!
-//! Every operation gives the result or the SQLSTATE of PostgreSQL 15 under the C locale, or fails
-//! with 0A000. The crate performs no I/O: the time, the time zone, randomness and enum definitions
-//! come from a [`Context`].
+//! Every operation gives the result or the SQLSTATE of PostgreSQL 15 under the C collation, or
+//! fails with 0A000. The crate performs no I/O: the time, the time zone, the case mapping,
+//! randomness and enum definitions come from a [`Context`].
 //!
 //! - [`Type`] and [`Value`] are the data model.
 //! - `codec` converts values to and from the wire formats and the form that SQLite stores.
@@ -67,6 +67,7 @@ pub use offload::{
     run_with_cost, set_workers, should_offload,
 };
 pub use sql_state::SqlState;
+pub use text::CaseMapping;
 pub use text::keyword::{KeywordCategory, get_keyword_category};
 pub use text::quote::{quote_identifier, quote_literal};
 pub use typmod::{NO_TYPMOD, apply_typmod};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use celldb_sql_types::{
-    Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp, Value,
+    CaseMapping, Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp, Value,
 };
 
 use crate::bind::TableUse;
@@ -78,12 +78,17 @@ impl Context for Environment<'_> {
         self.host.fill_random(bytes);
     }
 
+    fn get_case_mapping(&self) -> CaseMapping {
+        self.catalog.get_settings().get_case_mapping()
+    }
+
     fn find_enum(&self, oid: u32) -> Option<&EnumType> {
         self.catalog.find_enum(oid)
     }
 
     fn create_snapshot(&self) -> ContextSnapshot {
         ContextSnapshot {
+            case_mapping: self.get_case_mapping(),
             enums: copy_enums(self.catalog),
             time_zone: self.get_time_zone(),
             transaction_time: self.get_transaction_time(),
@@ -141,12 +146,17 @@ impl Context for CompileContext<'_> {
         self.is_session_dependent.store(true, Ordering::Relaxed);
     }
 
+    fn get_case_mapping(&self) -> CaseMapping {
+        self.catalog.get_settings().get_case_mapping()
+    }
+
     fn find_enum(&self, oid: u32) -> Option<&EnumType> {
         self.catalog.find_enum(oid)
     }
 
     fn create_snapshot(&self) -> ContextSnapshot {
         ContextSnapshot {
+            case_mapping: self.get_case_mapping(),
             enums: copy_enums(self.catalog),
             time_zone: TimeZone::default(),
             transaction_time: Timestamp(0),

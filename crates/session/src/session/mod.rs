@@ -7,6 +7,7 @@ mod commit;
 mod copy;
 mod execution;
 mod extended;
+mod login;
 mod portals;
 mod simple;
 mod statements;
@@ -162,11 +163,13 @@ impl Session {
         self.attachment.check_open()?;
         self.sequence = job.sequence;
         let retry = job.restoration.as_ref().and_then(|restoration| restoration.retry);
-        self.block.refusal = find_refusal(job.is_refused, retry);
+        // An overloaded node still accepts logins.
+        self.block.refusal = find_refusal(false, retry);
         self.output.begin_request(job.arrival_round, retry);
         if let Some(restoration) = job.restoration {
             self.restore_state(*restoration, &job.data)?;
         }
+        self.block.refusal = find_refusal(job.is_refused, retry);
         loop {
             let offset = self.output.progress.message_offset as usize;
             let rest = job.data.get(offset..).unwrap_or_default();
@@ -323,6 +326,9 @@ impl Session {
                 (self.output.buffer, self.output.progress) = (data, progress);
             }
         }
+        if state.database_settings.is_none() {
+            state.database_settings = Some(self.load_database_settings()?);
+        }
         self.restore_session_objects(&mut state).map_err(|error| match retry {
             Some(_) => create_unknown_outcome_error(&format!(
                 "The session cannot continue: {}.",
@@ -355,10 +361,10 @@ impl Session {
                 "the advisory locks of the session were lost in a takeover"
             ));
         }
-        self.context
-            .settings
-            .borrow_mut()
-            .restore_committed(std::mem::take(&mut state.settings))?;
+        self.context.settings.borrow_mut().restore_committed(
+            state.database_settings.take().unwrap_or_default(),
+            std::mem::take(&mut state.settings),
+        )?;
         self.statements.restore(std::mem::take(&mut state.statements))
     }
 }

@@ -1,7 +1,5 @@
 //! Run-time settings. Changes are transactional, so each version is an immutable [`Values`].
 
-mod definition;
-
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,12 +7,12 @@ use std::time::Duration;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::{IsolationLevel, TransactionModes};
 use celldb_sql::SettingDescription;
-use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
-
-use self::definition::{DEFINITIONS, find_definition, parse_timeout};
-pub use self::definition::{
-    format_bool, format_isolation_level, parse_bool, parse_isolation_level,
+use celldb_sql::settings::{
+    DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, has_user_schema, normalize_value,
+    parse_timeout,
 };
+pub use celldb_sql::settings::{create_unknown_setting_error, format_bool, parse_bool};
+use celldb_sql_types::{SqlResult, TimeZone, sql_error};
 
 /// The limit on the names and values that one session sets.
 const MAX_SETTING_BYTES: usize = 1 << 20;
@@ -25,6 +23,7 @@ type ValueMap = BTreeMap<String, String>;
 /// One version of a session's settings.
 #[derive(Clone)]
 pub struct Values {
+    /// What `RESET` returns to: the startup parameters, or else the database's settings at login.
     startup: Rc<ValueMap>,
     session: ValueMap,
     /// Set by `SET LOCAL`.
@@ -62,7 +61,7 @@ impl Values {
                 isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
                 is_read_only: get_value("default_transaction_read_only") == "on",
             },
-            searches_user_schema: definition::has_user_schema(get_value("search_path")),
+            searches_user_schema: has_user_schema(get_value("search_path")),
             startup,
             session,
             local,
@@ -96,12 +95,21 @@ impl Settings {
         })
     }
 
-    /// Adopts the committed `settings` that an earlier owner reported.
-    pub fn restore_committed(&mut self, settings: Vec<(String, String)>) -> SqlResult<()> {
-        if !settings.is_empty() {
-            self.replace_maps(settings.into_iter().collect(), ValueMap::new())?;
-            self.committed = Rc::clone(&self.current);
+    /// Adopts the `database_values` that the session had at login, which its startup parameters
+    /// override, and the `session_values` that it has committed on earlier owners.
+    pub fn restore_committed(
+        &mut self,
+        database_values: Vec<(String, String)>,
+        session_values: Vec<(String, String)>,
+    ) -> SqlResult<()> {
+        if database_values.is_empty() && session_values.is_empty() {
+            return Ok(());
         }
+        let mut startup = ValueMap::from_iter(database_values);
+        startup.extend(ValueMap::clone(&self.current.startup));
+        let session = ValueMap::from_iter(session_values);
+        self.current = Values::new(Rc::new(startup), session, ValueMap::new())?;
+        self.committed = Rc::clone(&self.current);
         Ok(())
     }
 
@@ -257,23 +265,12 @@ pub fn get_display_name(name: &str) -> &str {
     find_definition(name).map_or(name, |definition| definition.name)
 }
 
-pub fn create_unknown_setting_error(name: &str) -> SqlError {
-    if definition::is_unsupported_name(name) {
-        return SqlError::unsupported(format!("the setting {name}"));
-    }
-    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+pub fn parse_isolation_level(text: &str) -> Option<IsolationLevel> {
+    use IsolationLevel::*;
+    let mut levels = [ReadUncommitted, ReadCommitted, RepeatableRead, Serializable].into_iter();
+    levels.find(|&level| format_isolation_level(level).eq_ignore_ascii_case(text))
 }
 
-fn normalize_value(name: &str, value: &str, user: &str) -> SqlResult<String> {
-    match (name, find_definition(name)) {
-        ("transaction_isolation" | "transaction_read_only", _) => {
-            Err(SqlError::unsupported(format!("changing {name} other than with SET")))
-        }
-        ("session_authorization", _) if value != user => {
-            Err(SqlError::unsupported("changing the session user"))
-        }
-        (_, Some(definition)) => definition.normalize_value(value),
-        (_, None) if name.contains('.') => Ok(value.to_owned()),
-        (_, None) => Err(create_unknown_setting_error(name)),
-    }
+pub fn format_isolation_level(level: IsolationLevel) -> &'static str {
+    ISOLATION_LEVEL_NAMES[level as usize]
 }

@@ -4,6 +4,7 @@
 mod cell;
 mod client;
 mod copy;
+mod database_settings;
 mod failover;
 mod faults;
 mod interleavings;

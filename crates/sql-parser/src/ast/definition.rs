@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{CodeObject, CreateFunction, CreateTrigger, Expr, QualifiedName, Query, TypeName};
+use super::{
+    CodeObject, Collation, CreateFunction, CreateTrigger, Expr, QualifiedName, Query, TypeName,
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Definition {
@@ -56,6 +58,10 @@ pub enum Definition {
         if_exists: bool,
         actions: Vec<AlterAction>,
     },
+    AlterDatabase {
+        name: String,
+        change: SettingChange,
+    },
     Drop(DropObjects),
     Truncate {
         tables: Vec<QualifiedName>,
@@ -78,6 +84,7 @@ impl Definition {
     pub fn get_object_names(&self) -> &[QualifiedName] {
         match self {
             Self::CreateSchema { .. }
+            | Self::AlterDatabase { .. }
             | Self::CreateExtension { .. }
             | Self::SetCodeOwner(_)
             | Self::DropCode { .. }
@@ -188,6 +195,7 @@ pub struct CreateTableAs {
 pub struct ColumnDefinition {
     pub name: String,
     pub type_name: TypeName,
+    pub collation: Option<Collation>,
     /// `NULL` or `NOT NULL`.
     pub is_nullable: Option<bool>,
     pub default: Option<ColumnDefault>,
@@ -414,6 +422,7 @@ pub enum ColumnChange {
     Rename(String),
     SetType {
         type_name: TypeName,
+        collation: Option<Collation>,
         using: Option<Expr>,
     },
     /// `None` for `DROP DEFAULT`.
@@ -452,4 +461,16 @@ pub enum CommentTarget {
     Code(CodeObject),
     Column { relation: QualifiedName, name: String },
     Constraint { table: QualifiedName, name: String },
+}
+
+/// The action of `ALTER DATABASE`. Names and values are as in [`super::SessionStatement::Set`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum SettingChange {
+    /// `values` is empty for `RESET` and `SET ... TO DEFAULT`.
+    Set {
+        name: String,
+        values: Vec<String>,
+    },
+    SetFromCurrent(String),
+    ResetAll,
 }

@@ -22,7 +22,7 @@ impl Expr {
             | Field { operand, .. }
             | AllFields(operand)
             | Cast { operand, .. }
-            | Collate(operand) => vec![operand],
+            | Collate(operand, _) => vec![operand],
             Binary { left, right, .. }
             | IsDistinct { left, right, .. }
             | QuantifiedArray { left, array: right, .. }
@@ -173,7 +173,7 @@ pub enum ExprKind {
         type_name: Box<TypeName>,
     },
     /// `COLLATE` with `"C"`, `"POSIX"`, `ucs_basic` or `"default"`, which all compare bytes.
-    Collate(Box<Expr>),
+    Collate(Box<Expr>, Collation),
     Case {
         operand: Option<Box<Expr>>,
         branches: Vec<CaseBranch>,
@@ -340,4 +340,13 @@ pub enum FrameExclusion {
     CurrentRow,
     Group,
     Ties,
+}
+
+/// The supported collations, which all compare bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Collation {
+    /// Has the database's case mapping.
+    Default,
+    /// `"C"` and its aliases, in which only ASCII letters have a case.
+    Ascii,
 }

@@ -1,5 +1,7 @@
 //! Transaction control, session state and `COPY`.
 
+use celldb_sql_types::{SqlResult, quote_identifier, sql_error};
+
 use super::{ColumnName, Expr, QualifiedName, Query, Statement, TypeName};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -91,6 +93,19 @@ pub enum SessionStatement {
     Close(Option<String>),
     /// `UNLISTEN`, which has no effect because `LISTEN` is not supported.
     Unlisten,
+}
+
+/// Returns the text that `SET name TO values` assigns, or `None` for `DEFAULT`.
+pub fn join_setting_values(name: &str, values: &[String]) -> SqlResult<Option<String>> {
+    match (name, values) {
+        (_, []) => Ok(None),
+        ("search_path", _) => {
+            let schemas: Vec<_> = values.iter().map(|value| quote_identifier(value)).collect();
+            Ok(Some(schemas.join(", ")))
+        }
+        ("datestyle", _) | (_, [_]) => Ok(Some(values.join(", "))),
+        _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument")),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

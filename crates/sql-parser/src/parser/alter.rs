@@ -150,9 +150,9 @@ impl Parser<'_> {
         }
         if self.accept("type") || self.accept_sequence(&["set", "data", "type"]) {
             let type_name = self.parse_type_name()?;
-            self.parse_column_collation(&type_name)?;
+            let collation = self.parse_column_collation(&type_name)?;
             let using = self.parse_clause(&["using"], Self::parse_expression)?;
-            Ok(ColumnChange::SetType { type_name, using })
+            Ok(ColumnChange::SetType { type_name, collation, using })
         } else if self.accept_sequence(&["set", "default"]) {
             Ok(ColumnChange::SetDefault(Some(self.parse_expression()?)))
         } else if self.accept("add") {

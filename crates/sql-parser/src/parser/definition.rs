@@ -46,6 +46,7 @@ impl Parser<'_> {
         match self.parse_label()?.as_str() {
             "create" => self.parse_create(),
             "alter" if self.is_at_any(&["function", "domain"]) => self.parse_alter_code(),
+            "alter" if self.accept("database") => self.parse_alter_database(),
             "reindex" => self.parse_reindex(),
             "alter" => self.parse_alter(),
             "do" => self.parse_do(),

@@ -3,11 +3,10 @@
 use celldb_sql_types::{KeywordCategory, SqlResult, get_keyword_category, sql_error};
 
 use super::Parser;
-use crate::ast::{ColumnName, Position, QualifiedName};
+use crate::ast::{Collation, ColumnName, Position, QualifiedName};
 use crate::lexer::TokenKind;
 
-/// The collations that compare bytes, as the database's default collation does.
-const BYTEWISE_COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
+const ASCII_COLLATIONS: [&str; 3] = ["C", "POSIX", "ucs_basic"];
 
 impl Parser<'_> {
     /// Returns the category of a word or a quoted identifier.
@@ -134,10 +133,12 @@ impl Parser<'_> {
     }
 
     /// Parses the name after `COLLATE`, and refuses a collation that does not compare bytes.
-    pub(super) fn parse_collation(&mut self) -> SqlResult<()> {
+    pub(super) fn parse_collation(&mut self) -> SqlResult<Collation> {
         let collation = self.parse_name()?;
-        if BYTEWISE_COLLATIONS.contains(&collation.name.as_str()) {
-            return Ok(());
+        match collation.name.as_str() {
+            "default" => return Ok(Collation::Default),
+            name if ASCII_COLLATIONS.contains(&name) => return Ok(Collation::Ascii),
+            _ => {}
         }
         let error = self.create_unsupported_error(format!("collation \"{collation}\""));
         Err(error.with_position(collation.position.0))

@@ -148,8 +148,7 @@ impl Parser<'_> {
             }
             Precedence::Collate => {
                 self.advance();
-                self.parse_collation()?;
-                Ok(ExprKind::Collate(Box::new(left)))
+                Ok(ExprKind::Collate(Box::new(left), self.parse_collation()?))
             }
             Precedence::Cast => {
                 self.advance();

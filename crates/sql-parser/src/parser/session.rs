@@ -3,7 +3,9 @@
 use celldb_sql_types::{KeywordCategory, SqlResult};
 
 use super::Parser;
-use crate::ast::{DiscardTarget, SessionStatement, Statement, TransactionStatement};
+use crate::ast::{
+    Definition, DiscardTarget, SessionStatement, SettingChange, Statement, TransactionStatement,
+};
 
 /// The settings that `SHOW` and `RESET` name with keywords.
 const KEYWORD_SETTINGS: &[(&[&str], &str)] = &[
@@ -44,28 +46,58 @@ impl Parser<'_> {
             let modes = self.parse_transaction_modes()?;
             return Ok(Statement::Transaction(TransactionStatement::SetModes(modes)));
         }
-        let (name, values) = self.parse_setting_assignment()?;
+        let SettingChange::Set { name, values } = self.parse_setting_assignment()? else {
+            return Err(self.create_unsupported_error("SET ... FROM CURRENT"));
+        };
         Ok(Statement::Session(SessionStatement::Set { name, values, is_local }))
     }
 
-    fn parse_setting_assignment(&mut self) -> SqlResult<(String, Vec<String>)> {
+    pub(super) fn parse_alter_database(&mut self) -> SqlResult<Definition> {
+        let name = self.parse_identifier()?;
+        let actions = [
+            "allow_connections",
+            "connection",
+            "is_template",
+            "owner",
+            "refresh",
+            "rename",
+            "with",
+        ];
+        self.refuse_keywords("ALTER DATABASE ...", &actions)?;
+        self.refuse(&["set", "tablespace"], "a tablespace")?;
+        let change = if self.accept("reset") {
+            let create_reset = |name| SettingChange::Set { name, values: Vec::new() };
+            self.parse_setting_or_all()?.map_or(SettingChange::ResetAll, create_reset)
+        } else {
+            self.expect("set")?;
+            self.parse_setting_assignment()?
+        };
+        Ok(Definition::AlterDatabase { name, change })
+    }
+
+    fn parse_setting_assignment(&mut self) -> SqlResult<SettingChange> {
         if !matches!(self.peek_symbol(1), "." | "=" | "to")
             && let Some(name) = self.accept_choice(KEYWORD_ASSIGNMENTS)
         {
             if self.accept("interval") {
                 let offset = crate::quote_literal(&self.parse_string()?);
                 self.accept_sequence(&["hour", "to", "minute"]);
-                return Ok((name.to_owned(), vec![format!("interval {offset}")]));
+                let values = vec![format!("interval {offset}")];
+                return Ok(SettingChange::Set { name: name.into(), values });
             }
             let is_default = self.accept_any(&["default", "local"]);
             let values = if is_default { Vec::new() } else { vec![self.parse_option_value()?] };
-            return Ok((name.to_owned(), values));
+            return Ok(SettingChange::Set { name: name.into(), values });
         }
         let name = self.parse_setting_name()?;
-        self.refuse(&["from", "current"], "SET ... FROM CURRENT")?;
+        if self.accept_sequence(&["from", "current"]) {
+            return Ok(SettingChange::SetFromCurrent(name));
+        }
         self.expect_choice(&[(&["="], ()), (&["to"], ())])?;
         let is_default = self.accept("default");
-        Ok((name, if is_default { Vec::new() } else { self.parse_list(Self::parse_option_value)? }))
+        let values =
+            if is_default { Vec::new() } else { self.parse_list(Self::parse_option_value)? };
+        Ok(SettingChange::Set { name, values })
     }
 
     fn parse_setting_name(&mut self) -> SqlResult<String> {

@@ -4,7 +4,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
 use crate::ast::{
-    ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
+    Collation, ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
     CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, IndexOptions,
     LikeProperty, QualifiedName, ReferentialAction, TableElement, TypeName,
 };
@@ -109,7 +109,8 @@ impl Parser<'_> {
         constraints: &mut Vec<ConstraintDefinition>,
     ) -> SqlResult<ColumnDefinition> {
         let type_name = self.parse_type_name()?;
-        let mut column = ColumnDefinition { name, type_name, is_nullable: None, default: None };
+        let mut column =
+            ColumnDefinition { name, type_name, collation: None, is_nullable: None, default: None };
         self.refuse_keywords("a column with", &["compression", "storage"])?;
         loop {
             let name = self.parse_clause(&["constraint"], Self::parse_identifier)?;
@@ -131,7 +132,9 @@ impl Parser<'_> {
         } else if let Some(default) = self.parse_column_default()? {
             column.default.replace(default).map(|_| "multiple default values specified")
         } else {
-            return self.parse_column_collation(&column.type_name);
+            let collation = self.parse_column_collation(&column.type_name)?;
+            column.collation = collation.or(column.collation);
+            return Ok(collation.is_some());
         };
         problem.map_or(Ok(true), |problem| {
             let error = sql_error!(SYNTAX_ERROR, "{problem} for column \"{}\"", column.name);
@@ -139,16 +142,19 @@ impl Parser<'_> {
         })
     }
 
-    /// Parses an optional `COLLATE` for a column of `type_name`, and returns whether there is one.
-    pub(super) fn parse_column_collation(&mut self, type_name: &TypeName) -> SqlResult<bool> {
-        let has_collation = self.parse_clause(&["collate"], Self::parse_collation)?.is_some();
+    /// Parses an optional `COLLATE` for a column of `type_name`.
+    pub(super) fn parse_column_collation(
+        &mut self,
+        type_name: &TypeName,
+    ) -> SqlResult<Option<Collation>> {
+        let collation = self.parse_clause(&["collate"], Self::parse_collation)?;
         let QualifiedName { name, position, .. } = &type_name.name;
-        if has_collation && !matches!(name.as_str(), "text" | "varchar" | "bpchar" | "name") {
+        if collation.is_some() && !matches!(name.as_str(), "text" | "varchar" | "bpchar" | "name") {
             let error =
                 sql_error!(DATATYPE_MISMATCH, "collations are not supported by type {name}");
             return Err(error.with_position(position.0));
         }
-        Ok(has_collation)
+        Ok(collation)
     }
 
     fn parse_column_default(&mut self) -> SqlResult<Option<ColumnDefault>> {

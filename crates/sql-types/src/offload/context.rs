@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::{Context, EnumType, TimeContext, TimeZone, Timestamp};
+use crate::{CaseMapping, Context, EnumType, TimeContext, TimeZone, Timestamp};
 
 /// What a function that is not volatile may read.
 #[derive(Clone)]
 pub struct ContextSnapshot {
     pub enums: Vec<(u32, EnumType)>,
+    pub case_mapping: CaseMapping,
     pub time_zone: TimeZone,
     pub transaction_time: Timestamp,
     pub statement_time: Timestamp,
@@ -44,6 +45,10 @@ impl Context for ContextSnapshot {
 
     fn fill_random_bytes(&self, _bytes: &mut [u8]) {
         unreachable!("a volatile function was offloaded")
+    }
+
+    fn get_case_mapping(&self) -> CaseMapping {
+        self.case_mapping
     }
 
     fn find_enum(&self, oid: u32) -> Option<&EnumType> {

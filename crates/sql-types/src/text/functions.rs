@@ -118,19 +118,6 @@ fn overlay_text(text: &str, replacement: &str, start: i64, length: i64) -> SqlRe
     join_strings([prefix, replacement, get_substring(text, start + length, None)?], "")
 }
 
-fn capitalize_words(text: &str) -> String {
-    let mut is_in_word = false;
-    let convert = |character: char| {
-        let is_continuation = std::mem::replace(&mut is_in_word, character.is_ascii_alphanumeric());
-        if is_continuation {
-            character.to_ascii_lowercase()
-        } else {
-            character.to_ascii_uppercase()
-        }
-    };
-    text.chars().map(convert).collect()
-}
-
 fn convert_code_point(code: i64) -> SqlResult<char> {
     let Ok(code) = u32::try_from(code) else {
         return Err(sql_error!(INVALID_PARAMETER_VALUE, "character number must be positive"));
@@ -147,9 +134,6 @@ pub(super) fn register_functions(registry: &mut Registry) {
         "octet_length"(text: Text) -> Int4 = text.len();
         "octet_length"(text: Bpchar) -> Int4 = text.len();
         "bit_length"(text: Text) -> Int4 = text.len() * 8;
-        "lower"(text: Text) -> Text = text.to_ascii_lowercase();
-        "upper"(text: Text) -> Text = text.to_ascii_uppercase();
-        "initcap"(text: Text) -> Text = capitalize_words(text);
         "substr substring"(text: Text, start: Int4) -> Text = get_substring(text, start, None)?;
         "substr substring"(text: Text, start: Int4, length: Int4) -> Text =
             get_substring(text, start, Some(length))?;

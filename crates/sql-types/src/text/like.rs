@@ -1,7 +1,8 @@
 //! `LIKE`, `ILIKE`, and the translation of `SIMILAR TO` into a regular expression.
 
+use super::unicode::Case;
 use crate::function::registry::Registry;
-use crate::{SqlError, SqlResult, count_steps};
+use crate::{CaseMapping, Context, SqlError, SqlResult, count_steps};
 
 /// Matches without recursion: after a mismatch, the last `%` absorbs more characters.
 fn match_like(mut text: &str, mut pattern: &str, ignores_case: bool) -> SqlResult<bool> {
@@ -42,6 +43,15 @@ fn match_like(mut text: &str, mut pattern: &str, ignores_case: bool) -> SqlResul
             None => return Ok(false),
         };
     }
+}
+
+fn match_ilike(text: &str, pattern: &str, context: &dyn Context) -> SqlResult<bool> {
+    let mapping = context.get_case_mapping();
+    if mapping == CaseMapping::Ascii || text.is_ascii() && pattern.is_ascii() {
+        return match_like(text, pattern, true);
+    }
+    let convert = |text| mapping.convert_text(text, Case::Lower);
+    match_like(&convert(text)?, &convert(pattern)?, false)
 }
 
 /// Skips the first character of `text`, and those with which a match of `pattern` cannot start.
@@ -121,11 +131,11 @@ fn convert_similar_pattern(pattern: &str, escape: &str) -> SqlResult<String> {
 pub(super) fn register_functions(registry: &mut Registry) {
     // The padding of char(n) takes part in the match.
     macro_rules! define_operators {
-        ($($type:ident),+) => {$(define_functions! { registry;
+        ($($type:ident),+) => {$(define_functions! { registry, context;
             "~~"(text: $type, pattern: Text) -> Bool = match_like(text, pattern, false)?;
             "!~~"(text: $type, pattern: Text) -> Bool = !match_like(text, pattern, false)?;
-            "~~*"(text: $type, pattern: Text) -> Bool = match_like(text, pattern, true)?;
-            "!~~*"(text: $type, pattern: Text) -> Bool = !match_like(text, pattern, true)?;
+            "~~*"(text: $type, pattern: Text) -> Bool = match_ilike(text, pattern, context)?;
+            "!~~*"(text: $type, pattern: Text) -> Bool = !match_ilike(text, pattern, context)?;
         })+};
     }
     define_operators!(Text, Bpchar, Name);

@@ -1,5 +1,6 @@
-//! The string types, in UTF-8 under the C locale: only ASCII letters have a case.
+//! The string types, in UTF-8 under the C collation.
 
+mod case;
 mod format;
 mod functions;
 mod hash;
@@ -7,12 +8,15 @@ pub(crate) mod keyword;
 mod like;
 pub(crate) mod quote;
 mod regex;
+mod regex_alphabet;
 mod regex_ambiguity;
 mod regex_syntax;
 pub(crate) mod template;
+mod unicode;
 
 use std::ops::Range;
 
+pub use self::case::CaseMapping;
 use crate::function::registry::Registry;
 use crate::value::check_value_size;
 use crate::{BYTES_PER_STEP, SqlResult, Type, count_steps};
@@ -21,6 +25,7 @@ use crate::{BYTES_PER_STEP, SqlResult, Type, count_steps};
 pub(crate) const MAX_NAME_BYTES: usize = 63;
 
 pub(crate) fn register_functions(registry: &mut Registry) {
+    case::register_functions(registry);
     format::register_functions(registry);
     functions::register_functions(registry);
     like::register_functions(registry);

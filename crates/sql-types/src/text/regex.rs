@@ -12,13 +12,14 @@ use regex_automata::meta::{Config, Regex};
 use regex_automata::util::captures::Captures;
 use regex_automata::{Anchored, Input, MatchKind, Span};
 
+use super::regex_alphabet::Alphabet;
 use super::regex_ambiguity::create_inverse_pattern;
 use super::regex_syntax::{Translation, create_syntax_error, translate};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::value::check_value_size;
 use crate::{
-    BYTES_PER_STEP, Cost, SqlError, SqlResult, Value, count_steps, offload, run_with_cost,
+    BYTES_PER_STEP, Context, Cost, SqlError, SqlResult, Value, count_steps, offload, run_with_cost,
     should_offload,
 };
 
@@ -35,6 +36,7 @@ thread_local! {
 struct Pattern {
     source: String,
     ignores_case: bool,
+    alphabet: Alphabet,
     first_match: Regex,
     longest_match: Regex,
     /// See [`create_inverse_pattern`].
@@ -45,9 +47,23 @@ struct Pattern {
 }
 
 impl Pattern {
-    fn get_cached(source: &str, ignores_case: bool) -> SqlResult<Arc<Self>> {
-        let is_same =
-            |entry: &&Arc<Self>| entry.source == source && entry.ignores_case == ignores_case;
+    /// The result is valid for `text` only.
+    fn get_cached(
+        source: &str,
+        ignores_case: bool,
+        text: &str,
+        context: &dyn Context,
+    ) -> SqlResult<Arc<Self>> {
+        let may_have_classes = source.contains(['\\', ':']);
+        let alphabet = Alphabet::from_text(
+            if may_have_classes { text } else { "" },
+            context.get_case_mapping(),
+        );
+        let is_same = |entry: &&Arc<Self>| {
+            entry.source == source
+                && entry.ignores_case == ignores_case
+                && entry.alphabet == alphabet
+        };
         if let Some(pattern) = CACHE.with_borrow(|cache| cache.iter().find(is_same).cloned()) {
             return Ok(pattern);
         }
@@ -56,7 +72,8 @@ impl Pattern {
             if source.contains('{') { MAX_AUTOMATON_BYTES } else { source.len() * STATE_BYTES };
         let cost = Cost::of_elements(byte_count);
         count_steps(cost.get_step_count())?;
-        let pattern = Arc::new(run_with_cost(cost, || Self::compile(source, ignores_case))?);
+        let pattern =
+            Arc::new(run_with_cost(cost, || Self::compile(source, ignores_case, alphabet))?);
         CACHE.with_borrow_mut(|cache| {
             cache.truncate(CACHE_CAPACITY - 1);
             cache.push_front(Arc::clone(&pattern));
@@ -79,9 +96,9 @@ impl Pattern {
         offload(move || search(&self, &text))?
     }
 
-    fn compile(source: &str, ignores_case: bool) -> SqlResult<Self> {
+    fn compile(source: &str, ignores_case: bool, alphabet: Alphabet) -> SqlResult<Self> {
         let Translation { pattern, has_greedy_part, has_lazy_part } =
-            translate(source, ignores_case)?;
+            translate(source, ignores_case, &alphabet)?;
         // The nesting limit bounds the stack that compilation uses.
         let syntax = regex_automata::util::syntax::Config::new().nest_limit(50);
         let tree = regex_automata::util::syntax::parse_with(&pattern, &syntax)
@@ -107,6 +124,7 @@ impl Pattern {
         Ok(Self {
             source,
             ignores_case,
+            alphabet,
             state_count: first_match.memory_usage().div_ceil(STATE_BYTES),
             first_match,
             longest_match,
@@ -151,8 +169,13 @@ impl Pattern {
 
 /// Returns the first match, or all of them with the flag `g`. An empty match may directly follow
 /// another match.
-fn find_matches(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<(Span, Captures)>> {
-    let pattern = Pattern::get_cached(pattern, flags.ignores_case)?;
+fn find_matches(
+    context: &dyn Context,
+    text: &str,
+    pattern: &str,
+    flags: Flags,
+) -> SqlResult<Vec<(Span, Captures)>> {
+    let pattern = Pattern::get_cached(pattern, flags.ignores_case, text, context)?;
     pattern.run_search(text, move |pattern, text| collect_matches(text, pattern, flags))
 }
 
@@ -210,29 +233,44 @@ impl Flags {
     }
 }
 
-fn is_match(text: &str, pattern: &str, ignores_case: bool) -> SqlResult<bool> {
-    Pattern::get_cached(pattern, ignores_case)?
+fn is_match(
+    context: &dyn Context,
+    text: &str,
+    pattern: &str,
+    ignores_case: bool,
+) -> SqlResult<bool> {
+    Pattern::get_cached(pattern, ignores_case, text, context)?
         .run_search(text, |pattern, text| Ok(pattern.first_match.is_match(text)))
 }
 
 /// Returns, for each match, its groups, or the whole match if the pattern has none.
-fn extract_groups(text: &str, pattern: &str, flags: Flags) -> SqlResult<Vec<Vec<Value>>> {
+fn extract_groups(
+    context: &dyn Context,
+    text: &str,
+    pattern: &str,
+    flags: Flags,
+) -> SqlResult<Vec<Vec<Value>>> {
     let to_values = |(_, captures): (Span, Captures)| {
         let groups = captures.iter().skip(usize::from(captures.group_len() > 1));
         groups.map(|span| span.map_or(Value::Null, |span| text[span].into())).collect()
     };
-    Ok(find_matches(text, pattern, Flags { uses_groups: true, ..flags })?
+    Ok(find_matches(context, text, pattern, Flags { uses_groups: true, ..flags })?
         .into_iter()
         .map(to_values)
         .collect())
 }
 
-fn extract_first_group(text: &str, pattern: &str) -> SqlResult<Option<String>> {
-    let groups = extract_groups(text, pattern, Flags::default())?.concat();
+fn extract_first_group(
+    context: &dyn Context,
+    text: &str,
+    pattern: &str,
+) -> SqlResult<Option<String>> {
+    let groups = extract_groups(context, text, pattern, Flags::default())?.concat();
     Ok(groups.first().and_then(Value::as_str).map(str::to_owned))
 }
 
 fn replace_matches(
+    context: &dyn Context,
     text: &str,
     pattern: &str,
     replacement: &str,
@@ -240,7 +278,7 @@ fn replace_matches(
 ) -> SqlResult<String> {
     let (mut output, mut position) = (String::new(), 0);
     let uses_groups = replacement.contains('\\');
-    for (span, captures) in find_matches(text, pattern, Flags { uses_groups, ..flags })? {
+    for (span, captures) in find_matches(context, text, pattern, Flags { uses_groups, ..flags })? {
         count_steps(replacement.len())?;
         output += &text[position..span.start];
         position = span.end;
@@ -262,9 +300,14 @@ fn replace_matches(
 }
 
 /// An empty match at either end of `text`, or directly after another match, does not split.
-fn split_text(text: &str, pattern: &str, flags: &str) -> SqlResult<Vec<Value>> {
+fn split_text(
+    context: &dyn Context,
+    text: &str,
+    pattern: &str,
+    flags: &str,
+) -> SqlResult<Vec<Value>> {
     let (mut fields, mut position) = (Vec::new(), 0);
-    for (span, _) in find_matches(text, pattern, Flags::parse_with_scope(flags, true)?)? {
+    for (span, _) in find_matches(context, text, pattern, Flags::parse_with_scope(flags, true)?)? {
         if span.start < text.len() && span.end > position {
             fields.push(text[position..span.start].into());
             position = span.end;
@@ -276,47 +319,52 @@ fn split_text(text: &str, pattern: &str, flags: &str) -> SqlResult<Vec<Value>> {
 
 pub(super) fn register_functions(registry: &mut Registry) {
     macro_rules! define_operators {
-        ($($type:ident),+) => {$(define_functions! { registry;
-            "~"(text: $type, pattern: Text) -> Bool = is_match(text, pattern, false)?;
-            "!~"(text: $type, pattern: Text) -> Bool = !is_match(text, pattern, false)?;
-            "~*"(text: $type, pattern: Text) -> Bool = is_match(text, pattern, true)?;
-            "!~*"(text: $type, pattern: Text) -> Bool = !is_match(text, pattern, true)?;
+        ($($type:ident),+) => {$(define_functions! { registry, context;
+            "~"(text: $type, pattern: Text) -> Bool = is_match(context, text, pattern, false)?;
+            "!~"(text: $type, pattern: Text) -> Bool = !is_match(context, text, pattern, false)?;
+            "~*"(text: $type, pattern: Text) -> Bool = is_match(context, text, pattern, true)?;
+            "!~*"(text: $type, pattern: Text) -> Bool = !is_match(context, text, pattern, true)?;
         })+};
     }
     define_operators!(Text, Bpchar, Name);
-    define_functions! { registry;
-        "regexp_like"(text: Text, pattern: Text) -> Bool = is_match(text, pattern, false)?;
+    define_functions! { registry, context;
+        "regexp_like"(text: Text, pattern: Text) -> Bool =
+            is_match(context, text, pattern, false)?;
         "regexp_like"(text: Text, pattern: Text, flags: Text) -> Bool =
-            is_match(text, pattern, Flags::parse_with_scope(flags, false)?.ignores_case)?;
+            is_match(context, text, pattern, Flags::parse_with_scope(flags, false)?.ignores_case)?;
         "substring"(text: Text, pattern: Text) -> Nullable<Text> =
-            extract_first_group(text, pattern)?;
+            extract_first_group(context, text, pattern)?;
         "regexp_substr"(text: Text, pattern: Text) -> Nullable<Text> =
-            find_matches(text, pattern, Flags::default())?.pop().map(|(span, _)| &text[span]);
+            find_matches(context, text, pattern, Flags::default())?
+                .pop()
+                .map(|(span, _)| &text[span]);
         "regexp_count"(text: Text, pattern: Text) -> Int4 =
-            find_matches(text, pattern, Flags::parse("g")?)?.len();
+            find_matches(context, text, pattern, Flags::parse("g")?)?.len();
         "regexp_match"(text: Text, pattern: Text) -> Nullable<TextArray> =
-            extract_groups(text, pattern, Flags::default())?.pop();
+            extract_groups(context, text, pattern, Flags::default())?.pop();
         "regexp_match"(text: Text, pattern: Text, flags: Text) -> Nullable<TextArray> =
-            extract_groups(text, pattern, Flags::parse_with_scope(flags, false)?)?.pop();
+            extract_groups(context, text, pattern, Flags::parse_with_scope(flags, false)?)?.pop();
         "regexp_replace"(text: Text, pattern: Text, replacement: Text) -> Text =
-            replace_matches(text, pattern, replacement, Flags::default())?;
+            replace_matches(context, text, pattern, replacement, Flags::default())?;
         "regexp_replace"(text: Text, pattern: Text, replacement: Text, flags: Text) -> Text =
-            replace_matches(text, pattern, replacement, Flags::parse(flags)?)?;
+            replace_matches(context, text, pattern, replacement, Flags::parse(flags)?)?;
         "regexp_split_to_array"(text: Text, pattern: Text) -> TextArray =
-            split_text(text, pattern, "")?;
+            split_text(context, text, pattern, "")?;
         "regexp_split_to_array"(text: Text, pattern: Text, flags: Text) -> TextArray =
-            split_text(text, pattern, flags)?;
+            split_text(context, text, pattern, flags)?;
     }
     define_set_functions! { registry, context;
         "regexp_matches"(text: Text, pattern: Text) -> TextArray = into_rows(
-            extract_groups(text, pattern, Flags::default())?.into_iter().map(Value::Array),
+            extract_groups(context, text, pattern, Flags::default())?.into_iter().map(Value::Array),
         );
         "regexp_matches"(text: Text, pattern: Text, flags: Text) -> TextArray = into_rows(
-            extract_groups(text, pattern, Flags::parse(flags)?)?.into_iter().map(Value::Array),
+            extract_groups(context, text, pattern, Flags::parse(flags)?)?
+                .into_iter()
+                .map(Value::Array),
         );
         "regexp_split_to_table"(text: Text, pattern: Text) -> Text =
-            into_rows(split_text(text, pattern, "")?);
+            into_rows(split_text(context, text, pattern, "")?);
         "regexp_split_to_table"(text: Text, pattern: Text, flags: Text) -> Text =
-            into_rows(split_text(text, pattern, flags)?);
+            into_rows(split_text(context, text, pattern, flags)?);
     }
 }

@@ -1,14 +1,15 @@
 //! Translation of PostgreSQL's advanced regular expressions into the syntax of `regex-automata`.
 //! Back references and look-around, which a finite automaton cannot match, are refused.
 
-use std::fmt::Write;
-
+use super::regex_alphabet::Alphabet;
+use super::unicode::{Case, get_case_pairs};
 use crate::codec::text::split_while;
-use crate::{SqlError, SqlResult};
+use crate::{CaseMapping, SqlError, SqlResult};
 
 const MAX_REPETITION_COUNT: u32 = 255;
 /// Bounds the time and the memory of parsing, which precedes the limit on the automaton.
 const MAX_PATTERN_BYTES: usize = 64 << 10;
+const MAX_TRANSLATION_BYTES: usize = 64 * MAX_PATTERN_BYTES;
 
 pub(super) struct Translation {
     pub pattern: String,
@@ -19,6 +20,7 @@ pub(super) struct Translation {
 struct Translator<'a> {
     input: &'a str,
     ignores_case: bool,
+    alphabet: &'a Alphabet,
     output: Translation,
 }
 
@@ -37,13 +39,17 @@ fn create_refusal(construct: &str) -> SqlError {
     SqlError::unsupported(format_args!("{construct} in a regular expression"))
 }
 
-pub(super) fn translate(pattern: &str, ignores_case: bool) -> SqlResult<Translation> {
+pub(super) fn translate(
+    pattern: &str,
+    ignores_case: bool,
+    alphabet: &Alphabet,
+) -> SqlResult<Translation> {
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(SqlError::unsupported("a regular expression of this size"));
     }
     let output =
         Translation { pattern: "(?s)".to_owned(), has_greedy_part: false, has_lazy_part: false };
-    let mut translator = Translator { input: pattern, ignores_case, output };
+    let mut translator = Translator { input: pattern, ignores_case, alphabet, output };
     translator.ignores_case |= translator.consume("(?i)");
     if translator.consume("***") {
         return Err(create_refusal("a director prefix"));
@@ -93,7 +99,7 @@ impl Translator<'_> {
                 return Ok(true);
             }
             '[' => return self.translate_brackets().map(|()| true),
-            '\\' if self.translate_constraint() => {}
+            '\\' if self.translate_constraint()? => {}
             _ => {
                 let atom = if character == '\\' {
                     self.read_escape()?
@@ -101,7 +107,7 @@ impl Translator<'_> {
                     Atom::Character(character)
                 };
                 self.write("[");
-                self.write_atom(atom);
+                self.write_atom(atom)?;
                 self.write("]");
                 return Ok(true);
             }
@@ -135,26 +141,32 @@ impl Translator<'_> {
     }
 
     /// Translates an escape that matches a position. Returns whether there was one.
-    fn translate_constraint(&mut self) -> bool {
+    fn translate_constraint(&mut self) -> SqlResult<bool> {
         let constraints = [
             ("A", r"\A"),
             ("Z", r"\z"),
-            ("y", r"(?-u:\b)"),
-            ("Y", r"(?-u:\B)"),
-            ("m", r"(?-u:\b{start})"),
-            ("M", r"(?-u:\b{end})"),
+            ("y", r"\b"),
+            ("Y", r"\B"),
+            ("m", r"\b{start}"),
+            ("M", r"\b{end}"),
         ];
-        let constraint = constraints.into_iter().find(|(letter, _)| self.consume(letter));
-        constraint.inspect(|(_, translation)| self.write(translation)).is_some()
+        match constraints.into_iter().find(|(letter, _)| self.consume(letter)) {
+            None => return Ok(false),
+            Some(("A" | "Z", anchor)) => self.write(anchor),
+            Some((_, boundary)) => {
+                let flag = self.alphabet.find_word_boundary_flag().ok_or_else(|| {
+                    create_refusal("finding a word boundary near a combining mark or a connector")
+                })?;
+                self.write(&format!("(?{flag}:{boundary})"));
+            }
+        }
+        Ok(true)
     }
 
     fn read_escape(&mut self) -> SqlResult<Atom> {
         let create_error = || create_syntax_error("invalid escape \\ sequence");
         let letter = self.read_character().ok_or_else(create_error)?;
-        let create_class = |name| {
-            let negation = if letter.is_ascii_uppercase() { "^" } else { "" };
-            Atom::Class(format!("[:{negation}{name}:]"))
-        };
+        let create_class = |name| self.create_class(name, letter.is_ascii_uppercase());
         Ok(Atom::Character(match letter {
             'd' | 'D' => return Ok(create_class("digit")),
             's' | 'S' => return Ok(create_class("space")),
@@ -193,12 +205,12 @@ impl Translator<'_> {
             if !self.input.starts_with("-]") && self.consume("-") {
                 match (atom, self.read_bracket_member()?) {
                     (Atom::Character(first), Atom::Character(last)) if first <= last => {
-                        self.write_range(first, last)
+                        self.write_range(first, last)?
                     }
                     _ => return Err(create_syntax_error("invalid character range")),
                 }
             } else {
-                self.write_atom(atom);
+                self.write_atom(atom)?;
             }
             if self.consume("]") {
                 self.write("]");
@@ -216,12 +228,10 @@ impl Translator<'_> {
                 let name;
                 (name, self.input) = self.input.split_once(":]").ok_or_else(create_error)?;
                 match name {
-                    "upper" | "lower" if self.ignores_case => {
-                        Ok(Atom::Class("[:alpha:]".to_owned()))
-                    }
+                    "upper" | "lower" if self.ignores_case => Ok(self.create_class("alpha", false)),
                     "alnum" | "alpha" | "ascii" | "blank" | "cntrl" | "digit" | "graph"
                     | "lower" | "print" | "punct" | "space" | "upper" | "word" | "xdigit" => {
-                        Ok(Atom::Class(format!("[:{name}:]")))
+                        Ok(self.create_class(name, false))
                     }
                     "<" | ">" => Err(create_refusal("a word boundary in brackets")),
                     _ => Err(create_syntax_error("invalid character class")),
@@ -231,24 +241,56 @@ impl Translator<'_> {
         }
     }
 
-    fn write_atom(&mut self, atom: Atom) {
-        match atom {
-            Atom::Character(character) => self.write_range(character, character),
-            Atom::Class(class) => self.write(&class),
-        }
+    fn create_class(&self, name: &str, is_negated: bool) -> Atom {
+        let negation = if is_negated { "^" } else { "" };
+        let ranges: String = self.alphabet.get_class_ranges(name).map(format_range).collect();
+        Atom::Class(format!("[{negation}[:{name}:]{ranges}]"))
     }
 
-    /// Folds case here, because the engine would also fold letters outside ASCII.
-    fn write_range(&mut self, first: char, last: char) {
-        let mut write_codes = |first: char, last: char| {
-            write!(self.output.pattern, r"\x{{{:x}}}-\x{{{:x}}}", first as u32, last as u32)
-                .expect("a write to a String succeeds");
-        };
-        write_codes(first, last);
-        let letters = (first..=last.min('z')).filter(char::is_ascii_alphabetic);
-        for letter in letters.filter(|_| self.ignores_case) {
-            let other_case = char::from(letter as u8 ^ 0x20);
-            write_codes(other_case, other_case);
+    fn write_atom(&mut self, atom: Atom) -> SqlResult<()> {
+        match atom {
+            // As in PostgreSQL, a titlecase letter then does not match itself.
+            Atom::Character(character) if self.ignores_case => {
+                for case in [Case::Lower, Case::Upper] {
+                    self.write_character(
+                        self.alphabet.case_mapping.convert_character(character, case),
+                    );
+                }
+            }
+            Atom::Character(character) => self.write_character(character),
+            Atom::Class(class) => self.write(&class),
         }
+        self.check_size()
     }
+
+    /// Folds case here, because the engine's rules differ from PostgreSQL's.
+    fn write_range(&mut self, first: char, last: char) -> SqlResult<()> {
+        self.write(&format_range((first, last)));
+        if self.ignores_case {
+            for letter in (first..=last.min('z')).filter(char::is_ascii_alphabetic) {
+                self.write_character(char::from(letter as u8 ^ 0x20));
+            }
+            if self.alphabet.case_mapping == CaseMapping::Unicode {
+                let pairs =
+                    [Case::Lower, Case::Upper].map(|case| get_case_pairs(case, first, last));
+                pairs.into_iter().flatten().for_each(|&(_, letter)| self.write_character(letter));
+            }
+        }
+        self.check_size()
+    }
+
+    fn write_character(&mut self, character: char) {
+        self.write(&format_range((character, character)));
+    }
+
+    fn check_size(&self) -> SqlResult<()> {
+        if self.output.pattern.len() > MAX_TRANSLATION_BYTES {
+            return Err(SqlError::unsupported("a regular expression of this size"));
+        }
+        Ok(())
+    }
+}
+
+fn format_range((first, last): (char, char)) -> String {
+    format!(r"\x{{{:x}}}-\x{{{:x}}}", first as u32, last as u32)
 }

@@ -5,8 +5,8 @@ pub mod literals;
 use std::cmp::Ordering;
 
 use celldb_sql_types::{
-    Context, ContextSnapshot, EnumType, SqlResult, StoredValue, TimeContext, TimeZone, Timestamp,
-    Type, Value, cast_value,
+    CaseMapping, Context, ContextSnapshot, EnumType, SqlResult, StoredValue, TimeContext, TimeZone,
+    Timestamp, Type, Value, cast_value,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -54,6 +54,10 @@ impl Context for TestContext {
 
     fn fill_random_bytes(&self, bytes: &mut [u8]) {
         bytes.fill(0xff);
+    }
+
+    fn get_case_mapping(&self) -> CaseMapping {
+        CaseMapping::Ascii
     }
 
     fn find_enum(&self, oid: u32) -> Option<&EnumType> {

@@ -32,6 +32,7 @@ impl Binder<'_> {
         let result = self.descend(|binder| binder.bind_syntax(&expr.kind, expr.position));
         self.next_source_id = self.next_source_id.max(unused_id);
         result
+            .and_then(|bound| self.check_case_mapping(&expr.kind).map(|()| bound))
             .and_then(|bound| self.check_row_identifier_use(&bound).map(|()| bound))
             .locate(expr.position)
     }
@@ -95,7 +96,7 @@ impl Binder<'_> {
             }
             Syntax::Field { operand, name } => self.bind_field(operand, name, position),
             Syntax::Cast { operand, type_name } => self.bind_cast(operand, type_name),
-            Syntax::Collate(operand) => self.bind_collate(operand),
+            Syntax::Collate(operand, collation) => self.bind_collate(operand, *collation),
             Syntax::Case { operand, branches, otherwise } => self.bind_conditionally(|binder| {
                 binder.bind_case(operand.as_deref(), branches, otherwise.as_deref())
             }),
@@ -374,19 +375,6 @@ impl Binder<'_> {
             return self.cast(operand, target, type_modifier, CastContext::Explicit);
         };
         self.cast_to_domain(operand, domain, CastContext::Explicit)
-    }
-
-    /// Every supported collation compares bytes, so only the operand's type is checked.
-    fn bind_collate(&mut self, operand: &ast::Expr) -> SqlResult<Expr> {
-        let operand = self.bind_expr(operand)?;
-        let data_type = operand.data_type;
-        match data_type.get_element_type().unwrap_or(data_type).get_category() {
-            Category::String | Category::Unknown => Ok(operand),
-            _ => Err(sql_error!(
-                DATATYPE_MISMATCH,
-                "collations are not supported by type {data_type}"
-            )),
-        }
     }
 
     fn bind_case(

@@ -3,6 +3,7 @@
 mod aggregate;
 mod call;
 mod coercion;
+mod collation;
 mod common_table;
 mod comparison;
 mod definition;
@@ -91,6 +92,8 @@ pub(crate) struct Binder<'a> {
     object_record_count: usize,
     /// The statement collects values of a domain or a row type in an array, which has no such type.
     has_nominal_array: bool,
+    /// A `COLLATE` that has been bound has another case mapping than the database.
+    overrides_case_mapping: bool,
     pub findings: Findings,
 }
 
@@ -169,6 +172,7 @@ impl<'a> Binder<'a> {
             has_row_identifier: false,
             object_record_count: 0,
             has_nominal_array: false,
+            overrides_case_mapping: false,
             findings: Findings::default(),
         }
     }

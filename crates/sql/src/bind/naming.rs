@@ -36,7 +36,7 @@ fn derive_name(expr: &Expr) -> Name<'_> {
         ExprKind::NullIf(..) => "nullif",
         ExprKind::Subscript { operand, .. }
         | ExprKind::Slice { operand, .. }
-        | ExprKind::Collate(operand) => {
+        | ExprKind::Collate(operand, _) => {
             return derive_name(operand);
         }
         ExprKind::Cast { operand, type_name } => return inherit(operand, &type_name.name.name),

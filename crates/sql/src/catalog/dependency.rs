@@ -115,7 +115,7 @@ impl Catalog {
                     }
                     graph.add(item, [Item::Object(trigger.table_id)], true);
                 }
-                Object::Enum(_) | Object::Extension(_) => {}
+                Object::Enum(_) | Object::Extension(_) | Object::Settings(_) => {}
             }
         }
         graph.dependencies

@@ -6,9 +6,10 @@ use celldb_sql_parser::ast::ObjectKind;
 use celldb_sql_types::{EnumType, Type};
 use serde::{Deserialize, Serialize};
 
+use super::settings::SETTINGS_ID;
 use super::{
-    Bindings, ColumnId, Domain, Extension, Function, Index, LegacyViewUsage, Oid, StoredExpr,
-    StoredQuery, Table, Trigger,
+    Bindings, ColumnId, DatabaseSettings, Domain, Extension, Function, Index, LegacyViewUsage, Oid,
+    StoredExpr, StoredQuery, Table, Trigger,
 };
 
 /// The unit in which a catalog is stored. The order of the variants is part of the disk format.
@@ -22,6 +23,7 @@ pub enum Object {
     Trigger(Trigger),
     Extension(Extension),
     Domain(Domain),
+    Settings(DatabaseSettings),
 }
 
 impl Object {
@@ -35,6 +37,7 @@ impl Object {
             | Self::Trigger(Trigger { id, .. })
             | Self::Extension(Extension { id, .. })
             | Self::Domain(Domain { id, .. }) => *id,
+            Self::Settings(_) => SETTINGS_ID,
         }
     }
 
@@ -107,7 +110,8 @@ impl Object {
             | Self::Function(_)
             | Self::Trigger(_)
             | Self::Extension(_)
-            | Self::Domain(_) => None,
+            | Self::Domain(_)
+            | Self::Settings(_) => None,
         };
         let indexes = self
             .as_table()

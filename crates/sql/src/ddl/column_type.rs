@@ -43,7 +43,7 @@ impl SchemaEditor<'_> {
         for action in actions {
             let AlterAction::AlterColumn {
                 name,
-                change: ColumnChange::SetType { type_name, using },
+                change: ColumnChange::SetType { type_name, using, .. },
             } = action
             else {
                 continue;

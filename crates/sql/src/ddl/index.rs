@@ -1,7 +1,7 @@
 //! `CREATE INDEX`.
 
 use celldb_sql_parser::ast::{
-    CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod, QualifiedName,
+    Collation, CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod, QualifiedName,
 };
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
@@ -71,7 +71,7 @@ impl SchemaEditor<'_> {
         };
         if definition.has_collation {
             let collated = Expr {
-                kind: ExprKind::Collate(Box::new(definition.value.clone())),
+                kind: ExprKind::Collate(Box::new(definition.value.clone()), Collation::Default),
                 position: definition.value.position,
             };
             bind_table_expression(&collated, table, &self.catalog)?;

@@ -37,6 +37,7 @@ impl SchemaEditor<'_> {
             Ok(ColumnDefinition {
                 name: column.name.clone(),
                 type_name: parse_type_name(&type_name)?,
+                collation: None,
                 is_nullable: Some(!column.is_not_null),
                 default: default.and_then(|(property, default)| {
                     properties.contains(&property).then_some(default)

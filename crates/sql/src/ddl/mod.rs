@@ -8,6 +8,7 @@ mod column;
 mod column_type;
 mod comment;
 mod constraint;
+mod database;
 mod domain;
 mod drop;
 mod enum_type;
@@ -73,6 +74,7 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
             _ => "DROP FUNCTION",
         },
         Definition::Do(_) => "DO",
+        Definition::AlterDatabase { .. } => "ALTER DATABASE",
         Definition::Alter { kind, .. } => match kind {
             ObjectKind::Schema => "ALTER SCHEMA",
             ObjectKind::Table => "ALTER TABLE",
@@ -105,6 +107,7 @@ pub(crate) fn execute(
     host: &dyn Host,
 ) -> SqlResult<CommandTag> {
     check_list_length(definition)?;
+    database::check_column_collations(definition, catalog)?;
     let mut editor = SchemaEditor { catalog: Catalog::clone(catalog), connection, host };
     let mut tag = CommandTag { command: get_command(definition), row_count: None };
     match definition {
@@ -126,6 +129,7 @@ pub(crate) fn execute(
         Definition::Alter { kind, name, if_exists, actions } => {
             editor.alter_object(*kind, name, *if_exists, actions)?;
         }
+        Definition::AlterDatabase { name, change } => editor.alter_database(name, change)?,
         Definition::CreateFunction(function) => editor.create_function(function)?,
         Definition::CreateTrigger(trigger) => editor.create_trigger(trigger)?,
         Definition::CreateExtension { name, if_not_exists } => {

@@ -104,7 +104,7 @@ fn find_name(expr: &Expr) -> Option<&str> {
         ExprKind::Column { name, .. } => Some(name),
         ExprKind::Function(call) => Some(&call.name.name),
         ExprKind::Cast { operand, type_name } => find_name(operand).or(Some(&type_name.name.name)),
-        ExprKind::Collate(operand) | ExprKind::Subscript { operand, .. } => find_name(operand),
+        ExprKind::Collate(operand, _) | ExprKind::Subscript { operand, .. } => find_name(operand),
         ExprKind::Case { otherwise, .. } => {
             otherwise.as_deref().and_then(find_name).or(Some("case"))
         }

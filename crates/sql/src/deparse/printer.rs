@@ -1,7 +1,7 @@
 //! Prints a canonical expression as `pg_get_expr` does.
 
 use celldb_sql_parser::ast::{
-    CaseBranch, Expr, ExprKind, FunctionCall, IsTest, Literal, Quantifier, TypeName,
+    CaseBranch, Collation, Expr, ExprKind, FunctionCall, IsTest, Literal, Quantifier, TypeName,
 };
 use celldb_sql_parser::{quote_identifier, quote_literal};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type};
@@ -56,8 +56,9 @@ impl Style {
                 let keyword = if *quantifier == Quantifier::Any { "ANY" } else { "ALL" };
                 format!("{left} {operator} {keyword} ({})", self.format(array)?)
             }
-            ExprKind::Collate(operand) => {
-                format!("{} COLLATE \"C\"", self.format_operand(operand, Parent::Other)?)
+            ExprKind::Collate(operand, collation) => {
+                let name = if *collation == Collation::Ascii { "C" } else { "default" };
+                format!("{} COLLATE \"{name}\"", self.format_operand(operand, Parent::Other)?)
             }
             _ => return self.format_primary(expr),
         };
@@ -216,7 +217,7 @@ fn needs_parentheses(operand: &Expr, parent: Parent) -> bool {
         (ExprKind::Is { .. } | ExprKind::IsDistinct { .. }, _) => !is_boolean_parent,
         (ExprKind::And(_) | ExprKind::Not(_), _) => !matches!(parent, Parent::And | Parent::Or),
         (ExprKind::Or(_), _) => parent != Parent::Or,
-        (ExprKind::QuantifiedArray { .. } | ExprKind::Collate(_), _) => true,
+        (ExprKind::QuantifiedArray { .. } | ExprKind::Collate(..), _) => true,
         // A cast of text that a JSON operator extracts is a conversion through text, not a call.
         (ExprKind::Cast { operand, .. }, _) => {
             matches!(&operand.kind, ExprKind::Binary { operator, .. } if operator.ends_with(">>"))

@@ -5,7 +5,7 @@ use celldb_sql_parser::ast::IndexMethod;
 use super::definition::define_relation;
 use super::relations::{HEAP_OID, get_method_oid};
 use super::{OWNER_OID, Schema, SystemRelation};
-use crate::catalog::Oid;
+use crate::catalog::{Catalog, Oid};
 
 pub(super) const DEFAULT_COLLATION_OID: Oid = 100;
 pub(super) const C_COLLATION_OID: Oid = 950;
@@ -23,9 +23,17 @@ fn get_access_methods() -> impl Iterator<Item = (Oid, &'static str, &'static str
         .chain(IndexMethod::ALL.map(|method| (get_method_oid(method), method.get_name(), "i")))
 }
 
+/// Returns each setting of the database as `name=value`, or `None` if there is none.
+fn format_settings(catalog: &Catalog) -> Option<Vec<String>> {
+    let values = &catalog.get_settings().values;
+    let assignments = values.iter().map(|(name, value)| format!("{name}={value}"));
+    (!values.is_empty()).then(|| assignments.collect())
+}
+
 pub(super) const RELATIONS: &[SystemRelation] = &[
     // A tenant sees only its own database.
-    define_relation!(System "pg_database" 1262 |_, host| for name in [host.get_database_name()] => {
+    define_relation!(System "pg_database" 1262 |catalog, host|
+    for name in [host.get_database_name()] => {
         oid: Oid = DATABASE_OID,
         datname: Name = name,
         datdba: Oid = OWNER_OID,
@@ -38,10 +46,16 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         datminmxid: Oid = 0,
         dattablespace: Oid = DEFAULT_TABLESPACE_OID,
         datcollate: Text = "C",
-        datctype: Text = "C",
+        datctype: Text = catalog.get_settings().get_character_type(),
         daticulocale: Text,
         datcollversion: Text,
         datacl: [Text],
+    }),
+    define_relation!(System "pg_db_role_setting" 2964 |catalog, _|
+    for assignments in format_settings(catalog).into_iter() => {
+        setdatabase: Oid = DATABASE_OID,
+        setrole: Oid = 0,
+        setconfig: [Text] = assignments,
     }),
     define_relation!(System "pg_namespace" 2615 |_, _| for schema in Schema::ALL => {
         oid: Oid = schema,

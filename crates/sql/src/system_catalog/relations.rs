@@ -114,6 +114,8 @@ impl<'a> Class<'a> {
     }
 }
 
+const PG_DB_ROLE_SETTING_OID: Oid = 2964;
+
 /// Returns the OID of the system catalog that lists `object`.
 pub(super) fn get_class_oid(object: &Object) -> Oid {
     match object {
@@ -122,6 +124,7 @@ pub(super) fn get_class_oid(object: &Object) -> Oid {
         Object::Function(_) => PG_PROC_OID,
         Object::Trigger(_) => PG_TRIGGER_OID,
         Object::Extension(_) => PG_EXTENSION_OID,
+        Object::Settings(_) => PG_DB_ROLE_SETTING_OID,
     }
 }
 
@@ -172,7 +175,7 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
         | Object::Extension(Extension { comment, .. }) => {
             Some((object.get_id(), get_class_oid(object), 0, comment))
         }
-        Object::Table(_) | Object::View(_) | Object::Sequence(_) => None,
+        Object::Table(_) | Object::View(_) | Object::Sequence(_) | Object::Settings(_) => None,
     });
     let describe = |(object_oid, class_oid, column_number, comment)| {
         Some(Description { object_oid, class_oid, column_number, text: Option::as_deref(comment)? })

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use celldb_protocol::session::IsolationLevel;
-use celldb_sql::SettingDescription;
-use celldb_sql::catalog::USER_SCHEMA;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
+
+use crate::SettingDescription;
+use crate::catalog::{CASE_MAPPING_SETTING, USER_SCHEMA};
 
 pub struct Definition {
     /// The spelling that `SHOW` and ParameterStatus use.
@@ -44,18 +44,9 @@ const fn define_reported(name: &'static str, default: &'static str, kind: Kind) 
     Definition { name, default, kind, is_reported: true }
 }
 
-const ISOLATION_LEVELS: [(&str, IsolationLevel); 4] = [
-    ("read uncommitted", IsolationLevel::ReadUncommitted),
-    ("read committed", IsolationLevel::ReadCommitted),
-    ("repeatable read", IsolationLevel::RepeatableRead),
-    ("serializable", IsolationLevel::Serializable),
-];
-const ISOLATION_KIND: Kind = Kind::Enum(&[
-    ISOLATION_LEVELS[0].0,
-    ISOLATION_LEVELS[1].0,
-    ISOLATION_LEVELS[2].0,
-    ISOLATION_LEVELS[3].0,
-]);
+pub const ISOLATION_LEVEL_NAMES: [&str; 4] =
+    ["read uncommitted", "read committed", "repeatable read", "serializable"];
+const ISOLATION_KIND: Kind = Kind::Enum(&ISOLATION_LEVEL_NAMES);
 const MESSAGE_LEVELS: &[&str] = &[
     "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
     "error",
@@ -132,7 +123,8 @@ pub static DEFINITIONS: &[Definition] = &[
     define("transaction_deferrable", "off", Kind::Bool),
     define("work_mem", "4MB", Kind::Memory),
     define("xmloption", "content", Kind::Enum(&["content", "document"])),
-    // Properties of the server.
+    // Properties of the database and the server.
+    define(CASE_MAPPING_SETTING, "ascii", Kind::Enum(&["ascii", "unicode"])),
     define("lc_collate", "C", Kind::ReadOnly),
     define("lc_ctype", "C", Kind::ReadOnly),
     define("max_identifier_length", "63", Kind::ReadOnly),
@@ -147,7 +139,7 @@ const UNSUPPORTED_PREFIXES: &str = "archive_ autovacuum backslash_quote block_si
     hot_standby jit_ listen_addresses log_ max_ min_ parallel_ password_encryption port quote_all_ shared_ ssl \
     synchronize_ synchronous_ tcp_ temp_ timezone_ track_ vacuum_ wal_ xmlbinary";
 
-pub fn is_unsupported_name(name: &str) -> bool {
+fn is_unsupported_name(name: &str) -> bool {
     UNSUPPORTED_PREFIXES.split_whitespace().any(|prefix| name.starts_with(prefix))
 }
 
@@ -155,9 +147,54 @@ pub fn find_definition(name: &str) -> Option<&'static Definition> {
     DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
 }
 
+pub fn create_unknown_setting_error(name: &str) -> SqlError {
+    if is_unsupported_name(name) {
+        return SqlError::unsupported(format!("the setting {name}"));
+    }
+    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+/// Validates an assignment of `ALTER DATABASE`. A `value` of `None` is a reset.
+pub(crate) fn normalize_database_value(
+    name: &str,
+    value: Option<&str>,
+    user: &str,
+) -> SqlResult<Option<String>> {
+    // A restored copy of the database has another user.
+    if name == "session_authorization" {
+        return Err(SqlError::unsupported("session_authorization as a setting of a database"));
+    }
+    let definition = find_definition(name);
+    let text = value.or(definition.map(|definition| definition.default)).unwrap_or_default();
+    let normalized_value = match definition {
+        Some(definition) if name == CASE_MAPPING_SETTING => definition.normalize_value(text)?,
+        _ => normalize_value(name, text, user)?,
+    };
+    Ok(value.map(|_| normalized_value))
+}
+
+/// Validates an assignment in a session of `user`, and returns `value` as `SHOW` prints it.
+pub fn normalize_value(name: &str, value: &str, user: &str) -> SqlResult<String> {
+    match (name, find_definition(name)) {
+        ("transaction_isolation" | "transaction_read_only", _) => {
+            Err(SqlError::unsupported(format!("changing {name} other than with SET")))
+        }
+        (CASE_MAPPING_SETTING, _) => Err(sql_error!(
+            CANT_CHANGE_RUNTIME_PARAM,
+            "parameter \"{name}\" can be changed only with ALTER DATABASE"
+        )),
+        ("session_authorization", _) if value != user => {
+            Err(SqlError::unsupported("changing the session user"))
+        }
+        (_, Some(definition)) => definition.normalize_value(value),
+        (_, None) if name.contains('.') => Ok(value.to_owned()),
+        (_, None) => Err(create_unknown_setting_error(name)),
+    }
+}
+
 impl Definition {
     /// Returns `value` in the form that `SHOW` prints.
-    pub fn normalize_value(&self, value: &str) -> SqlResult<String> {
+    fn normalize_value(&self, value: &str) -> SqlResult<String> {
         self.normalize_as(self.kind, value)
     }
 
@@ -269,17 +306,6 @@ pub fn parse_bool(text: &str) -> Option<bool> {
 
 pub fn format_bool(value: bool) -> String {
     if value { "on" } else { "off" }.to_owned()
-}
-
-pub fn parse_isolation_level(text: &str) -> Option<IsolationLevel> {
-    ISOLATION_LEVELS
-        .iter()
-        .find(|(name, _)| name.eq_ignore_ascii_case(text))
-        .map(|&(_, level)| level)
-}
-
-pub fn format_isolation_level(level: IsolationLevel) -> &'static str {
-    ISOLATION_LEVELS[level as usize].0
 }
 
 /// Units and their lengths in milliseconds, longest first.
