@@ -44,14 +44,14 @@ class Servers:
         return run_command(psql, "-X", "-v", "ON_ERROR_STOP=1", url, input_text=script)
 
     @contextmanager
-    def create_postgres_database(self) -> Iterator[str]:
+    def create_postgres_database(self, locale: str = "LOCALE 'C'") -> Iterator[str]:
         name = f"migration_{uuid.uuid4().hex}"
-        options = "TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'"
+        options = f"TEMPLATE template0 ENCODING 'UTF8' {locale}"
         self.run_psql(self.postgres_url, f"CREATE DATABASE {name} {options}")
         try:
             yield urlsplit(self.postgres_url)._replace(path=f"/{name}").geturl()
         finally:
-            self.run_psql(self.postgres_url, f"DROP DATABASE {name}")
+            self.run_psql(self.postgres_url, f"DROP DATABASE {name} WITH (FORCE)")
 
     @contextmanager
     def create_celldb_database(self) -> Iterator[str]:

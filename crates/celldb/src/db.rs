@@ -10,6 +10,7 @@ use celldb_control::{
 
 use crate::config_option::ConfigOption;
 use crate::export;
+use crate::import::{self, ImportArgs};
 use crate::moves::{self, MoveArgs};
 use crate::restore::{self, RestoreArgs};
 
@@ -55,6 +56,8 @@ enum DbCommand {
     },
     /// Create a database from the archive of another, and print its URL
     Restore(RestoreArgs),
+    /// Create a database as a verified copy of a PostgreSQL database, and print its URL
+    Import(ImportArgs),
     /// Print a consistent SQL dump of a database, which PostgreSQL loads
     Export {
         /// The database name
@@ -78,6 +81,7 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
         }
         DbCommand::Move(arguments) => return moves::run(&config, arguments).await,
         DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
+        DbCommand::Import(arguments) => return import::run(&config, arguments).await,
         DbCommand::Export { name } => return export::run(&config, &name).await,
         DbCommand::Unquarantine { name } => return lift_quarantine(&config, &name).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),

@@ -8,12 +8,14 @@ mod db;
 mod dev;
 mod drain;
 mod export;
+mod import;
 mod moves;
 mod node;
 mod plan;
 mod progress;
 mod remove;
 mod restore;
+mod sql_client;
 mod status;
 mod table;
 

@@ -4,6 +4,7 @@
 
 mod definitions;
 mod queries;
+mod settings;
 
 use std::io::{BufWriter, Write, stdout};
 use std::pin::pin;
@@ -12,16 +13,15 @@ use std::slice;
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_control::{Operation, apply_operation};
-use celldb_transport::load_gateway_client_tls;
 use futures_util::TryStreamExt;
-use tokio_postgres::config::SslMode;
-use tokio_postgres::{Client, Config, NoTls};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::Client;
 
 use crate::progress::ProgressReporter;
+use crate::sql_client::connect_to_database;
 
-/// The reader of standard output may stall the export for any time.
+/// Overrides the database's settings. The reader of standard output may stall for any time.
 const BEGIN_SNAPSHOT: &str = "SET idle_in_transaction_session_timeout = 0;
+    SET statement_timeout = 0; SET TimeZone = 'UTC'; SET search_path = public;
     BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
 const DUMP_HEADER: &str =
@@ -38,28 +38,16 @@ BEGIN;
 
 pub async fn run(config: &RegionConfig, name: &String) -> anyhow::Result<()> {
     let url = apply_operation(config, &Operation::GetUrl, slice::from_ref(name)).await?.concat();
-    let client = connect(config, &url).await.context("cannot connect to a gateway")?;
+    let client = connect_to_database(config, &url).await?;
     let mut output = BufWriter::new(stdout());
     write_dump(&client, &mut output).await.context("the dump is incomplete")?;
     Ok(output.flush()?)
 }
 
-async fn connect(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
-    let mut options: Config = url.parse()?;
-    let Some(files) = config.security.get_tls_files(&config.control.name) else {
-        let (client, connection) = options.connect(NoTls).await?;
-        tokio::spawn(connection);
-        return Ok(client);
-    };
-    let connector = MakeRustlsConnect::new(load_gateway_client_tls(&files)?);
-    let (client, connection) = options.ssl_mode(SslMode::Require).connect(connector).await?;
-    tokio::spawn(connection);
-    Ok(client)
-}
-
 async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<()> {
     client.batch_execute(BEGIN_SNAPSHOT).await?;
     check_views(client).await?;
+    let settings = settings::read_settings(client).await?;
     let schema = definitions::read_schema(client).await?;
     let before_data = generate_statements(client, queries::BEFORE_DATA).await?;
     let after_data = generate_statements(client, queries::AFTER_DATA).await?;
@@ -69,9 +57,10 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
     let positions = generate_statements(client, &position_queries).await?;
 
     write!(output, "{DUMP_HEADER}")?;
-    write_statements(&[schema.before_data, before_data].concat(), output)?;
+    write_statements(&[settings.before_schema, schema.before_data, before_data].concat(), output)?;
     write_data(client, output).await?;
     write_statements(&[positions, schema.after_data, after_data, comments].concat(), output)?;
+    write_statements(&settings.after_schema, output)?;
     client.batch_execute("COMMIT").await?;
     Ok(writeln!(output, "\nCOMMIT;")?)
 }

@@ -1,0 +1,37 @@
+//! The ways in which an imported database would give other answers than its source.
+
+use anyhow::ensure;
+
+pub struct Difference {
+    /// The argument of `--accept`.
+    name: String,
+    description: String,
+}
+
+impl Difference {
+    pub fn new(name: &str, description: String) -> Self {
+        Self { name: name.to_owned(), description }
+    }
+}
+
+/// Prints all `differences`, and fails unless `accepted_names` has the name of each.
+pub fn check_acceptance(
+    differences: &[Difference],
+    accepted_names: &[String],
+) -> anyhow::Result<()> {
+    let mut refused_names = Vec::new();
+    for Difference { name, description } in differences {
+        if accepted_names.contains(name) {
+            eprintln!("accepted difference {name}: {description}");
+        } else {
+            eprintln!("difference {name}: {description}");
+            refused_names.push(name.as_str());
+        }
+    }
+    ensure!(
+        refused_names.is_empty(),
+        "the copy would give other answers than the source; to import it anyway, add --accept {}",
+        refused_names.join(",")
+    );
+    Ok(())
+}

@@ -1,0 +1,186 @@
+//! Carries over the settings and the locale of the source, and finds what cannot be carried over.
+
+use anyhow::Context;
+use celldb_sql_types::{quote_identifier, quote_literal};
+use serde::Deserialize;
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use super::differences::Difference;
+use super::schema::CollateClause;
+use super::source::Source;
+
+/// Later queries must not resolve names in a schema that the source's users can write to.
+const SECURE_SEARCH_PATH: &str = "SHOW search_path; SET search_path = pg_catalog";
+
+const SETTINGS: &str = include_str!("settings.sql");
+
+/// The columns of `pg_database` depend on the version, so they are read from JSON.
+const LOCALE: &str = "SELECT pg_encoding_to_char(encoding) AS encoding,
+        coalesce(provider_locale, datcollate) AS collation,
+        coalesce(provider_locale, datctype) AS character_type,
+        provider_locale IS NULL AS is_libc
+    FROM pg_database d,
+        coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale') provider_locale
+    WHERE datname = current_database()";
+
+#[derive(Deserialize)]
+struct Setting {
+    name: String,
+    value: String,
+    /// Whether `value` has the effect of celldb's default.
+    is_default: bool,
+    /// Other roles that set their own value, and that value.
+    role_values: Vec<(String, String)>,
+}
+
+#[derive(Deserialize)]
+struct Locale {
+    encoding: String,
+    collation: String,
+    character_type: String,
+    is_libc: bool,
+}
+
+/// What a new session of the URL's role gets from the source.
+pub struct SourceSettings {
+    settings: Vec<Setting>,
+    locale: Locale,
+}
+
+impl SourceSettings {
+    /// Must be the first request to `source`, because later ones change its settings.
+    pub async fn read(source: &mut Source) -> anyhow::Result<Self> {
+        let search_path = source.run_statements(SECURE_SEARCH_PATH).await?;
+        let mut settings: Vec<Setting> = source.query_rows(SETTINGS).await?;
+        if let Some(setting) = settings.iter_mut().find(|setting| setting.name == "search_path") {
+            setting.value = search_path;
+        }
+        let locale =
+            source.query_rows(LOCALE).await?.pop().context("pg_database lacks the source")?;
+        Ok(Self { settings, locale })
+    }
+
+    /// Stores the settings in the database of `target`, and leaves its session as it was.
+    pub async fn apply_to(&self, target: &Client) -> anyhow::Result<Vec<Difference>> {
+        let database: String =
+            target.query_one("SELECT current_database()", &[]).await?.try_get(0)?;
+        let command = format!("ALTER DATABASE {} SET", quote_identifier(&database));
+        if self.locale.has_unicode_case_mapping() {
+            target.batch_execute(&format!("{command} celldb.case_mapping = unicode")).await?;
+            eprintln!("setting celldb.case_mapping");
+        }
+        let mut differences = self.locale.list_differences();
+        differences.extend(self.compare_roles());
+        for Setting { name, value, .. } in
+            self.settings.iter().filter(|setting| !setting.is_default)
+        {
+            // Unlike SET, set_config takes a list in the form that SHOW prints.
+            let statements = format!(
+                "SELECT set_config({}, {}, true); {command} {} FROM CURRENT",
+                quote_literal(name),
+                quote_literal(value),
+                quote_identifier(name)
+            );
+            match target.batch_execute(&statements).await {
+                // The value of an application's own setting may be a secret.
+                Ok(()) => eprintln!("setting {name}"),
+                Err(error) if is_refusal(&error) => {
+                    let description = format!(
+                        "the source has {name} = '{value}', which celldb does not implement"
+                    );
+                    differences.push(Difference::new(name, description));
+                }
+                Err(error) => return Err(error).with_context(|| format!("cannot set {name}")),
+            }
+        }
+        Ok(differences)
+    }
+
+    /// Reports the `clauses` that sort or map case differently from the target database.
+    pub fn compare_collations<'a>(
+        &self,
+        clauses: impl Iterator<Item = &'a CollateClause>,
+    ) -> Option<Difference> {
+        let is_equivalent = |collation: &str| {
+            collation == "default"
+                || is_bytewise(collation)
+                    && is_ascii_only(collation) != self.locale.has_unicode_case_mapping()
+        };
+        let clauses = clauses.filter(|clause| !is_equivalent(&clause.collation));
+        describe_list(
+            "column_collations",
+            "these will sort by bytes, and use the database's case mapping",
+            clauses.map(|clause| clause.location.clone()).collect(),
+        )
+    }
+
+    fn compare_roles(&self) -> Option<Difference> {
+        let overrides =
+            self.settings.iter().flat_map(|Setting { name, value, role_values, .. }| {
+                let other_values =
+                    role_values.iter().filter(move |(_, role_value)| role_value != value);
+                other_values.map(move |(role, _)| format!("{name} for {role}"))
+            });
+        describe_list(
+            "role_settings",
+            "all sessions will get the settings of the URL's role, but the source has other values",
+            overrides.collect(),
+        )
+    }
+}
+
+impl Locale {
+    fn has_unicode_case_mapping(&self) -> bool {
+        !is_ascii_only(&self.character_type) && self.encoding != "SQL_ASCII"
+    }
+
+    fn list_differences(&self) -> Vec<Difference> {
+        let Self { encoding, collation, character_type, is_libc } = self;
+        let mut differences = Vec::new();
+        if !is_bytewise(collation) {
+            let description = format!(
+                "the source sorts text as {collation}, and celldb by bytes, which changes \
+                 ORDER BY, <, BETWEEN, min and max on text"
+            );
+            differences.push(Difference::new("sort_order", description));
+        }
+        let has_dotless_i = ["az_", "crh_", "ku_", "tr_"]
+            .iter()
+            .any(|language| character_type.starts_with(language));
+        if self.has_unicode_case_mapping() && (has_dotless_i || !is_libc) {
+            let description = format!(
+                "the source's locale {character_type} has its own rules for some letters, such as \
+                 ß, İ or final Σ, and celldb follows glibc's C.UTF-8"
+            );
+            differences.push(Difference::new("case_mapping", description));
+        }
+        if encoding != "UTF8" {
+            let description = format!(
+                "the source stores text as {encoding}, and celldb as UTF8, which changes the \
+                 lengths, hashes and order of text outside ASCII"
+            );
+            differences.push(Difference::new("encoding", description));
+        }
+        differences
+    }
+}
+
+fn is_ascii_only(locale: &str) -> bool {
+    matches!(locale, "C" | "POSIX" | "ucs_basic")
+}
+
+fn is_bytewise(locale: &str) -> bool {
+    is_ascii_only(locale) || matches!(locale.to_ascii_lowercase().as_str(), "c.utf8" | "c.utf-8")
+}
+
+fn is_refusal(error: &tokio_postgres::Error) -> bool {
+    let states = [SqlState::FEATURE_NOT_SUPPORTED, SqlState::INVALID_PARAMETER_VALUE];
+    error.code().is_some_and(|state| states.contains(state))
+}
+
+/// Returns `None` if there are no `items`.
+fn describe_list(name: &str, summary: &str, items: Vec<String>) -> Option<Difference> {
+    (!items.is_empty())
+        .then(|| Difference::new(name, format!("{summary}:\n  {}", items.join("\n  "))))
+}

@@ -1,0 +1,190 @@
+#!/usr/bin/env python3
+"""Tests that `celldb db import` keeps a PostgreSQL database's answers, or creates nothing."""
+
+import os
+import subprocess
+import tempfile
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from compare_migration import (
+    DIRECTORY,
+    TIMEOUT_SECONDS,
+    Servers,
+    create_argument_parser,
+    run_command,
+)
+
+ICU_LOCALE = "LOCALE 'C.UTF-8' LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"
+PAYMENTS = "CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (1);"
+
+
+@dataclass(frozen=True)
+class Migration:
+    servers: Servers
+    source_url: str
+    name: str
+
+    def run_db_command(self, *arguments: str) -> str:
+        servers = self.servers
+        return run_command(servers.celldb, "db", "--config", servers.config, *arguments).strip()
+
+    def create_import_command(self, *options: str) -> list[str | Path]:
+        servers = self.servers
+        return [servers.celldb, "db", "--config", servers.config, "import", self.name, *options]
+
+    def start_import(self, *options: str, programs: Path | None = None) -> subprocess.Popen[str]:
+        directories = [programs, self.servers.postgres_bin, os.environ["PATH"]]
+        path = os.pathsep.join(str(directory) for directory in directories if directory)
+        return subprocess.Popen(
+            self.create_import_command(*options),
+            env=os.environ | {"CELLDB_IMPORT_URL": self.source_url, "PATH": path, "PGTZ": "UTC"},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+
+    def run_import(self, *options: str, programs: Path | None = None) -> str:
+        process = self.start_import(*options, programs=programs)
+        url, errors = process.communicate(timeout=TIMEOUT_SECONDS)
+        assert process.returncode == 0, errors
+        return url.strip()
+
+    def check_refusal(self, expected: str, *options: str, programs: Path | None = None) -> str:
+        process = self.start_import(*options, programs=programs)
+        output, errors = process.communicate(timeout=TIMEOUT_SECONDS)
+        assert process.returncode == 1 and not output and expected in errors, errors
+        assert not self.has_target()
+        return errors
+
+    def has_target(self) -> bool:
+        return self.name in self.run_db_command("list").split()
+
+    def run_on_source(self, script: str) -> str:
+        return self.servers.run_psql(self.source_url, script)
+
+
+@contextmanager
+def create_migration(
+    servers: Servers, script: str, locale: str = "LOCALE 'C.UTF-8'"
+) -> Iterator[Migration]:
+    with servers.create_postgres_database(locale) as source_url:
+        migration = Migration(servers, source_url, f"Import-{uuid.uuid4().hex}")
+        migration.run_on_source(script)
+        try:
+            yield migration
+        finally:
+            if migration.has_target():
+                migration.run_db_command("delete", migration.name)
+
+
+@contextmanager
+def wrap_pg_dump(servers: Servers, script: str) -> Iterator[Path]:
+    """Yields a directory whose pg_dump runs the shell `script`, with the real one in $PG_DUMP."""
+    with tempfile.TemporaryDirectory() as directory:
+        wrapper = Path(directory, "pg_dump")
+        wrapper.write_text(f"#!/bin/sh\nPG_DUMP='{servers.postgres_bin}/pg_dump'\n{script}\n")
+        wrapper.chmod(0o700)
+        yield Path(directory)
+
+
+def check_answers_survive_import_and_export(servers: Servers) -> None:
+    inspection = (DIRECTORY / "inspect_import.sql").read_text()
+    with create_migration(servers, (DIRECTORY / "import_cases.sql").read_text()) as migration:
+        url = migration.run_import()
+        dump = migration.run_db_command("export", migration.name)
+        expected = migration.run_on_source(inspection)
+        with (
+            servers.create_postgres_database("LOCALE 'C.UTF-8'") as postgres_url,
+            servers.create_celldb_database() as celldb_url,
+        ):
+            servers.run_psql(postgres_url, dump)
+            servers.run_psql(celldb_url, dump)
+            for copy_url in (url, postgres_url, celldb_url):
+                actual = servers.run_psql(copy_url, inspection)
+                assert actual == expected, f"got\n{actual}\nexpected\n{expected}"
+
+
+def check_each_difference_needs_acceptance(servers: Servers) -> None:
+    script = """CREATE TABLE names (name text COLLATE "de-x-icu" UNIQUE, day date);
+        INSERT INTO names VALUES ('a', '2026-01-02');
+        ALTER DATABASE :"DBNAME" SET datestyle = german"""
+    with create_migration(servers, script, ICU_LOCALE) as migration:
+        names = "sort_order,case_mapping,datestyle"
+        migration.check_refusal(f"--accept {names},column_collations")
+        migration.check_refusal("--accept column_collations", "--accept", names)
+        url = migration.run_import("--accept", names, "--accept", "column_collations")
+        assert "2026-01-02" in servers.run_psql(url, "TABLE names")
+
+
+def check_late_refusal_leaves_nothing(servers: Servers) -> None:
+    """The index is valid syntax, and is refused only after the rows have been copied."""
+    index = "CREATE INDEX refused ON payments (int4range(id, id))"
+    with create_migration(servers, PAYMENTS + index) as migration:
+        migration.check_refusal("cannot run CREATE INDEX refused")
+        migration.run_on_source("DROP INDEX refused")
+        migration.run_import()
+
+
+def check_changed_content_is_detected(servers: Servers) -> None:
+    script = """CREATE TABLE streets (name text, key text GENERATED ALWAYS AS (upper(name)) STORED);
+        INSERT INTO streets VALUES ('Straße')"""
+    with create_migration(servers, script, ICU_LOCALE) as migration:
+        migration.check_refusal("public.streets differs", "--accept=sort_order,case_mapping")
+
+
+def check_source_failures_leave_nothing(servers: Servers) -> None:
+    script = '"$PG_DUMP" "$@"; echo "$@" >&2; test "$PGPASSWORD" = s3cret && exit 7'
+    with create_migration(servers, PAYMENTS) as migration, wrap_pg_dump(servers, script) as path:
+        url = migration.source_url
+        errors = migration.check_refusal("psql has failed", f"--from={url}_missing?password=s3cret")
+        errors += migration.check_refusal(
+            "pg_dump failed with exit status: 7", f"--from={url}?password=s3cret", programs=path
+        )
+        assert "--dbname" in errors and "s3cret" not in errors, errors
+
+
+def check_retry_after_kill(servers: Servers) -> None:
+    with create_migration(servers, PAYMENTS) as migration:
+        with (
+            wrap_pg_dump(servers, "echo blocked >&2; read -r line") as path,
+            migration.start_import(programs=path) as process,
+        ):
+            first_line = process.stderr and process.stderr.readline()
+            process.kill()
+        assert first_line == "blocked\n" and not migration.has_target()
+        url = migration.run_import()
+        assert servers.run_psql(url, "TABLE payments") == migration.run_on_source("TABLE payments")
+
+
+def check_one_snapshot_is_copied(servers: Servers) -> None:
+    with create_migration(servers, PAYMENTS) as migration:
+        expected = migration.run_on_source("TABLE payments")
+        insert = "INSERT INTO payments SELECT max(id) + 1 FROM payments"
+        script = f'psql -Xq "{migration.source_url}" -c "{insert}" && "$PG_DUMP" "$@"'
+        with wrap_pg_dump(servers, script) as path:
+            url = migration.run_import(programs=path)
+        assert servers.run_psql(url, "TABLE payments") == expected
+        assert "(3 rows)" in migration.run_on_source("TABLE payments")
+
+
+def main() -> None:
+    servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
+    for check in (
+        check_each_difference_needs_acceptance,
+        check_late_refusal_leaves_nothing,
+        check_changed_content_is_detected,
+        check_source_failures_leave_nothing,
+        check_retry_after_kill,
+        check_one_snapshot_is_copied,
+        check_answers_survive_import_and_export,
+    ):
+        check(servers)
+        print(f"ok: {check.__name__}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
