@@ -49,6 +49,20 @@ impl Session {
         self.block.access_database(&mut self.output.gate)?.get_catalog()
     }
 
+    /// Calls `compile`, and again if the schema has changed during the wait for the plan's lock.
+    pub(super) fn compile_on_locked_schema(
+        &mut self,
+        mut compile: impl FnMut(&Self, &Rc<Catalog>) -> SqlResult<Rc<Plan>>,
+    ) -> SqlResult<Rc<Plan>> {
+        loop {
+            let catalog = self.get_catalog()?;
+            let plan = compile(self, &catalog)?;
+            if self.block.access_database(&mut self.output.gate)?.lock_schema(&plan)? {
+                return Ok(plan);
+            }
+        }
+    }
+
     pub(super) fn get_time_context(&mut self) -> FixedTimeContext {
         let transaction_time = self.block.get_start_time(&mut self.output.gate);
         FixedTimeContext { time_zone: self.context.get_time_zone(), transaction_time }
@@ -63,8 +77,10 @@ impl Session {
     ) -> SqlResult<Rc<PreparedStatement>> {
         let (mut plan, mut text) = (None, Cow::Borrowed(text));
         if let Some(query_text) = command.find_query_text(&text) {
-            let catalog = self.get_catalog()?;
-            let plan = plan.insert(self.prepare_plan(query_text, &parameter_types, &catalog)?);
+            let plan = plan.insert(self.compile_on_locked_schema(|session, catalog| {
+                session.prepare_plan(query_text, &parameter_types, catalog)
+            })?);
+            let catalog = Rc::clone(plan.get_catalog());
             parameter_types = plan.get_described_types().to_vec();
             if matches!(command, Command::Data) && plan.has_implicit_conversions() {
                 let context = self.get_time_context();

@@ -37,6 +37,8 @@ impl Session {
         self.check_command(&command)?;
         let declared_types =
             parse.list_parameter_oids().map(find_parameter_type).collect::<SqlResult<_>>()?;
+        // It may wait for DDL.
+        let _timer = self.start_statement_timer();
         let statement = self.prepare_statement(parse.text, command, declared_types)?;
 
         let name = ByteRange {

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
 use celldb_protocol::session::StateChange;
-use celldb_sql::catalog::Catalog;
 use celldb_sql::{CommandTag, Plan, RowSink, WaitPolicy, compile};
 use celldb_sql_parser::ast::{
     self, CopyDirection, DiscardTarget, Expr, ExprKind, Literal, Lock, LockMode, QualifiedName,
@@ -60,20 +59,6 @@ impl Session {
         }
         let plan = self.compile_statement(statement)?;
         self.run_plan(&plan, &[], destination).map(Completion::Command)
-    }
-
-    /// Calls `compile`, and again if the schema has changed during the wait for the plan's lock.
-    pub(super) fn compile_on_locked_schema(
-        &mut self,
-        mut compile: impl FnMut(&Self, &Rc<Catalog>) -> SqlResult<Rc<Plan>>,
-    ) -> SqlResult<Rc<Plan>> {
-        loop {
-            let catalog = self.get_catalog()?;
-            let plan = compile(self, &catalog)?;
-            if self.block.access_database(&mut self.output.gate)?.lock_schema(&plan)? {
-                return Ok(plan);
-            }
-        }
     }
 
     pub(super) fn compile_statement(&mut self, statement: &Statement) -> SqlResult<Rc<Plan>> {

@@ -100,6 +100,27 @@ fn a_conflict_within_one_request_is_retried_unseen() {
 }
 
 #[test]
+fn parse_and_copy_wait_for_ddl_and_use_the_new_columns() {
+    run_scenario(async |cell| {
+        let mut migration = connect_with_table(&cell).await;
+        let (mut inserter, mut loader) =
+            (Client::connect(&cell, 1).await, Client::connect(&cell, 1).await);
+        migration.query("BEGIN; ALTER TABLE items ADD COLUMN tier int DEFAULT 7").await;
+        let insert = Messages::new().run("INSERT INTO items VALUES (1) RETURNING *").sync();
+        inserter.query("SET statement_timeout = '1s'").await;
+        assert_eq!(inserter.send(insert.clone()).await, "ERROR 57014; idle");
+        inserter.submit(insert);
+        loader.submit(
+            Messages::new().query("COPY items FROM STDIN").copy_data(b"2\t3\t8\n").copy_done(),
+        );
+        sleep_millis(100).await;
+        migration.query("COMMIT").await;
+        assert_eq!(inserter.receive().await, "parsed; bound; (1,NULL,7); INSERT 0 1; idle");
+        assert_eq!(loader.receive().await, "copy in; COPY 1; idle");
+    });
+}
+
+#[test]
 fn timeouts_and_cancellation_end_a_statement() {
     run_scenario(async |cell| {
         let (mut holder, mut client) =
