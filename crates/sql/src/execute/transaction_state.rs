@@ -6,7 +6,7 @@ use std::rc::Rc;
 use celldb_sql_types::{SqlError, SqlResult, Value, count_steps};
 use rpds::List;
 
-use super::foreign_key::{ConstraintTiming, KeyEvent};
+use super::foreign_key::{ConstraintTiming, KeyEvent, ReferencingWrite};
 use super::procedural::{Access, TriggerEvent};
 use super::unfetched_rows::LockedResult;
 use crate::SqlConnection;
@@ -19,6 +19,7 @@ use crate::row_buffer::MemoryBudget;
 pub struct TransactionState {
     pub(crate) constraints: ConstraintTiming,
     pub(super) deferred_checks: DeferredEvents<KeyEvent>,
+    pub(super) referencing_writes: DeferredEvents<ReferencingWrite>,
     pub(super) deferred_triggers: DeferredEvents<TriggerEvent>,
     /// The enum and the rank of each label from `ALTER TYPE ... ADD VALUE`.
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,

@@ -5,6 +5,7 @@
 //! any length needs no recursion.
 
 mod helper;
+mod unvalidated;
 mod watcher;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -14,6 +15,8 @@ use celldb_sql_parser::ast::{Deferral, ReferentialAction};
 use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 
 use self::helper::{HelperCache, Purpose, Reference};
+use self::unvalidated::ObsoleteChecks;
+pub(super) use self::unvalidated::ReferencingWrite;
 pub(super) use self::watcher::KeyWatcher;
 use super::Executor;
 use super::table_writer::format_values;
@@ -152,7 +155,15 @@ fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> S
     let (due_events, remaining) =
         state.borrow().deferred_checks.split_due(|event| find_due_reference(event).is_some())?;
     state.borrow_mut().deferred_checks = remaining;
-    for (count, event) in (1..).zip(&due_events) {
+    let due_ids: BTreeSet<_> = due_events.iter().map(|event| event.constraint_id).collect();
+    let (writes, remaining) = state
+        .borrow()
+        .referencing_writes
+        .split_due(|write| due_ids.contains(&write.constraint_id))?;
+    state.borrow_mut().referencing_writes = remaining;
+    let obsolete_checks = ObsoleteChecks::from_writes(writes.iter().map(Rc::as_ref));
+    let needed_events = due_events.iter().filter(|event| !obsolete_checks.contains(event));
+    for (count, event) in (1..).zip(needed_events) {
         check_interrupt(executor, count)?;
         find_due_reference(event).map_or(Ok(()), |reference| check_key(reference, event))?;
     }

@@ -1,8 +1,11 @@
 //! Detection of the row changes that concern a foreign key.
 
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::Deferral;
 use celldb_sql_types::{SqlResult, Type, Value};
 
-use super::{KeyEvent, KeyEvents, Side, create_missing_key_error};
+use super::{KeyEvent, KeyEvents, ReferencingWrite, Side, create_missing_key_error};
 use crate::catalog::{Catalog, ForeignKey, Oid, Table};
 use crate::execute::Executor;
 use crate::execute::search::ColumnSet;
@@ -20,6 +23,9 @@ struct WatchedKey {
     is_match_full: bool,
     /// The index and the type of each key column in the written table.
     columns: Vec<(usize, Type)>,
+    deferral: Deferral,
+    /// The table's column count if each write is a [`ReferencingWrite`], which needs the whole row.
+    tracked_column_count: Option<usize>,
 }
 
 impl KeyWatcher {
@@ -32,11 +38,18 @@ impl KeyWatcher {
     }
 
     pub fn for_delete(table: &Table, catalog: &Catalog) -> SqlResult<Self> {
+        let mut keys = Self::list_keys(table, catalog)?;
+        keys.retain(|key| key.side == Side::Referenced || key.tracked_column_count.is_some());
+        Ok(Self(keys))
+    }
+
+    fn list_keys(table: &Table, catalog: &Catalog) -> SqlResult<Vec<WatchedKey>> {
         let keys = catalog.get_referencing_keys(table.id).into_iter();
         let keys = keys.map(|(referencing, key)| {
             WatchedKey::new(table, referencing.id, key, Side::Referenced)
         });
-        keys.collect::<SqlResult<_>>().map(Self)
+        let own_keys = Self::for_insert(table)?.0.into_iter();
+        keys.chain(own_keys.map(Ok)).collect()
     }
 
     pub fn for_update(
@@ -44,16 +57,13 @@ impl KeyWatcher {
         written_columns: &ColumnSet,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
-        let keys =
-            Self::for_delete(table, catalog)?.0.into_iter().chain(Self::for_insert(table)?.0);
-        Ok(Self(
-            keys.filter(|key| key.columns.iter().any(|(index, _)| written_columns.contains(index)))
-                .collect(),
-        ))
+        let mut keys = Self::list_keys(table, catalog)?;
+        keys.retain(|key| key.get_columns().any(|index| written_columns.contains(&index)));
+        Ok(Self(keys))
     }
 
     pub fn get_columns(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().flat_map(|key| &key.columns).map(|&(index, _)| index)
+        self.0.iter().flat_map(WatchedKey::get_columns)
     }
 
     /// Queues the events of a change from `old_row` to `new_row`.
@@ -65,9 +75,23 @@ impl KeyWatcher {
         events: &mut KeyEvents,
     ) -> SqlResult<()> {
         for watched in &self.0 {
-            if let (Some(old_row), Some(new_row)) = (old_row, new_row)
-                && !watched.is_changed(executor, old_row, new_row)?
+            let is_changed = match (old_row, new_row) {
+                (Some(old_row), Some(new_row)) => watched.is_changed(executor, old_row, new_row)?,
+                _ => true,
+            };
+            let (connection, id) = (executor.connection, watched.constraint_id);
+            if watched.tracked_column_count.is_some()
+                && connection.is_deferred(id, watched.deferral)
             {
+                let new_key = new_row.filter(|_| is_changed).map(|row| watched.get_key(row));
+                let write = ReferencingWrite::new(id, [old_row, new_row], new_key);
+                connection
+                    .transaction_state
+                    .borrow_mut()
+                    .referencing_writes
+                    .push(Rc::new(write))?;
+            }
+            if !is_changed {
                 continue;
             }
             let (row, replacing_row) = match watched.side {
@@ -112,13 +136,23 @@ impl WatchedKey {
                 .map(|index| (index, written_table.columns[index].data_type))
         };
         let columns = column_ids.iter().map(locate).collect::<SqlResult<_>>()?;
+        let is_tracked = side == Side::Referencing
+            && !constraint.is_validated
+            && constraint.deferral != Deferral::NotDeferrable;
         Ok(Self {
             table_id,
             constraint_id: constraint.id,
             side,
             is_match_full: constraint.is_match_full,
             columns,
+            deferral: constraint.deferral,
+            tracked_column_count: is_tracked.then_some(written_table.columns.len()),
         })
+    }
+
+    fn get_columns(&self) -> impl Iterator<Item = usize> {
+        let key_columns = self.columns.iter().map(|&(index, _)| index);
+        key_columns.chain(0..self.tracked_column_count.unwrap_or(0))
     }
 
     fn get_key(&self, row: &[Value]) -> Vec<Value> {
