@@ -237,6 +237,12 @@ impl Multiplexer {
                 if let Some(&zone) = self.options.peer_gateways.get(&sender).filter(|_| is_mutual) {
                     self.reachability.record_contact(zone);
                 }
+                if compute_nodes
+                    .iter()
+                    .any(|node| self.links.get(node).is_some_and(|link| !link.is_live()))
+                {
+                    self.reachability.record_better_peer();
+                }
                 self.offers.insert(sender, RelayOffer { compute_nodes, age_in_ticks: 0 });
             }
             SessionMessage::Probe | SessionMessage::Cancel(..) => {}

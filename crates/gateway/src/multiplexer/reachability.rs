@@ -3,7 +3,7 @@
 //! Closing a connection leaves its commit in doubt, so a gateway does that only if another gateway
 //! may do better. None can while
 //! - a reachable compute node *covers* the group: it serves it, or knows that nobody does; or
-//! - a gateway of every other zone is in contact, because these relay to whatever they reach.
+//! - a gateway of every other zone is in contact, and through them it reaches whatever they do.
 //!
 //! See `journal/partial-partitions.md`.
 
@@ -15,6 +15,8 @@ use celldb_protocol::{GroupId, ZoneId};
 const ISOLATED_TIMEOUT_FACTOR: f64 = 1.5;
 /// Likewise if one is. The missing zone is then probably dark, and the owner merely busy.
 const CONNECTED_TIMEOUT_FACTOR: f64 = 8.0;
+/// Likewise if a peer reaches more compute nodes all that time, in which each relay is tried.
+const BETTER_PEER_TIMEOUT_FACTOR: f64 = 4.0;
 
 /// A state machine without I/O or clocks. A tick is one heartbeat interval.
 #[derive(Clone, Debug)]
@@ -23,6 +25,8 @@ pub struct Reachability {
     /// Per other zone, when one of its gateways last showed that messages pass both ways.
     contact_ticks: BTreeMap<ZoneId, u64>,
     coverage_ticks: BTreeMap<GroupId, u64>,
+    /// The first and the last tick of the latest period in which a peer reached more compute nodes.
+    better_peer_ticks: (u64, u64),
     now: u64,
 }
 
@@ -32,6 +36,7 @@ impl Reachability {
             silence_tick_count: silence_tick_count.into(),
             contact_ticks: other_zones.into_iter().map(|zone| (zone, 0)).collect(),
             coverage_ticks: BTreeMap::new(),
+            better_peer_ticks: (0, 0),
             now: 0,
         }
     }
@@ -44,19 +49,33 @@ impl Reachability {
         self.contact_ticks.entry(zone).and_modify(|tick| *tick = self.now);
     }
 
+    /// Takes note that a peer reaches a compute node that this gateway does not. A slow or lossy path
+    /// can keep two gateways in contact, and still be useless for relaying.
+    pub fn record_better_peer(&mut self) {
+        let (first_tick, last_tick) = self.better_peer_ticks;
+        let is_continued = self.now - last_tick <= self.silence_tick_count;
+        self.better_peer_ticks = (if is_continued { first_tick } else { self.now }, self.now);
+    }
+
     pub fn record_coverage(&mut self, groups: impl IntoIterator<Item = GroupId>) {
         self.coverage_ticks.extend(groups.into_iter().map(|group| (group, self.now)));
     }
 
     pub fn is_cut_off(&self, group: GroupId) -> bool {
         let is_silent = |tick: &&u64| self.now - **tick > self.silence_tick_count;
+        let exceeds_timeout = |tick_count: u64, factor: f64| {
+            tick_count as f64 > factor * self.silence_tick_count as f64
+        };
+        let (first_tick, last_tick) = self.better_peer_ticks;
+        let has_better_peer = !is_silent(&&last_tick)
+            && exceeds_timeout(last_tick - first_tick, BETTER_PEER_TIMEOUT_FACTOR);
         let factor = match self.contact_ticks.values().filter(is_silent).count() {
+            count @ 1.. if count == self.contact_ticks.len() => ISOLATED_TIMEOUT_FACTOR,
+            _ if has_better_peer => BETTER_PEER_TIMEOUT_FACTOR,
             0 => return false,
-            count if count == self.contact_ticks.len() => ISOLATED_TIMEOUT_FACTOR,
             _ => CONNECTED_TIMEOUT_FACTOR,
         };
-        let uncovered_tick_count = self.now - self.coverage_ticks.get(&group).unwrap_or(&0);
-        uncovered_tick_count as f64 > factor * self.silence_tick_count as f64
+        exceeds_timeout(self.now - self.coverage_ticks.get(&group).unwrap_or(&0), factor)
     }
 
     /// Includes `group` in [`list_cut_off_groups`](Self::list_cut_off_groups) even if it is never covered.
