@@ -78,7 +78,7 @@ impl WatchedSocket {
     }
 }
 
-fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
+pub(crate) fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes to it.
     unsafe {

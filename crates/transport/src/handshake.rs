@@ -28,6 +28,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::endpoint::{Endpoint, Peer};
+use crate::round_trip::RoundTrip;
 use crate::{Channel, socket};
 
 /// Bounds each side's handshake. A paused peer's kernel accepts connections that never answer.
@@ -136,11 +137,13 @@ pub(crate) async fn dial(
     channel: Channel,
     from: Option<NodeId>,
     (to, peer): (NodeId, &Peer),
+    round_trip: RoundTrip,
 ) -> Result<Stream, HandshakeError> {
     if from.is_some() {
         wait_for_incarnation(endpoint, channel, peer.role).await;
     }
-    let mut socket = socket::connect(&peer.address, endpoint.source_ip).await?;
+    let connect_timeout = round_trip.extend_timeout(socket::CONNECT_TIMEOUT);
+    let mut socket = socket::connect(&peer.address, endpoint.source_ip, connect_timeout).await?;
     if channel == Channel::Forward {
         socket::configure_relayed_socket(&socket)?;
     }
@@ -229,9 +232,9 @@ fn check_incarnation(
 }
 
 /// The acceptor's last step. It fails if the dialer has abandoned the connection meanwhile.
-pub(crate) async fn confirm(stream: &mut Stream) -> Result<(), HandshakeError> {
+pub(crate) async fn confirm(stream: &mut Stream, timeout: Duration) -> Result<(), HandshakeError> {
     write_bytes(stream, &[READY]).await?;
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await??;
+    tokio::time::timeout(timeout, stream.read_u8()).await??;
     Ok(())
 }
 

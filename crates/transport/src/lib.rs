@@ -34,6 +34,7 @@ mod page_importer;
 mod process;
 mod request;
 mod resolver;
+mod round_trip;
 mod socket;
 mod stream;
 mod tls;

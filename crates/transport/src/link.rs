@@ -20,6 +20,8 @@ use crate::connection::{self, Outbox};
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError, Stream};
 use crate::inbox::Inbox;
+use crate::round_trip::RoundTrip;
+use crate::socket::{CONNECT_TIMEOUT, measure_round_trip};
 use crate::{Channel, Event, Message};
 
 /// The shortest time between the starts of two dials to one peer.
@@ -52,9 +54,16 @@ pub(crate) struct Link {
     next_dial_time: Cell<Option<Instant>>,
     /// When the last dial showed a misconfiguration. A new connection clears it.
     misconfigured_at: Cell<Option<Instant>>,
+    /// Of the last connection that was accepted or measured.
+    round_trip: Cell<RoundTrip>,
+    is_measuring: Cell<bool>,
 }
 
 impl Link {
+    fn get_handshake_timeout(&self) -> Duration {
+        self.round_trip.get().extend_timeout(HANDSHAKE_TIMEOUT)
+    }
+
     fn replace_task(&self, state: LinkState, task: Option<AbortHandle>) {
         self.state.set(state);
         if let Some(previous_task) = self.task.replace(task) {
@@ -181,25 +190,44 @@ impl<M: Message> Links<M> {
             return self.disconnect(peer, &link, &cause, true);
         }
         let target = (peer, &self.endpoint.realm.peers[&peer]);
-        let handshake = handshake::dial(&self.endpoint, self.channel, self.local_id, target);
-        match timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(Into::into).flatten() {
+        let handshake = handshake::dial(
+            &self.endpoint,
+            self.channel,
+            self.local_id,
+            target,
+            link.round_trip.get(),
+        );
+        let start_time = Instant::now();
+        match timeout(link.get_handshake_timeout(), handshake).await.map_err(Into::into).flatten() {
             Ok(stream) => self.serve(peer, &link, stream).await,
             Err(error) => {
+                if start_time.elapsed() >= CONNECT_TIMEOUT && !link.is_measuring.replace(true) {
+                    spawn_local(Rc::clone(&self).update_round_trip(peer, Rc::clone(&link)));
+                }
                 link.misconfigured_at.set(error.is_misconfiguration().then(Instant::now));
                 self.disconnect(peer, &link, &error, error.is_misconfiguration());
             }
         }
     }
 
+    /// Runs beside the next dials, whose short timeout finds a healed path sooner.
+    async fn update_round_trip(self: Rc<Self>, peer: NodeId, link: Rc<Link>) {
+        let address = &self.endpoint.realm.peers[&peer].address;
+        link.round_trip.set(measure_round_trip(address, self.endpoint.source_ip).await);
+        link.is_measuring.set(false);
+    }
+
     async fn accept(self: Rc<Self>, socket: std::net::TcpStream) -> Result<(), HandshakeError> {
         let local_id = self.local_id.expect("only a node's channel accepts connections");
+        let round_trip = RoundTrip::from_socket(&socket);
         let handshake = handshake::authenticate(
             &self.endpoint,
             self.channel,
             local_id,
             TcpStream::from_std(socket)?,
         );
-        let (mut stream, peer) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let (mut stream, peer) =
+            timeout(round_trip.extend_timeout(HANDSHAKE_TIMEOUT), handshake).await??;
         let peer = peer.filter(|&peer| peer != local_id);
         let peer = peer.unwrap_or_else(|| self.allocate_temporary_id());
 
@@ -211,9 +239,10 @@ impl<M: Message> Links<M> {
         }
         let must_confirm_first = get_state() == LinkState::Connected;
         if must_confirm_first {
-            handshake::confirm(&mut stream).await?;
+            handshake::confirm(&mut stream, round_trip.extend_timeout(HANDSHAKE_TIMEOUT)).await?;
         }
         let link = self.insert_link(peer);
+        link.round_trip.set(round_trip);
         if link.state.get() == LinkState::Connected {
             self.disconnect(peer, &link, &"the peer opened a new connection", false);
         }
@@ -229,7 +258,9 @@ impl<M: Message> Links<M> {
         mut stream: Stream,
         is_confirmed: bool,
     ) {
-        if !is_confirmed && let Err(error) = handshake::confirm(&mut stream).await {
+        if !is_confirmed
+            && let Err(error) = handshake::confirm(&mut stream, link.get_handshake_timeout()).await
+        {
             return self.disconnect(peer, &link, &error, false);
         }
         self.serve(peer, &link, stream).await;

@@ -77,7 +77,7 @@ pub async fn read_counters(
 }
 
 async fn send_get_request(address: &Address, path: &str) -> io::Result<String> {
-    let mut socket = socket::connect(address, None).await?;
+    let mut socket = socket::connect(address, None, socket::CONNECT_TIMEOUT).await?;
     socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
     let mut response = String::new();
     socket.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;

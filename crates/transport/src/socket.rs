@@ -13,11 +13,14 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use crate::resolver::{resolve_address, resolve_listen_address};
+use crate::round_trip::RoundTrip;
 
 /// Holds every client of a zone reconnecting at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
 /// Shorter than the kernel's first SYN retransmission (1 s), so a healed path is found sooner.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+/// A path with a longer round trip counts as dead.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// How long sent data may stay unacknowledged. The kernel retransmits after about 0.2, 0.6 and
 /// 1.4 s, and would next wait until 3 s; a new connection is faster from there on.
 const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -76,7 +79,11 @@ pub(crate) fn configure_relayed_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 /// Connects to `address`, from `source_ip` if that can reach it.
-pub(crate) async fn connect(address: &Address, source_ip: Option<IpAddr>) -> io::Result<TcpStream> {
+pub(crate) async fn connect(
+    address: &Address,
+    source_ip: Option<IpAddr>,
+    connect_timeout: Duration,
+) -> io::Result<TcpStream> {
     let target = resolve_address(address).await?;
     let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let can_reach_target = |ip: &IpAddr| {
@@ -87,9 +94,15 @@ pub(crate) async fn connect(address: &Address, source_ip: Option<IpAddr>) -> io:
     if let Some(ip) = source_ip.filter(can_reach_target) {
         socket.bind(SocketAddr::new(ip, 0))?;
     }
-    let stream = timeout(CONNECT_TIMEOUT, socket.connect(target)).await??;
+    let stream = timeout(connect_timeout, socket.connect(target)).await??;
     configure_stream(&stream)?;
     Ok(stream)
+}
+
+/// Opens a connection only to time it. The result is zero if that fails.
+pub(crate) async fn measure_round_trip(address: &Address, source_ip: Option<IpAddr>) -> RoundTrip {
+    let stream = connect(address, source_ip, MAX_ROUND_TRIP).await;
+    stream.map(|stream| RoundTrip::from_socket(&stream)).unwrap_or_default()
 }
 
 pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
@@ -98,5 +111,6 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
     )?;
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))
+    let round_trip = RoundTrip::from_socket(stream);
+    socket.set_tcp_user_timeout(Some(round_trip.extend_timeout(UNACKNOWLEDGED_DATA_TIMEOUT)))
 }

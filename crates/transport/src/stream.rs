@@ -14,13 +14,20 @@ use tokio::time::timeout;
 
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError, Stream};
+use crate::round_trip::RoundTrip;
 use crate::{Channel, MAX_MESSAGE_BYTES, Message, Network, socket};
 
 impl Network {
     /// Opens a stream of its own to `peer`, on [`Channel::Forward`].
     pub async fn open_stream(&self, peer: NodeId) -> io::Result<Stream> {
         let target = self.endpoint.realm.peers.get(&peer).ok_or(io::ErrorKind::NotFound)?;
-        let dial = handshake::dial(&self.endpoint, Channel::Forward, None, (peer, target));
+        let dial = handshake::dial(
+            &self.endpoint,
+            Channel::Forward,
+            None,
+            (peer, target),
+            RoundTrip::default(),
+        );
         timeout(HANDSHAKE_TIMEOUT, dial).await?.map_err(io::Error::other)
     }
 
@@ -59,7 +66,7 @@ async fn accept_stream(
     socket::configure_relayed_socket(&socket)?;
     let authentication = handshake::authenticate(endpoint, Channel::Forward, local_id, socket);
     let (mut stream, _) = timeout(HANDSHAKE_TIMEOUT, authentication).await??;
-    handshake::confirm(&mut stream).await?;
+    handshake::confirm(&mut stream, HANDSHAKE_TIMEOUT).await?;
     Ok(stream)
 }
 
