@@ -93,17 +93,15 @@ impl Driver {
             self.publish_problems();
         }
         let (mut owner, mut outbox) = (self.client.borrow_owner(), self.client.borrow_outbox());
-        for (log_node, heartbeat) in self.heartbeats.take_log_heartbeats()? {
-            owner.handle_message(
-                log_node,
-                Message::Heartbeat(Heartbeat::Log(heartbeat)),
-                &mut outbox,
-            );
-            // A takeover then finds its connections open.
-            self.log_channel.0.connect(log_node);
-            self.page_channel.0.connect(log_node);
+        for (peer, heartbeat) in self.heartbeats.take_heartbeats()? {
+            // A takeover then finds its connections open. Probes keep the log channel open.
+            if let Heartbeat::Log(_) = heartbeat {
+                self.page_channel.0.connect(peer);
+            }
+            owner.handle_message(peer, Message::Heartbeat(heartbeat), &mut outbox);
         }
-        owner.set_available(self.heartbeats.is_reachable());
+        let is_reachable = owner.is_reachable();
+        owner.set_available(is_reachable);
         owner.tick(&mut outbox);
         if self.client.uses_leases {
             owner.renew_leases(read_lease_clock(), &mut outbox);
@@ -113,7 +111,7 @@ impl Driver {
     }
 
     fn publish_problems(&self) {
-        let (owner, is_reachable) = (self.client.borrow_owner(), self.heartbeats.is_reachable());
+        let owner = self.client.borrow_owner();
         let writers = owner.list_writers();
         let stalled_count = writers
             .filter(|(_, writer)| writer.count_unconfirmed_ticks() > MAX_UNCONFIRMED_TICKS)
@@ -126,7 +124,10 @@ impl Driver {
             "no_log_nodes",
             owner.is_isolated().then(|| "hears log nodes of fewer than two zones".to_owned()),
         );
-        set_problem("no_gateway", (!is_reachable).then(|| "no gateway reaches it".to_owned()));
+        set_problem(
+            "no_gateway",
+            (!owner.is_reachable()).then(|| "no gateway reaches it".to_owned()),
+        );
     }
 
     /// The protocol repairs lost messages by itself, so a disconnection needs no action.

@@ -1,7 +1,8 @@
 //! The event loop of a log node.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use celldb_event_loop::{BATCH_PERIOD, ConcurrencyMeter, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
@@ -10,7 +11,7 @@ use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{HEARTBEAT_TICKS, LogServer, LogServerOutput, Message, TICK_INTERVAL};
 use celldb_storage::{FlushJob, FlushResult, MaintenanceJob, MaintenanceResult};
-use celldb_transport::{Channel, Event, Network, Receiver, Sender};
+use celldb_transport::{Channel, Event, Network, Receiver, Sender, set_problem};
 use tokio::sync::mpsc;
 
 use crate::free_space::FreeSpaceMonitor;
@@ -25,6 +26,8 @@ const DEGRADED_FLUSH_PERIOD: Duration = Duration::from_micros(500);
 /// Group commits are spaced out from this many groups with requests per heartbeat
 /// interval. See `journal/batching.md`.
 const MIN_ACTIVE_GROUP_COUNT: usize = 24;
+/// Every restart causes shorter problems.
+const MIN_PROBLEM_DURATION: Duration = Duration::from_secs(3);
 
 enum JobResult {
     Flush(FlushResult),
@@ -45,6 +48,7 @@ pub(crate) struct Driver {
     job_results: mpsc::UnboundedReceiver<JobResult>,
     active_groups: ConcurrencyMeter,
     flush_period: Option<Duration>,
+    problem_start_times: BTreeMap<&'static str, Instant>,
 }
 
 impl Driver {
@@ -74,6 +78,7 @@ impl Driver {
             job_results,
             active_groups: ConcurrencyMeter::default(),
             flush_period: None,
+            problem_start_times: BTreeMap::new(),
         })
     }
 
@@ -125,12 +130,24 @@ impl Driver {
             self.flush_period =
                 (self.active_groups.take_count() >= MIN_ACTIVE_GROUP_COUNT).then_some(period);
             self.free_space.update_server(&mut self.server)?;
+            self.publish_problems();
         }
         self.server.tick();
         if let Some(job) = self.server.start_maintenance() {
             self.maintenance_worker.submit_job(job);
         }
         Ok(())
+    }
+
+    fn publish_problems(&mut self) {
+        for (kind, description) in self.server.list_problems() {
+            let duration =
+                self.problem_start_times.entry(kind).or_insert_with(Instant::now).elapsed();
+            if description.is_none() {
+                self.problem_start_times.remove(kind);
+            }
+            set_problem(kind, description.filter(|_| duration >= MIN_PROBLEM_DURATION));
+        }
     }
 
     fn process_output(&mut self, is_tick: bool) {

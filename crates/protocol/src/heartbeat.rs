@@ -31,6 +31,8 @@ pub struct OwnerHeartbeat {
     pub boot: BootId,
     /// Whether the node is fit to take groups over.
     pub is_healthy: bool,
+    /// Whether the node hands its groups off, because most log nodes that it hears call it slow.
+    pub is_slow: bool,
     /// The groups whose writers on this node make progress.
     pub claims: Vec<GroupClaim>,
     /// The log nodes that would block or slow this node's commits. Where they leave a group no
@@ -54,10 +56,10 @@ pub struct GroupClaim {
 /// How well a writer gets on with its quorum, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Progress {
-    /// It has no timely quorum, and is still taking over or needs longer than the failure timeout
+    /// It is not well connected, and is still taking over or needs longer than the failure timeout
     /// for a commit.
     Stalled,
-    /// It serves, but every quorum includes an impaired log node.
+    /// It serves, but every quorum includes an impaired log node, or most gateways reach it poorly.
     Slow,
     Timely,
 }
@@ -76,7 +78,7 @@ pub struct LogHeartbeat {
     pub is_log_long: bool,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,
-    /// Those of `healthy_owners` that report the sender as impaired.
+    /// Those of `healthy_owners` that report the sender as impaired, or themselves as slow.
     pub impeded_owners: Vec<NodeId>,
     /// The nodes that keep answering the sender's probes much later than others of their role.
     pub slow_nodes: Vec<NodeId>,

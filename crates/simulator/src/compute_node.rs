@@ -16,7 +16,7 @@ use crate::cell::Environment;
 use crate::database::{Access, DatabaseHistory, Outcome, StateId, get_group};
 use crate::network::Inbox;
 use crate::session_server::SessionServer;
-use crate::{CellOptions, Ticket, Violation};
+use crate::{Ticket, Violation};
 
 const HEARTBEAT_TICKS: Tick = 10;
 const HANDOFF_TICKS: Tick = 25;
@@ -61,8 +61,6 @@ pub(crate) struct ComputeProcess {
     pub external_fetches: BTreeMap<FetchId, FetchedPages>,
     pub outbox: Outbox,
     sessions: SessionServer,
-    /// When a gateway last reported that it hears this node.
-    reachable_at: Option<Tick>,
     now: Tick,
 }
 
@@ -78,7 +76,6 @@ impl ComputeProcess {
             external_fetches: BTreeMap::new(),
             outbox: Outbox::default(),
             sessions: SessionServer::default(),
-            reachable_at: None,
             now: 0,
         }
     }
@@ -109,11 +106,6 @@ impl ComputeProcess {
                     let reply = Message::Heartbeat(Heartbeat::ProbeReply(sent_at));
                     self.outbox.messages.push((sender, reply));
                 }
-                Message::Heartbeat(Heartbeat::Gateway(heartbeat))
-                    if heartbeat.reachable_nodes.contains(&self.node) =>
-                {
-                    self.reachable_at = Some(self.now)
-                }
                 message => self.owner.handle_message(sender, message, &mut self.outbox),
             }
             self.handle_events(environment)?;
@@ -139,10 +131,7 @@ impl ComputeProcess {
 
     fn tick(&mut self, environment: &mut Environment) {
         self.now += 1;
-        let CellOptions { has_gateways, failure_timeout_ticks, .. } = environment.options;
-        let is_reachable =
-            self.reachable_at.is_some_and(|time| self.now - time <= 2 * failure_timeout_ticks);
-        self.owner.set_available(is_reachable || !has_gateways);
+        self.owner.set_available(self.owner.is_reachable() || !environment.options.has_gateways);
         self.owner.tick(&mut self.outbox);
         if environment.options.lease_nodes.contains(&self.node) {
             self.owner.renew_leases(environment.read_clock(), &mut self.outbox);

@@ -42,9 +42,10 @@ pub(super) struct GroupViews {
 impl<'a> Connectivity<'a> {
     pub fn collect(map: &CellMap, owner: &'a Owner, witness: &'a OwnerWitness) -> Self {
         let health = owner.get_health();
+        let non_voting_members = health.list_non_voting_members(map);
         Self {
             health,
-            own_heartbeat: owner.build_heartbeat(),
+            own_heartbeat: OwnerHeartbeat { non_voting_members, ..owner.build_heartbeat() },
             compute_heartbeats: (witness.list_heartbeats())
                 .filter(|(node, _)| {
                     map.nodes.get(node).is_some_and(|entry| entry.role == Role::Compute)

@@ -166,6 +166,7 @@ impl MapOwner {
                 tracing::warn!(
                     "taking the cell map over, because its owner leaves a repair undone"
                 );
+                self.planner.record_preemption(*now);
             }
         }
     }

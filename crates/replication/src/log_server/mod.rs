@@ -18,6 +18,7 @@ mod map_owner;
 mod map_pages;
 mod map_placement;
 mod page_feed;
+mod problems;
 mod repair;
 mod repair_planner;
 mod seen_peers;

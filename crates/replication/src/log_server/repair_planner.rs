@@ -41,6 +41,8 @@ pub(super) struct RepairPlanner {
     timers: BTreeMap<GroupId, GroupTimers>,
     /// The highest known epoch of the map group, and since when it is known.
     map_epoch: (Epoch, Tick),
+    /// Grows each time that this node takes the map over for an overdue repair.
+    preemptions: Backoff,
     voluntary_change_at: Tick,
 }
 
@@ -51,6 +53,7 @@ impl RepairPlanner {
             unhealthy_since: BTreeMap::new(),
             timers: BTreeMap::new(),
             map_epoch: Default::default(),
+            preemptions: Backoff::default(),
             voluntary_change_at: 0,
         }
     }
@@ -78,7 +81,13 @@ impl RepairPlanner {
     /// Returns whether the owner of the map has had time for a repair that this node could do.
     pub fn is_repair_overdue(&self, now: Tick) -> bool {
         let due_since = self.timers.values().filter_map(|timers| timers.due_since).min();
-        due_since.is_some_and(|since| now - since.max(self.map_epoch.1) >= OVERDUE_TICKS)
+        due_since.is_some_and(|since| {
+            now - since.max(self.map_epoch.1) >= OVERDUE_TICKS * self.preemptions.get_factor(now)
+        })
+    }
+
+    pub fn record_preemption(&mut self, now: Tick) {
+        self.preemptions.record_attempt(now);
     }
 
     pub fn apply_due_changes(
@@ -156,11 +165,13 @@ impl RepairPlanner {
             return None;
         }
         let avoided_nodes = &self.list_failed_nodes(URGENT_REPAIR_DELAY_TICKS, now) | &slow_nodes;
-        let views = connectivity.build_views(group, LinkQuality::Timely);
-        plan_repair(map, group, &avoided_nodes).filter(|target| {
-            views.can_repair(members, target)
-                && views.count_capable_owners(target) >= views.count_capable_owners(members)
-        })
+        let target = plan_repair(map, group, &avoided_nodes)?;
+        let is_harmless = [LinkQuality::Timely, LinkQuality::Working].into_iter().all(|quality| {
+            let views = connectivity.build_views(group, quality);
+            views.can_repair(members, &target)
+                && views.count_capable_owners(&target) >= views.count_capable_owners(members)
+        });
+        is_harmless.then_some(target)
     }
 
     fn list_failed_nodes(&self, delay: Tick, now: Tick) -> BTreeSet<NodeId> {

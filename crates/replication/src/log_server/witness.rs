@@ -67,10 +67,12 @@ impl OwnerWitness {
         self.healthy_owners.iter().map(|(owner, (heartbeat, _))| (*owner, heartbeat))
     }
 
-    /// Returns the healthy owners that report `log_node` as impaired.
+    /// Returns the healthy owners that report `log_node` as impaired, or themselves as slow.
     pub fn list_impeded_owners(&self, log_node: NodeId) -> Vec<NodeId> {
         self.list_heartbeats()
-            .filter(|(_, heartbeat)| heartbeat.impaired_log_nodes.contains(&log_node))
+            .filter(|(_, heartbeat)| {
+                heartbeat.is_slow || heartbeat.impaired_log_nodes.contains(&log_node)
+            })
             .map(|(owner, _)| owner)
             .collect()
     }

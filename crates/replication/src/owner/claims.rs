@@ -27,6 +27,7 @@ impl Owner {
         OwnerHeartbeat {
             boot: self.boot,
             is_healthy: self.is_available,
+            is_slow: self.is_slow(),
             claims: claims.collect(),
             impaired_log_nodes: self.links.get_impaired_nodes().clone(),
             unreachable_log_nodes: self.links.list_unreachable_nodes(),
@@ -34,10 +35,14 @@ impl Owner {
         }
     }
 
-    /// Returns whether a write quorum of the members of `group` answers this node in time.
-    pub(super) fn has_timely_quorum(&self, group: GroupId) -> bool {
+    /// Returns whether clients reach this node well, and a write quorum of `group` answers it in time.
+    pub(super) fn is_well_connected(&self, group: GroupId) -> bool {
         let impaired_nodes = self.links.get_impaired_nodes();
-        has_write_quorum(&self.map.groups[&group].members, |node| !impaired_nodes.contains(&node))
+
+        !self.gateways.is_poorly_connected()
+            && has_write_quorum(&self.map.groups[&group].members, |node| {
+                !impaired_nodes.contains(&node) && self.health.get_report(node, group).is_some()
+            })
     }
 
     /// Returns `None` if the group is not claimed. A claim lasts, under any delay, for as long as a
@@ -59,7 +64,7 @@ impl Owner {
         };
         let is_confirmed =
             writer.count_unconfirmed_ticks() <= self.failure_timeout * timeout_factor;
-        if is_confirmed && self.has_timely_quorum(group) {
+        if is_confirmed && self.is_well_connected(group) {
             Some(Progress::Timely)
         } else if is_confirmed && writer.is_serving() && has_quorum_within(self.failure_timeout) {
             Some(Progress::Slow)

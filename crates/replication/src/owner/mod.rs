@@ -5,6 +5,7 @@
 
 mod claims;
 mod fetcher;
+mod gateways;
 mod health;
 mod leases;
 mod links;
@@ -23,6 +24,7 @@ use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
 use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber};
 
 use self::fetcher::Fetcher;
+use self::gateways::GatewayContacts;
 pub(crate) use self::health::HealthView;
 use self::links::LinkMonitor;
 use self::succession::{Succession, is_eligible};
@@ -52,6 +54,7 @@ pub struct Owner {
     /// The highest epoch that this process has used or been fenced by, per group.
     highest_epochs: BTreeMap<GroupId, Epoch>,
     health: HealthView,
+    gateways: GatewayContacts,
     links: LinkMonitor,
     non_voting_members: BTreeMap<GroupId, BTreeSet<NodeId>>,
     succession: Succession,
@@ -75,6 +78,7 @@ impl Owner {
             writers: BTreeMap::new(),
             highest_epochs: BTreeMap::new(),
             health: HealthView::new(failure_timeout),
+            gateways: GatewayContacts::default(),
             links: LinkMonitor::new(failure_timeout),
             non_voting_members: BTreeMap::new(),
             succession: Succession::new(node),
@@ -112,6 +116,11 @@ impl Owner {
             });
         }
         self.map = map;
+    }
+
+    /// Returns whether some gateway has recently reported that it hears this node.
+    pub fn is_reachable(&self) -> bool {
+        self.gateways.has_contact_within(2 * self.failure_timeout, self.now)
     }
 
     /// An unavailable node claims nothing and starts no takeover, so that its groups move.
@@ -155,6 +164,11 @@ impl Owner {
             Message::Heartbeat(Heartbeat::Log(heartbeat)) => {
                 self.handle_heartbeat(sender, heartbeat)
             }
+            Message::Heartbeat(Heartbeat::Gateway(heartbeat))
+                if heartbeat.reachable_nodes.contains(&self.node) =>
+            {
+                self.gateways.record_contact(sender, self.now)
+            }
             Message::Transfer(TransferMessage::FetchReply { id, pages }) => {
                 let pages = self.fetcher.handle_reply(id, pages, &self.writers, self.now);
                 self.events.extend(pages.map(|pages| OwnerEvent::Fetched(id, pages)));
@@ -171,6 +185,7 @@ impl Owner {
     pub fn tick(&mut self, outbox: &mut Outbox) {
         self.now += 1;
         self.health.update(self.now);
+        self.gateways.update(&self.map, self.now);
         self.writers.values_mut().for_each(|writer| writer.tick(outbox));
         if self.now.is_multiple_of(RETRY_TICKS) {
             self.writers.values_mut().for_each(|writer| writer.send_keepalive(outbox));
@@ -184,7 +199,7 @@ impl Owner {
             if self.can_start_writer(group)
                 && self.succession.should_take_over(
                     group,
-                    self.has_timely_quorum(group),
+                    self.is_well_connected(group),
                     &self.map,
                     &self.health,
                     self.now,
@@ -281,7 +296,7 @@ impl Owner {
     pub(crate) fn preempt_owner(&mut self, group: GroupId, outbox: &mut Outbox) -> bool {
         let can_serve = self.eligible_groups.contains(&group)
             && self.can_start_writer(group)
-            && self.has_timely_quorum(group);
+            && self.is_well_connected(group);
         if can_serve {
             self.start_writer(group, outbox);
         }

@@ -19,7 +19,7 @@ const PREDECESSOR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 10;
 const REPORT_DELAY_TICKS: Tick = 3 * HEARTBEAT_TICKS;
 /// Takeovers that were interrupted lengthen that wait up to this bound.
 const MAX_REPORT_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
-/// A node that is slow, or has no timely quorum, sees a vacancy late, so it waits this much longer.
+/// A node that is slow or poorly connected sees a vacancy late, so it waits this much longer.
 const SLOW_NODE_DELAY_TICKS: Tick = 2 * TICKS_PER_SECOND;
 /// An owner that admits to being slow keeps its group for this long, in which a candidate's own
 /// probes show whether it would do any better.
@@ -81,20 +81,20 @@ impl Succession {
     pub fn should_take_over(
         &mut self,
         group: GroupId,
-        has_timely_quorum: bool,
+        is_well_connected: bool,
         map: &CellMap,
         health: &HealthView,
         now: Tick,
     ) -> bool {
         let placement = &map.groups[&group];
-        let max_progress = has_timely_quorum.then_some(Progress::Slow);
+        let max_progress = is_well_connected.then_some(Progress::Slow);
         if !self.is_vacant(group, placement, max_progress, health)
             || self.awaits_reports(group, now)
         {
             self.vacancies.remove(&group);
             return false;
         }
-        let extra_delay = self.get_extra_delay(group, placement, has_timely_quorum, health);
+        let extra_delay = self.get_extra_delay(group, placement, is_well_connected, health);
         let vacancy =
             self.vacancies.entry(group).or_insert(Vacancy { since: now, ranked_at: None });
         if vacancy.ranked_at.is_none() && now - vacancy.since < extra_delay {
@@ -116,7 +116,7 @@ impl Succession {
             .filter(|candidate| {
                 now < STARTUP_TICKS
                     || (health.get_healthy_since(*candidate).is_some()
-                        && (!has_timely_quorum || health.can_serve(*candidate, placement)))
+                        && (!is_well_connected || health.can_serve(*candidate, placement)))
             })
             .count();
         now - ranked_at >= predecessor_count as Tick * PREDECESSOR_DELAY_TICKS
@@ -212,7 +212,7 @@ impl Succession {
         &self,
         group: GroupId,
         placement: &GroupPlacement,
-        has_timely_quorum: bool,
+        is_well_connected: bool,
         health: &HealthView,
     ) -> Tick {
         let healthy_nodes =
@@ -227,7 +227,7 @@ impl Succession {
             && !is_just_repaired
             && impeded_count > 0
             && 2 * impeded_count >= healthy_nodes.count();
-        if !has_timely_quorum || self.is_slow(health) {
+        if !is_well_connected || self.is_slow(health) {
             SLOW_NODE_DELAY_TICKS
         } else if is_repair_expected {
             REPAIR_WAIT_TICKS

@@ -1,0 +1,45 @@
+//! Why a running log node cannot do its job (I12).
+
+use celldb_protocol::map::Role;
+
+use super::LogServer;
+use crate::quorum::has_write_quorum;
+
+impl LogServer {
+    /// Returns each kind of problem, with a description if the node has it at the moment.
+    pub fn list_problems(&self) -> [(&'static str, Option<String>); 4] {
+        let (owner, node) = (&self.map_owner.owner, self.environment.options.node);
+        let is_isolated = !has_write_quorum(&self.map_owner.get_placement().members, |peer| {
+            owner.get_health().get_heartbeat(peer).is_some()
+        });
+        let recovering_count = self.groups.values().filter(|group| group.is_recovering()).count();
+        // A compute node that most log nodes hear, but not this one, cannot report it here.
+        let (heard_owners, impeded_owners) =
+            (self.witness.list_healthy_owners(), self.witness.list_impeded_owners(node));
+        let impeded_count = (owner.get_map().list_nodes(Role::Compute))
+            .filter(|peer| owner.get_health().get_healthy_since(*peer).is_some())
+            .filter(|peer| impeded_owners.contains(peer) || !heard_owners.contains(peer))
+            .count();
+        [
+            (
+                "disk_stalled",
+                self.environment.is_disk_stalled().then(|| "its disk is stalled".to_owned()),
+            ),
+            (
+                "no_majority",
+                is_isolated.then(|| "hears no majority of the cell map's replicas".to_owned()),
+            ),
+            (
+                "recovering",
+                (recovering_count > 0)
+                    .then(|| format!("does not vote in {recovering_count} of its groups")),
+            ),
+            (
+                "impedes_owners",
+                (impeded_count > 0).then(|| {
+                    format!("is slow or unreachable for {impeded_count} of the compute nodes")
+                }),
+            ),
+        ]
+    }
+}

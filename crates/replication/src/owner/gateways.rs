@@ -1,0 +1,59 @@
+//! How well clients can reach this node, according to the heartbeats of gateways.
+
+use std::collections::BTreeMap;
+
+use celldb_protocol::{CellMap, NodeId};
+
+use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
+
+/// A longer gap between two heartbeats means that packets were lost.
+const MAX_GAP_TICKS: Tick = 5 * HEARTBEAT_TICKS / 2;
+/// How long a link counts as lossy after such a gap.
+const LOSS_MEMORY_TICKS: Tick = TICKS_PER_SECOND;
+
+#[derive(Debug)]
+struct Contact {
+    heard_at: Tick,
+    lossy_until: Tick,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct GatewayContacts {
+    contacts: BTreeMap<NodeId, Contact>,
+    is_poorly_connected: bool,
+}
+
+impl GatewayContacts {
+    /// Takes note that `gateway` says that it hears this node.
+    pub fn record_contact(&mut self, gateway: NodeId, now: Tick) {
+        self.contacts
+            .entry(gateway)
+            .or_insert(Contact { heard_at: now, lossy_until: 0 })
+            .heard_at = now;
+    }
+
+    pub fn update(&mut self, map: &CellMap, now: Tick) {
+        for contact in
+            self.contacts.values_mut().filter(|contact| now - contact.heard_at > MAX_GAP_TICKS)
+        {
+            contact.lossy_until = now + LOSS_MEMORY_TICKS;
+        }
+        let steady_contacts =
+            self.contacts.iter().filter(|(_, contact)| contact.lossy_until <= now);
+
+        let mut zones =
+            steady_contacts.filter_map(|(gateway, _)| Some(map.nodes.get(gateway)?.zone));
+        let spans_zones =
+            zones.next().is_some_and(|first_zone| zones.any(|zone| zone != first_zone));
+        self.is_poorly_connected = !self.contacts.is_empty() && !spans_zones;
+    }
+
+    pub fn has_contact_within(&self, timeout: Tick, now: Tick) -> bool {
+        self.contacts.values().any(|contact| now - contact.heard_at <= timeout)
+    }
+
+    /// Returns whether gateways reach this node, but without loss from at most one zone.
+    pub fn is_poorly_connected(&self) -> bool {
+        self.is_poorly_connected
+    }
+}
