@@ -1,13 +1,17 @@
-//! Packet drops with nftables, in a network namespace that this process creates.
+//! Packet drops and delays, in a network namespace that this process creates.
 
 use std::marker::PhantomData;
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use super::delay::create_delay_interface;
+
+const DELAY_INTERFACE: &str = "delay";
 const CHAIN: &str = "inet celldb input";
 
 /// The packet filter of a private network namespace. It cannot affect the machine's own network.
@@ -71,6 +75,30 @@ impl PacketFilter {
     ) -> anyhow::Result<()> {
         self.drop_packets(first, second, percent)?;
         self.drop_packets(second, first, percent)
+    }
+
+    /// Delays every packet from or to `hosts`, for the lifetime of the namespace. Call it only once.
+    pub fn delay_packets(&self, hosts: &[&str], delay: Duration) -> anyhow::Result<()> {
+        create_delay_interface(DELAY_INTERFACE, delay).context("cannot create a TUN device")?;
+        for setting in ["route_localnet", "accept_local"] {
+            fs::write(format!("/proc/sys/net/ipv4/conf/{DELAY_INTERFACE}/{setting}"), "1")?;
+        }
+        // The rule for local addresses moves behind those that select the outgoing packets.
+        let mut commands = vec![
+            format!("link set {DELAY_INTERFACE} up txqueuelen 10000"),
+            format!("route add default dev {DELAY_INTERFACE} table 1"),
+            "rule add priority 2 lookup local".to_owned(),
+            "rule delete priority 0".to_owned(),
+        ];
+        for host in hosts {
+            commands.extend(
+                ["from", "to"]
+                    .map(|side| format!("rule add priority 1 iif lo {side} {host} lookup 1")),
+            );
+        }
+        commands
+            .iter()
+            .try_for_each(|command| run_program("ip", &Vec::from_iter(command.split(' '))))
     }
 
     pub fn remove_rules(&self) -> anyhow::Result<()> {

@@ -10,4 +10,5 @@ mod durability;
 mod fencing;
 mod harness;
 mod histories;
+mod partial_failures;
 mod unreachable_peers;
