@@ -19,7 +19,7 @@ pub(crate) struct HeartbeatThread {
 }
 
 impl HeartbeatThread {
-    pub fn start(network: &Network, _: NodeId, _: std::time::Duration) -> std::io::Result<Self> {
+    pub fn start(network: &Network) -> std::io::Result<Self> {
         let (own_heartbeat, own_receiver) = watch::channel(OwnerHeartbeat::default());
         let (sender, received_heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEAT_COUNT);
         let exchange = Exchange { own_heartbeat: own_receiver, received_heartbeats: sender };

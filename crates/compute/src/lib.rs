@@ -60,7 +60,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     celldb_session::fault_injection::load_fault(&node.data_dir);
     let boot = BootId(rand::random());
 
-    let heartbeats = HeartbeatThread::start(&network, node.id, settings.get_failure_timeout())?;
+    let heartbeats = HeartbeatThread::start(&network)?;
     let mut maps = MapSubscription::start(&network)?;
     let map = maps.wait_for_new_map().await;
     tracing::info!(map_version = map.version, "joined the cell");
