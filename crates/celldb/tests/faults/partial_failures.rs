@@ -6,7 +6,6 @@ use anyhow::{Context, ensure};
 use celldb_bench::faults::{LocalCell, PROMISED_RECOVERY_TIME, StoppedThread, list_hosts};
 use celldb_control::status::RegionStatus;
 use celldb_launcher::{LocalLayout, LocalNode};
-use celldb_protocol::map::Role;
 use tokio::time::sleep;
 
 use crate::harness::*;
