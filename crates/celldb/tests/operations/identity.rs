@@ -231,3 +231,16 @@ async fn new_cell_refuses_directory_of_release() {
     let (own, foreign) = (region.get_data_dir(NODE), fixture.path().join(NODE));
     assert_swap_refusal(&region, &own, &foreign, UNRELATED_DATA).await;
 }
+
+#[tokio::test]
+async fn repairs_damaged_identity_files() {
+    let region = TestRegion::start(1).await;
+    kill_nodes(&region, &[NODE]);
+    let paths = ["log/identity", "pages/identity"].map(|name| region.get_data_dir(NODE).join(name));
+    let content = fs::read_to_string(&paths[0]).unwrap();
+    fs::write(&paths[0], content.replacen("cell1", "cell2", 20)).unwrap();
+    fs::write(&paths[1], [0xff; 100]).unwrap();
+    start_nodes(&region, &[NODE]);
+    region.wait_until_healthy().await;
+    assert!(paths.iter().all(|path| fs::read_to_string(path).unwrap() == content));
+}
