@@ -11,7 +11,6 @@ use celldb_sql_parser::ast::{
     self, CopyDirection, DiscardTarget, Expr, ExprKind, Literal, Lock, LockMode, QualifiedName,
     QueryBody, SessionStatement, Statement, TypeName,
 };
-use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::{CastContext, SqlError, SqlResult, Type, Value, find_cast, sql_error};
 
 use super::Session;
@@ -132,19 +131,7 @@ impl Session {
         if is_local {
             self.warn_outside_block("SET LOCAL");
         }
-        let value = match (name, values) {
-            (_, []) => None,
-            ("search_path", _) => Some(
-                values.iter().map(|value| quote_identifier(value)).collect::<Vec<_>>().join(", "),
-            ),
-            ("datestyle", _) | (_, [_]) => Some(values.join(", ")),
-            _ => {
-                return Err(sql_error!(
-                    INVALID_PARAMETER_VALUE,
-                    "SET {name} takes only one argument"
-                ));
-            }
-        };
+        let value = ast::join_setting_values(name, values)?;
         let create_error = |value| {
             sql_error!(
                 INVALID_PARAMETER_VALUE,
