@@ -30,7 +30,8 @@ enum ConfigCommand {
 
 pub async fn run(arguments: ConfigArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
-    config.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    let warnings = [config.list_warnings(), celldb_control::list_expiry_warnings(&config)].concat();
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     if let ConfigCommand::Check { .. } = arguments.command {
         config.validate_isolation()?;
     }

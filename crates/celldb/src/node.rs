@@ -56,6 +56,7 @@ async fn run_process(arguments: &NodeArgs) -> anyhow::Result<()> {
     celldb_transport::load_host_cache(process.data_dir);
     celldb_transport::start_monitoring(&process)?;
     tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");
+    celldb_control::start_cell_monitor(&config, name)?;
     // The path is lost once an upgrade has replaced the file.
     let executable = env::current_exe()?;
     let mut role = pin!(run_role(config.clone(), name, role));

@@ -4,71 +4,133 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use celldb_config::{Process, RegionConfig, write_private_file};
+use anyhow::{Context, ensure};
+use celldb_config::{Process, RegionConfig, TlsFiles, write_private_file};
 use celldb_protocol::map::Role;
-use celldb_transport::get_certificate_name;
+use celldb_transport::{get_certificate_name, read_expiry_time};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
 use time::{Duration, OffsetDateTime};
+use x509_cert::Certificate;
+use x509_cert::der::{Decode, DecodePem};
 
-const VALIDITY: Duration = Duration::days(3650);
+/// Every client has a copy of the authority's certificate, so it outlasts many renewals.
+const AUTHORITY_VALIDITY: Duration = Duration::days(30 * 365);
+const PROCESS_VALIDITY: Duration = Duration::days(3 * 365);
 /// Certificates are backdated, so that a machine with a slow clock accepts them.
 const MAX_CLOCK_SKEW: Duration = Duration::days(1);
+/// As in the alert `CertificateExpiring`.
+const EXPIRY_WARNING_PERIOD: Duration = Duration::days(90);
 
 /// Creates the certificates and keys that are missing from `security.tls_dir`, and returns the
 /// paths of the new certificates.
 pub fn create_certificates(config: &RegionConfig) -> anyhow::Result<Vec<PathBuf>> {
-    let get_files = |name| {
-        config
-            .security
-            .get_tls_files(name)
-            .context("the configuration does not set security.tls_dir")
-    };
-    let ca_certificate = get_files(&config.control.name)?.ca_certificate;
-    let ca_key_path = ca_certificate.with_extension("key");
+    let ca_path = get_files(config, &config.control.name)?.ca_certificate;
     let mut created_paths = Vec::new();
-    if !ca_certificate.exists() {
-        fs::create_dir_all(ca_certificate.with_file_name(""))?;
-        let key = KeyPair::generate()?;
-        write_pair(
-            &ca_certificate,
-            &build_authority_params()?.self_signed(&key)?,
-            &ca_key_path,
-            &key,
-        )?;
-        created_paths.push(ca_certificate);
+    if !ca_path.exists() {
+        fs::create_dir_all(ca_path.with_file_name(""))?;
+        create_key(&ca_path.with_extension("key"))?;
+        created_paths.push(sign_authority_certificate(ca_path)?);
     }
     for process in config.list_processes() {
-        let files = get_files(process.name)?;
+        let files = get_files(config, process.name)?;
         if !files.certificate.exists() {
-            let ca_key = fs::read_to_string(&ca_key_path)
-                .with_context(|| format!("cannot read the CA key {}", ca_key_path.display()))?;
-            let issuer = Issuer::new(build_authority_params()?, KeyPair::from_pem(&ca_key)?);
-            let key = KeyPair::generate()?;
-            let certificate = build_process_params(config, process)?.signed_by(&key, &issuer)?;
-            write_pair(&files.certificate, &certificate, &files.key, &key)?;
-            created_paths.push(files.certificate);
+            let issuer = load_issuer(&files.ca_certificate)?;
+            create_key(&files.key)?;
+            created_paths.push(sign_process_certificate(config, process, &issuer)?);
         }
     }
     Ok(created_paths)
 }
 
-/// Writes the certificate last, because its presence marks the pair as complete.
-fn write_pair(
-    certificate_path: &Path,
-    certificate: &rcgen::Certificate,
-    key_path: &Path,
-    key: &KeyPair,
-) -> anyhow::Result<()> {
-    write_private_file(key_path, key.serialize_pem().as_bytes())?;
-    Ok(write_private_file(certificate_path, certificate.pem().as_bytes())?)
+/// Signs every process's certificate again, and the authority's if it would expire before them.
+/// Returns their paths.
+///
+/// The keys stay the same. Old and new files therefore verify each other, and can be distributed in
+/// any order.
+pub fn renew_certificates(config: &RegionConfig) -> anyhow::Result<Vec<PathBuf>> {
+    let ca_path = get_files(config, &config.control.name)?.ca_certificate;
+    let issuer = load_issuer(&ca_path)?;
+    let mut renewed_paths = Vec::new();
+    if find_expiry_within(&ca_path, PROCESS_VALIDITY + EXPIRY_WARNING_PERIOD).is_some() {
+        renewed_paths.push(sign_authority_certificate(ca_path)?);
+    }
+    for process in config.list_processes() {
+        renewed_paths.push(sign_process_certificate(config, process, &issuer)?);
+    }
+    Ok(renewed_paths)
+}
+
+/// Describes each certificate in `security.tls_dir` that has expired or will soon.
+pub fn list_expiry_warnings(config: &RegionConfig) -> Vec<String> {
+    let files =
+        config.list_processes().filter_map(|process| config.security.get_tls_files(process.name));
+    let paths: BTreeSet<_> =
+        files.flat_map(|files| [files.ca_certificate, files.certificate]).collect();
+    let describe = |path: &PathBuf| {
+        let date = find_expiry_within(path, EXPIRY_WARNING_PERIOD)?.date();
+        Some(format!("the expiry date of {} is {date}; run `celldb certs renew`", path.display()))
+    };
+    paths.iter().filter_map(describe).collect()
+}
+
+fn find_expiry_within(path: &Path, period: Duration) -> Option<OffsetDateTime> {
+    let expiry_time = OffsetDateTime::from(read_expiry_time(path)?);
+    (expiry_time < OffsetDateTime::now_utc() + period).then_some(expiry_time)
+}
+
+fn get_files(config: &RegionConfig, name: &str) -> anyhow::Result<TlsFiles> {
+    config.security.get_tls_files(name).context("the configuration does not set security.tls_dir")
+}
+
+fn create_key(path: &Path) -> anyhow::Result<()> {
+    Ok(write_private_file(path, KeyPair::generate()?.serialize_pem().as_bytes())?)
+}
+
+fn read_key(path: &Path) -> anyhow::Result<KeyPair> {
+    let read = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot read the key {}", path.display()))
+}
+
+/// Fails for another authority's certificate, which would not verify what this module signs.
+fn load_issuer(ca_path: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
+    let key = read_key(&ca_path.with_extension("key"))?;
+    let expected = Certificate::from_der(build_authority_params()?.self_signed(&key)?.der())?;
+    let expected = expected.tbs_certificate;
+    let is_own = |Certificate { tbs_certificate: actual, .. }| {
+        actual.subject == expected.subject
+            && actual.subject_public_key_info == expected.subject_public_key_info
+    };
+    ensure!(
+        Certificate::from_pem(fs::read(ca_path)?).is_ok_and(is_own),
+        "{} is not the certificate that `celldb certs create` made for ca.key",
+        ca_path.display()
+    );
+    Ok(Issuer::new(build_authority_params()?, key))
+}
+
+fn sign_authority_certificate(path: PathBuf) -> anyhow::Result<PathBuf> {
+    let key = read_key(&path.with_extension("key"))?;
+    write_private_file(&path, build_authority_params()?.self_signed(&key)?.pem().as_bytes())?;
+    Ok(path)
+}
+
+fn sign_process_certificate(
+    config: &RegionConfig,
+    process: Process,
+    issuer: &Issuer<KeyPair>,
+) -> anyhow::Result<PathBuf> {
+    let files = get_files(config, process.name)?;
+    let certificate =
+        build_process_params(config, process)?.signed_by(&read_key(&files.key)?, issuer)?;
+    write_private_file(&files.certificate, certificate.pem().as_bytes())?;
+    Ok(files.certificate)
 }
 
 fn build_authority_params() -> anyhow::Result<CertificateParams> {
-    let mut params = build_params("celldb region CA", Vec::new())?;
+    let mut params = build_params("celldb region CA", Vec::new(), AUTHORITY_VALIDITY)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     Ok(params)
@@ -89,7 +151,7 @@ fn build_process_params(
         .chain(router_addresses)
         .map(|address| address.host.clone());
     let names: BTreeSet<_> = hosts.chain([get_certificate_name(process.name)]).collect();
-    let mut params = build_params(process.name, names.into_iter().collect())?;
+    let mut params = build_params(process.name, names.into_iter().collect(), PROCESS_VALIDITY)?;
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
@@ -99,10 +161,11 @@ fn build_process_params(
 fn build_params(
     common_name: &str,
     alternative_names: Vec<String>,
+    validity: Duration,
 ) -> anyhow::Result<CertificateParams> {
     let mut params = CertificateParams::new(alternative_names)?;
     params.distinguished_name.push(DnType::CommonName, common_name);
     params.not_before = OffsetDateTime::now_utc() - MAX_CLOCK_SKEW;
-    params.not_after = OffsetDateTime::now_utc() + VALIDITY;
+    params.not_after = OffsetDateTime::now_utc() + validity;
     Ok(params)
 }

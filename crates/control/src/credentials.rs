@@ -17,6 +17,8 @@ const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 const PASSWORD_BYTES: usize = 16;
 /// Without it, libpq waits forever for a dark gateway. 2 is the lowest value that it accepts.
 const URL_PARAMETERS: &str = "connect_timeout=2";
+/// The strictest mode that needs no file on the client. The default falls back to plaintext.
+const TLS_URL_PARAMETER: &str = "&sslmode=require";
 
 type Salt = [u8; 16];
 
@@ -61,7 +63,11 @@ pub(crate) fn build_url(
     hosts.rotate_left(rotation % zone_count);
     let password = derive_password(&config.control.secret, &entry.verifier.salt);
     let DatabaseEntry { user, name, .. } = entry;
-    format!("postgresql://{user}:{password}@{}/{name}?{URL_PARAMETERS}", hosts.join(","))
+    let tls_parameter = if config.security.tls_dir.is_some() { TLS_URL_PARAMETER } else { "" };
+    format!(
+        "postgresql://{user}:{password}@{}/{name}?{URL_PARAMETERS}{tls_parameter}",
+        hosts.join(",")
+    )
 }
 
 fn derive_password(secret: &Secret, salt: &Salt) -> String {

@@ -23,10 +23,11 @@ pub mod status;
 
 pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
 pub use capacity::{compute_database_limit, get_node_resources};
-pub use certificates::create_certificates;
+pub use certificates::{create_certificates, list_expiry_warnings, renew_certificates};
 pub use client::{apply_operation, create_databases, list_databases};
 pub use drain::{set_drained, wait_for_handoff};
 pub use membership::Membership;
+pub use monitor::start_cell_monitor;
 pub use move_client::move_database;
 pub use quarantine::lift_quarantine;
 pub use server::run;

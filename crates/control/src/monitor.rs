@@ -1,31 +1,57 @@
-//! Exports the status of each cell as metrics of the control process.
+//! Exports the status of a cell as metrics. Control does that for every cell, and the first gateway
+//! of each zone for its own, so that the cell's alerts outlive control and any zone.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_config::RegionConfig;
+use celldb_config::{CellConfig, RegionConfig};
+use celldb_event_loop::spawn_event_loop;
+use celldb_protocol::map::Role;
+use futures_util::future::join_all;
 use metrics::gauge;
 
-use crate::get_status;
-use crate::status::{CellStatus, Health};
+use crate::status::{CellStatus, Health, observe_cell};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) async fn export_cell_metrics(config: Arc<RegionConfig>) {
+/// Starts a thread that exports the status of the cells that `process_name` observes, if any.
+pub fn start_cell_monitor(config: &Arc<RegionConfig>, process_name: &str) -> io::Result<()> {
+    let cells: Vec<_> = config
+        .cells
+        .iter()
+        .filter(|cell| is_observer(config, cell, process_name))
+        .cloned()
+        .collect();
+    if !cells.is_empty() {
+        let (config, name) = (Arc::clone(config), process_name.to_owned());
+        spawn_event_loop("cell-monitor", async move || {
+            join_all(cells.iter().map(|cell| monitor_cell(&config, cell, &name))).await;
+        })?;
+    }
+    Ok(())
+}
+
+fn is_observer(config: &RegionConfig, cell: &CellConfig, process_name: &str) -> bool {
+    let find_gateway =
+        |zone: &String| cell.list_nodes(Role::Gateway).find(|node| node.zone == *zone);
+    process_name == config.control.name
+        || config.zones.iter().filter_map(find_gateway).any(|node| node.name == process_name)
+}
+
+async fn monitor_cell(config: &RegionConfig, cell: &CellConfig, observer_name: &str) {
     loop {
-        match get_status(&config).await {
+        match observe_cell(config, cell, observer_name).await {
             Ok(status) => {
-                for (cell_config, cell) in config.cells.iter().zip(&status.cells) {
-                    let nodes =
-                        status.nodes.iter().filter(|node| node.cell.as_ref() == Some(&cell.name));
-                    let max_log_bytes =
-                        nodes.filter_map(|node| Some(node.log.as_ref()?.log_bytes)).max();
-                    let log_usage = max_log_bytes.unwrap_or(0) as f64
-                        / cell_config.settings.get_log_disk_limit_bytes() as f64;
-                    export_cell(cell, log_usage);
-                }
+                let log_sizes =
+                    status.nodes.iter().filter_map(|node| Some(node.log.as_ref()?.log_bytes));
+                let limit_bytes = cell.settings.get_log_disk_limit_bytes();
+                export_cell(
+                    &status.cells[0],
+                    log_sizes.max().unwrap_or(0) as f64 / limit_bytes as f64,
+                );
             }
-            Err(error) => tracing::warn!("cannot read the status of the region: {error:#}"),
+            Err(error) => tracing::warn!("cannot read the status of {}: {error:#}", cell.name),
         }
         tokio::time::sleep(REFRESH_INTERVAL).await;
     }

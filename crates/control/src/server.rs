@@ -12,7 +12,6 @@ use tracing::info;
 
 use crate::api::{ControlMessage, MAX_NAMES_PER_REQUEST, Operation, Reply, Request};
 use crate::databases::Databases;
-use crate::monitor::export_cell_metrics;
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 
@@ -20,7 +19,6 @@ const MAX_CONCURRENT_REQUESTS: usize = 64;
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
     let network = Network::bind(&config, node_name)?;
     let (sender, mut receiver) = network.open_channel(Channel::Control);
-    spawn_local(export_cell_metrics(Arc::clone(&config)));
     let databases = Rc::new(Databases::start(config)?);
     spawn_local(Rc::clone(&databases).claim_first_term());
     spawn_local(Rc::clone(&databases).run_move_cleanup());

@@ -50,6 +50,9 @@ impl FreeSpaceMonitor {
         let (free_bytes, total_bytes) =
             (usage.f_bavail * usage.f_frsize, usage.f_blocks * usage.f_frsize);
         celldb_transport::record_usage(total_bytes.saturating_sub(free_bytes), total_bytes);
+        let capacity_bytes = total_bytes - compute_reserve_bytes(total_bytes, self.node_count);
+        metrics::gauge!("celldb_log_node_disk_usage_ratio")
+            .set(total_bytes.saturating_sub(free_bytes) as f64 / capacity_bytes as f64);
         server.set_free_space(classify_space(free_bytes, total_bytes, self.node_count));
         self.emergency_space.refill_space(free_bytes)
     }
@@ -60,11 +63,13 @@ fn find_device(path: &Path) -> Option<u64> {
     path.ancestors().find_map(|path| path.metadata().ok()).map(|metadata| metadata.dev())
 }
 
-fn classify_space(free_bytes: u64, total_bytes: u64, node_count: u64) -> FreeSpace {
+fn compute_reserve_bytes(total_bytes: u64, node_count: u64) -> u64 {
     let limit_bytes = |bytes: u64| bytes.min(total_bytes / 8);
-    let reserve_bytes =
-        limit_bytes(RESERVE_BYTES) + limit_bytes((node_count - 1) * RESERVE_BYTES_PER_NEIGHBOR);
-    let usable_bytes = free_bytes.saturating_sub(reserve_bytes);
+    limit_bytes(RESERVE_BYTES) + limit_bytes((node_count - 1) * RESERVE_BYTES_PER_NEIGHBOR)
+}
+
+fn classify_space(free_bytes: u64, total_bytes: u64, node_count: u64) -> FreeSpace {
+    let usable_bytes = free_bytes.saturating_sub(compute_reserve_bytes(total_bytes, node_count));
     // A commit goes to two logs and one page file per zone. The pages count twice, because those of
     // the previous commit may not have been written yet.
     let (log_count, page_file_count) =
@@ -72,7 +77,7 @@ fn classify_space(free_bytes: u64, total_bytes: u64, node_count: u64) -> FreeSpa
     let max_commit_bytes = usable_bytes / (log_count + 2 * page_file_count);
     FreeSpace {
         is_low: usable_bytes == 0,
-        is_scarce: usable_bytes < SCARCE_RESERVE_COUNT * limit_bytes(RESERVE_BYTES),
+        is_scarce: usable_bytes < SCARCE_RESERVE_COUNT * compute_reserve_bytes(total_bytes, 1),
         max_commit_mib: u32::try_from(max_commit_bytes >> 20).unwrap_or(u32::MAX),
     }
 }

@@ -187,7 +187,7 @@ pub(crate) async fn authenticate(
     socket: TcpStream,
 ) -> Result<(Stream, Option<NodeId>), HandshakeError> {
     let mut stream: Stream = match &endpoint.tls {
-        Some(tls) => Box::new(tls.acceptor.accept(socket).await?),
+        Some(tls) => Box::new(tls.get_acceptor().accept(socket).await?),
         None => Box::new(socket),
     };
     let hello: Hello = read_step(&mut stream).await?;

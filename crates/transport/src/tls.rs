@@ -1,19 +1,24 @@
 //! Mutual TLS between nodes, and server-only TLS towards PostgreSQL clients.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use celldb_config::{SecurityConfig, TlsFiles};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use tokio_rustls::rustls::pki_types::pem;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::server::{
+    ClientHello, ResolvesServerCert, VerifierBuilderError, WebPkiClientVerifier,
+};
+use tokio_rustls::rustls::sign::CertifiedKey;
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::credentials::{Credentials, Reloadable, read_certificates};
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -23,19 +28,25 @@ pub enum TlsError {
     Invalid(#[from] rustls::Error),
     #[error("invalid CA certificate: {0}")]
     InvalidAuthority(#[from] VerifierBuilderError),
+    #[error("cannot start the thread that reloads certificates: {0}")]
+    Thread(#[from] io::Error),
 }
 
-/// A process's certificate, and the authority that it trusts.
-pub struct TlsContext {
-    connector: TlsConnector,
-    pub(crate) acceptor: TlsAcceptor,
-}
+/// A process's certificate, and the authority that it trusts. Both follow their files.
+pub struct TlsContext(Arc<Reloadable<(TlsConnector, TlsAcceptor)>>);
 
 impl TlsContext {
     pub fn load(files: &TlsFiles) -> Result<Self, TlsError> {
-        let roots = load_roots(files)?;
-        let (chain, key) = load_certificate_and_key(files)?;
+        Reloadable::load(files, Self::build_sides).map(Self)
+    }
 
+    pub(crate) fn get_acceptor(&self) -> TlsAcceptor {
+        self.0.get_current().1
+    }
+
+    fn build_sides(credentials: &Credentials) -> Result<(TlsConnector, TlsAcceptor), TlsError> {
+        let Credentials { authorities, chain, key } = credentials;
+        let roots = build_roots(authorities)?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), create_provider())
                 .build()?;
@@ -47,8 +58,8 @@ impl TlsContext {
         let client = ClientConfig::builder_with_provider(create_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        Ok((Arc::new(client).into(), Arc::new(server).into()))
     }
 
     /// Starts TLS on `socket`, and verifies that the peer is the process `node_name`.
@@ -59,7 +70,8 @@ impl TlsContext {
     ) -> io::Result<TlsStream<TcpStream>> {
         let name =
             ServerName::try_from(get_certificate_name(node_name)).map_err(io::Error::other)?;
-        self.connector.connect(name, socket).await
+        let (connector, _) = self.0.get_current();
+        connector.connect(name, socket).await
     }
 }
 
@@ -75,11 +87,13 @@ pub fn load_client_facing_tls(
     node_name: &str,
 ) -> Result<Option<Arc<ServerConfig>>, TlsError> {
     let Some(files) = security.get_tls_files(node_name) else { return Ok(None) };
-    let (chain, key) = load_certificate_and_key(&files)?;
+    let certificate = Reloadable::load(&files, |Credentials { chain, key, .. }| {
+        Ok(Arc::new(CertifiedKey::from_der(chain.clone(), key.clone_key(), &create_provider())?))
+    })?;
     let mut server = ServerConfig::builder_with_provider(create_provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, key)?;
+        .with_cert_resolver(certificate);
     server.alpn_protocols = vec![b"postgresql".to_vec()];
     Ok(Some(Arc::new(server)))
 }
@@ -88,7 +102,7 @@ pub fn load_client_facing_tls(
 pub fn load_gateway_client_tls(files: &TlsFiles) -> Result<ClientConfig, TlsError> {
     Ok(ClientConfig::builder_with_provider(create_provider())
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(load_roots(files)?)
+        .with_root_certificates(build_roots(&read_certificates(&files.ca_certificate)?)?)
         .with_no_client_auth())
 }
 
@@ -101,24 +115,16 @@ pub fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 
-fn load_roots(files: &TlsFiles) -> Result<Arc<RootCertStore>, TlsError> {
+fn build_roots(authorities: &[CertificateDer]) -> Result<Arc<RootCertStore>, TlsError> {
     let mut roots = RootCertStore::empty();
-    for certificate in load_certificates(&files.ca_certificate)? {
-        roots.add(certificate)?;
+    for certificate in authorities {
+        roots.add(certificate.clone())?;
     }
     Ok(Arc::new(roots))
 }
 
-fn load_certificate_and_key(
-    files: &TlsFiles,
-) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), TlsError> {
-    let key = PrivateKeyDer::from_pem_file(&files.key)
-        .map_err(|error| TlsError::Read { path: files.key.clone(), error })?;
-    Ok((load_certificates(&files.certificate)?, key))
-}
-
-fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error| TlsError::Read { path: path.to_owned(), error })
+impl ResolvesServerCert for Reloadable<Arc<CertifiedKey>> {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.get_current())
+    }
 }

@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use tokio_postgres::Client;
 
 use crate::harness::{TestRegion, connect, get_sqlstate, wait_until};
+use crate::metrics::read_metric;
 
 const ROWS_PER_MIB: i64 = 1024;
 const DISK_FULL: &str = "53100";
@@ -215,4 +216,19 @@ async fn waits_for_space_after_emergency_space_is_used_up() {
     test.wait_until_healthy().await;
     wait_until("writes are accepted", async || table.try_insert_rows(1).await).await;
     table.check_rows().await;
+}
+
+#[tokio::test]
+async fn disk_usage_metric_reaches_one_before_disk_is_full() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let test = disk.start_region().await;
+    let read_usage = async || {
+        read_metric(&test, "cell1-log-a1", "celldb_log_node_disk_usage_ratio", "").await.unwrap()
+    };
+    assert!(read_usage().await < 0.8);
+    disk.fill_space();
+    let filler = File::options().write(true).open(disk.get_path("filler")).unwrap();
+    filler.set_len(filler.metadata().unwrap().len() - (64 << 20)).unwrap();
+    wait_until("the metric counts the reserve", async || (1.0..1.3).contains(&read_usage().await))
+        .await;
 }

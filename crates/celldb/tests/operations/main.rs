@@ -1,6 +1,7 @@
 //! Tests of the command line and the regional processes, against real processes.
 
 mod cell_routers;
+mod certificates;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
@@ -17,6 +18,7 @@ mod large_transactions;
 mod load;
 mod maintenance;
 mod membership;
+mod metrics;
 mod move_workload;
 mod moves;
 mod offline;

@@ -203,8 +203,13 @@ async fn shows_busiest_database_in_status_and_on_page_without_control() {
 
 #[tokio::test]
 async fn exports_health_and_every_metric_that_alerts_use() {
-    let region = TestRegion::start_with(1, crate::restore::enable_archive).await;
-    write_value(&region.create_database("shop").await, 1).await;
+    let region = TestRegion::start_with(1, |config, directory| {
+        crate::restore::enable_archive(config, directory);
+        crate::security::enable_tls(config, directory);
+        config.security.allow_plaintext = true;
+    })
+    .await;
+    write_value(&region.create_database("shop").await.replace("=require", "=disable"), 1).await;
     for process in region.get_config().list_processes() {
         let response = fetch_page(process.address, "/health").await;
         assert!(

@@ -37,7 +37,8 @@ async fn requires_tls_and_secret() {
         replace_hosts(&url, &router.cell_addresses["cell1"]),
         url,
     ] {
-        assert_eq!(read_value(&url).await, Err("28000".to_owned()));
+        let plaintext_url = url.strip_suffix("&sslmode=require").unwrap();
+        assert_eq!(read_value(plaintext_url).await, Err("28000".to_owned()));
         let (client, connection) =
             tokio_postgres::connect(&url, build_connector(config)).await.unwrap();
         tokio::spawn(connection);

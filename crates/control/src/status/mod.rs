@@ -8,8 +8,8 @@ mod summarize;
 use std::fmt;
 
 use celldb_protocol::map::Role;
-pub(crate) use collect::get_cell_status;
 pub use collect::get_status;
+pub(crate) use collect::{get_cell_status, observe_cell};
 use serde::Serialize;
 
 #[derive(Debug, Default, Serialize)]

@@ -1,0 +1,100 @@
+//! The expiry and renewal of certificates.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use celldb_config::RegionConfig;
+use celldb_transport::get_certificate_name;
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+
+use crate::harness::{TestRegion, replace_hosts, wait_until};
+use crate::metrics::read_metric;
+use crate::security::{build_connector, enable_tls};
+
+const DAY: Duration = Duration::from_secs(86_400);
+const GATEWAY: &str = "cell1-gateway-a1";
+
+fn read_key(path: &Path) -> KeyPair {
+    KeyPair::from_pem(&fs::read_to_string(path).unwrap()).unwrap()
+}
+
+/// Replaces the authority's certificate by one that expires in ten days, and every other one by one
+/// that has expired.
+fn expire_certificates(config: &RegionConfig) {
+    let ca_path = config.security.get_tls_files(GATEWAY).unwrap().ca_certificate;
+    let ca_key = read_key(&ca_path.with_extension("key"));
+    let mut ca_params = CertificateParams::default();
+    ca_params.distinguished_name.push(DnType::CommonName, "celldb region CA");
+    ca_params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    ca_params.not_after = (SystemTime::now() + 10 * DAY).into();
+    fs::write(ca_path, ca_params.self_signed(&ca_key).unwrap().pem()).unwrap();
+    let issuer = Issuer::new(ca_params, ca_key);
+    for process in config.list_processes() {
+        let files = config.security.get_tls_files(process.name).unwrap();
+        let names = [get_certificate_name(process.name), process.address.host.clone()];
+        let mut params = CertificateParams::new(names).unwrap();
+        params.not_after = (SystemTime::now() - DAY).into();
+        let certificate = params.signed_by(&read_key(&files.key), &issuer).unwrap();
+        fs::write(files.certificate, certificate.pem()).unwrap();
+    }
+}
+
+/// Waits until every process reports `expected_days` for its own certificate and the authority's.
+async fn wait_for_remaining_days(region: &TestRegion, expected_days: [f64; 2]) {
+    for process in region.get_config().list_processes() {
+        for (kind, expected) in ["node", "authority"].into_iter().zip(expected_days) {
+            let label = format!("certificate=\"{kind}\"");
+            wait_until("the metric shows the new certificate", async || {
+                let metric = "celldb_certificate_expiry_time_seconds";
+                let expiry = read_metric(region, process.name, metric, &label).await.unwrap();
+                let remaining_seconds = expiry - UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+                (remaining_seconds / DAY.as_secs_f64()).round() == expected
+            })
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn reports_expiry_and_loads_renewed_certificates_without_restart() {
+    let region = TestRegion::start_with(1, enable_tls).await;
+    let (config, url) = (region.get_config(), region.create_database("shop").await);
+    let urls = [replace_hosts(&url, &config.routers[0].client_address), url];
+    let can_connect =
+        async |url| tokio_postgres::connect(url, build_connector(config)).await.is_ok();
+
+    expire_certificates(config);
+    wait_for_remaining_days(&region, [-1.0, 10.0]).await;
+    for url in &urls {
+        wait_until("clients see the expired certificate", async || !can_connect(url).await).await;
+    }
+    let warning_count = celldb_control::list_expiry_warnings(config).len();
+    assert_eq!(warning_count, config.list_processes().count() + 1);
+
+    assert_eq!(region.run("certs renew").await.unwrap().lines().count(), warning_count);
+    wait_for_remaining_days(&region, [3.0 * 365.0, 30.0 * 365.0]).await;
+    region.wait_until_healthy().await;
+    for url in &urls {
+        wait_until("clients see the renewed certificate", async || can_connect(url).await).await;
+    }
+    assert!(!region.run("certs renew").await.unwrap().contains("ca.crt"));
+    assert_eq!(region.region.reap_exited_nodes(), []);
+}
+
+#[tokio::test]
+async fn ignores_and_refuses_files_whose_keys_do_not_match() {
+    let region = TestRegion::start_with(1, enable_tls).await;
+    let files = region.get_config().security.get_tls_files(GATEWAY).unwrap();
+    for path in [files.key, files.ca_certificate.with_extension("key")] {
+        fs::write(path, KeyPair::generate().unwrap().serialize_pem()).unwrap();
+    }
+    wait_until("the gateway has read the key", async || {
+        let log = fs::read_to_string(region.region.get_log_path(GATEWAY)).unwrap();
+        log.contains("keeping the previous certificates")
+    })
+    .await;
+    region.wait_until_healthy().await;
+    let error = region.run("certs renew").await.unwrap_err();
+    assert!(error.contains("ca.crt is not the certificate"), "{error}");
+}
