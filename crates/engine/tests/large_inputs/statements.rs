@@ -79,3 +79,35 @@ fn long_statements_yield() {
         ]);
     });
 }
+
+#[test]
+fn moving_aggregates_equal_those_computed_for_each_frame() {
+    run_test(|fixture| {
+        fixture.run(
+            "CREATE TABLE payments AS SELECT g AS id, to_timestamp(g * g / 40) AS created,
+                 CASE WHEN g % 97 = 0 THEN 'NaN' WHEN g % 31 > 8 THEN round(g / 7.0, g % 11 / 4) END AS amount
+             FROM generate_series(1, 300) g",
+        );
+        for call in [
+            "sum(amount)",
+            "avg(amount)",
+            "sum(id)",
+            "avg(id)",
+            "sum(id) FILTER (WHERE id % 3 = 0)",
+        ] {
+            for (window, condition) in [
+                ("id ROWS 5 PRECEDING", "id BETWEEN p.id - 5 AND p.id"),
+                (
+                    "created RANGE BETWEEN '12 s' PRECEDING AND '2 s' PRECEDING",
+                    "p.created - created BETWEEN '2 s' AND '12 s'",
+                ),
+            ] {
+                let sql = format!(
+                    "SELECT count(*) FROM (SELECT *, {call} OVER (ORDER BY {window}) AS actual FROM payments) p
+                     WHERE actual::text IS NOT DISTINCT FROM (SELECT {call}::text FROM payments WHERE {condition})"
+                );
+                assert_eq!(fixture.run(&sql), "300", "{sql}");
+            }
+        }
+    });
+}

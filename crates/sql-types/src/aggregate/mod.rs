@@ -19,6 +19,16 @@ pub type AccumulatorFactory = fn() -> Box<dyn Accumulator>;
 pub trait Accumulator: Send {
     fn add_row(&mut self, arguments: &[Value], context: &dyn Context) -> SqlResult<()>;
 
+    /// Undoes the addition of `arguments`, if that gives exactly the aggregate of `remaining_rows`.
+    /// Otherwise it returns `false`, and the caller must discard the accumulator.
+    fn try_remove_row(
+        &mut self,
+        _arguments: &[Value],
+        _remaining_rows: &mut dyn Iterator<Item = &[Value]>,
+    ) -> bool {
+        false
+    }
+
     /// May be called repeatedly, between rows.
     fn get_result(&self, context: &dyn Context) -> SqlResult<Value>;
 
@@ -28,13 +38,12 @@ pub trait Accumulator: Send {
 
 /// Adapts any aggregate to a window frame from which rows are also removed.
 ///
-/// It recomputes the aggregate after a removal, which is exact for every type (subtraction would
-/// change the rounding of floats and the scale of numerics), and costs one pass over the frame.
+/// If the aggregate cannot remove a row exactly, it is recomputed with one pass over the frame.
 pub struct SlidingAccumulator {
     create_accumulator: AccumulatorFactory,
     rows: VecDeque<Vec<Value>>,
     max_row_cost: Cost,
-    /// Holds the aggregate of `rows`, unless a row was removed since the last result.
+    /// Holds the aggregate of `rows`, unless that must be recomputed.
     accumulator: Option<Box<dyn Accumulator>>,
 }
 
@@ -58,8 +67,9 @@ impl SlidingAccumulator {
     }
 
     pub fn remove_oldest_row(&mut self) {
-        self.rows.pop_front();
-        self.accumulator = None;
+        let Some(row) = self.rows.pop_front() else { return };
+        let remaining_rows = &mut self.rows.iter().map(Vec::as_slice);
+        self.accumulator.take_if(|accumulator| !accumulator.try_remove_row(&row, remaining_rows));
     }
 
     pub fn get_result(&mut self, context: &dyn Context) -> SqlResult<Value> {

@@ -57,6 +57,33 @@ impl Accumulator for Reduction {
         Ok(())
     }
 
+    /// A subtraction would change the rounding of floats, and keep the scale of a removed `numeric`.
+    fn try_remove_row(
+        &mut self,
+        arguments: &[Value],
+        remaining_rows: &mut dyn Iterator<Item = &[Value]>,
+    ) -> bool {
+        let difference = match (&self.state, arguments) {
+            (_, [Value::Null]) => return true,
+            _ if !self.is_sum || self.count == 1 => None,
+            (Value::Int(sum), &[Value::Int(input)]) => sum.checked_sub(input).map(Value::Int),
+            (Value::Numeric(sum), &[Value::Int(input)]) => {
+                sum.subtract(&input.into()).ok().map(Value::Numeric)
+            }
+            (Value::Numeric(sum), [Value::Numeric(input)]) if sum.is_finite() => {
+                let has_scale = |value: &Value| matches!(value, Value::Numeric(number) if number.get_scale() == sum.get_scale());
+                sum.subtract(input)
+                    .ok()
+                    .filter(|_| remaining_rows.flatten().any(has_scale))
+                    .map(Value::Numeric)
+            }
+            _ => None,
+        };
+        let Some(difference) = difference else { return false };
+        (self.state, self.count) = (difference, self.count - 1);
+        true
+    }
+
     fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {
         Ok(match &self.state {
             Value::Numeric(sum) if self.is_average => {

@@ -5,9 +5,11 @@
 //! result, which tells this module the current row.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use celldb_sql_types::{
-    Context, Cost, Function, Implementation, SqlResult, Type, Value, count_steps, sql_error,
+    Accumulator, Context, Cost, Function, Implementation, SqlResult, Type, Value, count_steps,
+    sql_error,
 };
 
 use super::aggregate::{SortDirection, compare_keys};
@@ -65,20 +67,33 @@ pub(super) struct RangeRows {
     /// The frame of the latest result. As in PostgreSQL, neither end ever moves back.
     start_index: usize,
     end_index: usize,
+    /// The aggregate of that frame, if the function has an accumulator.
+    accumulator: Option<Box<dyn Accumulator>>,
+    /// The number of rows that the latest result has read.
+    read_count: usize,
 }
 
 impl RangeRows {
     pub fn new(frame: RangeFrame) -> Self {
-        Self { frame, buffer: RowBuffer::default(), current_index: 0, start_index: 0, end_index: 0 }
+        Self {
+            frame,
+            buffer: RowBuffer::default(),
+            current_index: 0,
+            start_index: 0,
+            end_index: 0,
+            accumulator: None,
+            read_count: 0,
+        }
     }
 
-    /// Returns the cost of the next result, whose frame is assumed to be as long as the latest.
+    /// Returns the cost of the next result, which is assumed to read as many rows as the latest.
     pub fn estimate_cost(&self) -> Cost {
         let row_count = match self.current_index {
             0 => self.buffer.get_rows().len(),
-            _ => self.end_index.saturating_sub(self.start_index),
+            _ => self.read_count,
         };
-        self.buffer.get_mean_row_cost().repeat(row_count)
+        let state_cost = self.accumulator.as_ref().map(|accumulator| accumulator.estimate_cost());
+        self.buffer.get_mean_row_cost().repeat(row_count) + state_cost.unwrap_or_default()
     }
 
     pub fn get_result(&mut self, callee: &Callee, context: &dyn Context) -> SqlResult<Value> {
@@ -87,11 +102,39 @@ impl RangeRows {
             return Ok(Value::Null);
         }
         let filter_index = callee.argument_types.len() - RangeFrame::ARGUMENT_COUNT;
+        let old_frame = self.start_index..self.end_index;
         self.move_frame(filter_index + 1, callee.argument_types[filter_index + 1], context)?;
-        let rows = self.buffer.get_rows().get(self.start_index..self.end_index).unwrap_or_default();
-        count_steps(rows.len())?;
-        let rows = rows.iter().filter(|row| row[filter_index] == Value::Bool(true));
-        aggregate_rows(callee, rows.map(|row| &row[..filter_index]), context)
+        let (rows, mut unread) = (self.buffer.get_rows(), self.start_index..self.end_index);
+        let list_arguments = |range: Range<usize>| {
+            let rows = rows.get(range).unwrap_or_default().iter();
+            rows.filter(|row| row[filter_index] == Value::Bool(true))
+                .map(|row| &row[..filter_index])
+        };
+        let try_remove_rows = |accumulator: &mut Box<dyn Accumulator>| {
+            list_arguments(old_frame.start..unread.start).all(|row| {
+                accumulator.try_remove_row(row, &mut list_arguments(unread.start..old_frame.end))
+            })
+        };
+        self.accumulator
+            .take_if(|accumulator| unread.start >= old_frame.end || !try_remove_rows(accumulator));
+        if self.accumulator.is_some() {
+            unread.start = old_frame.end;
+        }
+        self.read_count = unread.len();
+        count_steps(self.read_count)?;
+        let Routine::Function(&Function {
+            implementation: Implementation::Aggregate(create_accumulator),
+            ..
+        }) = callee.routine
+        else {
+            return aggregate_rows(callee, list_arguments(unread), context);
+        };
+        let accumulator = self.accumulator.get_or_insert_with(create_accumulator);
+        for row in list_arguments(unread) {
+            count_steps(1)?;
+            accumulator.add_row(row, context)?;
+        }
+        accumulator.get_result(context)
     }
 
     fn move_frame(
@@ -150,31 +193,19 @@ fn is_nan(value: &Value) -> bool {
     }
 }
 
+/// Computes a function that is otherwise SQLite's own.
 fn aggregate_rows<'a>(
     callee: &Callee,
     mut rows: impl DoubleEndedIterator<Item = &'a [Value]>,
     context: &dyn Context,
 ) -> SqlResult<Value> {
     let get_value = |row: Option<&[Value]>| row.map_or(Value::Null, |row| row[0].clone());
-    match (callee.routine, callee.get_name()) {
-        (
-            Routine::Function(Function {
-                implementation: Implementation::Aggregate(create_accumulator),
-                ..
-            }),
-            _,
-        ) => {
-            let mut accumulator = create_accumulator();
-            rows.try_for_each(|row| {
-                count_steps(1).and_then(|()| accumulator.add_row(row, context))
-            })?;
-            accumulator.get_result(context)
-        }
-        (_, "count") => Ok(Value::Int(rows.filter(|row| !has_null(row)).count() as i64)),
-        (_, "min") => find_extreme(Ordering::Less, callee, rows.flatten(), context),
-        (_, "max") => find_extreme(Ordering::Greater, callee, rows.flatten(), context),
-        (_, "first_value") => Ok(get_value(rows.next())),
-        (_, "last_value") => Ok(get_value(rows.next_back())),
+    match callee.get_name() {
+        "count" => Ok(Value::Int(rows.filter(|row| !has_null(row)).count() as i64)),
+        "min" => find_extreme(Ordering::Less, callee, rows.flatten(), context),
+        "max" => find_extreme(Ordering::Greater, callee, rows.flatten(), context),
+        "first_value" => Ok(get_value(rows.next())),
+        "last_value" => Ok(get_value(rows.next_back())),
         _ => Err(callee.create_misuse_error()),
     }
 }
