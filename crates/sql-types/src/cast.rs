@@ -197,19 +197,19 @@ fn convert_value(value: Value, target: Type, context: &dyn Context) -> SqlResult
         }
         (V::Time(micros), _) => V::Interval(Interval::from_micros(micros)),
         (V::Interval(interval), _) => V::Time(interval.micros.rem_euclid(MICROS_PER_DAY)),
-        (V::Json(text), _) => V::Jsonb(Jsonb::parse(&text)?),
-        (V::Jsonb(json), _) => return convert_jsonb(json, target, context),
+        (V::Json(text), _) => V::Jsonb(Jsonb::parse(&text)?.into()),
+        (V::Jsonb(json), _) => return convert_jsonb(&json, target, context),
         (value, _) => return Err(value.create_mismatch_error()),
     })
 }
 
-fn convert_jsonb(json: Jsonb, target: Type, context: &dyn Context) -> SqlResult<Value> {
+fn convert_jsonb(json: &Jsonb, target: Type, context: &dyn Context) -> SqlResult<Value> {
     match (json, target) {
         (json, Type::Json) => Ok(Value::Json(json.to_string())),
 
-        (Jsonb::Bool(boolean), Type::Bool) => Ok(Value::Bool(boolean)),
+        (Jsonb::Bool(boolean), Type::Bool) => Ok(Value::Bool(*boolean)),
         (Jsonb::Number(number), _) if target != Type::Bool => {
-            convert_value(Value::Numeric(number), target, context)
+            convert_value(Value::Numeric(number.clone()), target, context)
         }
         (json, _) => Err(sql_error!(
             INVALID_PARAMETER_VALUE,

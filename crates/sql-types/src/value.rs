@@ -4,7 +4,8 @@ use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 
 use crate::compare::compare_untyped;
-use crate::{Date, Interval, Jsonb, Numeric, SqlError, SqlResult, Timestamp, Type, hash_value};
+use crate::json::JsonbDocument;
+use crate::{Date, Interval, Numeric, SqlError, SqlResult, Timestamp, Type, hash_value};
 
 /// The largest string that a function may build. It bounds the memory of one call.
 pub const MAX_VALUE_BYTES: usize = 64 << 20;
@@ -35,7 +36,7 @@ pub enum Value {
     Timestamptz(Timestamp),
     Interval(Interval),
     Json(String),
-    Jsonb(Jsonb),
+    Jsonb(JsonbDocument),
     Array(Vec<Value>),
     /// Field names and values.
     Record(Vec<(String, Value)>),

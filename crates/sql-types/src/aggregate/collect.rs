@@ -96,7 +96,11 @@ impl Accumulator for JsonAggregate {
             body if self.is_object => format!("{{ {body} }}"),
             body => format!("[{body}]"),
         };
-        Ok(if self.is_jsonb { Value::Jsonb(Jsonb::parse(&text)?) } else { Value::Json(text) })
+        Ok(if self.is_jsonb {
+            Value::Jsonb(Jsonb::parse(&text)?.into())
+        } else {
+            Value::Json(text)
+        })
     }
 }
 

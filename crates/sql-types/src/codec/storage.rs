@@ -118,7 +118,7 @@ pub fn decode_storage(
 fn parse_stored_text(text: &str, data_type: Type, context: &dyn Context) -> SqlResult<Value> {
     match data_type {
         Type::Numeric => Numeric::parse(text).map(Value::Numeric),
-        Type::Jsonb => Jsonb::parse(text).map(Value::Jsonb),
+        Type::Jsonb => Ok(Value::Jsonb(Jsonb::parse(text)?.into())),
         Type::Record => composite::decode_record(text, context).map(Value::Record),
         _ => composite::decode_array(text, context).map(Value::Array),
     }

@@ -70,7 +70,7 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
         Timestamptz => Value::Timestamptz(datetime::parse_timestamptz(input, context)?),
         Interval => Value::Interval(datetime::parse_interval(input)?),
         Json => Value::Json(json::validate(input)?.to_owned()),
-        Jsonb => Value::Jsonb(self::Jsonb::parse(input)?),
+        Jsonb => Value::Jsonb(self::Jsonb::parse(input)?.into()),
         Array(element) => Value::Array(array::parse(input, element.get_type(), context)?),
         Tid | Trigger | Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum
         | AnyCompatible | AnyCompatibleArray => {
@@ -103,7 +103,7 @@ fn write_value(value: &Value, time_zone: &TimeZone, output: &mut Vec<u8>) {
         Value::Timestamp(local) => LocalTime::from_timestamp(*local).write_iso(output),
         Value::Timestamptz(instant) => time_zone.localize(*instant).write_iso(output),
         Value::Interval(interval) => write_display(interval, output),
-        Value::Jsonb(json) => write_display(json, output),
+        Value::Jsonb(json) => write_display(&**json, output),
         Value::Array(elements) => array::write(elements, time_zone, output),
         Value::Record(fields) => record::write(fields, time_zone, output),
     }

@@ -98,7 +98,7 @@ define_outputs! {
     Timestamptz: Timestamptz(crate::Timestamp);
     Interval: Interval(crate::Interval);
     Json: Json(String);
-    Jsonb: Jsonb(crate::Jsonb);
+    Jsonb: Jsonb(crate::json::JsonbDocument);
     AnyArray: Array(Vec<Value>);
     AnyCompatibleArray: Array(Vec<Value>);
 }

@@ -9,14 +9,14 @@ mod unsupported;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccumulatorFactory, Context, Cost, SqlError, SqlResult, Type, Value, count_steps, offload_call,
-    should_offload,
+    AccumulatorFactory, Context, Cost, SqlError, SqlResult, Type, Value, count_steps,
+    drop_in_background, offload_call, should_offload,
 };
 
 pub type ScalarFunction = fn(&[Value], &dyn Context) -> SqlResult<Value>;
 pub type RowIterator = Box<dyn Iterator<Item = SqlResult<Vec<Value>>>>;
-pub type SetFunction =
-    fn(&[Value], &dyn Context) -> SqlResult<Box<dyn Iterator<Item = SqlResult<Vec<Value>>> + Send>>;
+type SendableRows = Box<dyn Iterator<Item = SqlResult<Vec<Value>>> + Send>;
+pub type SetFunction = fn(&[Value], &dyn Context) -> SqlResult<SendableRows>;
 
 /// Stored in the catalog, so the order of the variants is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,7 +70,8 @@ impl Function {
     pub fn open_rows(&self, arguments: &[Value], context: &dyn Context) -> SqlResult<RowIterator> {
         match self.implementation {
             Implementation::Set { function, .. } => {
-                Ok(self.dispatch(function, arguments, context)?)
+                let rows = self.dispatch(function, arguments, context)?;
+                Ok(if Cost::of_row(arguments).is_high() { Box::new(LargeSet(rows)) } else { rows })
             }
             _ => Err(SqlError::internal(format_args!("{} does not return a set", self.name))),
         }
@@ -92,6 +93,23 @@ impl Function {
             }
         }
         function(arguments, context)
+    }
+}
+
+/// Rows that may all be in memory, and of which the statement may read only a few.
+struct LargeSet(SendableRows);
+
+impl Iterator for LargeSet {
+    type Item = SqlResult<Vec<Value>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.next()
+    }
+}
+
+impl Drop for LargeSet {
+    fn drop(&mut self) {
+        drop_in_background(std::mem::replace(&mut self.0, Box::new(std::iter::empty())));
     }
 }
 

@@ -88,7 +88,7 @@ impl Node for &Jsonb {
     }
 
     fn to_value(self) -> Value {
-        Value::Jsonb(self.clone())
+        Value::Jsonb(self.clone().into())
     }
 
     fn to_text(self) -> SqlResult<Option<String>> {

@@ -2,6 +2,7 @@
 
 mod access;
 pub(crate) mod build;
+mod document;
 mod modify;
 mod output;
 mod parser;
@@ -11,6 +12,7 @@ use std::cmp::Ordering;
 
 pub(crate) use parser::validate;
 
+pub use self::document::JsonbDocument;
 pub use self::subscript::assign_json_subscripts;
 use crate::compare::compare_sequences;
 use crate::function::registry::Registry;

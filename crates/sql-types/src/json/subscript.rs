@@ -22,7 +22,7 @@ pub fn assign_json_subscripts(
     };
     let path = subscripts.iter().map(to_step).collect::<SqlResult<Vec<_>>>()?;
     let mut document = match (document, subscripts) {
-        (Value::Jsonb(document), _) => document.clone(),
+        (Value::Jsonb(document), _) => Jsonb::clone(document),
         (_, [Value::Int(_), ..]) => Jsonb::Array(Vec::new()),
         _ => Jsonb::Object(Vec::new()),
     };
@@ -34,8 +34,8 @@ pub fn assign_json_subscripts(
         };
         node = find_or_add_child(node, step, missing_child)?;
     }
-    *node = if let Value::Jsonb(value) = value { value.clone() } else { Jsonb::Null };
-    Ok(Value::Jsonb(document))
+    *node = if let Value::Jsonb(value) = value { Jsonb::clone(value) } else { Jsonb::Null };
+    Ok(Value::Jsonb(document.into()))
 }
 
 fn find_or_add_child<'a>(

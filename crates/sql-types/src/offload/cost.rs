@@ -78,7 +78,8 @@ impl Cost {
             Value::Text(text) | Value::Json(text) => Self(text.len()),
             Value::Bytea(bytes) => Self(bytes.len()),
             Value::Numeric(number) => Self::of_number(number),
-            Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => Self::of_parts(value),
+            Value::Jsonb(document) => document.get_cost(),
+            Value::Array(_) | Value::Record(_) => Self::of_parts(value),
             _ => Self(0),
         }
     }
@@ -91,6 +92,7 @@ impl Cost {
 
     pub(super) fn of_copies(values: &[Value]) -> Self {
         let estimate = |value: &Value| match Self::of_value(value) {
+            _ if matches!(value, Value::Jsonb(_)) => Self(0),
             cost if value.has_parts() => cost,
             Self(byte_count) => Self::of_copied_bytes(byte_count),
         };
@@ -131,14 +133,13 @@ impl Cost {
     #[inline(never)]
     fn of_parts(value: &Value) -> Self {
         match value {
-            Value::Jsonb(json) => Self::of_json(json),
             Value::Array(elements) => Self::of_children(elements, Self::of_value),
             Value::Record(fields) => Self::of_children(fields, |(_, field)| Self::of_value(field)),
             _ => Self(0),
         }
     }
 
-    fn of_json(json: &Jsonb) -> Self {
+    pub(crate) fn of_json(json: &Jsonb) -> Self {
         match json {
             Jsonb::Null | Jsonb::Bool(_) => Self(0),
             Jsonb::String(text) => Self(text.len()),

@@ -118,6 +118,6 @@ impl Value {
 
     #[inline]
     fn has_parts(&self) -> bool {
-        matches!(self, Value::Jsonb(_) | Value::Array(_) | Value::Record(_))
+        matches!(self, Value::Array(_) | Value::Record(_))
     }
 }

@@ -28,6 +28,8 @@ const CACHE_CAPACITY: usize = 32;
 const MAX_AUTOMATON_BYTES: usize = 256 << 10;
 /// The approximate memory of one state, in the automata for both directions.
 const STATE_BYTES: usize = 64;
+/// The library cannot stop a search, so this bounds one that has been abandoned to a few minutes.
+const MAX_SEARCH_STEP_COUNT: usize = 1 << 34;
 
 thread_local! {
     static CACHE: RefCell<VecDeque<Arc<Pattern>>> = const { RefCell::new(VecDeque::new()) };
@@ -91,6 +93,13 @@ impl Pattern {
         count_steps(cost.get_step_count())?;
         if !should_offload(cost) {
             return search(&self, text);
+        }
+        if text.len() * self.state_count > MAX_SEARCH_STEP_COUNT {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the regular expression is too complex for a text of {} bytes",
+                text.len()
+            ));
         }
         let text = text.to_owned();
         offload(move || search(&self, &text))?
