@@ -12,6 +12,7 @@ pub mod fault_injection;
 mod gate;
 mod link;
 mod output;
+mod quotas;
 mod receipt;
 mod rows;
 mod running;

@@ -1,10 +1,12 @@
 //! The pending reply of a request: the only path from a session to its client.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use celldb_engine::block_on;
 use celldb_protocol::Round;
 use celldb_protocol::session::{Progress, Reply, Retry};
+use celldb_quota::{Account, Charge};
 use celldb_sql_types::SqlResult;
 
 use crate::attachment::Attachment;
@@ -12,8 +14,8 @@ use crate::gate::OutputGate;
 
 /// Output is sent in replies of about this size.
 const FULL_REPLY_BYTES: usize = 64 << 10;
-/// A session waits while more than this many replies are unacknowledged.
-const REPLY_WINDOW: u32 = 8;
+/// A session waits while more than this many bytes are unacknowledged.
+const WINDOW_BYTES: usize = 9 * FULL_REPLY_BYTES;
 
 /// Enough for a payment or a point look-up without reallocation.
 const INITIAL_BUFFER_BYTES: usize = 1024;
@@ -28,6 +30,9 @@ pub struct Output {
     pub reply_count: u32,
     /// Whether any attempt of the request may have committed a write.
     pub may_have_committed: bool,
+    /// The sizes of the latest replies of the request, which the gateway may still hold.
+    unread_sizes: VecDeque<usize>,
+    unread_charge: Charge,
     attachment: Rc<Attachment>,
 }
 
@@ -42,13 +47,15 @@ pub struct OutputMark {
 }
 
 impl Output {
-    pub fn new(attachment: Rc<Attachment>) -> Self {
+    pub fn new(attachment: Rc<Attachment>, account: &Account) -> Self {
         Self {
             buffer: Vec::new(),
             progress: Progress::default(),
             gate: OutputGate::default(),
             reply_count: 0,
             may_have_committed: false,
+            unread_sizes: VecDeque::new(),
+            unread_charge: account.create_charge(),
             attachment,
         }
     }
@@ -86,11 +93,42 @@ impl Output {
         self.buffer.len() >= FULL_REPLY_BYTES
     }
 
-    /// Sends a partial reply, and blocks while the client is too far behind.
+    /// Flushes the buffer if the row that begins at `row_offset` has filled it. Discards a large row
+    /// and fails, if the database has too much unread output.
+    pub fn finish_row(&mut self, row_offset: usize) -> SqlResult<()> {
+        if !self.is_full() {
+            return Ok(());
+        }
+        if self.buffer.len() - row_offset > FULL_REPLY_BYTES
+            && let Err(error) = self.charge_buffer()
+        {
+            self.buffer.truncate(row_offset);
+            return Err(error);
+        }
+        self.flush(true)
+    }
+
+    /// Sends a partial reply, and blocks while the client is too far behind. If the database has too
+    /// much unread output, the client must read all of it.
     pub fn flush(&mut self, is_cancellable: bool) -> SqlResult<()> {
+        let window_bytes = if self.charge_buffer().is_ok() { WINDOW_BYTES } else { 0 };
+        self.unread_sizes.push_back(self.buffer.len());
         block_on(self.send_reply(false))?;
-        self.attachment
-            .wait_for_acknowledgement(self.reply_count.saturating_sub(REPLY_WINDOW), is_cancellable)
+        while self.get_unread_bytes() > window_bytes {
+            self.unread_sizes.pop_front();
+        }
+        let read_count = self.reply_count - self.unread_sizes.len() as u32;
+        self.attachment.wait_for_acknowledgement(read_count, is_cancellable)?;
+        self.unread_charge.shrink_to(self.get_unread_bytes());
+        Ok(())
+    }
+
+    fn charge_buffer(&mut self) -> SqlResult<()> {
+        self.unread_charge.resize(self.get_unread_bytes() + self.buffer.len())
+    }
+
+    fn get_unread_bytes(&self) -> usize {
+        self.unread_sizes.iter().sum()
     }
 
     /// Sends the pending output once the gate allows it. It fails only if the attachment closes.
@@ -104,6 +142,10 @@ impl Output {
         let progress =
             Progress { changes: std::mem::take(&mut self.progress.changes), ..self.progress };
         self.reply_count += 1;
+        if is_last {
+            self.unread_sizes.clear();
+            self.unread_charge.shrink_to(0);
+        }
         self.attachment.send_reply(Reply { data, progress, is_last }).await
     }
 }

@@ -211,10 +211,11 @@ impl RowSink for ClientSink<'_> {
             };
         };
         self.destination.remaining_count = remaining_count;
+        let row_offset = self.output.buffer.len();
         backend::write_row_message(&mut self.output.buffer, b'D', |output| {
             write_fields(output, row, self.columns, &self.destination.formats, &self.time_zone)
         })?;
-        if self.output.is_full() { self.output.flush(true) } else { Ok(()) }
+        self.output.finish_row(row_offset)
     }
 
     fn get_cursor_position(&self) -> Option<CursorPosition> {

@@ -3,56 +3,44 @@
 //! A cursor runs its query to completion at once and keeps the rows here. An idle cursor therefore
 //! holds no coroutine and no SQLite connection, and a bounded amount of memory.
 
-use std::cell::Cell;
 use std::io::{self, BufReader, Read, Seek, Write};
-use std::rc::Rc;
 
 use celldb_postgres_wire::{Reader, backend};
+use celldb_quota::{Account, Charge, WorkingMemory};
 use celldb_sql::ResultColumn;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, parse_binary, sql_error, write_binary};
 use tempfile::SpooledTempFile;
 
+use crate::quotas::Quotas;
+
 /// A larger spool moves to a temporary file.
 const MEMORY_BYTES: usize = 64 << 10;
-const MAX_SPOOL_BYTES: u64 = 2 << 30;
-const MAX_NODE_BYTES: u64 = 8 << 30;
-
-/// The size of all spools of a node.
-#[derive(Clone, Default)]
-pub struct SpoolBudget(Rc<Cell<u64>>);
-
-struct Reservation {
-    budget: SpoolBudget,
-    bytes: u64,
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.budget.0.update(|total| total - self.bytes);
-    }
-}
+const MAX_SPOOL_BYTES: usize = 2 << 30;
 
 pub struct SpoolWriter {
     file: SpooledTempFile,
     buffer: Vec<u8>,
     row_count: u64,
-    reservation: Reservation,
+    byte_count: usize,
+    charge: Charge,
+    memory: WorkingMemory,
 }
 
 pub struct SpoolReader {
     file: BufReader<SpooledTempFile>,
     row_count: u64,
-    _reservation: Reservation,
+    _charges: (Charge, WorkingMemory),
 }
 
 impl SpoolWriter {
-    pub fn new(budget: &SpoolBudget) -> Self {
-        let reservation = Reservation { budget: budget.clone(), bytes: 0 };
+    pub fn new(accounts: &Quotas<Account>) -> Self {
         Self {
             file: SpooledTempFile::new(MEMORY_BYTES),
             buffer: Vec::new(),
             row_count: 0,
-            reservation,
+            byte_count: 0,
+            charge: accounts.spools.create_charge(),
+            memory: WorkingMemory::new(&accounts.memory),
         }
     }
 
@@ -69,23 +57,21 @@ impl SpoolWriter {
     pub fn finish(mut self) -> SqlResult<SpoolReader> {
         self.flush()?;
         self.file.rewind().map_err(convert_error)?;
-        let file = BufReader::with_capacity(
-            (self.reservation.bytes as usize).min(MEMORY_BYTES),
-            self.file,
-        );
-        Ok(SpoolReader { file, row_count: self.row_count, _reservation: self.reservation })
+        let file = BufReader::with_capacity(self.byte_count.min(MEMORY_BYTES), self.file);
+        // A small spool is in memory besides the read buffer.
+        self.memory.resize(2 * file.capacity())?;
+        Ok(SpoolReader { file, row_count: self.row_count, _charges: (self.charge, self.memory) })
     }
 
     fn flush(&mut self) -> SqlResult<()> {
-        let Reservation { budget, bytes } = &mut self.reservation;
-        *bytes += self.buffer.len() as u64;
-        budget.0.update(|total| total + self.buffer.len() as u64);
-        if *bytes > MAX_SPOOL_BYTES || budget.0.get() > MAX_NODE_BYTES {
+        self.byte_count += self.buffer.len();
+        if self.byte_count > MAX_SPOOL_BYTES {
             return Err(sql_error!(
                 CONFIGURATION_LIMIT_EXCEEDED,
-                "unfetched rows exceed the limit of {MAX_SPOOL_BYTES} bytes per cursor or {MAX_NODE_BYTES} bytes per node"
+                "unfetched rows exceed the limit of {MAX_SPOOL_BYTES} bytes per cursor"
             ));
         }
+        self.charge.resize(self.byte_count)?;
         self.file.write_all(&self.buffer).map_err(convert_error)?;
         self.buffer.clear();
         Ok(())

@@ -51,6 +51,10 @@ impl PlanCache {
         Self { generation_capacity_bytes: capacity_bytes / 2, generations: RefCell::default() }
     }
 
+    pub fn estimate_plan_bytes(text: &str) -> usize {
+        BYTES_PER_PLAN + BYTES_PER_TEXT_BYTE * text.len()
+    }
+
     /// Returns the plan of `text`, which must be one statement. See [`compile`](crate::compile).
     pub fn prepare(
         &self,
@@ -122,7 +126,7 @@ impl PlanCache {
 
 impl Generations {
     fn insert(&mut self, key: u64, entry: Entry, capacity_bytes: usize) {
-        let entry_bytes = BYTES_PER_PLAN + BYTES_PER_TEXT_BYTE * entry.text.len();
+        let entry_bytes = PlanCache::estimate_plan_bytes(&entry.text);
         // One bulk statement must not evict the plans of every tenant.
         if entry_bytes > capacity_bytes / 8 {
             return;

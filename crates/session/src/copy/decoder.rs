@@ -80,6 +80,10 @@ impl CopyDecoder {
         Ok(())
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        self.input.capacity() + self.content.capacity()
+    }
+
     pub fn end_input(&mut self) {
         self.has_all_input = true;
     }

@@ -3,7 +3,7 @@
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, CopyResponse};
 use celldb_sql::{ResultColumn, RowSink};
-use celldb_sql_types::{SqlResult, TimeZone, Value, write_text};
+use celldb_sql_types::{Cost, SqlResult, TimeZone, Value, run_with_cost, write_text};
 
 use super::fields::{write_csv_field, write_text_field};
 use super::options::{CopyFormat, CopyOptions, Header};
@@ -71,7 +71,7 @@ impl<'a> CopyEncoder<'a> {
                 }
                 content.clear();
                 write_text(value, time_zone, content);
-                match options.format {
+                run_with_cost(Cost::of_bytes(content.len()), || match options.format {
                     CopyFormat::Csv => write_csv_field(
                         output,
                         content,
@@ -79,7 +79,7 @@ impl<'a> CopyEncoder<'a> {
                         !is_header && options.force_quote[index],
                     ),
                     _ => write_text_field(output, content, options),
-                }
+                });
             }
             output.push(b'\n');
             Ok(())
@@ -89,6 +89,7 @@ impl<'a> CopyEncoder<'a> {
 
 impl RowSink for CopyEncoder<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        let row_offset = self.output.buffer.len();
         if self.options.format == CopyFormat::Binary {
             backend::write_row_message(&mut self.output.buffer, b'd', |output| {
                 output.append(&mut self.prefix);
@@ -103,6 +104,6 @@ impl RowSink for CopyEncoder<'_> {
         } else {
             self.write_line(row, false)?;
         }
-        if self.output.is_full() { self.output.flush(true) } else { Ok(()) }
+        self.output.finish_row(row_offset)
     }
 }

@@ -111,7 +111,7 @@ impl SessionServer {
     pub fn new(directory: Rc<dyn DatabaseDirectory>, settings: &CellSettings) -> Rc<Self> {
         Rc::new(Self {
             directory,
-            shared: Rc::new(SharedState::new()),
+            shared: Rc::new(SharedState::new(settings)),
             silence_tick_count: count_ticks(settings.get_failure_timeout()),
             links: RefCell::default(),
             slots: RefCell::default(),

@@ -6,6 +6,7 @@ use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::{self, CopyResponse, EmptyMessage};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_protocol::session::Phase;
+use celldb_quota::WorkingMemory;
 use celldb_sql::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
 use celldb_sql_parser::ast::{CopyOption, CopyTarget, Statement};
 use celldb_sql_types::{SqlResult, sql_error};
@@ -20,6 +21,8 @@ use crate::rows::DiscardSink;
 pub struct CopyIn {
     plan: Rc<Plan>,
     decoder: CopyDecoder,
+    /// For the incomplete row that `decoder` keeps between requests.
+    input_memory: WorkingMemory,
     row_count: u64,
     pub timer: Option<StatementTimer>,
     /// The text of the Query message, and the index of the statement after the `COPY`.
@@ -81,6 +84,7 @@ impl Session {
         self.copy = Some(Box::new(CopyIn {
             plan,
             decoder,
+            input_memory: WorkingMemory::new(&self.accounts.memory),
             row_count: 0,
             timer: None,
             remaining_query: None,
@@ -98,6 +102,7 @@ impl Session {
             FrontendMessage::CopyData(data) => {
                 copy.decoder.add_input(data)?;
                 self.insert_copied_rows(&mut copy)?;
+                copy.input_memory.resize(copy.decoder.get_memory_bytes())?;
             }
             FrontendMessage::CopyDone => return self.finish_copy_in(*copy, span),
             FrontendMessage::CopyFail(reason) => {

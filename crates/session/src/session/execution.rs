@@ -241,10 +241,8 @@ impl Session {
     ) -> Destination {
         let position =
             CursorPosition { cursor_id: self.portals.allocate_id(), fetched_count: row_limit };
-        let overflow = Overflow::Spool {
-            writer: Box::new(SpoolWriter::new(&self.shared.spool_budget)),
-            position,
-        };
+        let overflow =
+            Overflow::Spool { writer: Box::new(SpoolWriter::new(&self.accounts)), position };
         Destination { formats, is_simple: false, remaining_count: row_limit, overflow }
     }
 
@@ -280,9 +278,11 @@ impl Session {
             && let Some(spool) = rows
         {
             self.attachment.engine.check_interrupt()?;
-            match spool.reader.read_row(columns)? {
+            match self.attachment.engine.run_preemptible(|| spool.reader.read_row(columns))? {
                 Some(row) => {
-                    sink.as_mut().map_or(Ok(()), |sink| sink.write_row(&row))?;
+                    if let Some(sink) = &mut sink {
+                        self.attachment.engine.run_preemptible(|| sink.write_row(&row))?;
+                    }
                     row_count += 1;
                     spool.position.fetched_count += 1;
                 }

@@ -14,18 +14,22 @@ mod statements;
 mod transaction;
 mod utility;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use celldb_config::CellSettings;
 use celldb_engine::run_coroutine;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_postgres_wire::{Frame, split_frame};
-use celldb_protocol::Round;
 use celldb_protocol::session::{Phase, Retry, SessionState, StateChange, TransactionState};
+use celldb_protocol::{DatabaseId, Round};
+use celldb_quota::{Account, Pool, WorkingMemory};
 use celldb_sql::PlanCache;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
+use rustc_hash::FxHashMap;
 
 use self::copy::CopyIn;
 use self::portals::PortalTable;
@@ -34,21 +38,32 @@ use self::transaction::{Status, TransactionBlock, create_takeover_error};
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::output::{Output, OutputMark};
+use crate::quotas::Quotas;
 use crate::receipt::{self, ReceiptKey};
 use crate::settings::Values;
-use crate::spool::SpoolBudget;
 
 const PLAN_CACHE_BYTES: usize = 128 << 20;
 
 /// What all sessions of a node share.
 pub struct SharedState {
     plans: PlanCache,
-    spool_budget: SpoolBudget,
+    pools: Quotas<Pool>,
+    /// One entry per database that this process has served.
+    accounts: RefCell<FxHashMap<DatabaseId, Rc<Quotas<Account>>>>,
 }
 
 impl SharedState {
-    pub fn new() -> Self {
-        Self { plans: PlanCache::new(PLAN_CACHE_BYTES), spool_budget: SpoolBudget::default() }
+    pub fn new(settings: &CellSettings) -> Self {
+        Self {
+            plans: PlanCache::new(PLAN_CACHE_BYTES),
+            pools: Quotas::new(settings),
+            accounts: RefCell::default(),
+        }
+    }
+
+    fn get_accounts(&self, database: DatabaseId) -> Rc<Quotas<Account>> {
+        let open_accounts = || Rc::new(self.pools.open_accounts());
+        Rc::clone(self.accounts.borrow_mut().entry(database).or_insert_with(open_accounts))
     }
 }
 
@@ -82,6 +97,7 @@ pub struct Session {
     attachment: Rc<Attachment>,
     context: Rc<Context>,
     shared: Rc<SharedState>,
+    accounts: Rc<Quotas<Account>>,
     output: Output,
     block: TransactionBlock,
     statements: StatementTable,
@@ -101,16 +117,18 @@ impl Session {
         context: Rc<Context>,
         shared: Rc<SharedState>,
     ) -> Self {
+        let accounts = shared.get_accounts(attachment.database.get_id());
         Self {
             key,
             sequence: 0,
-            output: Output::new(Rc::clone(&attachment)),
+            output: Output::new(Rc::clone(&attachment), &accounts.memory),
             block: TransactionBlock::new(attachment.engine.clone(), Rc::clone(&context)),
             attachment,
             context,
             shared,
-            statements: StatementTable::default(),
-            portals: PortalTable::default(),
+            statements: StatementTable::new(&accounts),
+            portals: PortalTable::new(&accounts.memory),
+            accounts,
             copy: None,
             restart_point: None,
             is_multi_statement: false,
@@ -169,7 +187,9 @@ impl Session {
         if let Some(restoration) = job.restoration {
             self.restore_state(*restoration, &job.data)?;
         }
-        self.block.refusal = find_refusal(job.is_refused, retry);
+        let mut request_memory = WorkingMemory::new(&self.accounts.memory);
+        self.block.refusal = find_refusal(job.is_refused, retry)
+            .or_else(|| request_memory.resize(job.data.len()).err());
         loop {
             let offset = self.output.progress.message_offset as usize;
             let rest = job.data.get(offset..).unwrap_or_default();
@@ -184,7 +204,7 @@ impl Session {
             self.flush_if_full()?;
         }
         self.restart_point = None;
-        self.statements.forget_history();
+        self.statements.finish_request();
         self.block.release_unused_snapshot();
         self.record_progress();
         Ok(())

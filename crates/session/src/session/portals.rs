@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use celldb_quota::{Account, WorkingMemory};
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
 use super::statements::{Command, PreparedStatement};
@@ -17,6 +18,7 @@ pub struct Portal {
     pub formats: Formats,
     pub state: PortalState,
     lifetime: Lifetime,
+    byte_count: usize,
 }
 
 pub enum PortalState {
@@ -30,6 +32,14 @@ pub enum PortalState {
     Running,
     /// The statement has run, and returns no rows.
     Finished,
+}
+
+impl PortalState {
+    /// A portal keeps its statement even if that is closed. A spool charges its own memory.
+    fn get_memory_bytes(&self) -> usize {
+        let Self::Bound { statement, parameters } = self else { return 0 };
+        statement.text.len() + parameters.iter().map(Value::get_size).sum::<usize>()
+    }
 }
 
 impl Portal {
@@ -57,13 +67,17 @@ pub enum Lifetime {
     Held,
 }
 
-#[derive(Default)]
 pub struct PortalTable {
+    memory: WorkingMemory,
     portals: Vec<Portal>,
     last_id: u64,
 }
 
 impl PortalTable {
+    pub fn new(account: &Account) -> Self {
+        Self { memory: WorkingMemory::new(account), portals: Vec::new(), last_id: 0 }
+    }
+
     /// Replaces the unnamed portal. Any other `name` must be new.
     pub fn insert(
         &mut self,
@@ -77,8 +91,18 @@ impl PortalTable {
             self.remove(name);
         }
         self.check_new_name(name)?;
+        let byte_count = name.len() + state.get_memory_bytes();
+        self.memory.resize(self.get_total_bytes() + byte_count)?;
         let id = self.allocate_id();
-        self.portals.push(Portal { name: name.into(), id, columns, formats, state, lifetime });
+        self.portals.push(Portal {
+            name: name.into(),
+            id,
+            columns,
+            formats,
+            state,
+            lifetime,
+            byte_count,
+        });
         Ok(())
     }
 
@@ -123,24 +147,33 @@ impl PortalTable {
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.portals.retain(|portal| *portal.name != *name);
+        self.retain(|portal| *portal.name != *name);
     }
 
     /// Implements `CLOSE ALL`, which spares the portal that runs it.
     pub fn remove_all(&mut self) {
-        self.portals.retain(|portal| matches!(portal.state, PortalState::Running));
+        self.retain(|portal| matches!(portal.state, PortalState::Running));
     }
 
     pub fn remove_after(&mut self, last_id: u64) {
-        self.portals.retain(|portal| portal.id <= last_id);
+        self.retain(|portal| portal.id <= last_id);
     }
 
     pub fn commit(&mut self) {
-        self.portals.retain(|portal| portal.lifetime != Lifetime::Transaction);
+        self.retain(|portal| portal.lifetime != Lifetime::Transaction);
         self.portals.iter_mut().for_each(|portal| portal.lifetime = Lifetime::Held);
     }
 
     pub fn roll_back(&mut self) {
-        self.portals.retain(|portal| portal.lifetime == Lifetime::Held);
+        self.retain(|portal| portal.lifetime == Lifetime::Held);
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&Portal) -> bool) {
+        self.portals.retain(is_kept);
+        self.memory.shrink_to(self.get_total_bytes());
+    }
+
+    fn get_total_bytes(&self) -> usize {
+        self.portals.iter().map(|portal| portal.byte_count).sum()
     }
 }

@@ -6,11 +6,14 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use celldb_protocol::session::{SavedStatement, StateChange};
-use celldb_sql::{Plan, is_data_statement};
+use celldb_quota::{Account, WorkingMemory};
+use celldb_sql::{Plan, PlanCache, is_data_statement};
 use celldb_sql_parser::ast::{SessionStatement, Statement, TransactionStatement};
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
 use rustc_hash::FxHashMap;
+
+use crate::quotas::Quotas;
 
 /// The limit on a session's named statements, which its gateway holds too.
 const MAX_TABLE_BYTES: usize = 16 << 20;
@@ -136,15 +139,31 @@ pub fn find_parameter_type(oid: u32) -> SqlResult<Type> {
     }
 }
 
-#[derive(Default)]
 pub struct StatementTable {
     statements: FxHashMap<Box<str>, Rc<PreparedStatement>>,
     named_bytes: usize,
+    unnamed_bytes: usize,
+    memory: WorkingMemory,
+    /// The size that the plans of all statements would have.
+    plan_bytes: usize,
+    plan_memory: WorkingMemory,
     /// The entries that the current request has replaced, so that a restart can put them back.
     history: Vec<(Box<str>, Option<Rc<PreparedStatement>>)>,
 }
 
 impl StatementTable {
+    pub fn new(accounts: &Quotas<Account>) -> Self {
+        Self {
+            statements: FxHashMap::default(),
+            named_bytes: 0,
+            unnamed_bytes: 0,
+            memory: WorkingMemory::new(&accounts.memory),
+            plan_bytes: 0,
+            plan_memory: WorkingMemory::new(&accounts.plans),
+            history: Vec::new(),
+        }
+    }
+
     /// Adopts the statements of an earlier attachment. Each is planned when it is first used.
     pub fn restore(&mut self, statements: BTreeMap<Bytes, SavedStatement>) -> SqlResult<()> {
         for (name, saved) in statements {
@@ -185,12 +204,15 @@ impl StatementTable {
                 "prepared statement \"{name}\" already exists"
             ));
         }
-        if self.named_bytes + get_entry_bytes(name, Some(&statement)) > MAX_TABLE_BYTES {
+        let new_bytes = self.named_bytes + get_entry_bytes(name, &statement);
+        if !name.is_empty() && new_bytes > MAX_TABLE_BYTES {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "the prepared statements of the session exceed the limit of {MAX_TABLE_BYTES} bytes"
             ));
         }
+        self.memory.resize(new_bytes + if name.is_empty() { 0 } else { self.unnamed_bytes })?;
+        self.limit_plans();
         let previous = self.replace_entry(name, Some(statement));
         self.history.push((name.into(), previous));
         Ok(())
@@ -205,9 +227,12 @@ impl StatementTable {
     }
 
     pub fn remove_all_named(&mut self, changes: &mut Vec<StateChange>) {
-        let removed = self.statements.extract_if(|name, _| !name.is_empty());
-        self.history.extend(removed.map(|(name, statement)| (name, Some(statement))));
-        self.named_bytes = 0;
+        let names: Vec<_> =
+            self.statements.keys().filter(|name| !name.is_empty()).cloned().collect();
+        for name in names {
+            let previous = self.replace_entry(&name, None);
+            self.history.push((name, previous));
+        }
         changes.push(StateChange::DeallocateAll);
     }
 
@@ -221,8 +246,19 @@ impl StatementTable {
         }
     }
 
-    pub fn forget_history(&mut self) {
+    pub fn finish_request(&mut self) {
         self.history = Vec::new();
+        // Only restored statements can be refused here. They stay, and their gateway limits them.
+        let _ = self.memory.resize(self.named_bytes + self.unnamed_bytes);
+        self.limit_plans();
+    }
+
+    /// Leaves all plans to the plan cache, if the database has no room for them.
+    fn limit_plans(&mut self) {
+        if self.plan_memory.resize(self.plan_bytes).is_err() {
+            self.plan_memory.shrink_to(0);
+            self.statements.values().for_each(|statement| drop(statement.plan.take()));
+        }
     }
 
     fn replace_entry(
@@ -230,21 +266,31 @@ impl StatementTable {
         name: &str,
         statement: Option<Rc<PreparedStatement>>,
     ) -> Option<Rc<PreparedStatement>> {
-        self.named_bytes += get_entry_bytes(name, statement.as_ref());
+        if let Some(statement) = &statement {
+            self.update_sizes(name, statement, usize::strict_add);
+        }
         let previous = match statement {
             Some(statement) => self.statements.insert(name.into(), statement),
             None => self.statements.remove(name),
         };
-        self.named_bytes -= get_entry_bytes(name, previous.as_ref());
-        previous
+        previous.inspect(|previous| self.update_sizes(name, previous, usize::strict_sub))
+    }
+
+    fn update_sizes(
+        &mut self,
+        name: &str,
+        statement: &PreparedStatement,
+        apply: fn(usize, usize) -> usize,
+    ) {
+        let total = if name.is_empty() { &mut self.unnamed_bytes } else { &mut self.named_bytes };
+        *total = apply(*total, get_entry_bytes(name, statement));
+        self.plan_bytes = apply(self.plan_bytes, PlanCache::estimate_plan_bytes(&statement.text));
     }
 }
 
-fn get_entry_bytes(name: &str, statement: Option<&Rc<PreparedStatement>>) -> usize {
-    statement.filter(|_| !name.is_empty()).map_or(0, |statement| {
-        STATEMENT_OVERHEAD_BYTES
-            + name.len()
-            + statement.text.len()
-            + size_of_val(&*statement.parameter_types)
-    })
+fn get_entry_bytes(name: &str, statement: &PreparedStatement) -> usize {
+    STATEMENT_OVERHEAD_BYTES
+        + name.len()
+        + statement.text.len()
+        + size_of_val(&*statement.parameter_types)
 }
