@@ -28,6 +28,8 @@ A fingerprint of the cell's secret would recognize a rebuilt cell without an ope
 
 An owner object for the whole location was the first design. Two regions that already share a location would then race for it at their upgrade, and staging could stop production's backups. The identity is therefore inside each history, and adoption writes only to the adopter's. A history of format 1 is recognized by its name, which is a random number that only its own cell map holds, so the migration cannot be used on a foreign one.
 
+At first any other history blocked a location. The independent check starts a region, wipes its disks to change a setting, and starts it again, and got no backups. A history without a page or record protects nothing, so it no longer counts.
+
 When another cell's archive is unreadable, skipping it with a warning would sometimes restore an earlier database of the same name. A restore goes on if its answer is certain, because the database existed at the target and names are unique. Otherwise it asks for `--source-cell`.
 
 ## One writer

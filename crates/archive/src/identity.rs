@@ -2,7 +2,7 @@
 //!
 //! Each incarnation of a cell writes one *history*: a directory named after the random
 //! `CellMap::history_id`. A cell reads its own history, and the earlier ones that an operator has
-//! adopted for it by name. It starts no history in a location that holds somebody else's.
+//! adopted for it by name. It starts no history in a location that holds somebody else's data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -131,6 +131,9 @@ async fn infer_own_history(store: &Store, cell: &str) -> anyhow::Result<Option<H
             candidates.retain(|id| !identity.adopted_histories.contains(id));
         }
     }
+    if candidates.len() > 1 {
+        candidates = select_nonempty_histories(store, candidates).await?;
+    }
     ensure!(
         candidates.len() <= 1,
         "the archive of {cell} has the unrelated histories {}, and the cell does not answer",
@@ -144,7 +147,7 @@ async fn require_no_other_history(
     cell: &str,
     own_id: Option<HistoryId>,
 ) -> anyhow::Result<()> {
-    let mut ids = list_history_ids(store).await?;
+    let mut ids = select_nonempty_histories(store, list_history_ids(store).await?).await?;
     ids.retain(|&id| Some(id) != own_id);
     // Several histories may include a foreign one, so the operator must choose among them.
     let argument = match ids.len() {
@@ -157,6 +160,23 @@ async fn require_no_other_history(
          correct `archive` in the configuration, or if the cell was rebuilt, run \
          `celldb archive adopt --cell {cell} {argument}`"
     )
+}
+
+/// Leaves out the histories through which no data can be restored, such as that of an installation
+/// that was started again before its first write.
+async fn select_nonempty_histories(
+    store: &Store,
+    ids: BTreeSet<HistoryId>,
+) -> Result<BTreeSet<HistoryId>, StoreError> {
+    let mut selected_ids = BTreeSet::new();
+    for id in ids {
+        let history = History::new(store, id);
+        let has_adopted = |identity: Identity| !identity.adopted_histories.is_empty();
+        if history.has_data().await? || find_identity(&history).await?.is_some_and(has_adopted) {
+            selected_ids.insert(id);
+        }
+    }
+    Ok(selected_ids)
 }
 
 pub(crate) async fn list_history_ids(store: &Store) -> Result<BTreeSet<HistoryId>, StoreError> {
@@ -211,7 +231,10 @@ mod tests {
     #[tokio::test]
     async fn refuses_other_incarnation_until_it_adopts() {
         let store = Store::open_in_memory();
+        claim_history(&store, "cell1", HistoryId(9)).await.unwrap();
+        // The first history has no data, so it is no obstacle.
         claim_history(&store, "cell1", FIRST).await.unwrap();
+        History::new(&store, FIRST).store.write_object("pages/1/base/0", &()).await.unwrap();
         let errors = [
             claim_history(&store, "cell1", SECOND).await.unwrap_err(),
             list_readable(&store, SECOND).await.unwrap_err(),
@@ -219,7 +242,7 @@ mod tests {
         for error in errors {
             assert!(error.to_string().ends_with("adopt --cell cell1 0000000000000001`"), "{error}");
         }
-        assert_eq!(store.list_objects().await.unwrap().len(), 1);
+        assert_eq!(store.list_objects().await.unwrap().len(), 3);
 
         record_adoption(&store, "cell1", SECOND, [FIRST].into()).await.unwrap();
         assert_eq!(claim_history(&store, "cell1", SECOND).await.unwrap(), ClaimOutcome::Intact);
@@ -229,6 +252,7 @@ mod tests {
 
         record_adoption(&store, "cell1", SECOND, [].into()).await.unwrap();
         assert_eq!(list_readable(&store, SECOND).await.unwrap(), [SECOND]);
+        History::new(&store, SECOND).store.write_object("pages/1/base/0", &()).await.unwrap();
         let error = infer_own_history(&store, "cell1").await.unwrap_err();
         assert!(error.to_string().contains("unrelated histories"), "{error}");
     }

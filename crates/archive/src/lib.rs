@@ -20,6 +20,6 @@ pub use archiver::start_archiver;
 pub use identity::{HistoryId, LiveHistories, adopt_histories};
 pub use jiff::Timestamp;
 pub use restore::{
-    DatabaseImage, HistorySummary, LiveDatabase, RestorePoint, RestoreRequest, RestoreTarget,
-    import_image, list_archived_names, rebuild_database, summarize_histories,
+    ArchivedNames, DatabaseImage, HistorySummary, LiveDatabase, RestorePoint, RestoreRequest,
+    RestoreTarget, import_image, list_archived_names, rebuild_database, summarize_histories,
 };

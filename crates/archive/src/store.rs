@@ -1,8 +1,8 @@
 //! Checksummed objects in a directory or an S3 bucket.
 
 use std::env;
-use std::fs::{self, DirBuilder, Permissions};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -61,16 +61,6 @@ pub(crate) fn create_directory(location: &ArchiveLocation) -> anyhow::Result<()>
     let ArchiveLocation::Directory(path) = location else { return Ok(()) };
     let result = DirBuilder::new().recursive(true).mode(PRIVATE_DIRECTORY_MODE).create(path);
     result.with_context(|| format!("cannot create archive directory {}", path.display()))
-}
-
-/// Denies other users access to the directory of `location`, if it has one.
-pub(crate) fn make_directory_private(location: &ArchiveLocation) -> anyhow::Result<()> {
-    let ArchiveLocation::Directory(path) = location else { return Ok(()) };
-    let restrict = || match fs::metadata(path)?.permissions().mode() & 0o077 {
-        0 => Ok(()),
-        _ => fs::set_permissions(path, Permissions::from_mode(PRIVATE_DIRECTORY_MODE)),
-    };
-    restrict().with_context(|| format!("cannot make archive directory {} private", path.display()))
 }
 
 impl Store {

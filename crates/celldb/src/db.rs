@@ -102,8 +102,9 @@ async fn print_archived_names(config: &RegionConfig, cell: Option<String>) -> an
     cell.as_deref().map(|name| config.get_cell(name)).transpose()?;
     // Without control, the archive itself must show which history is the cell's.
     let histories = list_databases(config).await.unwrap_or_default().history_ids;
-    let names = celldb_archive::list_archived_names(config, &histories, cell.as_deref()).await?;
-    Ok(names.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?)
+    let listing = celldb_archive::list_archived_names(config, &histories, cell.as_deref()).await?;
+    listing.names.iter().try_for_each(|name| writeln!(stdout(), "{name}"))?;
+    listing.error.map_or(Ok(()), Err)
 }
 
 async fn print_names(config: &RegionConfig, cell: Option<String>) -> anyhow::Result<()> {

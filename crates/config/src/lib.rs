@@ -16,7 +16,7 @@ mod validation;
 mod warnings;
 
 pub use address::{Address, AddressError, pick_socket_address};
-pub use file::write_private_file;
+pub use file::{make_directory_private, write_private_file};
 pub use isolation::{IsolationConfig, IsolationError};
 pub use local::{LocalLayout, PortReservation};
 pub use process::Process;

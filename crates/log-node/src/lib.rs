@@ -15,7 +15,7 @@ mod worker;
 use std::sync::Arc;
 
 use anyhow::Context;
-use celldb_config::RegionConfig;
+use celldb_config::{RegionConfig, make_directory_private};
 use celldb_protocol::{BootId, PAGE_SIZE};
 use celldb_replication::{LogServer, LogServerOptions, count_ticks};
 use celldb_storage::{LogOptions, LogStore, PageOptions, PageService};
@@ -39,6 +39,10 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
     initial_map.capacity_plan = Some(settings.build_capacity_plan());
     let network = identity::join_cell(&config, node_name, &initial_map).await?;
+    // A directory of another owner must not keep the node down.
+    if let Err(error) = make_directory_private(&node.data_dir) {
+        tracing::warn!("{error}");
+    }
     let log_limit_bytes = settings.get_log_disk_limit_bytes();
     let emergency_space =
         Arc::new(EmergencySpace::open(&node.data_dir).context("cannot open the emergency space")?);

@@ -1,13 +1,14 @@
 //! Requests to a cell's log nodes.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use celldb_protocol::archive::{ArchiveMessage, CommitSample};
 use celldb_protocol::history::EpochHistory;
-use celldb_protocol::map_service::{MapChange, MapMessage};
+use celldb_protocol::map_service::{MapChange, MapMessage, ReplicaStatus};
 use celldb_protocol::page::{FetchedPages, verify_page};
 use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber, Record};
@@ -27,7 +28,12 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// be restored by time. A slow or failed request is therefore repeated.
 const MAX_SAMPLE_DELAY: Duration = Duration::from_millis(200);
 const MAX_SAMPLE_ATTEMPT_COUNT: usize = 4;
+/// A round waits this long for a replica that has just gone dark. If the next one is slow too, the
+/// cause is load, which a short timeout would only add to.
+const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long after a timeout a node is asked only if the other replicas fail.
+const AVOIDANCE_PERIOD: Duration = Duration::from_mins(1);
 const MAP_TIMEOUT: Duration = Duration::from_secs(15);
 
 type Connections = (Sender<TransferMessage>, Receiver<TransferMessage>);
@@ -37,6 +43,8 @@ pub(crate) struct CellReader {
     map_client: Mutex<MapClient>,
     /// Channels without a request in flight, so that any message on one answers its next request.
     idle_channels: RefCell<Vec<Connections>>,
+    /// When a request to each node last timed out.
+    timeout_times: RefCell<BTreeMap<NodeId, Instant>>,
     confirmation_channel: RefCell<(Sender<MapMessage>, Receiver<MapMessage>)>,
 }
 
@@ -45,6 +53,7 @@ impl CellReader {
         Self {
             map_client: MapClient::new(&network).into(),
             idle_channels: RefCell::default(),
+            timeout_times: RefCell::default(),
             confirmation_channel: network.open_client_channel(Channel::Map).into(),
             network,
         }
@@ -130,7 +139,7 @@ impl CellReader {
     }
 
     /// Returns verified records from `first_lsn` on. The result is empty only if every one of
-    /// `replicas` has answered that it lacks that record.
+    /// `replicas` has answered that it lacks that record, and the log has been truncated past it.
     pub(super) async fn read_records(
         &self,
         group: GroupId,
@@ -144,8 +153,9 @@ impl CellReader {
         let is_valid =
             |(record, lsn): (&Record, u64)| record.lsn.0 == lsn && record.has_valid_checksum(group);
         let mut failed_node = None;
-        for &(node, _) in replicas {
-            match self.send_request(node, &request).await {
+        for node in self.order_nodes(replicas.iter()) {
+            let time_limit = failed_node.map_or(FIRST_RECORD_TIMEOUT, |_| TRANSFER_TIMEOUT);
+            match self.send_request(node, &request, time_limit).await {
                 Some(TransferMessage::Records { records, .. }) if records.is_empty() => {}
                 Some(TransferMessage::Records { records, .. })
                     if records.iter().zip(first_lsn.0..).all(is_valid) =>
@@ -159,6 +169,8 @@ impl CellReader {
             bail!("node {node} does not return the records of group {group}");
         }
         ensure!(replicas.len() >= MIN_REPLICA_COUNT, "too few replicas of group {group} answer");
+        let is_truncated = replicas.iter().any(|(_, replica)| replica.truncate_lsn >= first_lsn);
+        ensure!(is_truncated, "no replica of group {group} returns record {first_lsn}");
         Ok(Vec::new())
     }
 
@@ -180,9 +192,10 @@ impl CellReader {
             page_numbers: range.clone().collect(),
             min_lsn,
         });
-        for &(node, _) in replicas.iter().filter(|(_, replica)| replica.applied_lsn.is_some()) {
+        let full_replicas = replicas.iter().filter(|(_, replica)| replica.applied_lsn.is_some());
+        for node in self.order_nodes(full_replicas) {
             if let Some(TransferMessage::FetchReply { pages: Some(reply), .. }) =
-                self.send_request(node, &request).await
+                self.send_request(node, &request, TRANSFER_TIMEOUT).await
                 && reply.pages.len() == range.len()
                 && reply.pages.iter().zip(range.clone()).all(|(page, number)| {
                     page.as_ref().map_or(number >= reply.page_count, |page| {
@@ -196,10 +209,24 @@ impl CellReader {
         bail!("no replica of group {group} returns the pages of database {database}")
     }
 
+    /// Keeps the order of `replicas`, except that nodes that have just timed out come last.
+    fn order_nodes<'a>(
+        &self,
+        replicas: impl Iterator<Item = &'a (NodeId, ReplicaStatus)>,
+    ) -> Vec<NodeId> {
+        let (mut nodes, times) =
+            (Vec::from_iter(replicas.map(|&(node, _)| node)), self.timeout_times.borrow());
+        nodes.sort_by_key(|node| {
+            times.get(node).is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
+        });
+        nodes
+    }
+
     async fn send_request(
         &self,
         node: NodeId,
         request: &TransferMessage,
+        time_limit: Duration,
     ) -> Option<TransferMessage> {
         let idle_channel = self.idle_channels.borrow_mut().pop();
         let (sender, mut receiver) =
@@ -207,7 +234,11 @@ impl CellReader {
         while receiver.try_recv().is_some() {}
         sender.send(node, request);
         let reply = loop {
-            match timeout(TRANSFER_TIMEOUT, receiver.recv()).await.ok()? {
+            let Ok(event) = timeout(time_limit, receiver.recv()).await else {
+                self.timeout_times.borrow_mut().insert(node, Instant::now());
+                return None;
+            };
+            match event {
                 Event::Message(_, reply) => break reply,
                 Event::Disconnected(peer) if peer == node => return None,
                 Event::Disconnected(_) => {}

@@ -17,7 +17,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use super::timeline::MIN_REPLICA_COUNT;
 use crate::format::get_current_time;
 
-/// A poll takes this long while a node is dark.
+/// How long a poll waits for the other nodes once most have replied, as they may be dark.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The replies of a poll that took longer, as through a pause of the process, are too old.
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
@@ -51,6 +51,10 @@ impl CellView {
     /// Returns the replicas in the order in which to ask them for records.
     pub fn get_replicas(&self, group: GroupId) -> &Replicas {
         self.replicas.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.list_groups().all(|(group, _)| self.find_commit_lsn(group).is_some())
     }
 
     /// Returns the end of the group's log, or `None` if too few replicas hear from an owner.
@@ -92,9 +96,13 @@ impl CellObserver {
                 () = self.poll_request.notified() => {}
             }
             let nodes = network.list_peers(Role::Log).into_iter().collect();
-            match self.poll_nodes(&mut channel, nodes).await {
-                Some(view) => drop(self.views.send_replace(Some(Rc::new(view)))),
-                None => timer.reset_after(REPLY_TIMEOUT.min(poll_interval)),
+            let view = self.poll_nodes(&mut channel, nodes).await;
+            // A late reply or a takeover must not cost a group a whole interval.
+            if !view.as_ref().is_some_and(CellView::is_complete) {
+                timer.reset_after(REPLY_TIMEOUT.min(poll_interval));
+            }
+            if let Some(view) = view {
+                self.views.send_replace(Some(Rc::new(view)));
             }
         }
     }
@@ -140,7 +148,7 @@ impl MapChannel {
         }
     }
 
-    /// Returns the replies that `nodes` send within [`REPLY_TIMEOUT`].
+    /// Returns the replies that `nodes` send in time.
     async fn send_requests(
         &mut self,
         mut nodes: BTreeSet<NodeId>,
@@ -149,7 +157,7 @@ impl MapChannel {
         let (Self(sender, receiver), mut replies) = (self, Vec::new());
         while receiver.try_recv().is_some() {}
         nodes.iter().for_each(|&node| sender.send(node, request));
-        let deadline = Instant::now() + REPLY_TIMEOUT;
+        let mut deadline = Instant::now() + MAX_POLL_DURATION - REPLY_TIMEOUT;
         while !nodes.is_empty()
             && let Ok(event) = timeout_at(deadline, receiver.recv()).await
         {
@@ -157,6 +165,9 @@ impl MapChannel {
                 Event::Message(node, reply) if nodes.remove(&node) => replies.push((node, reply)),
                 Event::Message(..) => {}
                 Event::Disconnected(node) => drop(nodes.remove(&node)),
+            }
+            if replies.len() > nodes.len() {
+                deadline = deadline.min(Instant::now() + REPLY_TIMEOUT);
             }
         }
         replies

@@ -62,7 +62,8 @@ impl GroupWriter {
         let cutoff = find_cutoff(get_current_time(), head.store_time, window);
         let mut segments = history.read_segments(*group, &state.segments).await?;
         let (mut outcome, mut unneeded_lsn) = (Ok(()), state.cursor.last_lsn);
-        for (&id, database) in &state.databases {
+        for (&id, database) in state.databases.iter().filter(|(_, database)| !database.is_tombstone)
+        {
             let checked_base = database.first_base.filter(|_| !database.is_expired(cutoff));
             let result = async {
                 if let Some(base) = checked_base {
@@ -75,12 +76,16 @@ impl GroupWriter {
             let result = result.await;
             unneeded_lsn = unneeded_lsn.min(*result.as_ref().unwrap_or(&Lsn::ZERO));
             match result {
-                Ok(_) => {}
+                Ok(_) => {
+                    self.update_database(id, |state| {
+                        state.is_tombstone = database.is_expired(cutoff)
+                    });
+                }
                 Err(CheckError::Store(error)) if !error.is_damage() => outcome = Err(error),
                 Err(damage) => self.handle_damage(id, database, damage).await,
             }
         }
-        self.state.borrow_mut().trim_tombstones(cutoff);
+        self.state.borrow_mut().trim_tombstones();
         if state.legacy_lsn > Lsn::ZERO {
             history.delete_legacy_segments(*group, unneeded_lsn).await?;
         }

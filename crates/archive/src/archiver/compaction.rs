@@ -16,6 +16,9 @@ use crate::store::StoreResult;
 /// Segments are compacted once they reach either limit, which bounds what a restore reads of them.
 const COMPACTION_BYTES: usize = 16 << 20;
 const COMPACTION_SEGMENT_COUNT: usize = 64;
+/// Rounds wait while there is more. That bounds the size of a head and the memory of a check.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+const MAX_BACKLOG_SEGMENT_COUNT: usize = 1024;
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CONCURRENT_UPLOAD_COUNT: usize = 8;
 
@@ -34,6 +37,15 @@ impl GroupWriter {
         }
     }
 
+    /// Must be called by the round, between two scans, because it stores heads in its place.
+    pub(super) async fn wait_for_compaction(&self) -> anyhow::Result<()> {
+        while is_backlog_full(&self.state.borrow().segments) {
+            self.store_head().await?;
+            self.head_request.notified().await;
+        }
+        Ok(())
+    }
+
     /// Expiry deletes the objects later, when no restore is about to read them.
     async fn compact_segments(&self, entries: &[SegmentEntry]) -> StoreResult {
         let content = self.history.read_segments(self.group, entries).await?;
@@ -46,6 +58,11 @@ impl GroupWriter {
         }
         Ok(())
     }
+}
+
+fn is_backlog_full(segments: &[SegmentEntry]) -> bool {
+    let byte_count: usize = segments.iter().map(|segment| segment.byte_count).sum();
+    byte_count > MAX_BACKLOG_BYTES || segments.len() > MAX_BACKLOG_SEGMENT_COUNT
 }
 
 /// Returns how many of the oldest `segments` to compact now.

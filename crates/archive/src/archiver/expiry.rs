@@ -23,8 +23,8 @@ pub(super) fn find_cutoff(now: Timestamp, store_time: Timestamp, window: Duratio
     now.min(store_time) - window
 }
 
-/// Keeps every time of `id` from `cutoff` on restorable, and returns the LSN up to which it needs no
-/// log. Before it deletes anything, it passes the first base that remains to `keep_base`.
+/// Keeps every time of `id` from `cutoff` on restorable, and returns the LSN up to which its bases
+/// need no log. Before it deletes anything, it passes the first remaining base to `keep_base`.
 pub(super) async fn expire_database(
     history: &History,
     state: &GroupState,
@@ -39,7 +39,14 @@ pub(super) async fn expire_database(
         match history.find_newest_base(id, max_lsn, cutoff).await {
             Ok(Some((name, _))) => first_kept = name,
             Err(error) if !error.is_damage() => return Err(error),
-            _ => return Ok(Lsn::ZERO),
+            _ => {
+                return Ok(history
+                    .list_base_names(id)
+                    .await?
+                    .first()
+                    .unwrap_or(&first_kept)
+                    .start_lsn);
+            }
         }
         keep_base(first_kept).await;
     }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use celldb_config::{ArchiveLocation, make_directory_private};
 use metrics::gauge;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -12,7 +13,7 @@ use super::{Archiver, report_damage};
 use crate::HistoryId;
 use crate::format::History;
 use crate::identity::{ClaimOutcome, claim_history, get_location};
-use crate::store::{Store, create_directory, make_directory_private};
+use crate::store::{Store, create_directory};
 
 const WARNING_INTERVAL: Duration = Duration::from_mins(1);
 
@@ -54,7 +55,9 @@ impl Archiver {
                 "its identity was unreadable, so earlier histories must be adopted again",
             );
         }
-        make_directory_private(get_location(&self.cell)?)?;
+        if let Some(ArchiveLocation::Directory(path)) = &self.cell.archive {
+            make_directory_private(path)?;
+        }
         if self.check_peer_heads(&history).await? && !location.is_migrated {
             if history.has_legacy_state().await? {
                 history.delete_legacy_state().await?;
@@ -85,6 +88,7 @@ impl Archiver {
             "it lacks groups that log nodes have written to it; it was emptied, or it is a \
              directory that not all log nodes share"
         );
+        self.archived_group_count.set(announced_groups.len());
         Ok(other_groups.is_empty())
     }
 }

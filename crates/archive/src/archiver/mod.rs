@@ -18,7 +18,7 @@ mod timeline;
 mod upload;
 mod writer;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
@@ -64,6 +64,8 @@ struct Archiver {
     election: RefCell<Election>,
     /// `None` while the location is unreachable or belongs to another cell.
     history: RefCell<Option<History>>,
+    /// How many groups had a head at the last check of the location.
+    archived_group_count: Cell<usize>,
     writers: RefCell<BTreeMap<GroupId, Rc<GroupWriter>>>,
     /// Tenants take turns object by object, because tokio's semaphores and mutexes are fair.
     chunk_permits: Semaphore,
@@ -91,6 +93,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
             sampler: CommitSampler::default(),
             election: Election::new(node, Instant::now()).into(),
             history: RefCell::default(),
+            archived_group_count: Cell::default(),
             writers: RefCell::default(),
             chunk_permits: Semaphore::new(MAX_CHUNK_UPLOAD_COUNT),
             batch_permits: Semaphore::new(MAX_BATCH_UPLOAD_COUNT),

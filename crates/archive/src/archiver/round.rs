@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use celldb_protocol::Lsn;
 use jiff::Timestamp;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::cell_view::{CellView, Replicas};
 use super::scan::LogScan;
@@ -21,12 +21,21 @@ const SEGMENT_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 impl GroupWriter {
     pub(super) async fn run_rounds(&self) -> anyhow::Result<Infallible> {
-        let (mut views, mut has_stored_head) = (self.archiver.observer.subscribe(), false);
+        // Views are more frequent while another group has no owner.
+        let min_interval = self.archiver.cell.settings.get_archive_interval() / 4;
+        let (mut views, mut round_time) = (self.archiver.observer.subscribe(), None::<Instant>);
         loop {
             tokio::select! {
                 biased;
-                _ = views.changed() => has_stored_head |= self.run_round(&*self.get_view()?).await?,
-                () = self.head_request.notified(), if has_stored_head => self.store_head().await?,
+                _ = views.changed() => {
+                    let now = Instant::now();
+                    if round_time.is_none_or(|time| now >= time + min_interval)
+                        && self.run_round(&*self.get_view()?).await?
+                    {
+                        round_time = Some(now);
+                    }
+                }
+                () = self.head_request.notified(), if round_time.is_some() => self.store_head().await?,
             }
         }
     }
@@ -38,14 +47,18 @@ impl GroupWriter {
         else {
             return Ok(false);
         };
+        self.wait_for_compaction().await?;
         let (replicas, mut scan) = (view.get_replicas(self.group), LogScan::default());
         self.state.borrow_mut().update_databases(self.group, &view.map, view.time);
         for observation in self.list_missed_observations(replicas, view.time).await {
-            if !self.scan_log(&mut scan, observation).await? {
+            if !self.scan_log(&mut scan, replicas, observation).await? {
                 break;
             }
         }
-        while !self.scan_log(&mut scan, Observation { time: view.time, commit_lsn }).await? {
+        while !self
+            .scan_log(&mut scan, replicas, Observation { time: view.time, commit_lsn })
+            .await?
+        {
             self.record_gap(&mut scan, replicas, view.time)?;
         }
         self.store_scan(&mut scan).await?;
@@ -69,7 +82,12 @@ impl GroupWriter {
     }
 
     /// Reads the log up to `observation`. Returns false if the next record has been truncated.
-    async fn scan_log(&self, scan: &mut LogScan, observation: Observation) -> anyhow::Result<bool> {
+    async fn scan_log(
+        &self,
+        scan: &mut LogScan,
+        replicas: &Replicas,
+        observation: Observation,
+    ) -> anyhow::Result<bool> {
         let Observation { time, commit_lsn } = observation;
         loop {
             let first_lsn = self.state.borrow().cursor.last_lsn.next();
@@ -77,8 +95,7 @@ impl GroupWriter {
                 scan.end_round(&mut self.state.borrow_mut(), time);
                 return Ok(true);
             }
-            let (reader, view) = (&self.archiver.reader, self.get_view()?);
-            let replicas = view.get_replicas(self.group);
+            let reader = &self.archiver.reader;
             let records = reader.read_records(self.group, replicas, first_lsn, commit_lsn).await?;
             if records.is_empty() {
                 return Ok(false);
@@ -88,6 +105,7 @@ impl GroupWriter {
             }
             if scan.is_full() {
                 self.store_scan(scan).await?;
+                self.wait_for_compaction().await?;
             }
         }
     }
@@ -138,7 +156,6 @@ impl GroupWriter {
 /// Returns where the archive resumes if `first_lsn` has been truncated. The position of a replica's
 /// pages is always between two commits.
 fn find_gap_end(replicas: &Replicas, first_lsn: Lsn) -> Option<Lsn> {
-    let is_truncated = replicas.iter().any(|(_, replica)| replica.truncate_lsn >= first_lsn);
     let applied_lsn = replicas.iter().filter_map(|(_, replica)| replica.applied_lsn).max();
-    applied_lsn.filter(|&lsn| is_truncated && lsn >= first_lsn)
+    applied_lsn.filter(|&lsn| lsn >= first_lsn)
 }

@@ -91,7 +91,8 @@ impl GroupWriter {
     /// Stores `state` as the next head, and then lets the log nodes drop the records that it covers.
     pub async fn store_head(&self) -> anyhow::Result<()> {
         self.state.borrow_mut().sequence += 1;
-        let state = self.state.borrow().clone();
+        let group_count = self.archiver.archived_group_count.get();
+        let state = GroupState { group_count, ..self.state.borrow().clone() };
         let store_time = self.history.store_head(self.group, &state).await?;
         let view = self.get_view()?;
         let nodes = view.get_replicas(self.group).iter().map(|&(node, _)| node);

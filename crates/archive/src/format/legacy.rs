@@ -108,6 +108,7 @@ impl LegacyState {
             name: database.name.clone(),
             creation_time: database.creation_time,
             deletion_time: database.deletion_time,
+            absence_time: database.creation_time,
             last_seen_time: database.deletion_time.map_or(group.time, |_| database.creation_time),
             last_lsn: group.last_lsn,
             first_base: database.last_base.filter(|base| base.start_lsn >= group.gap_end_lsn).map(

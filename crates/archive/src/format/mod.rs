@@ -23,7 +23,7 @@ use celldb_protocol::{DatabaseId, GroupId};
 use jiff::Timestamp;
 
 use crate::HistoryId;
-use crate::store::Store;
+use crate::store::{Store, StoreResult};
 
 /// What one incarnation of one cell has archived.
 #[derive(Clone)]
@@ -34,6 +34,12 @@ pub(crate) struct History {
 impl History {
     pub fn new(store: &Store, id: HistoryId) -> Self {
         Self { store: store.open_directory(&id.to_string()) }
+    }
+
+    /// Returns whether the history has any page or record.
+    pub async fn has_data(&self) -> StoreResult<bool> {
+        let names = self.store.list_directories().await?;
+        Ok(names.iter().any(|name| !matches!(name.as_str(), "heads" | "bases")))
     }
 
     fn open_heads(&self, group: GroupId) -> Store {

@@ -21,6 +21,8 @@ pub(crate) struct GroupState {
     pub cursor: LogCursor,
     /// When the archiver last saw a commit LSN up to which it has since read everything.
     pub time: Timestamp,
+    /// How many groups the writer has seen with a head, so that a reader notices a lost one.
+    pub group_count: usize,
     /// The records up to this LSN are in segments of format 1.
     pub legacy_lsn: Lsn,
     /// The segments that have not been compacted, oldest first.
@@ -72,7 +74,8 @@ pub(crate) struct DatabaseState {
     /// When the archiver noticed the creation and the deletion.
     pub creation_time: Timestamp,
     pub deletion_time: Option<Timestamp>,
-    /// When the archiver last saw that the database existed.
+    /// When the archiver last saw that the database did not exist yet, and that it still existed.
+    pub absence_time: Timestamp,
     pub last_seen_time: Timestamp,
     /// Where the span of the last batch ends.
     pub last_lsn: Lsn,
@@ -86,6 +89,8 @@ pub(crate) struct DatabaseState {
     pub page_count: u32,
     /// What a restore must read besides the newest base.
     pub changed_bytes: u64,
+    /// Whether expiry has deleted all its objects.
+    pub is_tombstone: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +145,7 @@ impl GroupState {
                 self.databases.entry(id).or_insert_with(|| DatabaseState {
                     name: entry.name.clone(),
                     creation_time: now,
+                    absence_time: self.time,
                     last_lsn: self.cursor.get_commit_boundary(),
                     ..DatabaseState::default()
                 });
@@ -154,10 +160,10 @@ impl GroupState {
         }
     }
 
-    /// Drops the oldest databases that were deleted before `cutoff`. The others stay as tombstones,
-    /// which keep a restore from falling back to an earlier database of that name.
-    pub fn trim_tombstones(&mut self, cutoff: Timestamp) {
-        let databases = self.databases.iter().filter(|(_, database)| database.is_expired(cutoff));
+    /// Drops the oldest tombstones. The others keep a restore from falling back to an earlier
+    /// database of that name.
+    pub fn trim_tombstones(&mut self) {
+        let databases = self.databases.iter().filter(|(_, database)| database.is_tombstone);
         let mut tombstones: Vec<_> =
             databases.map(|(&id, database)| (database.deletion_time, id)).collect();
         tombstones.sort_unstable();

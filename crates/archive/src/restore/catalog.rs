@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use crate::format::History;
 use crate::format::state::GroupState;
 use crate::identity::{find_identity, get_location, list_history_ids, list_readable_histories};
-use crate::store::{Store, StoreResult};
+use crate::store::{Store, StoreError, StoreResult};
 use crate::{HistoryId, LiveHistories};
 
 const CONCURRENT_GROUP_COUNT: usize = 16;
@@ -31,6 +31,12 @@ pub(super) struct ArchivedGroup<'a> {
 pub(super) struct CellCatalog<'a> {
     pub groups: Vec<ArchivedGroup<'a>>,
     /// Why `groups` is incomplete.
+    pub error: Option<anyhow::Error>,
+}
+
+pub struct ArchivedNames {
+    pub names: Vec<String>,
+    /// Why `names` is incomplete.
     pub error: Option<anyhow::Error>,
 }
 
@@ -93,10 +99,11 @@ async fn read_groups(
         Ok(groups) => groups,
         Err(error) => return vec![Err(error)],
     };
-    let mut results = match legacy_groups {
+    let mut results: Vec<_> = match legacy_groups {
         Ok(states) => states.into_iter().filter(|(id, _)| !groups.contains(id)).map(Ok).collect(),
         Err(error) => vec![Err(error)],
     };
+    let found_count = groups.len() + results.len();
     groups.retain(|&group| selected_group.is_none_or(|selected| selected == group));
     let reads = stream::iter(groups).map(async |group| match history.load_head(group).await {
         Ok(head) => head.state.map(|state| Ok((group, state))).or(head.damage.map(Err)),
@@ -104,25 +111,29 @@ async fn read_groups(
     });
     let heads: Vec<_> = reads.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
     results.extend(heads.into_iter().flatten());
+    if results.iter().flatten().any(|(_, state)| state.group_count > found_count) {
+        results.push(Err(StoreError::Damaged {
+            path: history.store.get_path("heads"),
+            reason: format!("it has only {found_count} of the groups"),
+        }));
+    }
     results
 }
 
-/// Returns the names whose newest database was not deleted, and is in the cell `cell_name`, if any.
+/// Lists the names whose newest database was not deleted, and is in the cell `cell_name`, if any.
 /// It reads only the archives, so it also lists the databases of a cell that is lost. The archives
 /// of other cells than `cell_name` count only as far as they are readable.
 pub async fn list_archived_names(
     config: &RegionConfig,
     live_histories: &LiveHistories,
     cell_name: Option<&str>,
-) -> anyhow::Result<BTreeSet<String>> {
+) -> anyhow::Result<ArchivedNames> {
     let cells = list_archived_cells(config, None)?;
     let catalogs = join_all(cells.iter().map(|cell| read_catalog(cell, live_histories, None)));
-    let mut databases = Vec::new();
+    let (mut databases, mut first_error) = (Vec::new(), None);
     for (cell, CellCatalog { groups, error }) in cells.iter().zip(catalogs.await) {
         let is_selected = cell_name.is_none_or(|name| name == cell.name);
-        if let Some(error) = error.filter(|_| is_selected) {
-            return Err(error);
-        }
+        first_error = first_error.or(error.filter(|_| is_selected));
         let states = groups.into_iter().flat_map(|group| group.state.databases.into_values());
         databases.extend(states.map(|database| (is_selected, database)));
     }
@@ -131,7 +142,8 @@ pub async fn list_archived_names(
     for (is_selected, database) in databases {
         newest_names.insert(database.name, is_selected && database.deletion_time.is_none());
     }
-    Ok(newest_names.into_iter().filter_map(|(name, is_listed)| is_listed.then_some(name)).collect())
+    newest_names.retain(|_, is_listed| *is_listed);
+    Ok(ArchivedNames { names: newest_names.into_keys().collect(), error: first_error })
 }
 
 /// Describes every history in the location of `cell`, whoever wrote it, oldest first.

@@ -15,7 +15,7 @@ use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
-pub use self::catalog::{HistorySummary, list_archived_names, summarize_histories};
+pub use self::catalog::{ArchivedNames, HistorySummary, list_archived_names, summarize_histories};
 pub use self::image::DatabaseImage;
 pub use self::import::import_image;
 use self::replay::Replay;
@@ -105,6 +105,12 @@ pub async fn rebuild_database(
             None => anyhow!(message),
         });
     }
+    ensure!(
+        !(replay.has_reached_deletion && source.may_have_successor),
+        "database {:?} was deleted and created again while the archive was down, and the second one \
+         was not archived yet at that time",
+        request.name
+    );
     replay.finish(database)
 }
 

@@ -26,6 +26,7 @@ pub(super) struct Replay {
     position: Lsn,
     /// The first LSN and the payload so far of a commit that has several records.
     open_commit: Option<(Lsn, Vec<u8>)>,
+    pub has_reached_deletion: bool,
 }
 
 impl Replay {
@@ -38,7 +39,16 @@ impl Replay {
         tolerance: Duration,
     ) -> Self {
         let (base_lsn, position) = (base.get_min_lsn(), base.start_lsn);
-        Self { image, base_lsn, limit, max_time, tolerance, position, open_commit: None }
+        Self {
+            image,
+            base_lsn,
+            limit,
+            max_time,
+            tolerance,
+            position,
+            open_commit: None,
+            has_reached_deletion: false,
+        }
     }
 
     /// Returns whether later batches would change nothing.
@@ -109,7 +119,7 @@ impl Replay {
 
     fn apply_commit(&mut self, first_lsn: Lsn, commit: Commit) -> anyhow::Result<()> {
         if commit.page_count == 0 {
-            // This commit deleted the database.
+            self.has_reached_deletion = true;
             self.limit.lsn = first_lsn.previous();
             return Ok(());
         }

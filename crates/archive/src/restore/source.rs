@@ -6,15 +6,19 @@ use celldb_config::RegionConfig;
 use celldb_protocol::DatabaseId;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use jiff::Timestamp;
 
 use super::catalog::{ArchivedGroup, list_archived_cells, read_catalog};
 use super::{RestoreRequest, RestoreTarget};
+use crate::archiver::get_time_tolerance;
 use crate::format::state::DatabaseState;
 
 /// One database of one history.
 pub(super) struct Source<'a> {
     pub group: ArchivedGroup<'a>,
     pub id: DatabaseId,
+    /// Whether a later database of that name may have existed at the target, unnoticed.
+    pub may_have_successor: bool,
 }
 
 /// Returns as soon as one archive has the answer, so that the others may be damaged or down.
@@ -48,8 +52,11 @@ pub(super) async fn find_source<'a>(
     }
 
     let is_known = !sources.is_empty();
+    let may_have_successor =
+        sources.iter().any(|source| source.was_unnoticed(target.get_max_time()));
     sources.retain(|source| source.get_state().creation_time <= target.get_max_time());
     let newest = sources.into_iter().max_by_key(|source| source.get_state().creation_time);
+    let newest = newest.map(|source| Source { may_have_successor, ..source });
     let needs_live_database = live_location.is_some() && !matches!(target, RestoreTarget::Time(_));
     match (newest, first_error) {
         (Some(source), Some(error)) if !needs_live_database && cells.len() > 1 => {
@@ -59,6 +66,10 @@ pub(super) async fn find_source<'a>(
                  {cell} ignores the other cells"
             )))
         }
+        (Some(source), Some(error)) if !needs_live_database => Err(error.context(format!(
+            "a later database named {name:?} may exist; --time {} selects the readable one",
+            source.get_state().last_seen_time
+        ))),
         (_, Some(error)) => Err(error),
         _ if needs_live_database => bail!("database {name:?} has no base yet"),
         _ if !is_known => bail!("no archive has a database named {name:?}"),
@@ -72,13 +83,19 @@ fn list_sources<'a>(groups: &[ArchivedGroup<'a>], name: &str) -> impl Iterator<I
     groups.iter().flat_map(move |group| {
         let databases = group.state.databases.iter();
         let matches = databases.filter(move |(_, database)| database.name == name);
-        matches.map(|(&id, _)| Source { group: group.clone(), id })
+        matches.map(|(&id, _)| Source { group: group.clone(), id, may_have_successor: false })
     })
 }
 
 impl Source<'_> {
     pub fn get_state(&self) -> &DatabaseState {
         &self.group.state.databases[&self.id]
+    }
+
+    /// Returns whether the database was created during an outage of the archive that includes `time`.
+    fn was_unnoticed(&self, time: Timestamp) -> bool {
+        let DatabaseState { absence_time, creation_time, .. } = *self.get_state();
+        absence_time + get_time_tolerance(&self.group.cell.settings) < time && time < creation_time
     }
 
     /// Returns whether the database is known to have existed at the target of `request`. Names are

@@ -8,10 +8,10 @@ use celldb_config::ArchiveLocation;
 use celldb_protocol::map::Role;
 
 use super::{
-    add_entries, create_source, enable_archive, get_archive_path, list_objects, restore,
-    sum_metric, wait_until_archived,
+    add_entries, create_source, enable_archive, get_archive_path, list_log_nodes, list_objects,
+    read_metric, restore, sum_metric, wait_until_archived,
 };
-use crate::harness::{TestRegion, list_files, wait_until};
+use crate::harness::{TestRegion, build_command, list_files, wait_until};
 
 fn overwrite_file(path: &Path) {
     fs::write(path, "not an object of an archive").unwrap();
@@ -100,4 +100,24 @@ async fn restores_beside_unreadable_archive_of_other_cell() {
     let error = restore(&region, "--cell cell1").await.unwrap_err();
     assert!(error.contains("--source-cell cell1 ignores the other cells"), "{error}");
     assert_eq!(restore(&region, "--cell cell1 --source-cell cell1").await, Ok(5));
+}
+
+#[tokio::test]
+async fn lists_what_remains_of_lost_cell_and_fails_for_missing_group() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    region.create_database("first second").await;
+    wait_until("every group is archived", async || {
+        read_metric(&region, "time_seconds").await.iter().all(|&time| time > 0.0)
+    })
+    .await;
+    // Each writer learns of the other groups' heads within a few rounds.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    list_log_nodes(&region).for_each(|node| region.region.kill_node(&node.name).unwrap());
+    fs::remove_dir_all(list_objects(&region, "heads/1")[0].parent().unwrap()).unwrap();
+
+    let mut command = build_command(["db", "list", "--archived", "--config"]);
+    let output = command.arg(region.region.get_config_path()).output().await.unwrap();
+    assert_eq!((output.status.code(), &output.stdout[..]), (Some(1), &b"second\n"[..]));
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(error.ends_with("it has only 5 of the groups\n"), "{error}");
 }

@@ -9,8 +9,8 @@ use std::process::Command;
 use celldb_config::ArchiveLocation;
 
 use super::{
-    add_entries, create_source, enable_archive, get_archive_path, read_metric, rebuild_region,
-    restore, wait_until_archived,
+    add_entries, create_source, enable_archive, get_archive_path, list_log_nodes, read_metric,
+    rebuild_region, restore, wait_until_archived,
 };
 use crate::harness::{TestRegion, connect, list_files, wait_until};
 
@@ -91,7 +91,9 @@ async fn continues_own_history_of_format_1_and_ignores_foreign_one() {
         assert_eq!(read_metric(&region, name).await, [0.0; 9], "{name}");
     }
     assert!(read_files(&path.join(FOREIGN_HISTORY)) == foreign_files);
-    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    for path in list_log_nodes(&region).map(|node| &node.data_dir).chain([&path]) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700, "{path:?}");
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,11 @@
 //! What the archiver and a restore ask of the store, and what a slow object delays.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
+use celldb_archive::Timestamp;
 use hyper::Method;
+use tokio::time::sleep;
 
 use super::mock_s3::{MockS3, Operation, Verdict};
 use super::{
@@ -89,7 +92,7 @@ async fn uploads_only_changes_after_first_base() {
     store.take_operations();
     for _ in 0..20 {
         add_entries(&client, 1).await;
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(1)).await;
     }
     let operations = store.take_operations();
     let byte_counts = ["pages/1", "changes/1", "segments/1"]
@@ -136,4 +139,26 @@ async fn rebases_emptied_bucket() {
     wait_until("the loss is reported", async || sum_metric(&region, "damage_total").await > 0.0)
         .await;
     wait_until_archived(&region, 5).await;
+}
+
+#[tokio::test]
+async fn refuses_time_at_which_name_was_reused_during_outage() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    store.set_rule(|_| Verdict::Deny);
+    region.run("db delete shop").await.unwrap();
+    add_entries(&create_source(&region).await, 2).await;
+    // Longer than the tolerance of a restore.
+    sleep(Duration::from_secs(6)).await;
+    let time_option = format!("--time {}", Timestamp::now());
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_archived(&region, 2).await;
+    let mut error = String::new();
+    wait_until("both groups have caught up", async || {
+        error = restore(&region, &time_option).await.unwrap_err();
+        !error.contains("the archive ends at")
+    })
+    .await;
+    assert!(error.contains("deleted and created again"), "{error}");
 }
