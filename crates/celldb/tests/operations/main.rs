@@ -26,3 +26,4 @@ mod quarantine;
 mod restore;
 mod router;
 mod security;
+mod settings;
