@@ -133,10 +133,7 @@ impl Session {
         }
         let plan = self.prepare_plan(text, &statement.parameter_types, &catalog)?;
         if hash_description(plan.get_columns()) != statement.description_hash {
-            return Err(sql_error!(
-                FEATURE_NOT_SUPPORTED,
-                "cached plan must not change result type"
-            ));
+            return Err(SqlError::changed_result_type());
         }
         statement.plan.replace(Some(Rc::clone(&plan)));
         Ok(Some(plan))
