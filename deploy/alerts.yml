@@ -1,16 +1,23 @@
 # Prometheus alert rules. They expect a job named "celldb" that scrapes the `address` of every
 # process. docs/runbook.md says what to do about each alert.
+# Several processes export each celldb_cell_* metric. One that is cut off sees its cell as down, so
+# the rules take the maximum.
 groups:
   - name: celldb
     rules:
       - alert: CellUnavailable
-        expr: celldb_cell_available == 0
+        expr: max by (cell) (celldb_cell_available) == 0
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.cell }} has databases without an owner"
+      - alert: CellUnobserved
+        expr: max by (cell) (max_over_time(celldb_cell_available[1d])) unless max by (cell) (celldb_cell_available)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Neither control nor a gateway reports on {{ $labels.cell }}"
       - alert: RequestsHeld
-        # Unlike the cell's metrics, this one does not depend on control.
         expr: celldb_gateway_held_requests > 0
         for: 1m
         labels: { severity: page }
@@ -23,17 +30,33 @@ groups:
         annotations:
           summary: "{{ $labels.node }} runs, but cannot do its job: {{ $labels.kind }}"
       - alert: ZoneLossNotSurvivable
-        expr: celldb_cell_survives_zone_loss == 0
+        expr: max by (cell, lost_zone) (celldb_cell_survives_zone_loss) == 0
         for: 5m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.cell }} would stop if zone {{ $labels.lost_zone }} were lost now"
       - alert: LogDiskFilling
-        expr: celldb_cell_log_usage_ratio > 0.7
+        expr: max by (cell) (celldb_cell_log_usage_ratio) > 0.7
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "A log node of {{ $labels.cell }} refuses writes when its log reaches the limit"
+      - alert: DiskFilling
+        expr: celldb_log_node_disk_usage_ratio > 0.8
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} refuses writes when its file system is nearly full"
+      - alert: CertificateExpiring
+        expr: celldb_certificate_expiry_time_seconds - time() < 90 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.node }} expires within 90 days"
+      - alert: CertificateExpiryImminent
+        expr: celldb_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.node }} expires within 14 days"
       - alert: NodeDown
         expr: up{job="celldb"} == 0
         for: 2m
@@ -41,18 +64,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
       - alert: LowHeadroom
-        expr: celldb_cell_cpu_headroom_ratio < 0.2
+        expr: max by (cell, lost_zone) (celldb_cell_cpu_headroom_ratio) < 0.2
         for: 15m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.cell }} has little CPU to absorb zone {{ $labels.lost_zone }}"
       - alert: DatabaseQuarantined
-        expr: celldb_cell_quarantined_databases > 0
+        expr: max by (cell) (celldb_cell_quarantined_databases) > 0
         labels: { severity: page }
         annotations:
           summary: "A database of {{ $labels.cell }} has crashed two compute nodes and is refused"
       - alert: CellAlmostFull
-        expr: celldb_cell_databases / celldb_cell_database_limit > 0.9
+        expr: max by (cell) (celldb_cell_databases / celldb_cell_database_limit) > 0.9
         for: 15m
         labels: { severity: ticket }
         annotations:
