@@ -136,6 +136,11 @@ SCENARIOS = {
         Phase("log node destroyed", (Faults.destroy_log_nodes,)),
         Phase("zone back", (Faults.reconnect_zone,), length=2),
     ],
+    "zone-outage": [
+        Phase(NO_FAULT),
+        Phase("zone dark", (Faults.stop_control, Faults.cut_off_zone), length=2),
+        Phase("zone back", (Faults.reconnect_zone,)),
+    ],
     "pause-owner": [
         Phase(NO_FAULT),
         Phase("owner paused", (Faults.pause_owners,)),

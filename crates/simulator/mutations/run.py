@@ -28,6 +28,13 @@ class Rule:
     old: str
     new: str
 
+    def get_test_selection(self) -> str:
+        """Returns the package whose tests must notice the removal, and any filter for them."""
+        crate = self.file.partition("/")[0]
+        if crate in ("engine", "sql"):
+            return "celldb-session concurrency::"
+        return "celldb-storage" if crate == "storage" else "celldb-simulator"
+
 
 def load_rules() -> list[Rule]:
     with Path(__file__).with_name("rules.toml").open("rb") as file:
@@ -43,8 +50,8 @@ def apply_patch(source: str, rule: Rule) -> str:
     return patched
 
 
-def list_failed_tests(workspace: Path, package: str) -> list[str]:
-    command = ["cargo", "test", "--package", package, "--tests", "--no-fail-fast"]
+def list_failed_tests(workspace: Path, selection: str) -> list[str]:
+    command = ["cargo", "test", "--package", *selection.split(), "--tests", "--no-fail-fast"]
     with subprocess.Popen(
         command,
         cwd=workspace,
@@ -67,11 +74,10 @@ def list_failed_tests(workspace: Path, package: str) -> list[str]:
 
 def check_rule(workspace: Path, rule: Rule) -> list[str]:
     path = workspace / "crates" / rule.file
-    package = "celldb-storage" if rule.file.startswith("storage/") else "celldb-simulator"
     source = path.read_text()
     try:
         path.write_text(apply_patch(source, rule))
-        return list_failed_tests(workspace, package)
+        return list_failed_tests(workspace, rule.get_test_selection())
     finally:
         path.write_text(source)
 
@@ -97,8 +103,8 @@ def main() -> int:
         shutil.copytree(WORKSPACE / "crates", workspace / "crates")
         for name in ("Cargo.toml", "Cargo.lock"):
             shutil.copy(WORKSPACE / name, workspace)
-        for package in ("celldb-storage", "celldb-simulator"):
-            if failed_tests := list_failed_tests(workspace, package):
+        for selection in {rule.get_test_selection() for rule in rules}:
+            if failed_tests := list_failed_tests(workspace, selection):
                 sys.exit(f"tests fail without any patch: {failed_tests}")
         print("| Removed rule | Fixed seeds fail | Model check fails | Other failed tests |")
         print("|---|---|---|---|")

@@ -253,10 +253,10 @@ impl Host for Run<'_> {
         };
         let lock = Lock { target: LockTarget::Row(row), mode };
         if policy == WaitPolicy::SkipLocked {
-            let unskipped_rows = &self.inputs.unskipped_rows;
-            let is_available = self.is_original() || unskipped_rows.borrow().contains(&row);
+            let skipped_rows = &self.inputs.skipped_rows;
+            let is_available = self.is_original() || !skipped_rows.borrow().contains(&row);
             let is_acquired = is_available && self.acquire_lock(lock, false)?;
-            unskipped_rows.borrow_mut().extend(is_acquired.then_some(row));
+            skipped_rows.borrow_mut().extend((!is_acquired).then_some(row));
             return Ok(is_acquired);
         }
         match self.acquire_lock(lock, policy == WaitPolicy::Wait)? {

@@ -99,8 +99,9 @@ pub(super) struct Inputs {
     /// The number of rows after which a query stops.
     pub fetch_limit: u64,
     pub cursor_position: Option<CursorPosition>,
-    /// The rows that `SKIP LOCKED` did not skip. A replay skips all others.
-    pub unskipped_rows: RefCell<FxHashSet<RowId>>,
+    /// The rows that `SKIP LOCKED` has found locked. A replay skips them even if they are free by
+    /// then, but no other free row: that would hide a phantom.
+    pub skipped_rows: RefCell<FxHashSet<RowId>>,
     recording: RefCell<Recording>,
 }
 
@@ -116,7 +117,7 @@ impl Inputs {
             is_read_only,
             fetch_limit: u64::MAX,
             cursor_position: None,
-            unskipped_rows: RefCell::default(),
+            skipped_rows: RefCell::default(),
             recording: RefCell::default(),
         }
     }
@@ -165,6 +166,6 @@ impl Inputs {
     }
 
     pub fn get_size(&self) -> usize {
-        self.recording.borrow().size + self.unskipped_rows.borrow().len() * size_of::<RowId>()
+        self.recording.borrow().size + self.skipped_rows.borrow().len() * size_of::<RowId>()
     }
 }

@@ -3,6 +3,7 @@
 
 mod cell;
 mod client;
+mod concurrency;
 mod copy;
 mod database_settings;
 mod failover;

@@ -253,3 +253,17 @@ fn database_with_full_run_queue_refuses_further_statements() {
         assert!((128..256).contains(&admitted_count), "{admitted_count} statements ran");
     });
 }
+
+#[test]
+fn skip_locked_does_not_hide_a_phantom_from_a_serializable_transaction() {
+    run_scenario(async |cell| {
+        let (mut closer, mut producer) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        closer.query("CREATE TABLE jobs (id int); CREATE TABLE closures (id int)").await;
+        closer.query("BEGIN; SELECT * FROM jobs FOR UPDATE SKIP LOCKED").await;
+        let text = "INSERT INTO jobs SELECT 1 WHERE NOT EXISTS (SELECT FROM closures)";
+        assert_eq!(producer.query(text).await, "INSERT 0 1; idle");
+        closer.query("INSERT INTO closures VALUES (1)").await;
+        assert_eq!(closer.query("COMMIT").await, "ERROR 40001; idle");
+    });
+}

@@ -1,0 +1,311 @@
+//! Checks a history against the model.
+//!
+//! The table `commits` only proposes an order. The checker replays the commits in that order, and so
+//! gets every version of the database. Each statement, also of a transaction that did not commit,
+//! must have the model's answer on a version that real time permits:
+//! - A serializable transaction has one version for all statements: the one that it commits on.
+//! - At READ COMMITTED versions advance, and a row must not change while the transaction locks it.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+
+use super::history::{Answer, History, Statement, Transaction};
+use super::model::{Database, Execution, Key, Row, TransactionModel, Work, have_same_key};
+use super::operation::Operation;
+
+/// A description, and the transaction that it is about.
+pub type Violation = (String, usize);
+
+/// One way to explain the statements of a transaction so far.
+#[derive(Clone, Default)]
+struct Explanation {
+    model: TransactionModel,
+    version: usize,
+    /// By statement index, the [`Execution::conflicts`].
+    conflicts: Vec<(usize, Vec<Key>)>,
+}
+
+struct Checker<'a> {
+    history: &'a History,
+    /// Element `n` is the database after `n` commits.
+    versions: Vec<Database>,
+}
+
+pub fn check_history(history: &History) -> Result<(), Violation> {
+    check_outcomes(history)?;
+    let mut checker = Checker { history, versions: vec![Database::new()] };
+    let mut explanations = Vec::new();
+    for &index in &history.commit_order {
+        let explanation = checker.explain_transaction(index, true)?;
+        let mut database = checker.versions[explanation.version].clone();
+        for (&key, &row) in &explanation.model.work.writes {
+            match row {
+                Some(row) => database.insert(key, row),
+                None => database.remove(&key),
+            };
+        }
+        checker.versions.push(database);
+        explanations.push((index, explanation));
+    }
+    for index in
+        (0..history.transactions.len()).filter(|index| !history.commit_order.contains(index))
+    {
+        explanations.push((index, checker.explain_transaction(index, false)?));
+    }
+    for (holder_index, holder) in &explanations[..history.commit_order.len()] {
+        for (index, explanation) in &explanations {
+            let [holding, waiting] =
+                [holder_index, index].map(|index| &history.transactions[*index]);
+            if let Some(key) =
+                find_missing_wait((holding, &holder.model.work), (waiting, explanation))
+            {
+                return Err((
+                    format!(
+                        "it did not wait for the lock of transaction {holder_index} on {key:?}"
+                    ),
+                    *index,
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks what needs no model: atomicity, the kinds of errors, and that tickets are unique.
+fn check_outcomes(history: &History) -> Result<(), Violation> {
+    let mut tickets = BTreeSet::new();
+    for (index, transaction) in history.transactions.iter().enumerate() {
+        let mut expected_count = 0;
+        for Statement { operation, answer, .. } in &transaction.statements {
+            let is_valid = match (operation, answer) {
+                // As in PostgreSQL, a table with a pending check cannot be altered.
+                (Operation::Alter(_), Answer::Error(state)) if state == "55006" => transaction
+                    .statements
+                    .iter()
+                    .any(|other| matches!(other.operation, Operation::DeleteAccount { .. })),
+                (_, Answer::Error(state)) => {
+                    state == "40P01" || (state == "40001" && transaction.is_serializable)
+                }
+                (Operation::DrawTicket, _) => tickets.insert(answer.get_rows()),
+                _ => true,
+            };
+            if !is_valid {
+                return Err((format!("{operation:?} must not return {answer:?}"), index));
+            }
+            expected_count += usize::from(
+                matches!(operation, Operation::RecordCommit { .. }) && transaction.is_committed(),
+            );
+        }
+        let row_count =
+            history.commit_order.iter().filter(|committed| **committed == index).count();
+        if row_count != expected_count {
+            return Err((
+                format!("it has {row_count} rows in commits, expected {expected_count}"),
+                index,
+            ));
+        }
+    }
+    Ok(())
+}
+
+impl Checker<'_> {
+    /// `is_next_commit` says that the transaction commits on the last of the versions so far.
+    fn explain_transaction(
+        &self,
+        index: usize,
+        is_next_commit: bool,
+    ) -> Result<Explanation, Violation> {
+        let transaction = &self.history.transactions[index];
+        let mut explanations = vec![Explanation::default()];
+        for (statement_index, statement) in transaction.statements.iter().enumerate() {
+            let (mut successors, mut expected_answers) = (Vec::<Explanation>::new(), Vec::new());
+            for previous in &explanations {
+                for version in self.list_versions(
+                    transaction,
+                    statement_index,
+                    previous.version,
+                    is_next_commit,
+                ) {
+                    match self.explain_statement(index, statement_index, previous, version) {
+                        // At READ COMMITTED, the earliest version leaves the most choices.
+                        Ok(next)
+                            if !transaction.is_serializable
+                                && successors.iter().any(|other| {
+                                    other.version <= version
+                                        && other.model == next.model
+                                        && other.conflicts == next.conflicts
+                                }) => {}
+                        Ok(next) => successors.push(next),
+                        Err(reason) => {
+                            expected_answers.push(format!("version {version}: {reason}"))
+                        }
+                    }
+                }
+            }
+            if successors.is_empty() {
+                return Err((
+                    format!("no version explains {statement:?}\n{}", expected_answers.join("\n")),
+                    index,
+                ));
+            }
+            explanations = successors;
+        }
+        // A conflict proves a missing wait only if every explanation has it.
+        let mut explanation = explanations.pop().expect("each statement has left one");
+        explanation
+            .conflicts
+            .retain(|conflict| explanations.iter().all(|other| other.conflicts.contains(conflict)));
+        explanation.model.work.locks.retain(|key, lock| {
+            explanations.iter().all(|other| other.model.work.locks.get(key) == Some(lock))
+        });
+        Ok(explanation)
+    }
+
+    fn list_versions(
+        &self,
+        transaction: &Transaction,
+        statement_index: usize,
+        previous_version: usize,
+        is_next_commit: bool,
+    ) -> RangeInclusive<usize> {
+        let Statement { operation, time, .. } = &transaction.statements[statement_index];
+        if transaction.is_serializable && statement_index > 0 {
+            return previous_version..=previous_version;
+        }
+        let commit_times = || {
+            self.history
+                .commit_order
+                .iter()
+                .map(|index| &self.history.transactions[*index].end_time)
+        };
+        let end_time =
+            if transaction.is_serializable { transaction.end_time.end } else { time.end };
+        let newest = self.versions.len() - 1;
+        let first = commit_times()
+            .rposition(|commit| commit.end < time.start)
+            .map_or(0, |position| position + 1);
+        let last = commit_times().take_while(|commit| commit.start < end_time).count().min(newest);
+        let is_on_newest = is_next_commit
+            && (transaction.is_serializable || matches!(operation, Operation::Commit));
+        first.max(if is_on_newest { newest } else { previous_version })..=last
+    }
+
+    fn explain_statement(
+        &self,
+        index: usize,
+        statement_index: usize,
+        previous: &Explanation,
+        version: usize,
+    ) -> Result<Explanation, String> {
+        let Statement { operation, answer, time } =
+            &self.history.transactions[index].statements[statement_index];
+        if matches!(answer, Answer::Error(_)) {
+            return Ok(Explanation { version, ..previous.clone() });
+        }
+        let snapshot = &self.versions[version];
+        let mut execution = Execution {
+            snapshot,
+            transaction: previous.model.clone(),
+            statement_index,
+            conflicts: Vec::new(),
+            has_skipped_row: false,
+        };
+        let expected = execution.run(operation, answer);
+        if expected != *answer {
+            return Err(format!("{expected:?}"));
+        }
+        let model =
+            if answer.is_success() { execution.transaction } else { previous.model.clone() };
+        if let Some((key, _)) =
+            model.work.locks.iter().find(|(key, (row, _))| snapshot.get(key) != row.as_ref())
+        {
+            return Err(format!("another transaction has changed the locked row {key:?}"));
+        }
+        if let Operation::ClaimJobs { queue } = *operation
+            && execution.has_skipped_row
+            && !self.may_be_locked(queue, time, index)
+        {
+            return Err("SKIP LOCKED has left out a row that nobody locks".to_owned());
+        }
+        let mut conflicts = previous.conflicts.clone();
+        conflicts.extend(
+            (!execution.conflicts.is_empty()).then_some((statement_index, execution.conflicts)),
+        );
+        Ok(Explanation { model, version, conflicts })
+    }
+
+    /// Returns whether a transaction other than `own_index` can have locked a job of `queue` in `time`.
+    fn may_be_locked(&self, queue: i64, time: &Range<u64>, own_index: usize) -> bool {
+        // A serializable transaction takes effect at its commit.
+        let own = &self.history.transactions[own_index];
+        let time = time.start..if own.is_serializable { own.end_time.end } else { time.end };
+        let is_locking = |statement: &Statement| {
+            statement.time.start < time.end
+                && matches!(statement.operation, Operation::ClaimJobs { queue: other } | Operation::DeleteJobs { queue: other } if other == queue)
+        };
+        self.history.transactions.iter().enumerate().any(|(index, transaction)| {
+            index != own_index
+                && transaction.end_time.end > time.start
+                && transaction.statements.iter().any(is_locking)
+        })
+    }
+}
+
+/// Returns a row for which `waiter` had to wait, although a statement of it began and ended while
+/// the committed transaction `holder` locked that row.
+fn find_missing_wait(
+    (holder, work): (&Transaction, &Work),
+    (waiter, explanation): (&Transaction, &Explanation),
+) -> Option<Key> {
+    let is_held_during = |key: &Key, statement_index: usize| {
+        let Statement { operation, time, .. } = &waiter.statements[statement_index];
+        work.locks.get(key).is_some_and(|(_, holder_index)| {
+            let locking = &holder.statements[*holder_index];
+            locking.time.end < time.start
+                && time.end < holder.end_time.start
+                && !may_be_blind(holder, &locking.operation)
+                && !may_be_blind(waiter, operation)
+        })
+    };
+    let mut locks = explanation.model.work.locks.iter();
+    let shared_lock =
+        locks.find(|(key, (_, statement_index))| is_held_during(key, *statement_index));
+    // The outcome of an insert depends on a transaction that is removing all the keys in its way.
+    let premature_conflict = explanation.conflicts.iter().find(|(statement_index, keys)| {
+        let Operation::InsertCard { id, account, is_default, code, .. } =
+            waiter.statements[*statement_index].operation
+        else {
+            return false;
+        };
+        let is_in_the_way = |key: &Key, row: Row| {
+            key.1 == id || have_same_key([account, is_default.into(), code], row)
+        };
+        let is_only_write =
+            holder.statements.iter().filter(|statement| writes_cards(&statement.operation)).count()
+                == 1;
+        is_only_write
+            && keys.iter().all(|key| {
+                is_held_during(key, *statement_index)
+                    && !work.writes[key].is_some_and(|row| is_in_the_way(key, row))
+            })
+    });
+    shared_lock.map(|(key, _)| *key).or(premature_conflict.map(|(_, keys)| keys[0]))
+}
+
+/// Blind updates do not exclude each other; see docs/transactions.md.
+fn may_be_blind(transaction: &Transaction, operation: &Operation) -> bool {
+    transaction.is_serializable
+        && matches!(operation, Operation::AddBalance { .. } | Operation::InsertEntry { .. })
+}
+
+fn writes_cards(operation: &Operation) -> bool {
+    use Operation::*;
+    matches!(
+        operation,
+        InsertCard { .. }
+            | RecodeCard { .. }
+            | ClearDefaultCard { .. }
+            | DeleteCard { .. }
+            | DeleteAccount { .. }
+    )
+}

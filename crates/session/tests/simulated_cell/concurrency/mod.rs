@@ -1,0 +1,140 @@
+//! Random concurrent transactions with tiny thresholds, checked against an independent model (I10).
+//!
+//! `CELLDB_SEEDS=FIRST..END` selects other seeds. See docs/testing.md.
+
+mod checker;
+mod history;
+mod model;
+mod operation;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_engine::{EngineOptions, EscalationThresholds};
+use metrics_util::debugging::{DebugValue, DebuggingRecorder};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use self::history::{History, record_history};
+use crate::cell::{SimulatedCell, get_seeds, simulate_with_options};
+
+/// Each counts a path that is rare with the default thresholds.
+const RARE_PATH_COUNTERS: [&str; 6] = [
+    "celldb_compute_discarded_runs_total",
+    "celldb_compute_escalations_total",
+    "celldb_compute_page_misses_total",
+    "celldb_compute_pinned_transactions_total",
+    "celldb_compute_staged_pages_total",
+    "celldb_compute_transaction_restarts_total",
+];
+
+/// Each threshold is tiny, small or the default.
+fn draw_options(seed: u64) -> EngineOptions {
+    let mut random = StdRng::seed_from_u64(!seed);
+    let mut choose = |choices: [usize; 3]| *choices.choose(&mut random).unwrap();
+    let defaults = EscalationThresholds::default();
+    let lock_count = choose([3, 30, defaults.lock_count]);
+    EngineOptions {
+        page_cache_bytes: choose([16 << 10, 128 << 10, 64 << 20]),
+        max_idle_connections: choose([0, 2, 512]),
+        time_slice: [Duration::ZERO, Duration::MAX][choose([0, 0, 1])],
+        escalation: EscalationThresholds {
+            lock_count,
+            max_lock_count: lock_count * choose([2, 1000, 1000]),
+            overlay_bytes: choose([24 << 10, defaults.overlay_bytes, defaults.overlay_bytes]),
+            history_bytes: choose([500, 5000, defaults.history_bytes]),
+            replay_bytes: choose([1000, 20_000, defaults.replay_bytes]),
+            attempt_count: choose([1, 2, 4]) as u32,
+            staging_batch_page_count: choose([1, 3, defaults.staging_batch_page_count]),
+        },
+        ..EngineOptions::default()
+    }
+}
+
+/// Virtual time otherwise stands still while a statement runs, so no request would arrive at a yield.
+async fn advance_time_at_random_yields(cell: Rc<SimulatedCell>) {
+    loop {
+        for _ in 0..cell.environment.draw_number(1..=8) {
+            tokio::task::yield_now().await;
+        }
+        tokio::time::advance(Duration::from_millis(1)).await;
+    }
+}
+
+fn run_seed(seed: u64) -> History {
+    simulate_with_options(seed, None, draw_options(seed), async |cell| {
+        tokio::task::spawn_local(advance_time_at_random_yields(Rc::clone(&cell)));
+        record_history(&cell).await
+    })
+}
+
+/// Lists the transactions that overlap the one at `failed_index`.
+fn format_trace(history: &History, failed_index: usize) -> String {
+    let get_span = |index: usize| {
+        let transaction = &history.transactions[index];
+        transaction.statements.first().map_or(0, |first| first.time.start)..transaction.end_time.end
+    };
+    let (failed_span, mut lines) = (get_span(failed_index), Vec::new());
+    for (index, transaction) in history.transactions.iter().enumerate() {
+        if get_span(index).start <= failed_span.end && get_span(index).end >= failed_span.start {
+            let version = history
+                .commit_order
+                .iter()
+                .position(|other| *other == index)
+                .map(|position| position + 1);
+            lines.push(format!(
+                "transaction {index}: is_serializable={}, creates version {version:?}",
+                transaction.is_serializable
+            ));
+            for statement in &transaction.statements {
+                lines.push(format!(
+                    "  {:?} {:?} -> {:.150}",
+                    statement.time,
+                    statement.operation,
+                    format!("{:?}", statement.answer)
+                ));
+            }
+        }
+    }
+    lines.join("\n")
+}
+
+#[test]
+fn passes_seeds_of_concurrent_transactions() {
+    let recorder = DebuggingRecorder::new();
+    let mut counts = BTreeMap::<String, u64>::new();
+    for seed in get_seeds(0..80) {
+        // The test harness shows this only after a failure, which may be a panic in the engine.
+        println!("seed {seed}");
+        let history = metrics::with_local_recorder(&recorder, || run_seed(seed));
+        if let Err((description, index)) = checker::check_history(&history) {
+            panic!(
+                "seed {seed}, transaction {index}: {description}\n{}\n{:?}",
+                format_trace(&history, index),
+                draw_options(seed)
+            );
+        }
+        *counts.entry("transactions".to_owned()).or_default() += history.transactions.len() as u64;
+        *counts.entry("commits".to_owned()).or_default() += history.commit_order.len() as u64;
+    }
+    for (key, _, _, value) in recorder.snapshotter().snapshot().into_vec() {
+        if let DebugValue::Counter(count) = value
+            && RARE_PATH_COUNTERS.contains(&key.key().name())
+        {
+            counts.insert(key.key().name().to_owned(), count);
+        }
+    }
+    println!("{counts:?}");
+    for name in RARE_PATH_COUNTERS {
+        assert!(counts.get(name).is_some_and(|count| *count > 0), "no seed has reached {name}");
+    }
+}
+
+#[test]
+fn equal_seeds_give_equal_histories() {
+    for seed in 0..3 {
+        assert!(format!("{:?}", run_seed(seed)) == format!("{:?}", run_seed(seed)), "seed {seed}");
+    }
+}

@@ -1,0 +1,305 @@
+//! What each statement does to a database that no other transaction changes. It shares no logic with
+//! the engine: a constraint is checked by looking at every row.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::history::Answer;
+use super::operation::Operation;
+use super::operation::Table::{self, *};
+
+const MAX_CHARGE_SUM: i64 = 10;
+
+pub type Key = (Table, i64);
+/// The columns of [`Operation::Scan`] after the id. 0 stands for null.
+pub type Row = [i64; 3];
+pub type Database = BTreeMap<Key, Row>;
+
+/// The part of a transaction that a savepoint restores.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Work {
+    pub writes: BTreeMap<Key, Option<Row>>,
+    /// The committed version of each locked row, and the index of the statement that locked it.
+    pub locks: BTreeMap<Key, (Option<Row>, usize)>,
+    /// The accounts for which `check_charges` is pending.
+    unchecked_accounts: BTreeSet<i64>,
+    are_constraints_immediate: bool,
+    card_setting: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TransactionModel {
+    pub work: Work,
+    savepoint: Work,
+    has_session_lock: bool,
+}
+
+/// One statement on one snapshot.
+pub struct Execution<'a> {
+    pub snapshot: &'a Database,
+    pub transaction: TransactionModel,
+    pub statement_index: usize,
+    /// The committed rows whose unique keys have kept the statement from writing.
+    pub conflicts: Vec<Key>,
+    /// Whether `SKIP LOCKED` has left out a row.
+    pub has_skipped_row: bool,
+}
+
+impl Execution<'_> {
+    /// Returns the expected answer. `actual` supplies what the model cannot know: sequence values, and
+    /// which rows other transactions have locked.
+    pub fn run(&mut self, operation: &Operation, actual: &Answer) -> Answer {
+        let answer = self.apply(operation, actual.get_rows());
+        let is_due = self.transaction.work.are_constraints_immediate
+            || matches!(operation, Operation::Commit);
+        if self.check_immediate_constraints() && (!is_due || self.check_deferred_constraints()) {
+            answer
+        } else {
+            Answer::Violation
+        }
+    }
+
+    fn apply(&mut self, operation: &Operation, actual_rows: &[Vec<i64>]) -> Answer {
+        let list_ids =
+            |rows: Vec<(i64, Row)>| Answer::from_rows(rows.into_iter().map(|(id, _)| vec![id]));
+        match *operation {
+            Operation::Scan(table) => Answer::from_rows(
+                self.select(table, |_, _| true)
+                    .into_iter()
+                    .map(|(id, row)| [&[id], &row[..]].concat()),
+            ),
+            Operation::SumItems { ref values } => {
+                let items = self.select(Items, |_, [value, ..]| values.contains(&value));
+                Answer::from_rows([vec![items.iter().map(|(id, _)| id).sum()]])
+            }
+            Operation::ListEntries { account } => {
+                list_ids(self.select(Entries, |_, row| row[0] == account))
+            }
+            Operation::UpsertAccount { id, amount } => {
+                let [balance, stamp, entry_count] =
+                    self.find_row((Accounts, id)).unwrap_or_default();
+                self.write_row((Accounts, id), Some([balance + amount, stamp, entry_count]));
+                Answer::from_rows([vec![balance + amount]])
+            }
+            Operation::AddBalance { id, amount } => Answer::from_count(
+                self.update(Accounts, |key, _| key == id, |row| row[0] += amount).len(),
+            ),
+            Operation::StampAccount { id } => {
+                let stamp = actual_rows.first().map_or(0, |row| row[0]);
+                let rows = self.update(Accounts, |key, _| key == id, |row| row[1] = stamp);
+                Answer::from_rows(rows.into_iter().map(|(_, row)| vec![row[1]]))
+            }
+            Operation::LockAccount { id } => {
+                Answer::from_rows(self.lock_row((Accounts, id)).map(|row| vec![row[0]]))
+            }
+            Operation::DeleteAccount { id } => {
+                self.update(Cards, |_, row| row[0] == id, |row| row[0] = 0);
+                self.delete(Entries, |_, row| row[0] == id);
+                Answer::from_count(self.delete(Accounts, |key, _| key == id).len())
+            }
+            Operation::InsertCard { id, account, is_default, code, ignores_conflict } => {
+                let card = [account, is_default.into(), code];
+                let conflicts =
+                    self.select(Cards, |key, other| key == id || have_same_key(card, other));
+                if conflicts.is_empty() {
+                    return self.insert((Cards, id), card);
+                }
+                self.conflicts = conflicts.into_iter().map(|(id, _)| (Cards, id)).collect();
+                if ignores_conflict { Answer::from_count(0) } else { Answer::Violation }
+            }
+            Operation::RecodeCard { id, code } => Answer::from_count(
+                self.update(Cards, |key, _| key == id, |row| row[2] = code).len(),
+            ),
+            Operation::ClearDefaultCard { account } => {
+                let cards = self.update(Cards, |_, row| row[..2] == [account, 1], |row| row[1] = 0);
+                if let [(id, _)] = cards[..] {
+                    (self.transaction.work.card_setting, self.transaction.has_session_lock) =
+                        (id, true);
+                }
+                list_ids(cards)
+            }
+            Operation::ReadSession => {
+                let had_lock = std::mem::take(&mut self.transaction.has_session_lock);
+                Answer::from_rows([vec![self.transaction.work.card_setting, had_lock.into()]])
+            }
+            Operation::DeleteCard { id } => {
+                Answer::from_count(self.delete(Cards, |key, _| key == id).len())
+            }
+            Operation::InsertEntry { id, account } => {
+                self.update(Accounts, |key, _| key == account, |row| row[2] += 1);
+                self.insert((Entries, id), [account, 0, 0])
+            }
+            Operation::InsertCharge { id, account, amount } => {
+                self.transaction.work.unchecked_accounts.insert(account);
+                self.insert((Charges, id), [account, amount, 0])
+            }
+            Operation::DeleteCharges { account } => {
+                list_ids(self.delete(Charges, |_, row| row[0] == account))
+            }
+            Operation::InsertJob { id, queue } => self.insert((Jobs, id), [queue, 0, 0]),
+            Operation::ClaimJobs { queue } => {
+                let (claimed, skipped): (Vec<_>, Vec<_>) =
+                    self.select(Jobs, |_, row| row[0] == queue).into_iter().partition(|(id, _)| {
+                        actual_rows.contains(&vec![*id])
+                            || self.transaction.work.locks.contains_key(&(Jobs, *id))
+                    });
+                self.has_skipped_row = !skipped.is_empty();
+                claimed.iter().for_each(|(id, _)| self.lock_key((Jobs, *id)));
+                list_ids(claimed)
+            }
+            Operation::DeleteJobs { queue } => {
+                list_ids(self.delete(Jobs, |_, row| row[0] == queue))
+            }
+            Operation::CopyItems { ref ids } => {
+                let has_duplicate =
+                    ids.clone().any(|id| self.insert((Items, id), [0; 3]) == Answer::Violation);
+                if has_duplicate {
+                    Answer::Violation
+                } else {
+                    Answer::from_count(ids.clone().count())
+                }
+            }
+            Operation::InsertItems { ref ids } => {
+                let inserted =
+                    ids.clone().filter(|id| self.insert((Items, *id), [0; 3]) != Answer::Violation);
+                Answer::from_rows(inserted.map(|id| vec![id]))
+            }
+            Operation::UpdateItems { ref ids } => {
+                let items = self.update(Items, |id, _| ids.contains(&id), |row| row[0] += 1);
+                Answer::from_rows(items.into_iter().map(|(id, row)| vec![id, row[0]]))
+            }
+            Operation::DeleteItems { ref ids } => {
+                list_ids(self.delete(Items, |id, _| ids.contains(&id)))
+            }
+            Operation::DrawTicket => {
+                Answer::from_rows([actual_rows.first().cloned().unwrap_or_default()])
+            }
+            Operation::LockAdvisory { key } => {
+                self.lock_key((AdvisoryLocks, key));
+                Answer::from_rows([vec![0]])
+            }
+            Operation::Commit if self.has_decreased_stamp() => {
+                Answer::Error("a stamp must not decrease".to_owned())
+            }
+            Operation::RecordCommit { .. } => Answer::from_count(1),
+            _ => {
+                self.apply_utility(operation);
+                Answer::from_count(0)
+            }
+        }
+    }
+
+    fn apply_utility(&mut self, operation: &Operation) {
+        let TransactionModel { work, savepoint, .. } = &mut self.transaction;
+        match operation {
+            Operation::Savepoint => savepoint.clone_from(work),
+            Operation::RollbackToSavepoint => work.clone_from(savepoint),
+            Operation::CheckConstraints => work.are_constraints_immediate = true,
+            Operation::TruncateItems => drop(self.delete(Items, |_, _| true)),
+            _ => {}
+        }
+    }
+
+    /// A stamp is drawn under the row's lock, so it exceeds the one that it replaces.
+    fn has_decreased_stamp(&self) -> bool {
+        let is_decreased = |id, [_, stamp, _]: Row| {
+            self.snapshot.get(&(Accounts, id)).is_some_and(|old| (1..old[1]).contains(&stamp))
+        };
+        !self.select(Accounts, is_decreased).is_empty()
+    }
+
+    fn check_immediate_constraints(&self) -> bool {
+        let cards = self.select(Cards, |_, _| true);
+        let is_duplicate = |(id, card): &(i64, Row)| {
+            cards.iter().any(|other| other.0 != *id && have_same_key(*card, other.1))
+        };
+        !cards.iter().any(is_duplicate)
+            && self.select(Accounts, |_, [balance, ..]| balance < 0).is_empty()
+            && [Cards, Entries].into_iter().all(|table| self.check_foreign_key(table))
+    }
+
+    fn check_deferred_constraints(&mut self) -> bool {
+        self.check_foreign_key(Charges)
+            && std::mem::take(&mut self.transaction.work.unchecked_accounts).into_iter().all(
+                |account| {
+                    self.lock_row((Accounts, account));
+                    let charges = self.select(Charges, |_, row| row[0] == account);
+                    charges.iter().map(|(_, row)| row[1]).sum::<i64>() <= MAX_CHARGE_SUM
+                },
+            )
+    }
+
+    fn check_foreign_key(&self, table: Table) -> bool {
+        self.select(table, |_, [account, ..]| {
+            account != 0 && self.find_row((Accounts, account)).is_none()
+        })
+        .is_empty()
+    }
+
+    fn find_row(&self, key: Key) -> Option<Row> {
+        self.transaction
+            .work
+            .writes
+            .get(&key)
+            .copied()
+            .unwrap_or_else(|| self.snapshot.get(&key).copied())
+    }
+
+    fn select(&self, table: Table, is_selected: impl Fn(i64, Row) -> bool) -> Vec<(i64, Row)> {
+        let range = (table, 0)..=(table, i64::MAX);
+        let written_keys = self.transaction.work.writes.range(range.clone()).map(|(key, _)| *key);
+        let keys: BTreeSet<_> =
+            self.snapshot.range(range).map(|(key, _)| *key).chain(written_keys).collect();
+        let rows = keys.into_iter().filter_map(|key| Some((key.1, self.find_row(key)?)));
+        rows.filter(|(id, row)| is_selected(*id, *row)).collect()
+    }
+
+    fn insert(&mut self, key: Key, row: Row) -> Answer {
+        if self.find_row(key).is_some() {
+            return Answer::Violation;
+        }
+        self.write_row(key, Some(row));
+        Answer::from_count(1)
+    }
+
+    fn update(
+        &mut self,
+        table: Table,
+        is_selected: impl Fn(i64, Row) -> bool,
+        change: impl Fn(&mut Row),
+    ) -> Vec<(i64, Row)> {
+        let mut rows = self.select(table, is_selected);
+        for (id, row) in &mut rows {
+            change(row);
+            self.write_row((table, *id), Some(*row));
+        }
+        rows
+    }
+
+    fn delete(&mut self, table: Table, is_selected: impl Fn(i64, Row) -> bool) -> Vec<(i64, Row)> {
+        let rows = self.select(table, is_selected);
+        rows.iter().for_each(|(id, _)| self.write_row((table, *id), None));
+        rows
+    }
+
+    fn write_row(&mut self, key: Key, row: Option<Row>) {
+        self.lock_key(key);
+        self.transaction.work.writes.insert(key, row);
+    }
+
+    fn lock_row(&mut self, key: Key) -> Option<Row> {
+        self.find_row(key).inspect(|_| self.lock_key(key))
+    }
+
+    fn lock_key(&mut self, key: Key) {
+        self.transaction
+            .work
+            .locks
+            .entry(key)
+            .or_insert((self.snapshot.get(&key).copied(), self.statement_index));
+    }
+}
+
+/// Returns whether two cards collide in the partial or in the expression index.
+pub fn have_same_key([account, is_default, code]: Row, other: Row) -> bool {
+    code == other[2] || (account != 0 && is_default == 1 && other[..2] == [account, 1])
+}
