@@ -14,14 +14,15 @@ pub enum LockMode {
     /// A `NoKeyUpdate` by a statement whose result does not depend on the columns that it changes:
     /// neither `WHERE` nor `RETURNING` reads them. Two such updates may commit in either order.
     BlindUpdate,
+    /// `FOR NO KEY UPDATE`: a `NoKeyUpdate` that has not changed the row.
+    NoKeyLock,
+    /// By an update of no key that a foreign key can refer to. It may change the keys of partial and
+    /// expression indexes.
     NoKeyUpdate,
-    /// A `NoKeyUpdate` that removes a key from a partial or an expression index that is unique. No
-    /// foreign key can refer to such a key.
-    KeyRemoval,
     Update,
     /// An `Update` by a statement that deletes the row or changes any other unique key.
     Delete,
-    /// Waits for a `KeyRemoval` or a `Delete` of a row whose key a statement has found taken. It is
+    /// Waits for a `NoKeyUpdate` or a `Delete` of a row whose key a statement has found taken. It is
     /// not held afterwards.
     KeyProbe,
 }
@@ -32,8 +33,8 @@ impl LockMode {
         Self::KeyShare,
         Self::Share,
         Self::BlindUpdate,
+        Self::NoKeyLock,
         Self::NoKeyUpdate,
-        Self::KeyRemoval,
         Self::Update,
         Self::Delete,
         Self::KeyProbe,

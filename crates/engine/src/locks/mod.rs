@@ -45,12 +45,12 @@ pub(crate) struct Lock {
 }
 
 /// Returns whether two owners cannot hold the modes together. This is PostgreSQL's table for row
-/// locks, with `BlindUpdate` as a `NoKeyUpdate` that is compatible with itself. `KeyRemoval` and
-/// `Delete` are a `NoKeyUpdate` and an `Update` that also conflict with `KeyProbe`.
+/// locks, with `BlindUpdate` as a `NoKeyLock` that is compatible with itself. `NoKeyUpdate` and
+/// `Delete` are a `NoKeyLock` and an `Update` that also conflict with `KeyProbe`.
 pub(crate) fn are_conflicting(left: LockMode, right: LockMode) -> bool {
-    use LockMode::{BlindUpdate, Delete, KeyProbe, KeyRemoval, KeyShare, Share, Update};
+    use LockMode::{BlindUpdate, Delete, KeyProbe, KeyShare, NoKeyUpdate, Share, Update};
     match (left, right) {
-        (KeyProbe, other) | (other, KeyProbe) => matches!(other, KeyRemoval | Delete),
+        (KeyProbe, other) | (other, KeyProbe) => matches!(other, NoKeyUpdate | Delete),
         (Update | Delete, _) | (_, Update | Delete) => true,
         (KeyShare, _) | (_, KeyShare) | (Share, Share) | (BlindUpdate, BlindUpdate) => false,
         _ => true,

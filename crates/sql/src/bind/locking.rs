@@ -83,7 +83,7 @@ fn select_lock(
     let mode = applicable.clone().map(|clause| match clause.strength {
         LockStrength::KeyShare => LockMode::KeyShare,
         LockStrength::Share => LockMode::Share,
-        LockStrength::NoKeyUpdate => LockMode::NoKeyUpdate,
+        LockStrength::NoKeyUpdate => LockMode::NoKeyLock,
         LockStrength::Update => LockMode::Update,
     });
     Ok(mode.max().zip(applicable.map(|clause| clause.wait_policy).max()))

@@ -264,23 +264,6 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Returns whether `old_row` has a unique key that `row` has not.
-    pub fn removes_key(
-        &self,
-        executor: Executor,
-        old_row: &[Value],
-        row: &[Value],
-    ) -> SqlResult<bool> {
-        for index in &self.unique_indexes {
-            let Some(old_key) = index.compute_key(executor, old_row)? else { continue };
-            match index.compute_key(executor, row)? {
-                Some(key) if index.is_same_key(executor, &old_key, &key)? => {}
-                _ => return Ok(true),
-            }
-        }
-        Ok(false)
-    }
-
     /// Locks the unique keys that `row` has and `old_row` has not. A key that another row has is
     /// left alone: the statement will wait for that row, whose holder may itself need the key.
     pub fn lock_new_keys(

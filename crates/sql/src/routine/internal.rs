@@ -406,16 +406,13 @@ fn get_like_end(_: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<V
     Ok(Value::Null)
 }
 
-const LOCK_MODES: [LockMode; 4] =
-    [LockMode::KeyShare, LockMode::Share, LockMode::NoKeyUpdate, LockMode::Update];
 const WAIT_POLICIES: [WaitPolicy; 3] =
     [WaitPolicy::Wait, WaitPolicy::SkipLocked, WaitPolicy::NoWait];
 
 /// Returns the options of a call of [`LOCK_ROW`].
 pub fn get_lock_options(table_id: u32, mode: LockMode, policy: WaitPolicy) -> Vec<i64> {
-    let mode_index = LOCK_MODES.iter().take_while(|candidate| **candidate != mode).count();
     let policy_index = WAIT_POLICIES.iter().take_while(|candidate| **candidate != policy).count();
-    vec![table_id.into(), mode_index as i64, policy_index as i64]
+    vec![table_id.into(), mode as i64, policy_index as i64]
 }
 
 fn lock_row(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
@@ -425,7 +422,7 @@ fn lock_row(callee: &Callee, arguments: &[Value], environment: &Environment) -> 
         return Err(callee.create_misuse_error());
     };
     let (row, host) = (RowId { table_id: table_id as u32, rowid }, environment.host);
-    let (mode, policy) = (LOCK_MODES[mode_index as usize], WAIT_POLICIES[policy_index as usize]);
+    let (mode, policy) = (LockMode::ALL[mode_index as usize], WAIT_POLICIES[policy_index as usize]);
     Ok(Value::Bool(!host.needs_locks() || host.lock_row(row, mode, policy)?))
 }
 

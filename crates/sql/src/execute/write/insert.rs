@@ -309,7 +309,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
         rowid: i64,
         inputs: &Inputs,
     ) -> SqlResult<Option<i64>> {
-        self.lock_row(rowid, LockMode::NoKeyUpdate)?;
+        let mode =
+            if conflict.filter.is_some() { LockMode::NoKeyLock } else { LockMode::NoKeyUpdate };
+        self.lock_row(rowid, mode)?;
         if let Some(filter) = &conflict.filter
             && self.executor.compute(filter, inputs)? != Value::Bool(true)
         {

@@ -194,7 +194,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         }
         if !update.triggers.is_empty() {
             writer.check_assigned_domains(executor, self.table, &row)?;
-            self.lock_row(rowid, LockMode::NoKeyUpdate)?;
+            self.lock_row(rowid, LockMode::NoKeyLock)?;
             if !self.fire_before_triggers(&update.triggers, Some(old_row), Some(&mut row))? {
                 return Ok(None);
             }
@@ -206,14 +206,10 @@ impl<'p> WriteRun<'_, 'p, '_> {
             }
         }
         writer.compute_generated_columns(executor, &mut row)?;
-        let select_mode = || update.select_lock_mode(executor, self.table, old_row, &row);
-        let mode = executor.environment.host.needs_locks().then(select_mode).transpose()?;
-        mode.map_or(Ok(()), |mode| self.lock_row(rowid, mode))?;
-        writer.check_row(executor, self.table, &row)?;
-        // An index expression may fail for a row that violates a check, so it is computed only now.
-        if mode == Some(LockMode::NoKeyUpdate) && writer.removes_key(executor, old_row, &row)? {
-            self.lock_row(rowid, LockMode::KeyRemoval)?;
+        if executor.environment.host.needs_locks() {
+            self.lock_row(rowid, update.select_lock_mode(executor, self.table, old_row, &row)?)?;
         }
+        writer.check_row(executor, self.table, &row)?;
         writer.lock_new_keys(executor, &row, Some(old_row))?;
         self.queue_row_events(&update.keys, &update.triggers, Some(old_row), Some(&row))?;
         self.finish_row(writer, Change::Update { rowid, row }, inputs)
