@@ -12,6 +12,7 @@ mod interleavings;
 mod log;
 mod network;
 mod protocol;
+mod refusals;
 mod replicated_log;
 mod settings;
 mod transactions;

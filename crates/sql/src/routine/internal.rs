@@ -423,7 +423,11 @@ fn lock_row(callee: &Callee, arguments: &[Value], environment: &Environment) -> 
     };
     let (row, host) = (RowId { table_id: table_id as u32, rowid }, environment.host);
     let (mode, policy) = (LockMode::ALL[mode_index as usize], WAIT_POLICIES[policy_index as usize]);
-    Ok(Value::Bool(!host.needs_locks() || host.lock_row(row, mode, policy)?))
+    let is_locked = !host.needs_locks() || host.lock_row(row, mode, policy)?;
+    if let Some(locked_rows) = &mut *environment.locked_rows.borrow_mut() {
+        locked_rows.extend(is_locked.then_some(row));
+    }
+    Ok(Value::Bool(is_locked))
 }
 
 fn into_elements(array: Value) -> Vec<Value> {
