@@ -32,6 +32,18 @@ At first any other history blocked a location. The independent check starts a re
 
 When another cell's archive is unreadable, skipping it with a warning would sometimes restore an earlier database of the same name. A restore goes on if its answer is certain, because the database existed at the target and names are unique. Otherwise it asks for `--source-cell`.
 
+### Rollbacks and clones
+
+A random name in the cell map is copied with the disks. An independent check rolled all log nodes back to snapshots. A new database then got the identifier of a lost one, and a restore of the lost one returned the new one's rows with status 0. A clone likewise took over production's writers.
+
+| Option | Verdict |
+|---|---|
+| A commit LSN below the archive's | Lagging replicas show that too, and it ends when the log has caught up |
+| A token in the map at every start | A snapshot of a running cell has all the tokens |
+| The epoch of the last commit, with its marker's LSN, in each head | Chosen. An epoch contains a random boot identifier, and the spans of one log never overlap, so a conflict is a proof and needs no timeout |
+
+The cell then renames its history, and the rules for a rebuilt cell do the rest.
+
 ## One writer
 
 | Option | Verdict |
@@ -65,4 +77,4 @@ A multipart upload would get a huge commit stored, but its group would still wai
 
 - A group's other databases wait while a large commit is read from the log nodes. Log nodes could return record headers alone.
 - The restore of a deleted database reads the heads of all groups to find it: 128 requests per cell.
-- A cell whose disks were all rolled back together keeps its history. The archiver stops, and the alert fires, only until the log has passed the archive's position again.
+- A fork stays unnoticed if the archive is unreachable until every changed group has passed its archived position and has had a further takeover.

@@ -66,6 +66,11 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::LiftQuarantine(database) => drop(next.crashes.remove(database)),
         MapChange::SetCapacityPlan(plan) => next.capacity_plan = Some(*plan),
         MapChange::NameHistory(id) => next.history_id = map.history_id.or(Some(*id)),
+        MapChange::RenameHistory { previous_id, id } => {
+            if map.history_id == Some(*previous_id) {
+                next.history_id = Some(*id);
+            }
+        }
         MapChange::Move(change) => apply_move_change(&mut next, map, change)?,
         MapChange::RaiseControlTerm(term) => next.control_term = map.control_term.max(*term),
         MapChange::CreateDatabasesInTerm { control_term, databases } => {

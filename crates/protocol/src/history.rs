@@ -1,5 +1,7 @@
 //! Which epoch wrote which part of a log.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Lsn};
@@ -11,10 +13,35 @@ use crate::{Epoch, Lsn};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EpochHistory(Vec<(Epoch, Lsn)>);
 
+/// The records of one epoch, from its marker up to a committed one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EpochSpan {
+    pub epoch: Epoch,
+    pub marker_lsn: Lsn,
+    pub last_lsn: Lsn,
+}
+
+impl EpochSpan {
+    /// Returns whether no log can have both spans.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        match self.epoch.cmp(&other.epoch) {
+            Ordering::Less => self.last_lsn >= other.marker_lsn,
+            Ordering::Equal => self.marker_lsn != other.marker_lsn,
+            Ordering::Greater => other.last_lsn >= self.marker_lsn,
+        }
+    }
+}
+
 impl EpochHistory {
     /// Returns the epoch of the record at `lsn`, or `None` if the history starts after it.
     pub fn get_epoch_at(&self, lsn: Lsn) -> Option<Epoch> {
-        self.0.iter().rev().find(|(_, marker_lsn)| *marker_lsn <= lsn).map(|(epoch, _)| *epoch)
+        self.find_span(lsn).map(|span| span.epoch)
+    }
+
+    /// Returns the span that ends at `last_lsn`, or `None` if the history starts after it.
+    pub fn find_span(&self, last_lsn: Lsn) -> Option<EpochSpan> {
+        let &(epoch, marker_lsn) = self.0.iter().rfind(|(_, lsn)| *lsn <= last_lsn)?;
+        Some(EpochSpan { epoch, marker_lsn, last_lsn })
     }
 
     pub fn get_last_epoch(&self) -> Option<Epoch> {
@@ -67,6 +94,18 @@ mod tests {
             Lsn(10)
         );
         assert_eq!(replica.find_common_lsn(&build_history(&[(3, 13)]), Lsn(4), Lsn(10)), Lsn(4));
+    }
+
+    #[test]
+    fn finds_conflict_only_between_spans_of_forked_logs() {
+        let original = build_history(&[(1, 1), (3, 9), (5, 13)]);
+        let get_span = |history: &EpochHistory, lsn| history.find_span(Lsn(lsn)).unwrap();
+        for first in (1..20).map(|lsn| get_span(&original, lsn)) {
+            assert!((1..20).all(|lsn| !first.conflicts_with(&get_span(&original, lsn))));
+            let fork = get_span(&build_history(&[(1, 1), (2, 5)]), 15);
+            assert_eq!(first.conflicts_with(&fork), first.last_lsn >= Lsn(5));
+            assert_eq!(fork.conflicts_with(&first), first.last_lsn >= Lsn(5));
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::Progress;
+use crate::history::EpochSpan;
 use crate::log::ReplicaState;
 use crate::map::{CapacityPlan, Member, NodeEntry, ScramVerifier};
 use crate::moves::MoveChange;
@@ -101,6 +102,11 @@ pub enum MapChange {
     SetCapacityPlan(CapacityPlan),
     /// Sets `CellMap::history_id`, unless it is set.
     NameHistory(u64),
+    /// Replaces `CellMap::history_id`, if it is `previous_id`.
+    RenameHistory {
+        previous_id: u64,
+        id: u64,
+    },
     Move(MoveChange),
     /// Sets `CellMap::control_term`, unless it is higher.
     RaiseControlTerm(u64),
@@ -167,6 +173,8 @@ pub struct ReplicaStatus {
     /// What that owner says of its quorum.
     pub owner_progress: Option<Progress>,
     pub commit_lsn: Lsn,
+    /// The span that ends at `commit_lsn`, if the replica knows it.
+    pub committed_span: Option<EpochSpan>,
     pub truncate_lsn: Lsn,
     /// Records that the replica has yet to backfill.
     pub missing_record_count: u64,

@@ -61,11 +61,12 @@ impl CellReader {
 
     /// Returns the name of the cell's history, and chooses one if the cell has none yet.
     pub async fn read_history_id(&self) -> anyhow::Result<HistoryId> {
-        self.change_map(MapChange::NameHistory(rand::random())).await?;
+        let version = self.change_map(MapChange::NameHistory(rand::random())).await?;
         let mut maps = MapSubscription::start(&self.network)?;
         loop {
             let map = timeout(MAP_TIMEOUT, maps.wait_for_new_map()).await;
-            if let Some(id) = map.context("cannot read the cell map")?.history_id {
+            let map = map.context("cannot read the cell map")?;
+            if let Some(id) = map.history_id.filter(|_| map.version >= version) {
                 return Ok(HistoryId(id));
             }
         }
@@ -76,7 +77,7 @@ impl CellReader {
         self.change_map(MapChange::ReadVersion).await
     }
 
-    async fn change_map(&self, change: MapChange) -> anyhow::Result<u64> {
+    pub(super) async fn change_map(&self, change: MapChange) -> anyhow::Result<u64> {
         Ok(self.map_client.lock().await.change_map(change, MAP_TIMEOUT).await?)
     }
 

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_protocol::history::EpochSpan;
 use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::{MapMessage, ReplicaStatus};
-use celldb_protocol::{CellMap, GroupId, Lsn, NodeId};
+use celldb_protocol::{CellMap, GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use jiff::Timestamp;
 use tokio::sync::{Notify, watch};
@@ -26,6 +27,7 @@ const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
 pub(super) type Replicas = [(NodeId, ReplicaStatus)];
 
 pub(super) struct CellView {
+    start_time: Instant,
     /// No earlier than any reply.
     pub time: Timestamp,
     /// The newest map that any of the nodes had.
@@ -37,6 +39,12 @@ pub(super) struct CellView {
 pub(super) struct CellObserver {
     views: watch::Sender<Option<Rc<CellView>>>,
     poll_request: Notify,
+}
+
+/// Receives the views whose polls began after the subscription.
+pub(super) struct ViewSubscription {
+    views: watch::Receiver<Option<Rc<CellView>>>,
+    start_time: Instant,
 }
 
 struct MapChannel(Sender<MapMessage>, Receiver<MapMessage>);
@@ -54,15 +62,15 @@ impl CellView {
     }
 
     fn is_complete(&self) -> bool {
-        self.list_groups().all(|(group, _)| self.find_commit_lsn(group).is_some())
+        self.list_groups().all(|(group, _)| self.find_log_end(group).is_some())
     }
 
     /// Returns the end of the group's log, or `None` if too few replicas hear from an owner.
-    pub fn find_commit_lsn(&self, group: GroupId) -> Option<Lsn> {
+    pub fn find_log_end(&self, group: GroupId) -> Option<EpochSpan> {
         let replicas = || self.get_replicas(group).iter().map(|(_, replica)| replica);
         let live_count = replicas().filter(|replica| replica.is_owner_live).count();
-        let commit_lsn = replicas().map(|replica| replica.commit_lsn).max();
-        commit_lsn.filter(|_| live_count >= MIN_REPLICA_COUNT)
+        let spans = replicas().filter_map(|replica| replica.committed_span);
+        spans.max_by_key(|span| span.last_lsn).filter(|_| live_count >= MIN_REPLICA_COUNT)
     }
 }
 
@@ -71,17 +79,17 @@ impl CellObserver {
         self.views.borrow().clone()
     }
 
-    /// Returns a receiver of all later views, and starts the next poll at once.
-    pub fn subscribe(&self) -> watch::Receiver<Option<Rc<CellView>>> {
+    /// Also starts the next poll at once.
+    pub fn subscribe(&self) -> ViewSubscription {
         self.poll_request.notify_one();
-        self.views.subscribe()
+        ViewSubscription { views: self.views.subscribe(), start_time: Instant::now() }
     }
 
     pub async fn wait_for_map(&self, version: u64) -> Arc<CellMap> {
         loop {
             match self.get_view().filter(|view| view.map.version >= version) {
                 Some(view) => return Arc::clone(&view.map),
-                None => drop(self.subscribe().changed().await),
+                None => drop(self.subscribe().wait_for_view().await),
             }
         }
     }
@@ -135,7 +143,20 @@ impl CellObserver {
             Some(view) => Arc::clone(&view.map),
             None => channel.fetch_map(node).await?,
         };
-        Some(CellView { time, map, replicas })
+        Some(CellView { start_time, time, map, replicas })
+    }
+}
+
+impl ViewSubscription {
+    /// Returns the newest view that it has not returned yet. It is cancel safe.
+    pub async fn wait_for_view(&mut self) -> Rc<CellView> {
+        loop {
+            self.views.changed().await.expect("the observer outlives its subscriptions");
+            let view = self.views.borrow_and_update().clone();
+            if let Some(view) = view.filter(|view| view.start_time >= self.start_time) {
+                return view;
+            }
+        }
     }
 }
 

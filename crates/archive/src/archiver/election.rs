@@ -45,6 +45,10 @@ impl Election {
         }
     }
 
+    pub fn forget_progress(&mut self) {
+        self.announcements.clear();
+    }
+
     /// Called while the node cannot archive, so that not all members try at once when that ends.
     pub fn restart_timers(&mut self, now: Instant) {
         self.start_time = now;

@@ -77,6 +77,7 @@ pub(super) async fn expire_segments(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::HistoryId;
     use crate::format::base::Base;
     use crate::format::state::{DatabaseState, LogCursor, SegmentEntry};
     use crate::store::Store;
@@ -93,7 +94,7 @@ mod tests {
         deletion_time: Option<u64>,
         bases: &[(u64, u64)],
     ) -> (History, GroupState) {
-        let history = History { store: Store::open_in_memory() };
+        let history = History::new(&Store::open_in_memory(), HistoryId(1));
         for start in (0..100).step_by(10) {
             let span = Span { previous_lsn: Lsn(start), last_lsn: Lsn(start + 10) };
             history.open_changes(DATABASE).write_object(&span.format_key(), &()).await.unwrap();
@@ -167,7 +168,7 @@ mod tests {
 
     #[tokio::test]
     async fn keeps_segments_that_any_later_head_may_name() {
-        let (history, group) = (History { store: Store::open_in_memory() }, GroupId(1));
+        let (history, group) = (History::new(&Store::open_in_memory(), HistoryId(1)), GroupId(1));
         let names = [(4, 0), (5, 0), (5, 1), (6, 0)]
             .map(|(sequence, nonce)| SegmentName { sequence, nonce });
         let store = history.open_segments(group);

@@ -43,6 +43,11 @@ impl Archiver {
     }
 
     async fn check_location(&self, location: &mut Option<OpenLocation>) -> anyhow::Result<()> {
+        let history_id = self.observer.get_view().and_then(|view| view.map.history_id);
+        if location.take_if(|open| history_id.is_some_and(|id| id != open.history_id.0)).is_some() {
+            self.history.take();
+            self.election.borrow_mut().forget_progress();
+        }
         let location = match location {
             Some(location) => location,
             None => location.insert(self.open_location().await?),
@@ -71,7 +76,9 @@ impl Archiver {
         let (location, history_id) =
             (get_location(&self.cell)?, self.reader.read_history_id().await?);
         create_directory(location)?;
-        Ok(OpenLocation { store: Store::open(location)?, history_id, is_migrated: false })
+        let store = Store::open(location)?;
+        self.verify_lineage(&History::new(&store, history_id)).await?;
+        Ok(OpenLocation { store, history_id, is_migrated: false })
     }
 
     /// Fails if a writer has announced a head that this node cannot see, as when each machine has a

@@ -11,6 +11,7 @@ mod commit_samples;
 mod compaction;
 mod election;
 mod expiry;
+mod fork;
 mod location;
 mod round;
 mod scan;

@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use celldb_protocol::Lsn;
 use jiff::Timestamp;
 use tokio::time::{Instant, sleep};
 
 use super::cell_view::{CellView, Replicas};
+use super::fork::{Lineage, compare_lineage};
 use super::scan::LogScan;
 use super::timeline::{Observation, merge_samples};
 use super::writer::GroupWriter;
@@ -27,10 +28,10 @@ impl GroupWriter {
         loop {
             tokio::select! {
                 biased;
-                _ = views.changed() => {
+                view = views.wait_for_view() => {
                     let now = Instant::now();
                     if round_time.is_none_or(|time| now >= time + min_interval)
-                        && self.run_round(&*self.get_view()?).await?
+                        && self.run_round(&view).await?
                     {
                         round_time = Some(now);
                     }
@@ -42,11 +43,19 @@ impl GroupWriter {
 
     /// Archives the commits that `view` knows of. Returns false if it says nothing about the present.
     async fn run_round(&self, view: &CellView) -> anyhow::Result<bool> {
-        let last_lsn = self.state.borrow().cursor.last_lsn;
-        let Some(commit_lsn) = view.find_commit_lsn(self.group).filter(|&lsn| lsn >= last_lsn)
-        else {
-            return Ok(false);
+        let history_id = self.history.id;
+        ensure!(
+            view.map.history_id == Some(history_id.0),
+            "the cell has left history {history_id}"
+        );
+        let lineage = compare_lineage(self.group, &self.state.borrow(), view);
+        let span = match (lineage, view.find_log_end(self.group)) {
+            (Lineage::Continued, Some(span)) => span,
+            (Lineage::Forked, _) => return self.archiver.leave_history(history_id).await,
+            _ => return Ok(false),
         };
+        self.state.borrow_mut().committed_span = span;
+        let commit_lsn = span.last_lsn;
         self.wait_for_compaction().await?;
         let (replicas, mut scan) = (view.get_replicas(self.group), LogScan::default());
         self.state.borrow_mut().update_databases(self.group, &view.map, view.time);

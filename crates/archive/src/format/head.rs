@@ -120,6 +120,7 @@ mod tests {
     use celldb_protocol::Lsn;
 
     use super::*;
+    use crate::HistoryId;
     use crate::format::state::LogCursor;
     use crate::store::Store;
 
@@ -130,7 +131,7 @@ mod tests {
     }
 
     async fn build_history(head_count: u64) -> History {
-        let history = History { store: Store::open_in_memory() };
+        let history = History::new(&Store::open_in_memory(), HistoryId(1));
         for sequence in 1..=head_count {
             history.store_head(GROUP, &build_state(sequence, 100)).await.unwrap();
         }

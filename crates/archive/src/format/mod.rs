@@ -28,12 +28,13 @@ use crate::store::{Store, StoreResult};
 /// What one incarnation of one cell has archived.
 #[derive(Clone)]
 pub(crate) struct History {
+    pub id: HistoryId,
     pub store: Store,
 }
 
 impl History {
     pub fn new(store: &Store, id: HistoryId) -> Self {
-        Self { store: store.open_directory(&id.to_string()) }
+        Self { id, store: store.open_directory(&id.to_string()) }
     }
 
     /// Returns whether the history has any page or record.

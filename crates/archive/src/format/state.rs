@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_protocol::commit::{Commit, CommitError};
+use celldb_protocol::history::EpochSpan;
 use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, PageNumber, Record, RecordKind};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub(crate) struct GroupState {
     pub cursor: LogCursor,
     /// When the archiver last saw a commit LSN up to which it has since read everything.
     pub time: Timestamp,
+    /// The end of the cell's log when the archiver last looked, which identifies that log.
+    pub committed_span: EpochSpan,
     /// How many groups the writer has seen with a head, so that a reader notices a lost one.
     pub group_count: usize,
     /// The records up to this LSN are in segments of format 1.

@@ -336,6 +336,11 @@ impl HostedGroup {
             is_owner_live: owner_progress.is_some(),
             owner_progress,
             commit_lsn: self.replica.get_commit_lsn(),
+            committed_span: self
+                .replica
+                .get_metadata()
+                .history
+                .find_span(self.replica.get_commit_lsn()),
             truncate_lsn: self.replica.get_metadata().truncate_lsn,
             missing_record_count: self
                 .list_missing_records(environment)

@@ -12,7 +12,7 @@ use super::{
     add_entries, create_source, enable_archive, get_archive_path, list_log_nodes, read_metric,
     rebuild_region, restore, wait_until_archived,
 };
-use crate::harness::{TestRegion, connect, list_files, wait_until};
+use crate::harness::{TestRegion, connect, list_files, read_value, wait_until, write_value};
 
 /// The log nodes of a cell in which `shop` has 302 entries, and a location with two histories in
 /// format 1. In the cell's own, `shop` has 1 entry at `FIRST_ENTRY_TIME` and 301 at the end. In that
@@ -109,4 +109,52 @@ async fn restores_history_of_format_1_only_after_adoption_by_name() {
         read_metric(&region, "usable").await == [1.0; 9]
     })
     .await;
+}
+
+/// Restarts every process, and runs `script` on each log node's `data_dir` while all are down.
+async fn restart_region(region: &TestRegion, script: &str) {
+    let list_names = || region.get_config().list_processes().map(|process| process.name);
+    list_names().for_each(|name| region.region.kill_node(name).unwrap());
+    for node in list_log_nodes(region) {
+        let status = Command::new("sh").args(["-c", script]).arg(&node.data_dir).status();
+        assert!(status.unwrap().success());
+    }
+    list_names().for_each(|name| region.region.start_node(name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+}
+
+#[tokio::test]
+async fn treats_cell_on_old_snapshots_as_new_incarnation() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    let url = region.run("db url shop").await.unwrap();
+    restart_region(&region, r#"cp -a "$0" "$0.snapshot""#).await;
+    add_entries(&connect(url.trim_end()).await.unwrap(), 50).await;
+    write_value(&region.create_database("lost").await, 7).await;
+    wait_until_archived(&region, 55).await;
+    let restore_value = async |name| {
+        let url = region.run(&format!("db restore {name} copy")).await?;
+        let value = read_value(url.trim_end()).await;
+        region.run("db delete copy").await.and(value)
+    };
+    wait_until("the database is archived", async || restore_value("lost").await == Ok(7)).await;
+
+    restart_region(&region, r#"rm -r "$0" && mv "$0.snapshot" "$0""#).await;
+    write_value(&region.create_database("later").await, 3).await;
+    add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    wait_until("every log node refuses", async || read_metric(&region, "usable").await == [0.0; 9])
+        .await;
+    let mut error = String::new();
+    wait_until("control knows the new history", async || {
+        region.run("db list --archived").await.map_err(|message| error = message).is_err()
+    })
+    .await;
+    let (_, command) = error.split_once("`celldb ").unwrap();
+    assert!(restore(&region, "").await.unwrap_err().ends_with(command));
+
+    region.run(command.trim_end_matches(['`', '\n'])).await.unwrap();
+    wait_until_archived(&region, 6).await;
+    wait_until("the database is archived", async || restore_value("later").await == Ok(3)).await;
+    assert_eq!(restore_value("lost").await, Ok(7));
 }
