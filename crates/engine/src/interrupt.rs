@@ -68,6 +68,10 @@ impl Interrupt {
     /// transaction, where waiting holds no connection and causes no rebase.
     pub fn wait_for_share(&self) -> SqlResult<()> {
         self.slice_kind.set(SliceKind::Full);
+        self.yield_if_over_share()
+    }
+
+    pub fn yield_if_over_share(&self) -> SqlResult<()> {
         if self.tenant.has_exceeded_share() {
             self.wait(self.tenant.wait_for_turn())
         } else {

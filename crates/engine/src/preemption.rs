@@ -96,6 +96,8 @@ impl Workers for ScopeWorkers {
 fn use_workers<T>(run: impl FnOnce(&WorkerSet, &Interrupt) -> T) -> T {
     let interrupt = find_interrupt().expect("a job was started outside run_preemptible");
     let result = run(interrupt.get_workers().expect("the engine has no workers"), &interrupt);
+    // Statements whose jobs end together would otherwise each get a time slice in the same turn.
+    let _ = check_scope(Interrupt::yield_if_over_share);
     // A cancellation may have changed the result of the job, so it must fail the scope.
     let _ = check_scope(Interrupt::check_cancellation);
     result
