@@ -16,7 +16,7 @@ fn refuses_what_it_cannot_answer_exactly() {
             "SELECT rank(2) WITHIN GROUP (ORDER BY id) FROM jobs",
             "CREATE TRIGGER skip_unchanged BEFORE UPDATE ON jobs
              FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
-            "SELECT set_config('timezone', 'Asia/Tokyo', false), now() > '2025-01-01'",
+            "SELECT set_config('timezone', 'Asia/Tokyo', false), now() > TIMESTAMPTZ '2025-01-01'",
             "DECLARE pending CURSOR FOR TABLE jobs FOR UPDATE; DELETE FROM jobs; FETCH ALL pending",
             "DO $$ DECLARE job record;
              BEGIN FOR job IN SELECT * FROM jobs FOR UPDATE LOOP DELETE FROM jobs; END LOOP; END $$",
