@@ -41,4 +41,7 @@ pub struct LegacyFingerprint {
     pub writers: BTreeSet<BootId>,
     /// The salts of its log segments. Only copies of one directory have one in common.
     pub salts: BTreeSet<u64>,
+    /// Hashes of some password salts in the cell map of its page files, which can be another mount.
+    #[serde(default)]
+    pub map_sample: BTreeSet<u64>,
 }

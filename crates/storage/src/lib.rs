@@ -18,5 +18,5 @@ pub use log::{
 };
 pub use pages::{
     CheckpointJob, CheckpointResult, CopyProgress, FetchToken, PageCommand, PageEvent, PageOptions,
-    PageProgress, PageService,
+    PageProgress, PageService, inspect_database,
 };

@@ -213,11 +213,12 @@ async fn adopts_directories_of_release_with_zone_absent_but_no_foreign_one() {
     let (foreign, copy) = (other_cell.path().join(NODE), same_cell.path().join("cell1-log-b1"));
     assert_swap_refusal(&region, &own, &foreign, UNRELATED_DATA).await;
     assert_swap_refusal(&region, &own, &copy, "cell1-log-b1 are copies of one directory").await;
+    let (own_pages, foreign_pages) = (own.join("pages"), foreign.join("pages"));
+    assert_swap_refusal(&region, &own_pages, &foreign_pages, "databases of another cell").await;
 
     start_nodes(&region, zone_a);
     region.wait_until_healthy().await;
     kill_nodes(&region, &[NODE]);
-    let (own_pages, foreign_pages) = (own.join("pages"), foreign.join("pages"));
     assert_swap_refusal(&region, &own_pages, &foreign_pages, "has data and no identity").await;
     assert_eq!(read_value(&url).await, Ok(7));
 }

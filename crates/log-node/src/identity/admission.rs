@@ -41,6 +41,8 @@ pub(super) enum Refusal {
     Incarnation { expected: CellIncarnation, actual: CellIncarnation },
     #[error("it has data but no identity, and shares no history with the cell's other log nodes")]
     UnrelatedData,
+    #[error("it has no identity, and its page files hold the databases of another cell")]
+    UnrelatedPages,
     #[error("it has no identity, and it and the data_dir of {0} are copies of one directory")]
     Copy(String),
 }
@@ -112,7 +114,9 @@ impl Survey {
         let is_of_cell = |origin: &DirectoryOrigin| {
             origin.incarnation.unwrap_or(CellIncarnation(origin.proposal)) == incarnation
         };
-        if self.list_related_origins(fingerprint).into_iter().any(is_of_cell) {
+        let related_origins = self.list_related_origins(fingerprint);
+        if related_origins.iter().copied().any(is_of_cell) {
+            check_pages(fingerprint, &related_origins)?;
             Ok(Decision::Assign(incarnation))
         } else if self.founders.contains(&node) || self.origins.len() == self.names.len() {
             Err(Refusal::UnrelatedData)
@@ -158,6 +162,19 @@ impl fmt::Display for Survey {
     }
 }
 
+/// Refuses page files whose cell map has no password in common with most of `related_origins`.
+fn check_pages(
+    fingerprint: &LegacyFingerprint,
+    related_origins: &[&DirectoryOrigin],
+) -> Result<(), Refusal> {
+    let (different, similar): (Vec<_>, Vec<_>) = (related_origins.iter())
+        .filter_map(|origin| Some(&origin.legacy.as_ref()?.map_sample))
+        .filter(|sample| !sample.is_empty())
+        .partition(|sample| sample.is_disjoint(&fingerprint.map_sample));
+    let is_foreign = !fingerprint.map_sample.is_empty() && different.len() > similar.len();
+    if is_foreign { Err(Refusal::UnrelatedPages) } else { Ok(()) }
+}
+
 /// Returns the count and the value of the most common of `values`. The highest value wins a tie.
 fn find_most_common<T: Ord>(values: impl IntoIterator<Item = T>) -> Option<(usize, T)> {
     let mut counts = BTreeMap::new();
@@ -187,6 +204,7 @@ mod tests {
                 legacy: writer.map(|writer| LegacyFingerprint {
                     writers: [BootId(writer), BootId(writer + 1)].into(),
                     salts: [index.into()].into(),
+                    map_sample: [].into(),
                 }),
             }
         };

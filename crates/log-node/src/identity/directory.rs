@@ -126,7 +126,7 @@ fn read_unassigned_origin(
     node: NodeId,
 ) -> anyhow::Result<DirectoryOrigin> {
     if has_data(log_directory)? {
-        let origin = legacy::read_origin(log_directory, node)?;
+        let origin = legacy::read_origin(log_directory, page_directory, node)?;
         if origin.legacy.as_ref().is_some_and(|legacy| !legacy.writers.is_empty()) {
             return Ok(origin);
         }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use celldb_protocol::GroupId;
+use celldb_protocol::{GroupId, Lsn};
 
 use super::OpenReport;
 use super::format::{Entry, FIRST_FRAME_OFFSET, Frame, SegmentHeader, SegmentNumber};
@@ -34,6 +34,8 @@ pub struct RecoveredLog {
 /// What [`inspect_log`] found.
 pub struct LogInspection {
     pub metadata: BTreeMap<GroupId, Bytes>,
+    /// The first and the last LSN of each group that has records.
+    pub lsn_bounds: BTreeMap<GroupId, (Lsn, Lsn)>,
     /// The [`LogOptions::salt`](super::LogOptions::salt) of each segment.
     pub salts: BTreeSet<u64>,
 }
@@ -49,8 +51,13 @@ struct SegmentContent {
 pub fn inspect_log(disk: &dyn Disk) -> Result<LogInspection, StorageError> {
     let mut index = LogIndex::new(0);
     let salts = read_log(disk, &mut index)?.salts;
+    let lsn_bounds = index.groups.iter().filter_map(|(&group, log)| {
+        let mut ranges = log.revisions.iter(LsnRange::ALL).map(|(range, _)| range).peekable();
+        Some((group, (ranges.peek()?.first, ranges.last()?.last)))
+    });
+    let lsn_bounds = lsn_bounds.collect();
     let metadata = index.groups.into_iter().filter_map(|(group, log)| Some((group, log.metadata?)));
-    Ok(LogInspection { metadata: metadata.collect(), salts })
+    Ok(LogInspection { metadata: metadata.collect(), lsn_bounds, salts })
 }
 
 /// Reads the log on `disk`, and makes what it has read durable.

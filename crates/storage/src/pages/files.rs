@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use celldb_protocol::{GroupId, Lsn, PAGE_SIZE};
+use celldb_protocol::{DatabaseId, GroupId, Lsn, PAGE_SIZE, Page};
 use serde::{Deserialize, Serialize};
 
-use super::layout::FileLayout;
+use super::layout::{FileLayout, get_slot_offset};
 use crate::header::Header;
 use crate::{Disk, DiskFile, StorageError};
 
@@ -91,7 +91,36 @@ pub fn write_manifest(file: &dyn DiskFile, manifest: &Manifest) -> io::Result<()
     file.sync_data()
 }
 
+/// Returns the LSN of the group's newest checkpoint and the unverified pages of `database` in it,
+/// without writing to `disk`.
+pub fn inspect_database(
+    disk: &dyn Disk,
+    group: GroupId,
+    database: DatabaseId,
+) -> Result<Option<(Lsn, Vec<Page>)>, StorageError> {
+    let Some((manifest, _)) = read_newest_manifest(disk, group)? else { return Ok(None) };
+    let Some(file) = open_page_file(disk, &manifest)? else { return Ok(None) };
+    let read_page = |slot| {
+        let mut page = [0; PAGE_SIZE];
+        file.read_at(get_slot_offset(slot), &mut page).map(|()| page)
+    };
+    let slots = (0..).map_while(|page_number| manifest.layout.find_slot(database, page_number));
+    Ok(Some((manifest.applied_lsn, slots.map(read_page).collect::<io::Result<_>>()?)))
+}
+
 fn load_newest_manifest(disk: &dyn Disk, group: GroupId) -> Result<Option<Manifest>, StorageError> {
+    let Some((manifest, file)) = read_newest_manifest(disk, group)? else { return Ok(None) };
+    // The previous process may have stopped before its sync succeeded.
+    write_manifest(&*file, &manifest)?;
+    Ok(Some(manifest))
+}
+
+type ManifestFile = (Manifest, Arc<dyn DiskFile>);
+
+fn read_newest_manifest(
+    disk: &dyn Disk,
+    group: GroupId,
+) -> Result<Option<ManifestFile>, StorageError> {
     let mut candidates = Vec::new();
     for name in [0, 1].map(|sequence| format_manifest_name(group, sequence)) {
         let Some(file) = allow_not_found(disk.open_file(&name))? else { return Ok(None) };
@@ -100,11 +129,7 @@ fn load_newest_manifest(disk: &dyn Disk, group: GroupId) -> Result<Option<Manife
         let manifest = Manifest::decode(&name, &bytes)?.filter(|manifest| manifest.group == group);
         candidates.extend(manifest.map(|manifest| (manifest, file)));
     }
-    let newest = candidates.into_iter().max_by_key(|(manifest, _)| manifest.sequence);
-    let Some((manifest, file)) = newest else { return Ok(None) };
-    // The previous process may have stopped before its sync succeeded.
-    write_manifest(&*file, &manifest)?;
-    Ok(Some(manifest))
+    Ok(candidates.into_iter().max_by_key(|(manifest, _)| manifest.sequence))
 }
 
 fn open_page_file(
