@@ -1,6 +1,6 @@
 # Prometheus alert rules. They expect a job named "celldb" that scrapes the `address` of every
 # process. docs/runbook.md says what to do about each alert.
-# Several processes export each celldb_cell_* metric. One that is cut off sees its cell as down, so
+# Several processes export each metric of a cell. One that is cut off sees its cell as down, so
 # the rules take the maximum.
 groups:
   - name: celldb
