@@ -21,6 +21,7 @@ fn syntax_yields_on_large_values() {
             "SELECT g * 7919 % 100003, count(*) FROM generate_series(1, 50000) g GROUP BY 1",
             "SELECT * FROM jsonb_to_record((SELECT value FROM large_jsonb_object)) r (\"1\" int)",
             "SELECT count(*) FROM json_to_recordset(('[' || repeat('{\"a\": 1},', 30000) || '{}]')::json) r (a int)",
+            "SELECT count(*) FROM jsonb_to_recordset(('[' || repeat('{},', 200000) || '{}]')::jsonb) r (a int)",
             "SELECT digest(value, 'sha512'), hmac(value, value, 'sha512') FROM large_text",
             "INSERT INTO documents SELECT value FROM large_jsonb_object RETURNING body - '1'",
             "DO $$ DECLARE a jsonb := (SELECT value FROM large_jsonb_object); b jsonb;

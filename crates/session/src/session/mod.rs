@@ -43,6 +43,7 @@ use crate::receipt::{self, ReceiptKey};
 use crate::settings::Values;
 
 const PLAN_CACHE_BYTES: usize = 128 << 20;
+const STEPS_PER_TIME_CHECK: u32 = 32;
 
 /// What all sessions of a node share.
 pub struct SharedState {
@@ -94,6 +95,8 @@ struct RestartPoint {
 pub struct Session {
     key: ReceiptKey,
     sequence: u64,
+    /// The number of messages and statements that the current request has run.
+    step_count: u32,
     attachment: Rc<Attachment>,
     context: Rc<Context>,
     shared: Rc<SharedState>,
@@ -121,6 +124,7 @@ impl Session {
         Self {
             key,
             sequence: 0,
+            step_count: 0,
             output: Output::new(Rc::clone(&attachment), &accounts.memory),
             block: TransactionBlock::new(attachment.engine.clone(), Rc::clone(&context)),
             attachment,
@@ -179,7 +183,7 @@ impl Session {
     /// An error ends the session.
     fn run_request(&mut self, job: Job) -> SqlResult<()> {
         self.attachment.check_open()?;
-        self.sequence = job.sequence;
+        (self.sequence, self.step_count) = (job.sequence, 0);
         let retry = job.restoration.as_ref().and_then(|restoration| restoration.retry);
         // An overloaded node still accepts logins.
         self.block.refusal = find_refusal(false, retry);
@@ -201,7 +205,7 @@ impl Session {
                 Ok(()) => self.output.progress.message_offset = next_offset,
                 Err(error) => self.handle_error(&error, frame.tag, next_offset)?,
             }
-            self.flush_if_full()?;
+            self.finish_step()?;
         }
         self.restart_point = None;
         self.statements.finish_request();
@@ -280,8 +284,13 @@ impl Session {
         }
     }
 
-    /// Sends a partial reply between two statements.
-    fn flush_if_full(&mut self) -> SqlResult<()> {
+    /// Yields and sends a partial reply, if either is due, between two messages or statements.
+    fn finish_step(&mut self) -> SqlResult<()> {
+        self.step_count += 1;
+        if self.step_count.is_multiple_of(STEPS_PER_TIME_CHECK) {
+            // A cancellation is for the next statement to report.
+            let _ = self.attachment.engine.check_interrupt();
+        }
         if !self.output.is_full() {
             return Ok(());
         }

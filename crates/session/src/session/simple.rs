@@ -32,7 +32,7 @@ impl Session {
         let count = commands.len() as u32;
         for (index, (command, command_text)) in (0..).zip(&commands).skip(first_index as usize) {
             if index > first_index {
-                self.flush_if_full()?;
+                self.finish_step()?;
                 self.set_restart_point();
             }
             self.is_multi_statement = count > 1;

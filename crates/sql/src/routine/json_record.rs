@@ -1,8 +1,8 @@
 //! `json_to_record`, `json_to_recordset` and their `jsonb` forms, whose columns the call defines.
 
 use celldb_sql_types::{
-    RowIterator, SqlResult, Type, Value, apply_typmod, resolve_function, resolve_operator,
-    sql_error,
+    RowIterator, SqlResult, Type, Value, apply_typmod, count_steps, resolve_function,
+    resolve_operator, sql_error,
 };
 
 use super::internal::convert_value;
@@ -98,6 +98,7 @@ pub(super) fn read_records(
         _ => accessors.get_elements.open_rows(vec![document.clone()], environment)?,
     };
     let read_record = |operands: SqlResult<Vec<Value>>| {
+        count_steps(names.len())?;
         let mut operands = operands?;
         if !is_null(&operands[0]) && !accessors.has_kind(&operands[0], "object", environment)? {
             return Err(sql_error!(INVALID_PARAMETER_VALUE, "a record must be a JSON object"));
