@@ -1,0 +1,45 @@
+# Long computations on worker threads
+
+## Problem
+
+[Counting steps](statement-limits.md) made the slow functions that we knew of yield. It missed the next ones. The sort inside a percentile over 2 million rows stopped the event loop for long enough to cause a takeover and a quarantine. One `jsonb ?&` on 500,000 elements ignored `statement_timeout` for minutes. A search of the regular expression library cannot count steps at all.
+
+## Options
+
+Only the last was built. The others were rejected on their design.
+
+| Option | Why not |
+|---|---|
+| More calls of `count_steps` | Nothing enforces them, and libraries have none |
+| Yield in the allocator | Sorts, hashes and searches do not allocate. Callers may hold a borrow of shared state |
+| Yield in a timer signal, as Go does | It needs no estimate, but the interrupted code may be inside the allocator or hold a lock. Rust cannot unwind from there, so it gives no cancellation |
+| Move a running coroutine to another thread | Its stack holds `Rc` values and addresses of thread-local variables |
+| Run each statement on a thread | Plans, catalogs and pages would have to be `Send`, and each payment would pay two wake-ups |
+| Run calls in child processes | They can be killed, but every argument and aggregate state must be serialized |
+| Run pure work on a thread when its inputs are large | Chosen |
+
+## Design
+
+The decision is made where all work passes: `Function::call`, `cast_value`, the codecs, the collations, the lexer and `AggregateState`. The estimate assumes the worst of an unknown function: linear in each argument, and quadratic in each pair. A new function is therefore covered without any code. A new aggregate must state the size of its state, or it does not compile.
+
+- **A call owns copies of its inputs,** so a cancelled statement leaves without it. Codecs are linear and only borrow, which saves a copy. Neither needs `unsafe`: the coroutine suspends inside `thread::scope`.
+- **There is no pool.** Abandoned jobs would fill a shared one. Each job starts a thread, and each database has four permits.
+- **On a worker, `count_steps` unwinds** once the job is abandoned, which also stops code that cannot return an error.
+- **A time slice of zero or infinity turns workers off,** so that simulations stay deterministic.
+
+The size of the inputs does not predict `repeat`, `lpad`, a power of a `numeric` or a regular expression with counted repetitions. These pass their own estimate to the same mechanism, so a new function of this kind can still be missed. The generated test passes large integers to every function for that reason.
+
+## What the generated test found
+
+It runs about 2,600 statements. These failed after the mechanism was in place:
+
+| Case | Finding | Change |
+|---|---|---|
+| `jsonb - text[]` | Quadratic, and ran on after the cancellation | A hash set, as for `?&` |
+| `text[]` to `regproc[]`, 100,000 elements | 1.9 s without a yield, because it needs the catalog | It counts steps |
+| One string literal of 8 MB | 77 ms in the lexer, which counted one step per token | Lexing is offloaded |
+| `INSERT` of a `jsonb` value with 100,000 members | 17 ms, with `Clone` and `Drop` on the event loop | A document is shared, and its last owner frees it on another thread |
+| 1,500 aggregates in one query | 71 to 132 ms. SQLite compares all pairs without allocating | Not fixed; the test uses 300 |
+| Aggregates of strings of 2 MB | 10 to 13 ms, probably for SQLite's copies of them | Not fixed; the test's limit went from 10 to 25 ms |
+
+The times are CPU time of the event loop in an unoptimized build.
