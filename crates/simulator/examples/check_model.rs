@@ -21,6 +21,9 @@ struct Arguments {
     reads: u8,
     #[arg(long, default_value_t = 0)]
     repair_attempts: u8,
+    /// Changes of the cell map's members, each of which needs a takeover.
+    #[arg(long, default_value_t = 0, conflicts_with = "repair_attempts")]
+    member_changes: u8,
     /// Restarts with an intact disk.
     #[arg(long, default_value_t = 0)]
     restarts: u8,
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
         restarts,
         disk_losses,
         grace_expiries,
+        member_changes,
         delayed_replies,
     } = Arguments::parse();
     let bounds = Bounds {
@@ -54,6 +58,7 @@ fn main() -> ExitCode {
         restarts,
         disk_losses,
         grace_expiries,
+        member_changes,
         delayed_replies,
     };
     let start_time = Instant::now();

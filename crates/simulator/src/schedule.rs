@@ -1,6 +1,6 @@
 //! Random faults and requests, within the fault budget.
 
-use celldb_protocol::map::{Member, Role, ScramVerifier};
+use celldb_protocol::map::{GroupPlacement, Member, Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, NewDatabase};
 use celldb_protocol::{GroupId, NodeId, ZoneId};
 use celldb_storage::DiskFailure;
@@ -81,6 +81,7 @@ impl FaultBudget {
 /// in a run where they do, only they and compute nodes stay unreachable for long.
 pub(crate) struct FaultSchedule {
     kinds: Vec<FaultKind>,
+    budget_nodes: Vec<NodeId>,
     lossy_nodes: Vec<NodeId>,
     fault_probability: f64,
     request_probability: f64,
@@ -103,6 +104,7 @@ impl FaultSchedule {
         let log_nodes = cell.get_map().list_nodes(Role::Log);
         FaultSchedule {
             kinds,
+            budget_nodes: budget.list_nodes(),
             lossy_nodes: log_nodes
                 .filter(|node| is_lossy && budget.list_nodes().contains(node))
                 .collect(),
@@ -219,6 +221,9 @@ impl FaultSchedule {
                 Fault::JumpClock { node: nodes[0], tick_count: random.random_range(1..150) }
             }
             FaultKind::ForceTakeover => return self.replace_owner(cell, group),
+            FaultKind::ChangeMembers if random.random_bool(0.25) => {
+                return self.remove_map_member(cell);
+            }
             FaultKind::ChangeMembers => return self.change_members(cell, group),
             FaultKind::CreateDatabase => return create_database(cell),
             FaultKind::LoseDisk => self.choose_disk_loss(),
@@ -315,6 +320,15 @@ impl FaultSchedule {
 
     fn choose_group(&mut self, cell: &Cell) -> GroupId {
         GroupId(self.random.random_range(1..=cell.environment.options.group_count))
+    }
+
+    /// A node that the map lacks counts against the budget. The owner of the map adds it again.
+    fn remove_map_member(&mut self, cell: &mut Cell) {
+        let GroupPlacement { generation, mut members, .. } =
+            cell.get_placement(GroupId::MAP).clone();
+        let node = self.budget_nodes[self.random.random_range(0..self.budget_nodes.len())];
+        members.retain(|member| member.node != node);
+        cell.submit_map_change(MapChange::SetMapMembers { generation, members });
     }
 
     /// Begins a repair toward any valid replica set, or redirects the one in progress.

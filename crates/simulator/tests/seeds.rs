@@ -1,10 +1,25 @@
 //! The simulator on fixed seeds. Replay one with `cargo run -p celldb-simulator --example simulate SEED`.
 
-use celldb_simulator::{Statistics, Violation, run_seed, run_seed_with_leases};
+use celldb_simulator::{
+    Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_partial_failures,
+};
+
+const SAFETY_EVENTS: &[&str] = &[
+    "backfill replies",
+    "damaged logs",
+    "fetches",
+    "generations",
+    "generations of the map",
+    "page copies",
+    "page removals",
+    "stops after a disk error",
+    "takeovers",
+];
 
 fn check_seeds(
     seeds: std::ops::Range<u64>,
     run_seed: fn(u64) -> Result<Statistics, Violation>,
+    expected_events: &[&str],
 ) -> Statistics {
     let mut totals = Statistics::new();
     for seed in seeds {
@@ -12,16 +27,6 @@ fn check_seeds(
             run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         statistics.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
     }
-    let expected_events = [
-        "backfill replies",
-        "damaged logs",
-        "fetches",
-        "generations",
-        "page copies",
-        "page removals",
-        "stops after a disk error",
-        "takeovers",
-    ];
     for name in expected_events {
         assert!(totals.get(name).is_some_and(|count| *count > 0), "the seeds caused no {name}");
     }
@@ -30,22 +35,32 @@ fn check_seeds(
 
 #[test]
 fn passes_seeds_0_to_99() {
-    check_seeds(0..100, run_seed);
+    check_seeds(0..100, run_seed, SAFETY_EVENTS);
 }
 
 #[test]
 fn passes_seeds_100_to_199() {
-    check_seeds(100..200, run_seed);
+    check_seeds(100..200, run_seed, SAFETY_EVENTS);
 }
 
 #[test]
 fn passes_seeds_200_to_299_with_leases() {
-    assert!(check_seeds(200..300, run_seed_with_leases)["requests under a lease"] > 0);
+    assert!(
+        check_seeds(200..300, run_seed_with_leases, SAFETY_EVENTS)["requests under a lease"] > 0
+    );
+}
+
+#[test]
+fn passes_seeds_0_to_199_with_partial_failures() {
+    let expected_events =
+        ["generations", "generations of the map", "restarts of survivors", "slow survivors"];
+    check_seeds(0..200, run_seed_with_partial_failures, &expected_events);
 }
 
 #[test]
 fn repeats_run_from_its_seed() {
     for seed in 0..5 {
         assert_eq!(run_seed(seed), run_seed(seed));
+        assert_eq!(run_seed_with_partial_failures(seed), run_seed_with_partial_failures(seed));
     }
 }

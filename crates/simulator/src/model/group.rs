@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::{GroupPlacement, Member};
-use celldb_protocol::{BootId, Epoch, Lsn, NodeId, Round, ZoneId};
+use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Round, ZoneId};
 use celldb_replication::{Message, Outbox, Writer, count_ticks};
 
 use super::GROUP;
@@ -38,7 +38,10 @@ pub enum DiskContent {
 /// The cell map is reduced to a linearizable register that holds `placement`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Group {
+    pub id: GroupId,
     pub placement: Shared<GroupPlacement>,
+    /// By generation. Nodes of the map group may still act on them.
+    earlier_placements: Shared<Vec<GroupPlacement>>,
     pub nodes: Vec<Shared<Node>>,
     pub writers: Vec<Shared<Writer>>,
     /// A packet stays here after its delivery, so it can be lost, delayed or duplicated.
@@ -62,11 +65,18 @@ impl Group {
     /// Creates `node_count` nodes, of which the first `member_count` are members. Writer 0 has
     /// taken the group over, and its marker is on every member.
     pub fn new(member_count: u32, node_count: u32) -> Group {
+        Group::with_id(GROUP, member_count, node_count)
+    }
+
+    /// Like [`Self::new`]. Replicas of [`GroupId::MAP`] follow the rules of the cell map.
+    pub fn with_id(id: GroupId, member_count: u32, node_count: u32) -> Group {
         let placement =
             GroupPlacement { members: build_members(0..member_count), ..Default::default() };
         let mut group = Group {
+            id,
             placement: Shared::new(placement),
-            nodes: (0..node_count).map(|id| Shared::new(Node::new(NodeId(id)))).collect(),
+            earlier_placements: Shared::new(Vec::new()),
+            nodes: (0..node_count).map(|node| Shared::new(Node::new(NodeId(node), id))).collect(),
             writers: Vec::new(),
             packets: BTreeSet::new(),
             violation: None,
@@ -75,8 +85,12 @@ impl Group {
             stale_round: None,
         };
         (0..node_count).for_each(|node| group.learn_placement(node));
-        let writer = group.start_writer();
         let members = Vec::from_iter(0..member_count);
+        // New replicas of the map go through both phases of a recovery.
+        for node in members.repeat(2) {
+            group.exchange_packets(NodeId(node), &members);
+        }
+        let writer = group.start_writer();
         group.exchange_with_writer(writer, &members);
         group.exchange_with_writer(writer, &members);
         group.packets.clear();
@@ -90,7 +104,7 @@ impl Group {
         let (generation, node) = (self.placement.generation, get_writer_node(index));
         let epoch = Epoch { generation, counter: index as u32 + 1, node, boot: BootId(0) };
         let mut outbox = Outbox::default();
-        self.writers.push(Shared::new(Writer::start(GROUP, epoch, &self.placement, &mut outbox)));
+        self.writers.push(Shared::new(Writer::start(self.id, epoch, &self.placement, &mut outbox)));
         self.send_packets(node, outbox);
         index
     }
@@ -136,9 +150,21 @@ impl Group {
     }
 
     pub fn begin_repair(&mut self, target: impl IntoIterator<Item = u32>) {
-        self.placement.update(|placement| {
-            placement.generation += 1;
-            placement.target = Some(build_members(target));
+        self.start_generation(|placement| placement.target = Some(build_members(target)));
+    }
+
+    /// Returns whether a writer of the current generation has committed its marker.
+    pub fn has_current_owner(&self) -> bool {
+        self.writers.iter().any(|writer| {
+            writer.is_serving() && writer.get_epoch().generation == self.placement.generation
+        })
+    }
+
+    /// Adds `node` to the map group, or removes it if it is a member. No node knows of that yet.
+    pub fn toggle_member(&mut self, node: u32) {
+        self.start_generation(|placement| {
+            let nodes: BTreeSet<_> = placement.members.iter().map(|member| member.node.0).collect();
+            placement.members = build_members(&nodes ^ &BTreeSet::from([node]));
         });
     }
 
@@ -152,25 +178,35 @@ impl Group {
 
     pub fn finish_repair(&mut self) {
         assert!(self.can_finish_repair());
-        self.placement.update(|placement| {
-            placement.generation += 1;
+        self.start_generation(|placement| {
             placement.members = placement.target.take().unwrap_or_default();
         });
     }
 
     pub fn learn_placement(&mut self, node: u32) {
-        let outbox =
-            self.nodes[node as usize].update(|state| state.update_placement(&self.placement));
+        self.learn_generation(node, self.placement.generation);
+    }
+
+    pub fn learn_generation(&mut self, node: u32, generation: u32) {
+        let placement = self.get_placement(generation).clone();
+        let outbox = self.nodes[node as usize].update(|state| state.update_placement(&placement));
         self.send_packets(NodeId(node), outbox);
     }
 
+    /// A replica of the map starts from the placement on its disk. Others read theirs by quorum.
     pub fn restart_node(&mut self, node: u32, content: DiskContent) {
         let log = match content {
             DiskContent::Intact => self.nodes[node as usize].log.clone(),
             DiskContent::Empty => MemoryLog::default(),
             DiskContent::RolledBack => self.initial_logs[node as usize].clone(),
         };
-        let outbox = self.nodes[node as usize].update(|state| state.restart(log, &self.placement));
+        let generation = match (self.id, content) {
+            (GroupId::MAP, DiskContent::Intact) => self.nodes[node as usize].generation,
+            (GroupId::MAP, _) => 0,
+            _ => self.placement.generation,
+        };
+        let placement = self.get_placement(generation).clone();
+        let outbox = self.nodes[node as usize].update(|state| state.restart(log, &placement));
         self.send_packets(NodeId(node), outbox);
     }
 
@@ -199,8 +235,11 @@ impl Group {
         });
         for record in node.log.list_committed_records() {
             if self.checker.get_committed_checksum(record.lsn) != Some(record.checksum) {
-                self.violation =
-                    Some(Violation::WrongRecord { node: recipient, group: GROUP, lsn: record.lsn });
+                self.violation = Some(Violation::WrongRecord {
+                    node: recipient,
+                    group: self.id,
+                    lsn: record.lsn,
+                });
             }
         }
         let is_reply = |(_, message): &mut (_, Message)| {
@@ -243,6 +282,18 @@ impl Group {
         self.exchange_packets(get_writer_node(writer), nodes);
     }
 
+    fn get_placement(&self, generation: u32) -> &GroupPlacement {
+        self.earlier_placements.get(generation as usize).unwrap_or(&self.placement)
+    }
+
+    fn start_generation(&mut self, change: impl FnOnce(&mut GroupPlacement)) {
+        self.earlier_placements.update(|placements| placements.push((*self.placement).clone()));
+        self.placement.update(|placement| {
+            placement.generation += 1;
+            change(placement);
+        });
+    }
+
     fn drive_writer(&mut self, index: usize, action: impl FnOnce(&mut Writer, &mut Outbox)) {
         let mut outbox = Outbox::default();
         let previous_commit_lsn = self.writers[index].get_commit_lsn();
@@ -251,14 +302,14 @@ impl Group {
         let writer = &self.writers[index];
         let (epoch, commit_lsn) = (writer.get_epoch(), writer.get_commit_lsn());
         let result = if commit_lsn > previous_commit_lsn {
-            self.checker.update(|checker| checker.observe_commit(GROUP, epoch, commit_lsn))
+            self.checker.update(|checker| checker.observe_commit(self.id, epoch, commit_lsn))
         } else {
             Ok(())
         };
         let is_stale_read = self.stale_round.is_some_and(|(stale_writer, round)| {
             stale_writer == index && writer.has_confirmed(Lsn::ZERO, round)
         });
-        let stale_read = is_stale_read.then_some(Violation::StaleRound { group: GROUP, epoch });
+        let stale_read = is_stale_read.then_some(Violation::StaleRound { group: self.id, epoch });
         self.violation = self.violation.take().or(result.err()).or(stale_read);
     }
 
@@ -272,7 +323,7 @@ impl Group {
         }
         for packet in convert_messages(sender, outbox.messages) {
             if let LogBody::Append(append) = &packet.body {
-                let result = self.checker.update(|checker| checker.observe_append(GROUP, append));
+                let result = self.checker.update(|checker| checker.observe_append(self.id, append));
                 self.violation = self.violation.take().or(result.err());
             }
             self.packets.insert(Shared::new(packet));

@@ -1,4 +1,5 @@
-//! An exhaustive, bounded model check of fencing, takeover, repair and restart.
+//! An exhaustive, bounded model check of fencing, takeover, repair, restart and the
+//! changes of the cell map's members.
 //!
 //! The model runs the real [`Writer`](celldb_replication::Writer) and
 //! [`Replica`](celldb_replication::Replica). It starts with an owner that has sent one record to
@@ -8,7 +9,7 @@ mod group;
 mod node;
 mod shared;
 
-use celldb_protocol::log::{LogBody, ReplicaState};
+use celldb_protocol::log::{Append, LogBody, ReplicaState};
 use celldb_protocol::{GroupId, NodeId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -16,6 +17,7 @@ pub use self::group::{DiskContent, Group, Packet, get_writer_node};
 use self::shared::Shared;
 
 const GROUP: GroupId = GroupId(1);
+const MIN_MEMBER_COUNT: usize = 3;
 const SAFETY: &str = "commits agree and no superseded epoch confirms a read";
 
 /// How often each event may happen. In a state, it is what remains.
@@ -28,6 +30,8 @@ pub struct Bounds {
     pub reads: u8,
     /// Writers of the one repair, which replaces the last member with a new node.
     pub repair_attempts: u8,
+    /// Removals or additions of the last member or a new node. Any makes the group the map group.
+    pub member_changes: u8,
     /// Restarts with an intact disk.
     pub restarts: u8,
     /// Restarts with an empty or rolled-back disk.
@@ -61,7 +65,8 @@ pub enum Action {
     Read { writer: usize },
     BeginRepair,
     FinishRepair,
-    LearnPlacement { node: u32 },
+    ToggleMember { node: u32 },
+    LearnPlacement { node: u32, generation: u32 },
     Restart { node: u32, content: DiskContent },
     EndGracePeriod { node: u32 },
 }
@@ -85,7 +90,11 @@ impl GroupModel {
 
     /// The members that are not replaced.
     fn count_symmetric_nodes(&self) -> u32 {
-        self.member_count - u32::from(self.bounds.repair_attempts > 0)
+        self.member_count - self.count_spare_nodes()
+    }
+
+    fn count_spare_nodes(&self) -> u32 {
+        u32::from(self.bounds.repair_attempts + self.bounds.member_changes > 0)
     }
 
     fn list_writer_actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -98,6 +107,14 @@ impl GroupModel {
             actions.push(Action::BeginRepair);
         }
         actions.extend(group.can_finish_repair().then_some(Action::FinishRepair));
+        if remaining.member_changes > 0 && group.has_current_owner() {
+            let members = &group.placement.members;
+            let is_member = |node| members.iter().any(|member| member.node == NodeId(node));
+            let nodes = [self.member_count - 1, self.member_count].into_iter();
+            let allowed_nodes =
+                nodes.filter(|node| !is_member(*node) || members.len() > MIN_MEMBER_COUNT);
+            actions.extend(allowed_nodes.map(|node| Action::ToggleMember { node }));
+        }
         for writer in (0..group.writers.len()).filter(|index| group.writers[*index].is_serving()) {
             actions.extend((remaining.writes > 0).then_some(Action::Write { writer }));
             let can_read = remaining.reads > 0 && group.is_superseded(writer);
@@ -109,10 +126,14 @@ impl GroupModel {
         let State { group, remaining, .. } = state;
         let replica_state = group.nodes[node as usize].replica.get_state();
         // A voting replica that learns a new placement only refuses more, like a lost message.
-        if replica_state != ReplicaState::Voting
-            && group.nodes[node as usize].generation < group.placement.generation
-        {
-            actions.push(Action::LearnPlacement { node });
+        if replica_state != ReplicaState::Voting {
+            let generations = (group.nodes[node as usize].generation + 1
+                ..=group.placement.generation)
+                .filter(|generation| {
+                    group.id == GroupId::MAP || *generation == group.placement.generation
+                });
+            actions
+                .extend(generations.map(|generation| Action::LearnPlacement { node, generation }));
         }
         if remaining.restarts > 0 {
             actions.push(Action::Restart { node, content: DiskContent::Intact });
@@ -136,13 +157,30 @@ impl GroupModel {
     }
 }
 
+/// The first phase of a recovery changes no peer, and reads only what the node itself announced.
+fn run_first_recovery_phase(group: &mut Group, node: u32) {
+    group.exchange_packets(NodeId(node), &Vec::from_iter(0..group.nodes.len() as u32));
+}
+
+/// Returns the generation that the recipient of `packet` must know for its reply to count.
+fn get_required_generation(group: &Group, packet: &Packet) -> u32 {
+    match (&packet.body, group.id) {
+        (LogBody::Recover { .. }, _) => group.nodes[packet.sender.0 as usize].generation,
+        (LogBody::Prepare { epoch, .. } | LogBody::Append(Append { epoch, .. }), GroupId::MAP) => {
+            epoch.generation
+        }
+        _ => 0,
+    }
+}
+
 impl Model for GroupModel {
     type State = State;
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let spare_count = u32::from(self.bounds.repair_attempts > 0);
-        let mut group = Group::new(self.member_count, self.member_count + spare_count);
+        let id = if self.bounds.member_changes > 0 { GroupId::MAP } else { GROUP };
+        let mut group =
+            Group::with_id(id, self.member_count, self.member_count + self.count_spare_nodes());
         group.append_record(0);
         vec![State { group, remaining: self.bounds, first_unused_node: 0 }]
     }
@@ -168,12 +206,13 @@ impl Model for GroupModel {
             Action::Deliver { packet, is_reply_delayed } => {
                 remaining.delayed_replies -= u8::from(is_reply_delayed);
                 used_node = Some(packet.recipient.0);
-                // A recovering replica ignores peers with an older placement.
-                if let LogBody::Recover { .. } = packet.body
-                    && group.nodes[packet.sender.0 as usize].generation
-                        > group.nodes[packet.recipient.0 as usize].generation
+                let generation = get_required_generation(group, &packet);
+                if group
+                    .nodes
+                    .get(packet.recipient.0 as usize)
+                    .is_some_and(|node| node.generation < generation)
                 {
-                    group.learn_placement(packet.recipient.0);
+                    group.learn_generation(packet.recipient.0, generation);
                 }
                 group.deliver_packet(&packet, is_reply_delayed);
             }
@@ -197,14 +236,22 @@ impl Model for GroupModel {
                 group.learn_placement(self.member_count);
             }
             Action::FinishRepair => group.finish_repair(),
-            Action::LearnPlacement { node } => group.learn_placement(node),
+            Action::ToggleMember { node } => {
+                remaining.member_changes -= 1;
+                group.toggle_member(node);
+            }
+            Action::LearnPlacement { node, generation } => {
+                group.learn_generation(node, generation);
+                if group.id == GroupId::MAP {
+                    run_first_recovery_phase(group, node);
+                }
+            }
             Action::Restart { node, content } => {
                 remaining.restarts -= u8::from(content == DiskContent::Intact);
                 remaining.disk_losses -= u8::from(content != DiskContent::Intact);
                 used_node = Some(node);
                 group.restart_node(node, content);
-                // The first phase of a recovery changes no peer, and reads only what the node itself announced.
-                group.exchange_packets(NodeId(node), &Vec::from_iter(0..group.nodes.len() as u32));
+                run_first_recovery_phase(group, node);
             }
             Action::EndGracePeriod { node } => {
                 remaining.grace_expiries -= 1;

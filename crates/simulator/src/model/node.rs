@@ -8,8 +8,6 @@ use celldb_protocol::{BootId, GroupId, Lsn, NodeId, Record};
 use celldb_replication::{Outbox, Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
 use celldb_storage::LogPosition;
 
-use super::GROUP;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct MemoryLog {
     metadata: ReplicaMetadata,
@@ -45,6 +43,7 @@ impl ReplicaLog for MemoryLog {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Node {
     id: NodeId,
+    group: GroupId,
     boot: BootId,
     pub replica: Replica,
     pub log: MemoryLog,
@@ -53,18 +52,24 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: NodeId) -> Node {
+    pub fn new(id: NodeId, group: GroupId) -> Node {
         let (boot, log) = (BootId(0), MemoryLog::default());
-        Node { id, boot, replica: Replica::create(id, boot, GROUP), log, generation: 0 }
+        Node { id, group, boot, replica: Replica::create(id, boot, group), log, generation: 0 }
     }
 
-    /// Starts a new process on `log`. It reads `placement` by quorum.
+    /// Starts a new process on `log`. It starts from `placement`.
     pub fn restart(&mut self, log: MemoryLog, placement: &GroupPlacement) -> Outbox {
         self.boot.0 += 1;
         let tail =
             log.records.range(log.commit_lsn.next()..).map(|(_, record)| record.clone()).collect();
-        self.replica =
-            Replica::open(self.id, self.boot, GROUP, log.metadata.clone(), log.commit_lsn, tail);
+        self.replica = Replica::open(
+            self.id,
+            self.boot,
+            self.group,
+            log.metadata.clone(),
+            log.commit_lsn,
+            tail,
+        );
         self.log = log;
         self.update_placement(placement)
     }

@@ -4,6 +4,8 @@ mod harness;
 mod incidents;
 mod known_mistakes;
 mod leases;
+mod map_membership;
 mod outages;
+mod partial_failures;
 mod safety_rules;
 mod slow_nodes;

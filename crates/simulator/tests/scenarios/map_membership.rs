@@ -1,0 +1,172 @@
+//! Changes of the cell map's own replica set.
+
+use celldb_protocol::log::ReplicaState;
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::{GroupId, NodeId};
+use celldb_simulator::model::{DiskContent, Group};
+use celldb_simulator::{Cell, CellOptions, Crash, Fault, SECOND, Violation};
+
+use crate::harness::*;
+
+const SURVIVORS: [u32; 5] = [4, 5, 6, 7, 8];
+
+fn list_map_members(cell: &Cell) -> Vec<u32> {
+    let members = &cell.get_placement(GroupId::MAP).members;
+    let mut nodes: Vec<_> = members.iter().map(|member| member.node.0).collect();
+    nodes.sort_unstable();
+    nodes
+}
+
+/// Returns a cell that has had two writes, the second without zone 0 and node 3.
+fn lose_zone_and_node() -> Result<(Cell, Fault), Violation> {
+    let mut cell = start_cell()?;
+    SURVIVORS
+        .map(NodeId)
+        .into_iter()
+        .for_each(|node| cell.start_fault(&Fault::TakeBackup { node }));
+    let loss = stop_nodes(&mut cell, &[0, 1, 2, 3, OWNER.0], Crash::PowerLoss);
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.run_for(3 * SECOND)?;
+    assert_eq!(list_map_members(&cell), [0, 1, 4, 5, 6, 7, 8]);
+    Ok((cell, loss))
+}
+
+#[test]
+fn five_survivors_restart_in_any_combination() -> TestResult {
+    let (mut cell, _) = lose_zone_and_node()?;
+    for combination in 1..1 << SURVIVORS.len() {
+        let indexes = (0..SURVIVORS.len()).filter(|index| combination >> index & 1 == 1);
+        cell.restart_nodes(
+            &Vec::from_iter(indexes.map(|index| NodeId(SURVIVORS[index]))),
+            Crash::PowerLoss,
+        );
+        let start_time = cell.get_time();
+        assert_eq!(read_write_count(&mut cell)?, 1 + combination);
+        assert_eq!(write_page(&mut cell)?, 2 + combination);
+        cell.wait_for_recovery(&list_nodes(&SURVIVORS))?;
+        assert!(cell.get_time() - start_time < 10 * SECOND, "combination={combination:05b}");
+    }
+    Ok(())
+}
+
+#[test]
+fn survivor_that_loses_its_disk_learns_the_new_members_and_recovers() -> TestResult {
+    for crash in [Crash::EmptyDisk, Crash::Rollback] {
+        let (mut cell, _) = lose_zone_and_node()?;
+        cell.restart_nodes(&list_nodes(&SURVIVORS), Crash::PowerLoss);
+        cell.restart_nodes(&[NodeId(4)], crash);
+        assert_eq!(read_write_count(&mut cell)?, 2);
+        cell.verify_map()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn repaired_cell_survives_the_loss_of_another_log_node_and_a_restart() -> TestResult {
+    let (mut cell, _) = lose_zone_and_node()?;
+    stop_nodes(&mut cell, &[7], Crash::EmptyDisk);
+    cell.run_for(5 * SECOND)?;
+    assert_eq!(list_map_members(&cell), [0, 4, 5, 6, 8]);
+    cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}
+
+#[test]
+fn map_returns_to_nine_members_and_then_survives_the_loss_of_another_zone() -> TestResult {
+    let (mut cell, loss) = lose_zone_and_node()?;
+    cell.restart_nodes(&[NodeId(3)], Crash::EmptyDisk);
+    cell.end_fault(&loss);
+    cell.run_for(3 * SECOND)?;
+    assert_eq!(list_map_members(&cell), LOG_NODES);
+    cell.verify_replicas()?;
+    stop_nodes(&mut cell, &[5, 6, 7, 8], Crash::EmptyDisk);
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    cell.verify_map()
+}
+
+/// Together they are a majority of the first nine members.
+#[test]
+fn removed_members_and_a_rolled_back_survivor_do_not_revive_the_old_map() -> TestResult {
+    let (mut cell, loss) = lose_zone_and_node()?;
+    cell.start_fault(&Fault::Isolate { nodes: list_nodes(&[0, 1, 2, 3, 4, OWNER.0]) });
+    cell.run_for(SECOND / 10)?;
+    cell.restart_nodes(&[NodeId(4)], Crash::Rollback);
+    cell.end_fault(&loss);
+    cell.run_for(20 * SECOND)?;
+    for node in (0..5).map(NodeId) {
+        let state = cell.get_replica_status(node, GroupId::MAP).map(|replica| replica.state);
+        assert_eq!(state, Some(ReplicaState::Recovering), "node={node}");
+    }
+    Ok(())
+}
+
+#[test]
+fn spare_replaces_a_dead_member_after_the_replace_delay() -> TestResult {
+    let options =
+        CellOptions { log_nodes_per_zone: 4, replace_delay_ticks: 1000, ..CellOptions::default() };
+    let mut cell = Cell::new(1, options);
+    write_page(&mut cell)?;
+    stop_nodes(&mut cell, &[1], Crash::EmptyDisk);
+    cell.run_for(9 * SECOND)?;
+    assert_eq!(list_map_members(&cell), [0, 1, 2, 4, 5, 6, 8, 9, 10]);
+    cell.run_for(4 * SECOND)?;
+    assert_eq!(list_map_members(&cell), [0, 2, 3, 4, 5, 6, 8, 9, 10]);
+    cell.verify_replicas()
+}
+
+#[test]
+fn owner_of_the_map_changes_one_member_per_generation() -> TestResult {
+    let mut cell = start_cell()?;
+    // Both requests reach the owner before the first has committed.
+    let stalls =
+        LOG_NODES.map(|node| start_fault(&mut cell, Fault::StallDisk { node: NodeId(node) }));
+    let mut members = cell.get_placement(GroupId::MAP).members.clone();
+    for generation in 0..2 {
+        members.pop();
+        cell.submit_map_change(MapChange::SetMapMembers { generation, members: members.clone() });
+        cell.run_for(SECOND / 10)?;
+    }
+    stalls.iter().for_each(|stall| cell.end_fault(stall));
+    for _ in 0..SECOND {
+        cell.run_step()?;
+        assert!(list_map_members(&cell).len() >= 8);
+    }
+    Ok(())
+}
+
+/// Node 2 is one of the five that have the record. Four peers would be half of the members.
+#[test]
+fn replica_of_the_map_recovers_from_a_majority_of_an_even_number_of_members() {
+    let mut group = Group::with_id(GroupId::MAP, 9, 9);
+    let lsn = append_to(&mut group, 0, &[2, 5, 6, 7, 8]);
+    group.toggle_member(8);
+    (0..8).for_each(|node| group.learn_placement(node));
+    group.restart_node(2, DiskContent::Empty);
+    group.learn_placement(2);
+    assert!(!recover_from(&mut group, 2, &[0, 1, 3, 4]));
+    assert!(recover_from(&mut group, 2, &[0, 1, 3, 4, 5]));
+    let writer = take_over(&mut group, &[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]);
+    assert_serves_through(&group, writer, lsn);
+}
+
+#[test]
+fn replica_of_the_map_neither_recovers_nor_votes_with_a_stale_placement() {
+    let mut group = Group::with_id(GroupId::MAP, 9, 9);
+    group.toggle_member(8);
+    (0..4).for_each(|node| group.learn_placement(node));
+    let writer = take_over(&mut group, &LOG_NODES, &LOG_NODES);
+    assert!(!group.writers[writer].is_serving());
+    group.restart_node(7, DiskContent::Empty);
+    assert!(!recover_from(&mut group, 7, &LOG_NODES));
+}
+
+/// A node that has lost its disk may believe that it was never a member.
+#[test]
+fn new_member_of_the_map_recovers_before_it_votes() {
+    let mut group = Group::with_id(GroupId::MAP, 8, 9);
+    group.toggle_member(8);
+    LOG_NODES.into_iter().for_each(|node| group.learn_placement(node));
+    assert!(!recover_from(&mut group, 8, &[0, 1, 2, 3]));
+    assert!(recover_from(&mut group, 8, &[0, 1, 2, 3, 4]));
+}

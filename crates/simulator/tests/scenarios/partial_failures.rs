@@ -1,0 +1,173 @@
+//! Faults that leave a node running and partly reachable. Clients must commit while they last.
+
+use celldb_protocol::commit::CommitEncoder;
+use celldb_protocol::log::LogBody;
+use celldb_protocol::{DatabaseId, GroupId, NodeId, ZoneId};
+use celldb_simulator::{
+    COMMIT_TIMEOUT, Cell, CellOptions, Crash, Fault, Impairment, SECOND, Violation,
+};
+
+use crate::harness::*;
+
+const GROUP_COUNT: u16 = 12;
+/// The compute nodes and gateways of zones 1 and 2.
+const COMPUTE_NODES: [u32; 4] = [11, 12, 13, 14];
+const GATEWAYS: [u32; 2] = [16, 17];
+
+fn start_cell_with_clients() -> Result<Cell, Violation> {
+    let options = CellOptions {
+        compute_nodes_per_zone: 2,
+        has_gateways: true,
+        group_count: GROUP_COUNT,
+        ..CellOptions::default()
+    };
+    let mut cell = Cell::new(1, options);
+    cell.start_clients();
+    cell.verify_availability(SECOND, COMMIT_TIMEOUT)?;
+    Ok(cell)
+}
+
+/// Node 3 then owns the map.
+fn start_cell_without_zone_0() -> Result<Cell, Violation> {
+    let mut cell = start_cell_with_clients()?;
+    cell.start_fault(&Fault::Stop { nodes: cell.list_zone(ZoneId(0)), crash: Crash::PowerLoss });
+    cell.verify_availability(0, COMMIT_TIMEOUT)?;
+    assert_eq!(cell.get_epoch(GroupId::MAP).node, NodeId(3));
+    Ok(cell)
+}
+
+fn list_groups() -> impl Iterator<Item = GroupId> {
+    (1..=GROUP_COUNT).map(GroupId)
+}
+
+fn count_replicas(cell: &Cell, node: u32) -> usize {
+    let members = list_groups().flat_map(|group| &cell.get_placement(group).members);
+    members.filter(|member| member.node == NodeId(node)).count()
+}
+
+fn count_owned_groups(cell: &Cell, node: u32) -> usize {
+    list_groups().filter(|group| cell.get_epoch(*group).node == NodeId(node)).count()
+}
+
+#[test]
+fn log_node_that_owners_cannot_use_is_replaced() -> TestResult {
+    for log_node in [3, 7] {
+        let (owners, node) = (list_nodes(&COMPUTE_NODES), NodeId(log_node));
+        let impair = |impairment| Fault::Impair {
+            senders: owners.clone(),
+            recipients: vec![node],
+            impairment,
+        };
+        for fault in [
+            Fault::Cut { senders: owners.clone(), recipients: vec![node] },
+            Fault::Cut { senders: vec![node], recipients: owners.clone() },
+            impair(Impairment::Delay(SECOND / 5)),
+            impair(Impairment::Delay(2 * SECOND)),
+            impair(Impairment::PacketLoss { percent: 40 }),
+            Fault::SlowDisk { node, job_duration: SECOND / 5 },
+        ] {
+            let mut cell = start_cell_without_zone_0()?;
+            cell.start_fault(&fault);
+            cell.verify_availability(9 * SECOND, COMMIT_TIMEOUT)?;
+            assert_eq!(count_replicas(&cell, log_node), 0, "{fault:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn log_node_that_owners_reach_but_that_cannot_recover_is_replaced() -> TestResult {
+    let mut cell = start_cell_without_zone_0()?;
+    cut_links(&mut cell, &[7], &LOG_NODES);
+    cell.restart_nodes(&[NodeId(7)], Crash::Kill);
+    cell.verify_availability(SECOND, COMMIT_TIMEOUT).map(drop)
+}
+
+#[test]
+fn only_owner_that_reaches_a_log_node_does_not_collect_its_groups() -> TestResult {
+    for log_node in [3, 7] {
+        let mut cell = start_cell_without_zone_0()?;
+        let owned_count = count_owned_groups(&cell, 11);
+        cut_links(&mut cell, &COMPUTE_NODES[1..], &[log_node]);
+        cut_links(&mut cell, &[log_node], &COMPUTE_NODES[1..]);
+        cell.verify_availability(SECOND, COMMIT_TIMEOUT)?;
+        assert_eq!(count_owned_groups(&cell, 11), owned_count, "log_node={log_node}");
+    }
+    Ok(())
+}
+
+#[test]
+fn nothing_moves_when_all_disks_are_slow() -> TestResult {
+    let mut cell = start_cell_without_zone_0()?;
+    let list_epochs =
+        |cell: &Cell| Vec::from_iter(list_groups().map(|group| cell.get_epoch(group)));
+    let epochs = list_epochs(&cell);
+    for node in LOG_NODES.map(NodeId) {
+        cell.start_fault(&Fault::SlowDisk { node, job_duration: SECOND / 5 });
+    }
+    cell.verify_availability(20 * SECOND, 2 * SECOND)?;
+    assert_eq!(list_epochs(&cell), epochs);
+    Ok(())
+}
+
+#[test]
+fn clients_leave_a_zone_that_is_cut_off_or_slow() -> TestResult {
+    let zone_nodes = start_cell_with_clients()?.list_zone(ZoneId(0));
+    for faults in [
+        vec![Fault::Isolate { nodes: zone_nodes.clone() }],
+        vec![Fault::Isolate { nodes: [&zone_nodes[..], &[NodeId(3)]].concat() }],
+        vec![
+            Fault::Delay { nodes: zone_nodes.clone(), delay: SECOND },
+            Fault::Cut { senders: zone_nodes.clone(), recipients: list_nodes(&COMPUTE_NODES) },
+        ],
+    ] {
+        let mut cell = start_cell_with_clients()?;
+        faults.iter().for_each(|fault| cell.start_fault(fault));
+        cell.verify_availability(COMMIT_TIMEOUT, COMMIT_TIMEOUT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn owner_that_most_gateways_cannot_reach_loses_its_groups() -> TestResult {
+    let mut cell = start_cell_with_clients()?;
+    cut_links(&mut cell, &GATEWAYS, &[9]);
+    cell.verify_availability(3 * SECOND, COMMIT_TIMEOUT)?;
+    assert_eq!(count_owned_groups(&cell, 9), 0);
+    Ok(())
+}
+
+#[test]
+fn takeovers_converge_under_any_delay() -> TestResult {
+    for delay in [SECOND * 7 / 10, 2 * SECOND, 8 * SECOND] {
+        let mut cell = start_cell()?;
+        stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], Crash::Kill);
+        cell.start_fault(&Fault::Delay { nodes: list_nodes(&[6, 7, 8]), delay });
+        // Claims last once probes return. The takeover needs two more round trips.
+        cell.run_for(4 * SECOND + 6 * delay)?;
+        assert_eq!(cell.list_owners(GROUP).len(), 1, "delay={delay}");
+        let epoch = cell.get_epoch(GROUP);
+        cell.run_for(10 * delay)?;
+        assert_eq!(cell.get_epoch(GROUP), epoch, "delay={delay}");
+    }
+    Ok(())
+}
+
+#[test]
+fn repeated_prepare_gets_the_tail_again_only_after_its_loss() -> TestResult {
+    let mut cell = start_cell()?;
+    stop_nodes(&mut cell, &[0, 1, 2], Crash::Kill);
+    cut_links(&mut cell, &MEMBERS, &[OWNER.0]);
+    cell.get_writer(OWNER, GROUP)
+        .expect("the owner serves")
+        .append(CommitEncoder::new(DatabaseId(100), 0).finish());
+    cell.run_for(SECOND / 10)?;
+    stop_nodes(&mut cell, &[OWNER.0, 11], Crash::Kill);
+    cell.hold_messages(|envelope| envelope.sender == NodeId(7) && get_body(envelope).is_some());
+    cell.run_for(3 * SECOND)?;
+    let lost_messages = cell.take_held_messages();
+    let is_tail =
+        |body: &&LogBody| matches!(body, LogBody::Promise { log, .. } if !log.tail.is_empty());
+    assert_eq!(lost_messages.iter().filter_map(get_body).filter(is_tail).count(), 1);
+    wait_for_owner(&mut cell, SUCCESSOR)
+}
