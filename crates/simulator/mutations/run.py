@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes each safety rule of rules.toml in turn, in a copy of the workspace, and runs the tests.
+"""Removes each rule of rules.toml in turn, in a copy of the workspace, and runs the tests.
 
 Prints one Markdown table row per rule. Exits with status 1 if the tests pass without some rule, or
 if a patch no longer applies or compiles. Arguments select the rules whose names contain them.

@@ -35,11 +35,11 @@ fn checks_stale_read_with_disk_loss_on_three_replicas() {
 }
 
 #[test]
-fn checks_change_of_map_members_with_stale_read() {
+fn checks_removal_of_map_member() {
     check_model(4, Bounds { takeovers: 1, member_changes: 1, reads: 1, ..Bounds::default() });
 }
 
 #[test]
-fn checks_change_of_map_members_with_disk_loss() {
-    check_model(3, Bounds { takeovers: 1, member_changes: 1, disk_losses: 1, ..Bounds::default() });
+fn checks_addition_of_map_member() {
+    check_model(3, Bounds { takeovers: 1, member_changes: 1, reads: 1, ..Bounds::default() });
 }

@@ -20,7 +20,8 @@ pub(super) struct Link {
     /// For how many ticks in a row some peer has offered to relay.
     offered_tick_count: u32,
     answered_probe_count: u32,
-    is_probe_answered: bool,
+    /// Ticks since the direct path last answered a probe.
+    probe_age: u32,
 }
 
 impl Link {
@@ -34,7 +35,7 @@ impl Link {
             silence_limit,
             offered_tick_count: 0,
             answered_probe_count: 0,
-            is_probe_answered: false,
+            probe_age: u32::MAX,
         }
     }
 
@@ -75,7 +76,7 @@ impl Link {
     }
 
     pub fn record_probe_reply(&mut self) {
-        self.is_probe_answered = true;
+        self.probe_age = 0;
     }
 
     /// Starts the next generation, which detaches every session of the current one.
@@ -88,8 +89,8 @@ impl Link {
     /// `is_drained` is whether the link is draining and no session would notice its reopening.
     pub fn handle_tick(&mut self, relay: Option<NodeId>, is_drained: bool) {
         self.silent_tick_count = self.silent_tick_count.saturating_add(1);
-        let is_answered = std::mem::take(&mut self.is_probe_answered);
-        let is_counted = is_answered && !self.is_draining();
+        let is_counted = self.probe_age == 0 && !self.is_draining();
+        self.probe_age = self.probe_age.saturating_add(1);
         self.answered_probe_count = if is_counted { self.answered_probe_count + 1 } else { 0 };
 
         // A compute node that has just started reaches some gateways a moment before the others.
@@ -99,7 +100,8 @@ impl Link {
         let next_hop = if is_drained {
             self.id.compute
         } else if self.silent_tick_count >= self.silence_limit {
-            relay.unwrap_or(self.id.compute)
+            // A lossy direct path is better than a series of silent relays.
+            relay.filter(|_| self.probe_age >= self.silence_limit).unwrap_or(self.id.compute)
         } else {
             self.next_hop
         };

@@ -4,13 +4,17 @@
 //! it is as new as a version that was read by quorum. Otherwise a node with a lost disk could vote
 //! in a generation that it had already helped to close.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
 use celldb_protocol::{CellMap, NodeId};
 
 use super::environment::Environment;
-use crate::time::{RETRY_TICKS, Tick};
+use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
+
+/// A peer that has not answered may not hear this node, so the others are asked for this long.
+const PEER_RETRY_TICKS: Tick = TICKS_PER_SECOND;
 
 #[derive(Debug, Default)]
 pub(super) struct MapFollower {
@@ -18,6 +22,7 @@ pub(super) struct MapFollower {
     /// The version that the quorum read returned.
     required_version: Option<u64>,
     next_request_at: Tick,
+    unanswered_requests: BTreeMap<NodeId, Tick>,
 }
 
 impl MapFollower {
@@ -54,7 +59,14 @@ impl MapFollower {
     /// Requests the map from `peer` if its `version` is newer.
     pub fn observe_version(&mut self, peer: NodeId, version: u64, environment: &mut Environment) {
         let known_version = self.map.as_ref().map_or(0, |map| map.version);
-        if version > known_version && environment.now >= self.next_request_at {
+        if version > known_version
+            && environment.now >= self.next_request_at
+            && self
+                .unanswered_requests
+                .get(&peer)
+                .is_none_or(|sent_at| environment.now - sent_at >= PEER_RETRY_TICKS)
+        {
+            self.unanswered_requests.insert(peer, environment.now);
             self.next_request_at = environment.now + RETRY_TICKS;
             environment.outbox.send_map(peer, MapMessage::GetMap { known_version });
         }
@@ -64,6 +76,7 @@ impl MapFollower {
         if self.map.as_ref().is_none_or(|known_map| known_map.version < map.version) {
             self.map = Some(map);
             self.next_request_at = 0;
+            self.unanswered_requests.clear();
         }
     }
 }

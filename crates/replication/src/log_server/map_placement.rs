@@ -4,7 +4,7 @@
 //! heartbeats. A stale one is harmless, because its recovery would find no quorum (LOG-5).
 
 use celldb_protocol::encoding::DecodeError;
-use celldb_protocol::map::GroupPlacement;
+use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Role};
 use celldb_protocol::{CellMap, GroupId};
 use celldb_storage::LogStore;
 
@@ -32,6 +32,27 @@ impl LogServer {
             tracing::info!(placement.generation, ?members, "the cell map has a new replica set");
             self.environment.store.put_metadata(MAP_PLACEMENT_KEY, encode_metadata(placement));
             self.set_map_placement(placement);
+        }
+    }
+
+    /// A log node that has returned is added only once the map has recovered. Its removal must not
+    /// keep it from helping with that.
+    pub(super) fn find_map_substitute(&mut self) {
+        let Some(map_group) =
+            self.groups.get_mut(&GroupId::MAP).filter(|group| group.is_recovering())
+        else {
+            return;
+        };
+        let (owner, members) = (&self.map_owner.owner, &self.map_owner.get_placement().members);
+        let is_substitute = |node| {
+            let mut zone_members =
+                members.iter().filter(|member| member.zone == owner.get_map().nodes[&node].zone);
+            owner.get_health().get_heartbeat(node).is_some()
+                && zone_members.clone().count() < MAP_MEMBERS_PER_ZONE
+                && zone_members.all(|member| member.node != node)
+        };
+        if owner.get_map().list_nodes(Role::Log).any(is_substitute) {
+            map_group.replica.record_substitute();
         }
     }
 

@@ -229,6 +229,7 @@ impl LogServer {
             hosted_group.replica.end_grace_period(|peer| self.seen_peers.is_absent(peer, now));
             hosted_group.drive_replica(&mut self.environment, Replica::tick);
         }
+        self.find_map_substitute();
         self.advance_transfers();
         if self.environment.now.is_multiple_of(PROBE_TICKS) {
             self.send_probes();

@@ -25,6 +25,7 @@ pub(super) struct Recovery {
     pub incarnation: Option<Incarnation>,
     replies: BTreeMap<NodeId, RecoverReply>,
     elapsed: Tick,
+    has_substitute: bool,
 }
 
 /// What the recovering replica contributes to its own quorum, if it is a member.
@@ -65,7 +66,9 @@ impl Recovery {
             return intact_count >= read_quorum || is_new_group;
         }
         // One responder more than a read quorum tolerates one disk that is empty or secretly old.
-        self.elapsed >= GRACE_TICKS && responder_count > read_quorum && intact_count >= read_quorum
+        self.elapsed >= GRACE_TICKS
+            && responder_count + usize::from(self.has_substitute) > read_quorum
+            && intact_count >= read_quorum
     }
 }
 
@@ -96,6 +99,13 @@ impl Replica {
         };
         if self.members.iter().all(is_settled) {
             recovery.elapsed = recovery.elapsed.max(GRACE_TICKS);
+        }
+    }
+
+    /// Counts a running log node that the map lacks like a member with an empty disk.
+    pub(crate) fn record_substitute(&mut self) {
+        if let Mode::Recovering(recovery) = &mut self.mode {
+            recovery.has_substitute = true;
         }
     }
 
@@ -211,7 +221,12 @@ impl Replica {
         context: &mut ReplicaContext,
     ) {
         self.last_request.sequence += 1;
-        self.mode = Mode::Recovering(Recovery { incarnation, replies: BTreeMap::new(), elapsed });
+        self.mode = Mode::Recovering(Recovery {
+            incarnation,
+            replies: BTreeMap::new(),
+            elapsed,
+            has_substitute: false,
+        });
         self.send_recover(context);
     }
 

@@ -30,7 +30,7 @@ pub struct Bounds {
     pub reads: u8,
     /// Writers of the one repair, which replaces the last member with a new node.
     pub repair_attempts: u8,
-    /// Removals or additions of the last member or a new node. Any makes the group the map group.
+    /// Any makes the group the map group. Three members gain one, and more lose one.
     pub member_changes: u8,
     /// Restarts with an intact disk.
     pub restarts: u8,
@@ -112,7 +112,7 @@ impl GroupModel {
             let is_member = |node| members.iter().any(|member| member.node == NodeId(node));
             let nodes = [self.member_count - 1, self.member_count].into_iter();
             let allowed_nodes =
-                nodes.filter(|node| !is_member(*node) || members.len() > MIN_MEMBER_COUNT);
+                nodes.filter(|node| is_member(*node) == (members.len() > MIN_MEMBER_COUNT));
             actions.extend(allowed_nodes.map(|node| Action::ToggleMember { node }));
         }
         for writer in (0..group.writers.len()).filter(|index| group.writers[*index].is_serving()) {
@@ -160,6 +160,15 @@ impl GroupModel {
 /// The first phase of a recovery changes no peer, and reads only what the node itself announced.
 fn run_first_recovery_phase(group: &mut Group, node: u32) {
     group.exchange_packets(NodeId(node), &Vec::from_iter(0..group.nodes.len() as u32));
+}
+
+fn learn_generation(group: &mut Group, node: u32, generation: u32) {
+    group.learn_generation(node, generation);
+    if group.id == GroupId::MAP
+        && group.nodes[node as usize].replica.get_state() != ReplicaState::Voting
+    {
+        run_first_recovery_phase(group, node);
+    }
 }
 
 /// Returns the generation that the recipient of `packet` must know for its reply to count.
@@ -212,7 +221,7 @@ impl Model for GroupModel {
                     .get(packet.recipient.0 as usize)
                     .is_some_and(|node| node.generation < generation)
                 {
-                    group.learn_generation(packet.recipient.0, generation);
+                    learn_generation(group, packet.recipient.0, generation);
                 }
                 group.deliver_packet(&packet, is_reply_delayed);
             }
@@ -241,10 +250,7 @@ impl Model for GroupModel {
                 group.toggle_member(node);
             }
             Action::LearnPlacement { node, generation } => {
-                group.learn_generation(node, generation);
-                if group.id == GroupId::MAP {
-                    run_first_recovery_phase(group, node);
-                }
+                learn_generation(group, node, generation)
             }
             Action::Restart { node, content } => {
                 remaining.restarts -= u8::from(content == DiskContent::Intact);

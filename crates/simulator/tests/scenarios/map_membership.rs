@@ -85,6 +85,18 @@ fn map_returns_to_nine_members_and_then_survives_the_loss_of_another_zone() -> T
     cell.verify_map()
 }
 
+#[test]
+fn removed_member_that_returns_lets_four_members_start() -> TestResult {
+    let (mut cell, loss) = lose_zone_and_node()?;
+    stop_nodes(&mut cell, &[0, 1, 2, 8], Crash::PowerLoss);
+    cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(cell.list_owners(GROUP), []);
+    cell.end_fault(&loss);
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}
+
 /// Together they are a majority of the first nine members.
 #[test]
 fn removed_members_and_a_rolled_back_survivor_do_not_revive_the_old_map() -> TestResult {
