@@ -7,7 +7,8 @@ use super::model::TenantModel;
 use super::requests::parse_payment_columns;
 use crate::postgres::{Connection, QueryError};
 
-const PROBE_BATCH_SIZE: u32 = 256;
+/// Each key costs a cold page, and most databases have few new payments, so batches grow to this.
+const MAX_BATCH_SIZE: u32 = 256;
 /// More consecutive payments than can have failed in one run.
 const MAX_GAP_LENGTH: u32 = 1 << 18;
 const UNDEFINED_TABLE: &str = "42P01";
@@ -47,12 +48,13 @@ pub async fn adopt_data(
         && next_index
             < payments.last().map_or(dataset.history_count, |last| last.index) + MAX_GAP_LENGTH
     {
+        let batch_size = (next_index - dataset.history_count).clamp(8, MAX_BATCH_SIZE);
         let candidates =
-            (next_index..next_index + PROBE_BATCH_SIZE).map(|index| dataset.get_payment(index));
+            (next_index..next_index + batch_size).map(|index| dataset.get_payment(index));
         let stored = select_stored_payments(connection, candidates.collect()).await?;
         missing_cents -= stored.iter().map(|payment| payment.amount.0).sum::<i64>();
         payments.extend(stored);
-        next_index += PROBE_BATCH_SIZE;
+        next_index += batch_size;
     }
     Ok((missing_cents == 0).then(|| {
         let mut model = initial.clone();
