@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::history::Answer;
-use super::operation::Operation;
 use super::operation::Table::{self, *};
+use super::operation::{MAX_ITEM_ID, Operation};
 
 const MAX_CHARGE_SUM: i64 = 10;
 
@@ -194,7 +194,10 @@ impl Execution<'_> {
             Operation::Savepoint => savepoint.clone_from(work),
             Operation::RollbackToSavepoint => work.clone_from(savepoint),
             Operation::CheckConstraints => work.are_constraints_immediate = true,
-            Operation::TruncateItems => drop(self.delete(Items, |_, _| true)),
+            // It locks absent keys too, which rules out the versions from before its wait.
+            Operation::TruncateItems => {
+                (1..=MAX_ITEM_ID).for_each(|id| self.write_row((Items, id), None))
+            }
             _ => {}
         }
     }

@@ -120,6 +120,8 @@ pub enum Table {
 pub const TABLES: [Table; 6] =
     [Table::Accounts, Table::Cards, Table::Entries, Table::Charges, Table::Jobs, Table::Items];
 
+pub const MAX_ITEM_ID: i64 = 150 + 60;
+
 const ALTERATIONS: [&str; 7] = [
     "CREATE INDEX IF NOT EXISTS odd_items ON items (value, id) WHERE id % 2 = 1",
     "DROP INDEX IF EXISTS odd_items",
