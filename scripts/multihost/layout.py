@@ -134,7 +134,8 @@ def plan_cell(executable: Path, database_count: int, rate: int) -> tuple[dict[st
     options += [f"--requests-per-second={rate}", "--data-gib=1"]
     plan = subprocess.check_output([executable, "plan", *options], text=True)
     rows = re.findall(rf"^({'|'.join(ROLES)}) +(\d+)", plan, re.MULTILINE)
-    return {role: int(count) for role, count in rows}, plan[plan.index("[cells.settings]") :]
+    settings = plan[plan.index("[cells.settings]") :] + "allow_no_archive = true\n"
+    return {role: int(count) for role, count in rows}, settings
 
 
 def divide_hosts(hosts: list[str], cell_count: int, minimum: int, key: str) -> list[list[str]]:
