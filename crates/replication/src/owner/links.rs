@@ -94,9 +94,11 @@ impl LinkMonitor {
             .collect()
     }
 
-    /// Returns the latency of `log_node` if its replies keep arriving, however late.
+    /// Returns the latency of `log_node` if its replies keep arriving, however late. It has no
+    /// bound if most are lost.
     pub fn get_latency(&self, log_node: NodeId, now: Tick) -> Option<Tick> {
         let link = self.links.get(&log_node)?;
-        (now - link.replied_at <= self.failure_timeout).then_some(link.latency)
+        let latency = if link.loss_score.is_slow() { Tick::MAX } else { link.latency };
+        (now - link.replied_at <= self.failure_timeout).then_some(latency)
     }
 }
