@@ -247,13 +247,25 @@ impl Session {
     fn handle_error(&mut self, error: &SqlError, tag: u8, next_offset: u32) -> SqlResult<()> {
         self.attachment.check_open()?;
         self.copy = None;
-        if error.state != SqlState::SERIALIZATION_FAILURE || !self.restart_transaction()? {
+        if !self.is_conflict(error) || !self.restart_transaction()? {
             let phase = self.output.progress.phase;
             let is_simple = matches!(phase, Phase::Query { .. } | Phase::CopyQuery { .. });
             self.report_error(error, is_simple || matches!(tag, b'Q' | b'S' | b'F'));
             self.output.progress.message_offset = next_offset;
         }
         Ok(())
+    }
+
+    /// A query locks no table, so DDL can also change its result type between its compilation and its
+    /// execution in one request.
+    fn is_conflict(&self, error: &SqlError) -> bool {
+        let has_parsed = |point: &RestartPoint| {
+            matches!(self.output.progress.phase, Phase::Query { .. })
+                || point.statement_version != self.statements.get_version()
+        };
+        error.state == SqlState::SERIALIZATION_FAILURE
+            || (*error == SqlError::changed_result_type()
+                && self.restart_point.as_ref().is_some_and(has_parsed))
     }
 
     fn report_error(&mut self, error: &SqlError, is_ready: bool) {
