@@ -120,6 +120,17 @@ def check_each_difference_needs_acceptance(servers: Servers) -> None:
         assert "2026-01-02" in servers.run_psql(url, "TABLE names")
 
 
+def check_shadowed_builtin_is_a_difference(servers: Servers) -> None:
+    script = """CREATE FUNCTION lower(text) RETURNS text RETURN 'custom';
+        CREATE DOMAIN money AS bigint;
+        ALTER DATABASE :"DBNAME" SET search_path = public, pg_catalog"""
+    with create_migration(servers, script) as migration:
+        errors = migration.check_refusal("--accept name_resolution")
+        assert "public.lower(text)" in errors and "public.money" in errors, errors
+        migration.run_on_source('DROP DOMAIN money; ALTER DATABASE :"DBNAME" RESET search_path')
+        migration.run_import()
+
+
 def check_late_refusal_leaves_nothing(servers: Servers) -> None:
     """The index is valid syntax, and is refused only after the rows have been copied."""
     index = "CREATE INDEX refused ON payments (int4range(id, id))"
@@ -175,6 +186,7 @@ def main() -> None:
     servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
     for check in (
         check_each_difference_needs_acceptance,
+        check_shadowed_builtin_is_a_difference,
         check_late_refusal_leaves_nothing,
         check_changed_content_is_detected,
         check_source_failures_leave_nothing,

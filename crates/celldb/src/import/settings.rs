@@ -14,6 +14,7 @@ use super::source::Source;
 const SECURE_SEARCH_PATH: &str = "SHOW search_path; SET search_path = pg_catalog";
 
 const SETTINGS: &str = include_str!("settings.sql");
+const SHADOWING_OBJECTS: &str = include_str!("shadowing_objects.sql");
 
 /// The columns of `pg_database` depend on the version, so they are read from JSON.
 const LOCALE: &str = "SELECT pg_encoding_to_char(encoding) AS encoding,
@@ -42,15 +43,24 @@ struct Locale {
     is_libc: bool,
 }
 
+#[derive(Deserialize)]
+struct ShadowingObject {
+    description: String,
+}
+
 /// What a new session of the URL's role gets from the source.
 pub struct SourceSettings {
     settings: Vec<Setting>,
     locale: Locale,
+    /// The objects that `search_path` prefers to a built-in one.
+    shadowing_objects: Vec<ShadowingObject>,
 }
 
 impl SourceSettings {
     /// Must be the first request to `source`, because later ones change its settings.
     pub async fn read(source: &mut Source) -> anyhow::Result<Self> {
+        let first_schema =
+            source.run_statements("SELECT (pg_catalog.current_schemas(true))[1]").await?;
         let search_path = source.run_statements(SECURE_SEARCH_PATH).await?;
         let mut settings: Vec<Setting> = source.query_rows(SETTINGS).await?;
         if let Some(setting) = settings.iter_mut().find(|setting| setting.name == "search_path") {
@@ -58,7 +68,11 @@ impl SourceSettings {
         }
         let locale =
             source.query_rows(LOCALE).await?.pop().context("pg_database lacks the source")?;
-        Ok(Self { settings, locale })
+        let shadowing_objects = match first_schema.as_str() {
+            "public" => source.query_rows(SHADOWING_OBJECTS).await?,
+            _ => Vec::new(),
+        };
+        Ok(Self { settings, locale, shadowing_objects })
     }
 
     /// Stores the settings in the database of `target`, and leaves its session as it was.
@@ -72,6 +86,11 @@ impl SourceSettings {
         }
         let mut differences = self.locale.list_differences();
         differences.extend(self.compare_roles());
+        differences.extend(describe_list(
+            "name_resolution",
+            "search_path prefers these to built-in objects, and celldb searches pg_catalog first",
+            self.shadowing_objects.iter().map(|object| object.description.clone()).collect(),
+        ));
         for Setting { name, value, .. } in
             self.settings.iter().filter(|setting| !setting.is_default)
         {
