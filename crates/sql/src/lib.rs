@@ -19,6 +19,7 @@ mod routine;
 mod row_buffer;
 pub mod row_image;
 mod schema_support;
+pub mod search_path;
 pub mod settings;
 mod sqlite;
 mod system_catalog;

@@ -11,12 +11,13 @@ use crate::bind::{Binder, Clause, Parameters, Recording};
 use crate::catalog::{Bindings, Catalog, Column, StoredBody, StoredExpr, Table, Trigger};
 use crate::deparse::{Style, add_conversions, format_expression};
 use crate::lower;
+use crate::search_path::SearchPathUsage;
 use crate::tree::Expr;
 
 /// What the query of a view or of `CREATE TABLE AS` returns.
 pub(crate) struct QueryDescription {
     pub columns: Vec<ResultColumn>,
-    pub uses_search_path: bool,
+    pub search_path: SearchPathUsage,
     /// A column may be an array of a domain, which is described as one of the base type.
     pub has_nominal_array: bool,
 }
@@ -151,6 +152,6 @@ pub(crate) fn describe_query(query: &ast::Query, catalog: &Catalog) -> SqlResult
     let columns = binder.bind_typed_query(query)?.columns;
     let has_nominal_array =
         columns.iter().any(|column| binder.may_be_nominal_array(column.get_type()));
-    let uses_search_path = binder.findings.usage.uses_search_path;
-    Ok(QueryDescription { columns, uses_search_path, has_nominal_array })
+    let search_path = binder.findings.usage.search_path;
+    Ok(QueryDescription { columns, search_path, has_nominal_array })
 }

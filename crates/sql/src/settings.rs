@@ -285,7 +285,7 @@ impl Definition {
     }
 }
 
-fn split_schemas(search_path: &str) -> impl Iterator<Item = String> {
+pub(crate) fn split_schemas(search_path: &str) -> impl Iterator<Item = String> {
     search_path.split(',').map(str::trim).map(|name| match name.strip_prefix('"') {
         Some(quoted_name) => quoted_name.trim_end_matches('"').to_owned(),
         None => name.to_ascii_lowercase(),

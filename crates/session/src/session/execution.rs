@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::EmptyMessage;
-use celldb_sql::catalog::{Catalog, check_search_path};
+use celldb_sql::catalog::Catalog;
 use celldb_sql::{CommandTag, CursorPosition, Plan, ResultColumn, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_error};
@@ -227,7 +227,10 @@ impl Session {
     }
 
     pub(super) fn check_search_path(&self, plan: &Plan) -> SqlResult<()> {
-        check_search_path(plan.uses_search_path(), || self.context.searches_user_schema())
+        plan.get_search_path_usage().check_path(
+            || self.context.searches_user_schema(),
+            || self.context.get_setting("search_path"),
+        )
     }
 
     /// Returns a destination that sends `row_limit` rows to the client and spools the rest.

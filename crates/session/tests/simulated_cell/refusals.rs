@@ -48,3 +48,31 @@ fn portal_returns_no_locked_row_that_its_transaction_has_changed() {
         });
     }
 }
+
+#[test]
+fn refuses_call_that_search_path_resolves_to_override_of_built_in_function() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE FUNCTION lower(text) RETURNS text RETURN 'custom'").await;
+        let paths =
+            [("public", false), ("public, pg_catalog", true), ("pg_catalog, public", false)];
+        for (search_path, is_refused) in paths {
+            client.query(&format!("SET search_path = {search_path}")).await;
+            for statement in [
+                "SELECT lower('A')",
+                "CREATE VIEW names AS SELECT lower('A')",
+                "CREATE TABLE names (name text DEFAULT lower('A'))",
+                "CREATE FUNCTION get_name() RETURNS text RETURN lower('A')",
+                "DO $$ BEGIN PERFORM lower('A'); END $$",
+            ] {
+                let reply = client.query(&format!("BEGIN; {statement}")).await;
+                assert_eq!(reply.contains("ERROR"), is_refused, "{statement}: {reply}");
+                assert_eq!(reply.contains("0A000"), is_refused, "{statement}: {reply}");
+                client.query("ROLLBACK").await;
+            }
+            let reply =
+                client.query("SELECT public.lower('A'), pg_catalog.lower('A'), upper('a')").await;
+            assert!(reply.contains("(custom,a,A)"), "{search_path}: {reply}");
+        }
+    });
+}

@@ -141,7 +141,7 @@ impl<'a> Binder<'a> {
             return Cow::Owned(TypeName { name, ..type_name.clone() });
         }
         let usage = &mut self.findings.usage;
-        usage.uses_search_path |= catalog.needs_search_path(type_name);
+        usage.search_path.finds_user_object |= catalog.needs_search_path(type_name);
         if let Some(recording) = &mut usage.recording
             && let Ok((value_type, _)) = catalog.resolve_value_type(type_name)
             && let Some(id) = value_type.get_object_id()

@@ -123,7 +123,7 @@ impl Binder<'_> {
                 columns,
             ));
         }
-        self.findings.usage.uses_search_path |= name.schema.is_none();
+        self.findings.usage.search_path.finds_user_object |= name.schema.is_none();
         self.bind_user_relation(self.catalog.resolve_relation(name)?, name)
     }
 

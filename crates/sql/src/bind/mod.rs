@@ -57,6 +57,7 @@ pub(crate) use table::check_copied_column;
 pub(crate) use variable::{Shape, Variable};
 
 use crate::catalog::{Bindings, Catalog, ColumnId, Oid, TypeDescriptor};
+use crate::search_path::SearchPathUsage;
 use crate::tree::{ColumnRef, Expr, SourceId, Statement, Step, StoredTable};
 
 pub(crate) struct Binder<'a> {
@@ -139,8 +140,7 @@ pub(crate) struct Usage {
     /// Relations, types, functions and extensions.
     pub object_ids: BTreeSet<Oid>,
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
-    /// The name of a user's relation, type or function has no schema.
-    pub uses_search_path: bool,
+    pub search_path: SearchPathUsage,
     /// The value of a literal depends on the time or the time zone.
     pub has_time_literals: bool,
     /// An argument of a user's function does not have the type of its parameter.

@@ -85,6 +85,8 @@ impl<'a> Binder<'a> {
         let may_be_built_in =
             !is_bound && call.name.schema.is_none() && call.named_arguments.is_empty();
         let built_in = find_built_in_signature(name, &types).filter(|_| may_be_built_in);
+        self.findings.usage.search_path.hides_user_function |=
+            built_in.as_ref().is_some_and(|built_in| signatures.contains(&&built_in[..]));
         // A built-in function comes first in the search path, so only a closer match beats it.
         let is_closer = |index: &usize| {
             built_in.as_ref().is_none_or(|built_in| {
@@ -97,7 +99,7 @@ impl<'a> Binder<'a> {
                 if signatures.iter().filter(|types| **types == signatures[index]).count() == 1 =>
             {
                 check_plain_call(call)?;
-                self.findings.usage.uses_search_path |= call.name.schema.is_none();
+                self.findings.usage.search_path.finds_user_object |= call.name.schema.is_none();
                 self.findings.usage.has_converted_arguments |= candidates[index].types != types;
                 self.record_call(call.name.position, candidates[index].describe_call(&types));
                 self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
@@ -258,7 +260,7 @@ impl<'a> Binder<'a> {
         let index = select_overload(function.signatures, &types)
             .ok_or_else(|| create_undefined_error(name, &types))?;
         self.findings.usage.object_ids.insert(id);
-        self.findings.usage.uses_search_path |= call.name.schema.is_none();
+        self.findings.usage.search_path.finds_user_object |= call.name.schema.is_none();
         let arguments = self.coerce_all(arguments, function.signatures[index])?;
         let callee = Callee::from_builtin(
             &function.builtin,

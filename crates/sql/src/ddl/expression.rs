@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::{Expr, ExprKind, Literal};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, Volatility, sql_error};
 
 use super::SchemaEditor;
-use crate::catalog::{Column, ColumnDefault, StoredExpr, Table, check_search_path};
+use crate::catalog::{Column, ColumnDefault, StoredExpr, Table};
 use crate::deparse::Canonicalizer;
 
 use crate::schema_support::{
@@ -19,8 +19,7 @@ impl SchemaEditor<'_> {
         table: &Table,
         literal_type: Type,
     ) -> SqlResult<StoredExpr> {
-        let uses_search_path = record_expression(expr, table, &self.catalog)?.uses_search_path;
-        check_search_path(uses_search_path, || self.host.searches_user_schema())?;
+        self.check_path_usage(record_expression(expr, table, &self.catalog)?.search_path)?;
         let environment = &self.create_environment();
         Canonicalizer { table, environment }.create_stored(expr, literal_type)
     }

@@ -14,7 +14,7 @@ use super::naming::{check_creation_schema, find_duplicate};
 use crate::bind::{Recording, check_not_row_identifier};
 use crate::catalog::{
     Bindings, Column, Domain, Extension, Function, FunctionResult, Item, Object, Oid, Parameter,
-    Table, Trigger, ValueType, check_search_path, is_in_user_schema,
+    Table, Trigger, ValueType, is_in_user_schema,
 };
 use crate::execute::{check_sql_function, record_return_clause};
 use crate::routine::extension::find_extension;
@@ -90,7 +90,7 @@ impl SchemaEditor<'_> {
             error.position = None;
             error
         })?;
-        check_search_path(recording.uses_search_path, || self.host.searches_user_schema())?;
+        self.check_path_usage(recording.search_path)?;
         recording.finish(&self.create_environment())
     }
 

@@ -38,6 +38,7 @@ use crate::catalog::{
     Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists, check_search_path,
 };
 use crate::environment::Environment;
+use crate::search_path::SearchPathUsage;
 use crate::{CommandTag, Host, SqlConnection, system_catalog};
 
 /// Bounds the steps that compare each element of a statement with the others.
@@ -240,6 +241,13 @@ impl SchemaEditor<'_> {
 
     fn check_name_search(&self, name: &QualifiedName) -> SqlResult<()> {
         check_search_path(name.schema.is_none(), || self.host.searches_user_schema())
+    }
+
+    fn check_path_usage(&self, usage: SearchPathUsage) -> SqlResult<()> {
+        usage.check_path(
+            || self.host.searches_user_schema(),
+            || self.host.get_setting("search_path"),
+        )
     }
 
     fn check_type_search(&self, type_name: &TypeName) -> SqlResult<()> {

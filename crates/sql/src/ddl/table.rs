@@ -9,7 +9,7 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::SchemaEditor;
 use super::column::append_column;
 use super::naming::find_duplicate;
-use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA, check_search_path};
+use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA};
 use crate::execute::run_with_truncate_triggers;
 use crate::schema_support::{QueryDescription, describe_query};
 
@@ -103,7 +103,7 @@ impl SchemaEditor<'_> {
         column_names: &[String],
     ) -> SqlResult<QueryDescription> {
         let mut description = describe_query(query, &self.catalog)?;
-        check_search_path(description.uses_search_path, || self.host.searches_user_schema())?;
+        self.check_path_usage(description.search_path)?;
         if column_names.len() > description.columns.len() {
             return Err(sql_error!(SYNTAX_ERROR, "too many column names were specified"));
         }

@@ -15,6 +15,7 @@ use crate::bind::{Binder, Parameters, Recording, TableUse};
 use crate::catalog::{Catalog, Oid, TypeDescriptor};
 use crate::ddl;
 use crate::execute::Program;
+use crate::search_path::SearchPathUsage;
 use crate::tree::Expr;
 
 /// One column of a statement's result, as a `RowDescription` message reports it.
@@ -95,7 +96,7 @@ pub struct Plan {
     calls_locking_function: bool,
     has_effects_per_row: bool,
     needs_literals: bool,
-    uses_search_path: bool,
+    search_path: SearchPathUsage,
     has_time_literals: bool,
     has_converted_arguments: bool,
     /// Computed by the first [`Plan::write_conversions`].
@@ -158,7 +159,12 @@ impl Plan {
             has_time_literals: false,
             has_converted_arguments: false,
             recording: OnceCell::new(),
-            uses_search_path: get_object_names(&statement).iter().any(|name| name.schema.is_none()),
+            search_path: SearchPathUsage {
+                finds_user_object: get_object_names(&statement)
+                    .iter()
+                    .any(|name| name.schema.is_none()),
+                hides_user_function: false,
+            },
         };
         let command = match &*statement {
             Statement::Query(_) => "SELECT",
@@ -213,7 +219,7 @@ impl Plan {
             locks_rows: findings.locks_rows,
             calls_locking_function: findings.calls_locking_function,
             has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),
-            uses_search_path: findings.usage.uses_search_path,
+            search_path: findings.usage.search_path,
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
             needs_literals: findings.needs_literals,
@@ -301,9 +307,8 @@ impl Plan {
         self.writes_rows && !matches!(self.kind, PlanKind::Program(_))
     }
 
-    /// Returns whether the statement names one of the user's objects without the schema `public`.
-    pub fn uses_search_path(&self) -> bool {
-        self.uses_search_path
+    pub fn get_search_path_usage(&self) -> SearchPathUsage {
+        self.search_path
     }
 
     /// Returns the SQLite queries that find the statement's rows, for inspection of their plans.

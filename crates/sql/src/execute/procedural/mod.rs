@@ -32,11 +32,12 @@ use crate::ResultColumn;
 use crate::bind::{Recording, Shape};
 use crate::catalog::{
     Bindings, Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, USER_SCHEMA,
-    ValueType, check_search_path,
+    ValueType,
 };
 use crate::environment::Environment;
 use crate::routine::{Callee, has_null};
 use crate::row_buffer::RowBuffer;
+use crate::search_path::SearchPathUsage;
 
 /// The stack that nested calls may use. The rest of a coroutine's 8 MiB is left for compiling and
 /// running the innermost statement.
@@ -233,13 +234,21 @@ impl<'a> Interpreter<'a> {
         &self.caller.connection.procedural
     }
 
-    fn check_search_path(&self, uses_search_path: bool) -> SqlResult<()> {
-        check_search_path(uses_search_path, || {
-            match self.get_state().find_search_path(self.get_catalog()) {
-                Some(schemas) => schemas.iter().any(|schema| schema == USER_SCHEMA),
-                None => self.caller.host.searches_user_schema(),
+    fn check_search_path(&self, finds_user_object: bool) -> SqlResult<()> {
+        self.check_path_usage(SearchPathUsage { finds_user_object, hides_user_function: false })
+    }
+
+    fn check_path_usage(&self, usage: SearchPathUsage) -> SqlResult<()> {
+        let host = self.caller.host;
+        match self.get_state().find_search_path(self.get_catalog()) {
+            Some(schemas) => usage.check_path(
+                || schemas.iter().any(|schema| schema == USER_SCHEMA),
+                || Some(schemas.join(",")),
+            ),
+            None => {
+                usage.check_path(|| host.searches_user_schema(), || host.get_setting("search_path"))
             }
-        })
+        }
     }
 
     fn run_function(self, function: &Function) -> SqlResult<Vec<Vec<Value>>> {

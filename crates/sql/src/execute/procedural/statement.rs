@@ -21,6 +21,7 @@ use crate::execute::evaluate::Inputs;
 use crate::execute::unfetched_rows::watch_locked_rows;
 use crate::execute::{Executor, Program};
 use crate::row_buffer::RowBuffer;
+use crate::search_path::SearchPathUsage;
 use crate::tree::{self, Expr, QueryBody, Select, Step};
 use crate::{CursorPosition, ResultColumn, RowSink};
 
@@ -44,7 +45,7 @@ struct Compiled {
     expression: Option<Expr>,
     columns: Rc<[ResultColumn]>,
     tables: TableUse,
-    uses_search_path: bool,
+    search_path: SearchPathUsage,
     has_effects_per_row: bool,
     locks_rows: bool,
     /// The fields of the only output, if that is a record and they are known.
@@ -183,7 +184,11 @@ impl Interpreter<'_> {
             columns: bound.main.get_columns().into(),
             program: Program::new(bound, Vec::new(), catalog)?,
             tables: binder.findings.tables,
-            uses_search_path: binder.findings.usage.uses_search_path && bindings.is_none(),
+            search_path: if bindings.is_none() {
+                binder.findings.usage.search_path
+            } else {
+                SearchPathUsage::default()
+            },
             has_effects_per_row: binder.findings.has_effects_per_row,
         })
     }
@@ -259,7 +264,7 @@ impl Interpreter<'_> {
         row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
         let Compiled { program, expression, columns, tables, .. } = compiled;
-        self.check_search_path(compiled.uses_search_path)?;
+        self.check_path_usage(compiled.search_path)?;
         let state = self.get_state();
         if program.writes_rows() || compiled.locks_rows {
             self.caller.host.check_writable("a statement that writes or locks rows")?;
@@ -361,7 +366,7 @@ impl Interpreter<'_> {
         let catalog =
             self.new_catalog.clone().unwrap_or_else(|| Rc::new(self.caller.catalog.clone()));
         let plan = crate::compile(statement, &[], &catalog).map_err(remove_position)?;
-        self.check_search_path(plan.uses_search_path())?;
+        self.check_path_usage(plan.get_search_path_usage())?;
         if plan.always_writes() {
             host.check_writable(plan.get_command())?;
         }
