@@ -73,6 +73,19 @@ That needs a log per database, or an idle database would pin its group's log for
 
 A multipart upload would get a huge commit stored, but its group would still wait for it. A round now only notes a large batch as pending and drops its bytes. A job per database reads it again. The log is read twice for heavy writers, and in return nothing is buffered and any node can continue.
 
+## Lag
+
+One run each, with `celldb dev --archive`, the default settings, 100 databases and `celldb bench --rate 500`. The figure is the highest age of `celldb_archive_time_seconds`, sampled ten times a second. The build was not a release build, and the machine's load average was up to 540 on 32 cores.
+
+| | Healthy | A zone and control frozen: first 15 s | Next 15 s | Resumed |
+|---|---|---|---|---|
+| First version | 17.3 s | 5.6 s | 5.7 s | 5.9 s |
+| With the changes below | 5.9 s | 7.6 s | 6.3 s | 5.8 s |
+
+The likely cause of the 17 s was that a poll waited a fixed 500 ms, and a group with too few replies then lost a whole round. The 500 ms now start when most nodes have replied, and an incomplete poll is repeated at once.
+
+One test lost the times of a whole outage: the writer asked for the samples once, and went on without them. That request is now repeated when it fails or is slow.
+
 ## Left open
 
 - A group's other databases wait while a large commit is read from the log nodes. Log nodes could return record headers alone.

@@ -78,9 +78,12 @@ impl History {
         state: &GroupState,
     ) -> Result<Timestamp, HeadError> {
         let (store, key) = (self.open_heads(group), format_key(state.sequence));
-        // A repeated request finds its own head.
-        if store.create_object(&key, state).await?.is_some_and(|existing| existing != *state) {
-            return Err(HeadError::Fenced);
+        match store.create_object(&key, state).await {
+            // A repeated request finds its own head.
+            Ok(existing) if existing.as_ref().is_none_or(|existing| existing == state) => {}
+            // The other writer may have deleted its head before this one could read it.
+            Ok(_) | Err(StoreError::Missing(_)) => return Err(HeadError::Fenced),
+            Err(error) => return Err(error.into()),
         }
         let heads = self.list_heads(group).await?;
         match heads[..] {
