@@ -35,7 +35,7 @@ Each fix was removed in turn, with the 80 default seeds. The patches are in `cra
 ## What it found
 
 - **Write skew through `SKIP LOCKED`**, in about one seed of twelve. A replay skipped every row that the first run had not locked, including rows inserted since. A serializable transaction could see an empty queue, and commit after a transaction that had filled it and had not seen the first. A replay now skips only the rows that were locked.
-- **`0A000` for a statement that was parsed while `ALTER COLUMN TYPE` committed**, in 12 of 2,000 seeds. A Parse of a write now waits for the DDL. A query takes no lock on its table, so its request runs again instead.
+- **`0A000` for a statement that was parsed while `ALTER COLUMN TYPE` committed**, in 12 of 2,000 seeds. A Parse of a write now waits for the DDL. A query takes no lock on its table, so its request runs again instead. One of 4,400 further seeds showed that such a restart began after the Parse.
 
 ## Wrong guesses
 

@@ -194,13 +194,19 @@ impl Session {
         let mut request_memory = WorkingMemory::new(&self.accounts.memory);
         self.block.refusal = find_refusal(job.is_refused, retry)
             .or_else(|| request_memory.resize(job.data.len()).err());
+        let mut follows_parse = false;
         loop {
             let offset = self.output.progress.message_offset as usize;
             let rest = job.data.get(offset..).unwrap_or_default();
             let Some(frame) = split_frame(rest)? else { break };
             let next_offset = (offset + frame.get_encoded_length()) as u32;
             let is_before_sync = job.data.get(next_offset as usize) == Some(&b'S');
-            self.set_restart_point();
+            // A restart repeats the Parse too, because the schema may have changed by then.
+            follows_parse &= matches!(frame.tag, b'B' | b'D');
+            if !follows_parse {
+                self.set_restart_point();
+            }
+            follows_parse |= frame.tag == b'P';
             match self.handle_frame(frame, MessageSpan { next_offset, is_before_sync }) {
                 Ok(()) => self.output.progress.message_offset = next_offset,
                 Err(error) => self.handle_error(&error, frame.tag, next_offset)?,
