@@ -29,3 +29,19 @@ The first version of that sample also required that no ACK had arrived for a sec
 ## Cancellations
 
 A gateway that did not have the session forwarded the CancelRequest and closed the connection at once, so the client's next statement could overtake it. Waiting for an acknowledgement closes that race only until the wait times out. Asking for the request's number first closes it for any delay.
+
+## Separate machines
+
+Commit 90b57aa ran on nine machines, each with a log node, a compute node and a gateway. One `celldb bench` sent 5,000 requests a second to 256 cached databases, with `--request-timeout 10`. A second probed 64 others with `--response-timeout 30`, so that like libpq it left a gateway only when told to. No answer was wrong. From the second row on, a zone was dark and the faults followed each other in one run.
+
+| Fault | Longest pipelined payment | Failed requests |
+|---|---|---|
+| A zone is cut off from the others, but not from clients | 1.7 s | 0 |
+| One machine's packets are delayed by 700 ms; five times, on five machines | 3.9, 4.8, 4.2, 4.3 and 6.2 s | 0 |
+| One machine's disk is limited to 10 operations a second | 3.4 s | 0 |
+| One machine receives nothing from two others | 2.9 s | 0 |
+| A log node is destroyed | 3.3 s | 0 |
+| Then another restarts | 2.7 s | 0 |
+| Then all five survivors restart at once | 11.7 s | 3,487, at their timeout of 10 s |
+
+The last row includes the grace period of a cold start.
