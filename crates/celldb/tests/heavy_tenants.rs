@@ -15,7 +15,7 @@ use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt};
 use tokio_postgres::{Client, NoTls};
 
-use crate::harness::{TestRegion, connect, get_sqlstate, replace_hosts, wait_until};
+use crate::harness::{TestRegion, connect, get_sqlstate, replace_hosts};
 
 const MIB: usize = 1 << 20;
 
@@ -159,22 +159,28 @@ async fn watchdog_cancels_a_worker_that_would_exhaust_memory() {
 async fn unread_rows_are_limited_per_database() {
     let tenants = Tenants::start(|settings| settings.session_memory_mib = 32).await;
     let query = "SELECT repeat('x', 1000000) FROM generate_series(1, 30)";
-    let (mut readers, mut refusal_count) = (Vec::new(), 0);
+    let mut readers = Vec::new();
     for url in &tenants.heavy_urls {
         for client in connect_clients(url, 25).await {
-            let mut rows = Box::pin(client.query_raw(query, [0; 0]).await.unwrap());
-            match rows.try_next().await.map_err(get_sqlstate) {
-                Ok(_) => readers.push((client, rows)),
-                Err(state) => refusal_count += usize::from(state == "53200"),
+            let mut rows = Box::pin(client.query_raw(query, [0; 0]).await.unwrap().peekable());
+            rows.as_mut().peek().await;
+            readers.push((client, rows));
+        }
+    }
+    assert!(tenants.read_peak_bytes(Role::Gateway) < 150 * MIB);
+    assert_eq!(tenants.neighbour.query(query, &[]).await.unwrap().len(), 30);
+    let mut refusal_count = 0;
+    for (_client, rows) in readers {
+        match rows.try_fold(0, async |row_count, _| Ok(row_count + 1)).await {
+            Ok(row_count) => assert_eq!(row_count, 30),
+            Err(error) => {
+                assert_eq!(get_sqlstate(error), "53200");
+                refusal_count += 1;
             }
         }
     }
-    assert!(refusal_count >= 20 && refusal_count + readers.len() == 50, "{refusal_count} refusals");
-    assert!(tenants.read_peak_bytes(Role::Gateway) < 150 * MIB);
-    assert_eq!(tenants.neighbour.query(query, &[]).await.unwrap().len(), 30);
-    drop(readers);
-    let client = connect(&tenants.heavy_urls[0]).await.unwrap();
-    wait_until("the memory is released", async || client.query(query, &[]).await.is_ok()).await;
+    assert!(refusal_count >= 20, "{refusal_count} refusals");
+    connect(&tenants.heavy_urls[0]).await.unwrap().query(query, &[]).await.unwrap();
     tenants.check_no_takeover().await;
 }
 
