@@ -43,3 +43,17 @@ It runs about 2,600 statements. These failed after the mechanism was in place:
 | Aggregates of strings of 2 MB | 10 to 13 ms, probably for SQLite's copies of them | Not fixed; the test's limit went from 10 to 25 ms |
 
 The times are CPU time of the event loop in an unoptimized build.
+
+Before the mechanism, 166 of the 487 statements that run an aggregate or a window function over many rows failed the test.
+
+## Cost for small calls
+
+Instructions under `valgrind --tool=cachegrind`, as the difference between two run lengths of the `sale` benchmark (4 tenants) and the `statements` benchmark (20,000 rows). They include the [charges to shared limits](shared-limits.md).
+
+| | Before | First version | Final |
+|---|---|---|---|
+| One payment and four look-ups | 342,300 | 349,400 | 344,800 |
+| A row of `sum(amount)` | 853 | 910 | 885 |
+| A row of a grouped sum with three operators | 3,353 | 3,730 | 3,355 |
+
+The first version estimated the cost of every call, about 95 instructions, and checked every argument and result for freeing on another thread. Now a function whose parameters have a fixed size skips the estimate, others first test whether all arguments are small, and only `jsonb` documents and row buffers are freed elsewhere. Most of what a payment still pays is the charge for its open transaction.

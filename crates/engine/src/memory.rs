@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use celldb_quota::{Account, Pool, Refusal, WorkingMemory};
+use celldb_quota::{Account, Pool, Refusal, STEP_BYTES, WorkingMemory};
 use celldb_sql_types::{SqlResult, SqlState, sql_error};
 
 /// What the running statements of a database may hold when its transactions are at their limit.
@@ -30,6 +30,20 @@ impl MemoryBudget {
         let node_memory = RefCell::new(WorkingMemory::new(account));
         Rc::new(Self { max_bytes, used_bytes: Cell::new(0), node_memory })
     }
+
+    /// Also updates the charge to the node's memory.
+    fn check_limits(&self) -> SqlResult<()> {
+        let Self { max_bytes, used_bytes, node_memory } = self;
+        node_memory.borrow_mut().resize(used_bytes.get())?;
+        if used_bytes.get() > *max_bytes {
+            return Err(sql_error!(
+                OUT_OF_MEMORY,
+                "the open transactions of the database hold more than {max_bytes} bytes of memory"
+            )
+            .with_hint("Run fewer large transactions at the same time."));
+        }
+        Ok(())
+    }
 }
 
 /// One buffer's part of a budget, which is released when this is dropped.
@@ -44,22 +58,17 @@ impl MemoryCharge {
     }
 
     /// Sets the size of the buffer. Fails with 53200 if it has grown and the budget is exceeded.
+    #[inline]
     pub fn resize(&self, byte_count: usize) -> SqlResult<()> {
-        let MemoryBudget { max_bytes, used_bytes, node_memory } = &*self.budget;
-        let previous_count = self.byte_count.replace(byte_count);
-        used_bytes.update(|used| used - previous_count + byte_count);
-        let node_result = node_memory.borrow_mut().resize(used_bytes.get());
-        if byte_count <= previous_count {
+        let (budget, old_total) = (&*self.budget, self.budget.used_bytes.get());
+        let new_total = old_total - self.byte_count.replace(byte_count) + byte_count;
+        budget.used_bytes.set(new_total);
+        if new_total / STEP_BYTES == old_total / STEP_BYTES && new_total <= budget.max_bytes {
             return Ok(());
         }
-        if used_bytes.get() > *max_bytes {
-            return Err(sql_error!(
-                OUT_OF_MEMORY,
-                "the open transactions of the database hold more than {max_bytes} bytes of memory"
-            )
-            .with_hint("Run fewer large transactions at the same time."));
-        }
-        node_result
+        budget
+            .check_limits()
+            .or_else(|error| if new_total > old_total { Err(error) } else { Ok(()) })
     }
 }
 

@@ -76,20 +76,30 @@ impl Account {
     }
 
     /// Threads that check at the same time may each exceed the limit by their own `growth`.
+    #[inline]
     fn check_growth(&self, growth: usize) -> SqlResult<()> {
         let (pool, used_amount) = (&self.0.pool.0, self.0.used_amount.load(Relaxed));
         let other_amount = pool.used_amount.load(Relaxed).saturating_sub(used_amount);
         let limit = compute_share(pool.capacity, other_amount).min(self.0.max_amount);
         if used_amount + growth <= limit {
-            return Ok(());
+            Ok(())
+        } else {
+            Err(pool.refusal.create_error(used_amount, limit))
         }
-        let Refusal { state, message, unit } = pool.refusal;
-        Err(SqlError::new(state, message).with_detail(format!(
-            "The database holds {used_amount} {unit}, and may hold {limit} at present."
-        )))
     }
 }
 
+impl Refusal {
+    #[cold]
+    fn create_error(&self, used_amount: usize, limit: usize) -> SqlError {
+        let Self { state, message, unit } = *self;
+        SqlError::new(state, message).with_detail(format!(
+            "The database holds {used_amount} {unit}, and may hold {limit} at present."
+        ))
+    }
+}
+
+#[inline]
 fn compute_share(capacity: usize, other_amount: usize) -> usize {
     let available = capacity.saturating_sub(other_amount);
     let unreserved = available.saturating_sub(capacity / RESERVE_DIVISOR);

@@ -7,7 +7,7 @@ use celldb_sql_types::SqlResult;
 use crate::{Account, Charge};
 
 /// Memory is charged in whole steps of this size, so that a small statement touches no account.
-const STEP_BYTES: usize = 64 << 10;
+pub const STEP_BYTES: usize = 64 << 10;
 
 static ACCOUNT_SOURCE: OnceLock<fn() -> Option<Account>> = OnceLock::new();
 

@@ -89,6 +89,7 @@ pub fn apply_typmod(
     run_with_cost(Cost::of_value(&value), move || fit_value(value, data_type, typmod, is_explicit))
 }
 
+#[inline(always)]
 fn fit_value(value: Value, data_type: Type, typmod: i32, is_explicit: bool) -> SqlResult<Value> {
     let round_time = |micros| round_micros(micros, (typmod & 0xffff).min(MAX_SECOND_PRECISION));
     let round_timestamp = |timestamp: Timestamp| {
@@ -111,7 +112,7 @@ fn fit_value(value: Value, data_type: Type, typmod: i32, is_explicit: bool) -> S
             Value::Interval(Interval::new(months.into(), days.into(), round_time(micros))?)
         }
         (Value::Array(elements), Type::Array(element)) => {
-            let fit_element = |value| fit_value(value, element.get_type(), typmod, is_explicit);
+            let fit_element = |value| apply_typmod(value, element.get_type(), typmod, is_explicit);
             Value::Array(elements.into_iter().map(fit_element).collect::<SqlResult<_>>()?)
         }
         (value, _) => value,

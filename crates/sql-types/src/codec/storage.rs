@@ -105,7 +105,10 @@ pub fn decode_storage(
         (Text(text), Type::Interval) => {
             Value::Interval(decode_interval(&text).ok_or_else(create_error)?)
         }
-        (Text(text), Type::Numeric | Type::Jsonb | Type::Array(_) | Type::Record) => {
+        (Text(text), Type::Numeric) => {
+            Value::Numeric(run_with_cost(Cost::of_digits(text.len()), || Numeric::parse(&text))?)
+        }
+        (Text(text), Type::Jsonb | Type::Array(_) | Type::Record) => {
             let cost = Cost::of_parsing(text.len(), data_type);
             run_with_context(cost, context, |context| parse_stored_text(&text, data_type, context))?
         }
@@ -117,7 +120,6 @@ pub fn decode_storage(
 
 fn parse_stored_text(text: &str, data_type: Type, context: &dyn Context) -> SqlResult<Value> {
     match data_type {
-        Type::Numeric => Numeric::parse(text).map(Value::Numeric),
         Type::Jsonb => Ok(Value::Jsonb(Jsonb::parse(text)?.into())),
         Type::Record => composite::decode_record(text, context).map(Value::Record),
         _ => composite::decode_array(text, context).map(Value::Array),

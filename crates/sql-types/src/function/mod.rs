@@ -54,13 +54,20 @@ pub struct Function {
     /// A null argument gives null (or no rows) without a call.
     pub is_strict: bool,
     pub implementation: Implementation,
+    /// All parameters have a fixed size, so no call needs an estimate.
+    has_fixed_cost: bool,
 }
 
 impl Function {
     /// Calls a scalar function.
-    #[inline]
+    #[inline(always)]
     pub fn call(&self, arguments: &[Value], context: &dyn Context) -> SqlResult<Value> {
         match self.implementation {
+            Implementation::Scalar(function)
+                if self.has_fixed_cost || arguments.iter().all(Value::is_small) =>
+            {
+                function(arguments, context)
+            }
             Implementation::Scalar(function) => self.dispatch(function, arguments, context),
             _ => Err(SqlError::internal(format_args!("{} is not a scalar function", self.name))),
         }
@@ -78,7 +85,7 @@ impl Function {
     }
 
     /// Calls `function` on this thread, or on a worker if the `arguments` are large.
-    #[inline(always)]
+    #[inline(never)]
     fn dispatch<T: Send + 'static>(
         &self,
         function: fn(&[Value], &dyn Context) -> SqlResult<T>,
@@ -86,11 +93,9 @@ impl Function {
         context: &dyn Context,
     ) -> SqlResult<T> {
         let cost = Cost::of_call(arguments);
-        if cost.get_step_count() > 0 {
-            count_steps(cost.get_step_count())?;
-            if should_offload(cost) && self.volatility != Volatility::Volatile {
-                return offload_call(arguments, context, function);
-            }
+        count_steps(cost.get_step_count())?;
+        if should_offload(cost) && self.volatility != Volatility::Volatile {
+            return offload_call(arguments, context, function);
         }
         function(arguments, context)
     }

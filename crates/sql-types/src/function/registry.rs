@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 
 use super::native;
 use crate::{
-    Function, Implementation, Type, Volatility, aggregate, array, bytea, datetime, float, integer,
-    json, numeric, text, uuid, vector,
+    Category, Function, Implementation, Type, Volatility, aggregate, array, bytea, datetime, float,
+    integer, json, numeric, text, uuid, vector,
 };
 
 /// Collects definitions. `Function::name` holds the name and its aliases, separated by spaces.
@@ -31,6 +31,9 @@ impl Registry {
             volatility: Volatility::Immutable,
             is_strict: true,
             implementation,
+            has_fixed_cost: parameter_types.iter().all(|data_type| {
+                data_type.get_size() > 0 && data_type.get_category() != Category::Pseudo
+            }),
         })
     }
 }

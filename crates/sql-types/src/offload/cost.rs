@@ -85,8 +85,11 @@ impl Cost {
     }
 
     /// The cost of one pass over `row`.
-    #[inline]
+    #[inline(always)]
     pub fn of_row(row: &[Value]) -> Self {
+        if matches!(row, [value] if value.is_small()) {
+            return Self(UNITS_PER_ELEMENT);
+        }
         Self(row.iter().fold(UNITS_PER_ELEMENT, |units, value| units + Self::of_value(value).0))
     }
 

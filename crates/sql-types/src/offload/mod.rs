@@ -13,6 +13,8 @@ pub use self::context::ContextSnapshot;
 pub use self::cost::Cost;
 use crate::{Context, SqlError, SqlResult, Value};
 
+const MAX_SMALL_BYTES: usize = 64;
+
 /// The threads of the engine. Other statements run on the calling thread during a job, so the
 /// caller must not hold a borrow of shared state.
 pub trait Workers: Sync {
@@ -105,14 +107,20 @@ impl Value {
     /// Clones a value of any size. Unlike `clone`, it may wait for a worker.
     #[inline]
     pub fn copy(&self) -> Self {
+        if self.is_small() {
+            return self.clone();
+        }
         run_with_cost(Cost::of_copies(std::slice::from_ref(self)), || self.clone())
     }
 
-    /// Replaces the value with null if it has so many parts that dropping it would take long.
-    #[inline]
-    pub fn release_if_large(&mut self) {
-        if self.has_parts() && Cost::of_value(self).is_high() {
-            drop_in_background(std::mem::replace(self, Value::Null));
+    /// Returns whether the cost of the value is negligible. This is cheaper than estimating it.
+    #[inline(always)]
+    pub(crate) fn is_small(&self) -> bool {
+        match self {
+            Value::Numeric(number) => number.estimate_long_digit_count().is_none(),
+            Value::Text(text) | Value::Json(text) => text.len() <= MAX_SMALL_BYTES,
+            Value::Bytea(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => false,
+            _ => true,
         }
     }
 

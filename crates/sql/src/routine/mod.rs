@@ -198,18 +198,14 @@ impl Callee {
     /// Calls a set-returning routine.
     pub fn open_rows(
         &self,
-        mut arguments: Vec<Value>,
+        arguments: Vec<Value>,
         environment: &Environment,
     ) -> SqlResult<RowIterator> {
         match self.routine {
             Routine::Function(Function { is_strict: true, .. }) if has_null(&arguments) => {
                 Ok(Box::new(std::iter::empty()))
             }
-            Routine::Function(function) => {
-                let rows = function.open_rows(&arguments, environment);
-                arguments.iter_mut().for_each(Value::release_if_large);
-                rows
-            }
+            Routine::Function(function) => function.open_rows(&arguments, environment),
             Routine::Builtin(Builtin { body: Body::Set(body), .. }) => {
                 body(self, arguments, environment)
             }

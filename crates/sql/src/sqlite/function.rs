@@ -122,28 +122,23 @@ impl Arguments<'_> {
         consume: impl FnOnce(&[Value]) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let values = &self.0[1..=types.len()];
-        let consume = |arguments: &mut [Value]| {
-            let result = consume(arguments);
-            arguments.iter_mut().for_each(Value::release_if_large);
-            result
-        };
         // SAFETY: The values are valid during the callback.
         unsafe {
             match *types {
                 [only_type] => {
                     let mut arguments = [Value::Null];
                     read_value_into(values[0], only_type, environment, &mut arguments[0])?;
-                    consume(&mut arguments)
+                    consume(&arguments)
                 }
                 [left_type, right_type] => {
                     let mut arguments = [Value::Null, Value::Null];
                     read_value_into(values[0], left_type, environment, &mut arguments[0])?;
                     read_value_into(values[1], right_type, environment, &mut arguments[1])?;
-                    consume(&mut arguments)
+                    consume(&arguments)
                 }
                 _ => {
                     let read = |(&value, &data_type)| read_value(value, data_type, environment);
-                    consume(&mut collect_arguments(values.iter().zip(types).map(read))?)
+                    consume(&collect_arguments(values.iter().zip(types).map(read))?)
                 }
             }
         }
@@ -167,23 +162,6 @@ pub(super) unsafe fn run_callback(
     }
 }
 
-/// Like [`set_result`], for a `value` that is not needed afterwards.
-///
-/// # Safety
-/// `context` must be the context of the running callback.
-#[inline]
-unsafe fn move_result(
-    context: *mut sqlite3_context,
-    value: &mut Value,
-    data_type: Type,
-    environment: &Environment,
-) -> SqlResult<()> {
-    // SAFETY: The caller guarantees `context`.
-    let result = unsafe { set_result(context, value, data_type, environment) };
-    value.release_if_large();
-    result
-}
-
 unsafe extern "C" fn call_scalar(
     context: *mut sqlite3_context,
     count: c_int,
@@ -195,9 +173,9 @@ unsafe extern "C" fn call_scalar(
         run_callback(context, |environment| {
             let callee = arguments.find_callee()?;
             arguments.decode(&callee.argument_types, environment, |values| {
-                match &mut callee.call(values, environment) {
+                match &callee.call(values, environment) {
                     Ok(result) => {
-                        move_result(context, result, callee.get_result_type(), environment)
+                        set_result(context, result, callee.get_result_type(), environment)
                     }
                     Err(error) => Err(error.clone()),
                 }
@@ -218,7 +196,7 @@ unsafe extern "C" fn call_nested(
             let steps = find_nested_call(arguments.get_descriptor()?)?;
             let (values, mut result) = (&mut arguments.0[1..].iter(), Value::Null);
             let data_type = evaluate_step(&mut steps.iter(), values, environment, &mut result)?;
-            move_result(context, &mut result, data_type, environment)
+            set_result(context, &result, data_type, environment)
         });
     }
 }
@@ -245,7 +223,6 @@ unsafe fn evaluate_step(
                     evaluate_step(steps, values, environment, argument)?;
                 }
                 target.overwrite(|| callee.call(arguments, environment))?;
-                arguments.iter_mut().for_each(Value::release_if_large);
                 if let Value::Numeric(number) = target {
                     count_steps(number.get_heap_size() / BYTES_PER_STEP)?;
                 }
@@ -335,8 +312,8 @@ unsafe extern "C" fn get_aggregate_result(context: *mut sqlite3_context) {
     unsafe {
         if let Some(Some(state)) = get_slot::<AggregateState>(context) {
             run_callback(context, |environment| {
-                let mut result = state.get_result(environment)?;
-                move_result(context, &mut result, state.callee.get_result_type(), environment)
+                let result = state.get_result(environment)?;
+                set_result(context, &result, state.callee.get_result_type(), environment)
             });
         }
     }
