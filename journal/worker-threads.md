@@ -37,7 +37,7 @@ It runs about 2,600 statements. These failed after the mechanism was in place:
 |---|---|---|
 | `jsonb - text[]` | Quadratic, and ran on after the cancellation | A hash set, as for `?&` |
 | `text[]` to `regproc[]`, 100,000 elements | 1.9 s without a yield, because it needs the catalog | It counts steps |
-| One string literal of 8 MB | 77 ms in the lexer, which counted one step per token | Lexing is offloaded |
+| One string literal of 8 MB | 77 ms in the lexer, which counted one step per token | Lexing is offloaded. That left 16 to 36 ms, so a large constant now reaches SQLite as a parameter |
 | `INSERT` of a `jsonb` value with 100,000 members | 17 ms, with `Clone` and `Drop` on the event loop | A document is shared, and its last owner frees it on another thread |
 | 1,500 aggregates in one query | 71 to 132 ms. SQLite compares all pairs without allocating | Not fixed; the test uses 300 |
 | Aggregates of strings of 2 MB | 10 to 13 ms, probably for SQLite's copies of them | Not fixed; the test's limit went from 10 to 25 ms |

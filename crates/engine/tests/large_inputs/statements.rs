@@ -55,6 +55,10 @@ fn long_statements_yield() {
     run_test(|fixture| {
         fixture.run("CREATE TABLE numbers (n int)");
         let list = join_numbers(50_000, ",", |index| index.to_string());
+        let literals = format!(
+            "SELECT length('{list}' || n), '[{list}]'::jsonb ->> n FROM (VALUES (7)) v (n)"
+        );
+        assert_eq!(fixture.run(&literals), format!("{}|7", list.len() + 1));
         fixture.check_statements([
             format!("SELECT * FROM numbers WHERE n IN ({list})"),
             format!("SELECT '{{{list},{list},{list}}}'::int[], '[{list},{list},{list}]'::jsonb"),

@@ -1,7 +1,7 @@
 //! Lowering of expressions whose value is needed.
 
 use celldb_sql_types::{
-    Collation, SqlError, SqlResult, StoredValue, Type, Value, Volatility, count_steps,
+    Collation, Cost, SqlError, SqlResult, StoredValue, Type, Value, Volatility, count_steps,
     encode_storage,
 };
 
@@ -46,6 +46,12 @@ impl Writer<'_> {
         count_steps(1)?;
         match &expr.kind {
             _ if expr.is_folded_to_null() => self.push("NULL"),
+            // SQLite reads a literal without yielding. Only a query can have parameters.
+            ExprKind::Constant(value)
+                if self.qualifies_columns && Cost::of_value(value).is_high() =>
+            {
+                self.write_binding(self.bindings.len(), expr)
+            }
             ExprKind::Constant(value) => self.write_constant(value, expr.data_type),
             ExprKind::Parameter(index) => self.write_parameter(*index, expr),
             ExprKind::Column(column) => self.write_column(*column, expr),
