@@ -30,7 +30,12 @@ enum ConfigCommand {
 
 pub async fn run(arguments: ConfigArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
-    let warnings = [config.list_warnings(), celldb_control::list_expiry_warnings(&config)].concat();
+    let warnings = [
+        config.list_warnings(),
+        config.list_retention_warnings(),
+        celldb_control::list_expiry_warnings(&config),
+    ]
+    .concat();
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     if let ConfigCommand::Check { .. } = arguments.command {
         config.validate_isolation()?;

@@ -2,7 +2,7 @@
 
 use std::io::{Write, stdout};
 
-use celldb_config::CellSettings;
+use celldb_config::{CellSettings, DiskPlan};
 use celldb_control::get_node_resources;
 use celldb_placement::capacity::{DatabaseDemand, list_database_limits, plan_pool};
 use celldb_protocol::map::Role;
@@ -30,6 +30,9 @@ pub struct PlanArgs {
     /// Disk space for pages on each log node, in GiB
     #[arg(long, value_name = "GIB", default_value_t = 2048, value_parser = value_parser!(u32).range(1..))]
     page_disk_gib: u32,
+    /// How long each cell must serve its peak without a zone
+    #[arg(long, value_name = "HOURS", default_value_t = 24, value_parser = value_parser!(u16).range(1..))]
+    outage_hours: u16,
 }
 
 pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
@@ -43,6 +46,10 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
     };
     let settings = CellSettings {
         page_disk_mib: u64::from(arguments.page_disk_gib) * 1024,
+        planned_outage_hours: arguments.outage_hours.into(),
+        planned_requests_per_second: demand.requests_per_second,
+        planned_connections: demand.connection_count,
+        planned_size_mib: demand.size_mib,
         ..CellSettings::default()
     };
     let resources = get_node_resources(&settings);
@@ -74,12 +81,17 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
     let routers_per_zone = pool.gateways[0];
     let router_count = routers_per_zone * 3 * cell_count;
     let DatabaseDemand { requests_per_second, connection_count, size_mib } = demand;
+    let (disk, outage_hours) = (DiskPlan::new(&settings, &pool), settings.planned_outage_hours);
+    let [disk_gib, log_gib] =
+        [disk.required_disk_bytes, disk.log_limit_bytes].map(|bytes| bytes.div_ceil(1 << 30));
     writeln!(
         stdout(),
         "Cells: {cell_count}, each with {databases_per_cell} databases. Each node needs one core.\n\n{table}\n\
+         Each log node needs {disk_gib} GiB of disk, of which {log_gib} GiB hold the log of {outage_hours} hours without a zone.\n\
          If clients use routers, give each cell its own: {routers_per_zone} per zone, {router_count} in total.\n\
          Put no two cells, or their routers, on one machine.\n\n\
-         [cells.settings]\npage_disk_mib = {}\nplanned_requests_per_second = {requests_per_second:?}\n\
+         [cells.settings]\npage_disk_mib = {}\nplanned_outage_hours = {outage_hours:?}\n\
+         planned_requests_per_second = {requests_per_second:?}\n\
          planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}",
         settings.page_disk_mib
     )?;

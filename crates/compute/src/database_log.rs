@@ -8,38 +8,29 @@ use bytes::Bytes;
 use celldb_engine::{DatabaseLog, LogError};
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
-use celldb_replication::{Capacity, Writer};
+use celldb_replication::Writer;
 
 use crate::group_log::GroupLog;
 use crate::lease_clock::read_lease_clock;
-use crate::log_quota::LogQuota;
 use crate::moves::ChangeTracker;
-
-/// A payment is about 2 KB.
-const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
+use crate::write_admission::{LogQuota, WriteAdmission};
 
 pub(crate) struct DatabaseLogHandle {
     pub group_log: Rc<GroupLog>,
     pub database: DatabaseId,
-    /// Applies to the commits of clients, not to restores and moves.
-    throttle: Option<WriteThrottle>,
+    admission: WriteAdmission,
     /// The round that the newest request will wait for at the output gate.
     arrival_round: Cell<Round>,
 }
 
-struct WriteThrottle {
-    quota: LogQuota,
-    /// Whether the last commit had at least [`MIN_BULK_COMMIT_BYTES`].
-    is_loading: Cell<bool>,
-}
-
 impl DatabaseLogHandle {
     pub fn new(group_log: Rc<GroupLog>, database: DatabaseId) -> Self {
-        Self { group_log, database, throttle: None, arrival_round: Cell::default() }
+        let admission = WriteAdmission::new(database, None);
+        Self { group_log, database, admission, arrival_round: Cell::default() }
     }
 
     pub fn with_quota(self, quota: LogQuota) -> Self {
-        Self { throttle: Some(WriteThrottle { quota, is_loading: Cell::new(false) }), ..self }
+        Self { admission: WriteAdmission::new(self.database, Some(quota)), ..self }
     }
 
     /// Returns whether the epoch lasts.
@@ -62,10 +53,6 @@ impl DatabaseLogHandle {
     pub fn stop_tracking(&self) {
         self.group_log.trackers.borrow_mut().remove(&self.database);
     }
-
-    fn find_tracker(&self) -> Option<Rc<ChangeTracker>> {
-        self.group_log.trackers.borrow().get(&self.database).cloned()
-    }
 }
 
 #[async_trait(?Send)]
@@ -76,18 +63,7 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
-        // A small commit fits into the replicas' reserve, and `wait_for_capacity` has admitted it.
-        let size_mib = u32::try_from(payload.len() >> 20).unwrap_or(u32::MAX);
-        if size_mib > 0 && !self.group_log.use_writer(|writer| writer.has_disk_space(size_mib))? {
-            return Err(LogError::DiskFull);
-        }
-        if let Some(tracker) = self.find_tracker() {
-            tracker.record_commit(&payload);
-        }
-        if let Some(throttle) = &self.throttle {
-            throttle.quota.record_append(payload.len());
-            throttle.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
-        }
+        self.admission.admit_commit(&self.group_log, &payload)?;
         self.group_log.append(payload)
     }
 
@@ -96,27 +72,7 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     async fn wait_for_capacity(&self) -> Result<(), LogError> {
-        if let Some(throttle) = &self.throttle {
-            throttle.quota.wait_for_tokens().await;
-        }
-        if let Some(tracker) = self.find_tracker() {
-            Box::pin(tracker.wait_for_tokens()).await;
-        }
-        if self.throttle.as_ref().is_some_and(|throttle| throttle.is_loading.get()) {
-            self.group_log.wait_for_replica_pages().await?;
-        }
-        loop {
-            let (capacity, commit_lsn) = self
-                .group_log
-                .use_writer(|writer| (writer.get_capacity(), writer.get_commit_lsn()))?;
-            match capacity {
-                Capacity::Available => return Ok(()),
-                Capacity::DiskFull => return Err(LogError::DiskFull),
-                Capacity::Exhausted => {
-                    self.group_log.wait_for_quorum(commit_lsn.next(), Round(0)).await?
-                }
-            }
-        }
+        self.admission.wait_for_capacity(&self.group_log).await
     }
 
     async fn fetch_pages(

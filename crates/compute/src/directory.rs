@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::database_log::DatabaseLogHandle;
 use crate::group_log::GroupLog;
 use crate::log_client::LogClient;
-use crate::log_quota::LogQuota;
+use crate::write_admission::LogQuota;
 
 struct OpenGroup {
     log: Rc<GroupLog>,

@@ -61,6 +61,10 @@ impl GroupLog {
         self.min_fetch_lsns.borrow_mut().insert(database, lsn);
     }
 
+    pub fn find_tracker(&self, database: DatabaseId) -> Option<Rc<ChangeTracker>> {
+        self.trackers.borrow().get(&database).cloned()
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.epoch
     }

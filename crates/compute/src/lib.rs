@@ -14,10 +14,10 @@ mod import;
 mod lease_clock;
 mod load;
 mod log_client;
-mod log_quota;
 mod moves;
 mod pacing;
 mod watchdog;
+mod write_admission;
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -4,6 +4,7 @@
 //! validated configuration.
 
 mod address;
+mod disk_plan;
 mod file;
 mod isolation;
 mod local;
@@ -16,6 +17,7 @@ mod validation;
 mod warnings;
 
 pub use address::{Address, AddressError, pick_socket_address};
+pub use disk_plan::DiskPlan;
 pub use file::{make_directory_private, write_private_file};
 pub use isolation::{IsolationConfig, IsolationError};
 pub use local::{LocalLayout, PortReservation};

@@ -8,6 +8,7 @@ use std::{io, thread};
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 
+use crate::disk_plan::MIN_DEFAULT_LOG_LIMIT_MIB;
 use crate::{
     Address, CellConfig, CellSettings, ControlConfig, NodeConfig, RegionConfig, RouterConfig,
     Secret, SecurityConfig,
@@ -45,7 +46,12 @@ impl Default for LocalLayout {
             gateways_per_zone: (core_count / 10).clamp(1, 3) as u16,
             has_routers: false,
             has_distinct_addresses: false,
-            settings: CellSettings::default(),
+            // The nodes share a disk of any size.
+            settings: CellSettings {
+                planned_outage_hours: 0.0,
+                log_disk_limit_mib: Some(MIN_DEFAULT_LOG_LIMIT_MIB),
+                ..CellSettings::default()
+            },
         }
     }
 }

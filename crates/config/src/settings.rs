@@ -6,7 +6,7 @@ use std::time::Duration;
 use celldb_protocol::map::CapacityPlan;
 use serde::{Deserialize, Serialize};
 
-const MIB: u64 = 1 << 20;
+pub(crate) const MIB: u64 = 1 << 20;
 const MIN_TRANSACTION_LIMIT_BYTES: u64 = 1 << 30;
 /// From about nine seconds to a century.
 pub(crate) const RESTORE_WINDOW_DAYS: RangeInclusive<f64> = 0.0001..=36_500.0;
@@ -32,8 +32,11 @@ pub struct CellSettings {
     pub compute_cache_mib: u64,
     /// Page cache size of each log node.
     pub log_cache_mib: u64,
-    /// Log size on each log node at which writes are refused.
-    pub log_disk_limit_mib: u64,
+    /// Log size on each log node at which writes are refused. By default it follows from
+    /// `planned_outage_hours`.
+    pub log_disk_limit_mib: Option<u64>,
+    /// How long the cell must serve its planned peak without a zone. 0 skips the checks of disk sizes.
+    pub planned_outage_hours: f64,
     /// Client connections that each gateway accepts.
     pub max_client_connections: u32,
     /// Client connections that each gateway accepts for one database.
@@ -78,7 +81,8 @@ impl Default for CellSettings {
             busy_cpu_percent: 95,
             compute_cache_mib: 1024,
             log_cache_mib: 32,
-            log_disk_limit_mib: 16 * 1024,
+            log_disk_limit_mib: None,
+            planned_outage_hours: 24.0,
             max_client_connections: 20_000,
             max_database_connections: 2_000,
             max_database_memory_mib: 2048,
@@ -135,10 +139,6 @@ impl CellSettings {
         self.log_cache_mib * MIB
     }
 
-    pub fn get_log_disk_limit_bytes(&self) -> u64 {
-        self.log_disk_limit_mib * MIB
-    }
-
     pub fn get_max_database_memory_bytes(&self) -> u64 {
         self.max_database_memory_mib * MIB
     }
@@ -185,7 +185,7 @@ impl CellSettings {
             ("busy_cpu_percent", self.busy_cpu_percent.into(), 1..=1000),
             ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),
             ("log_cache_mib", self.log_cache_mib, 1..=1 << 24),
-            ("log_disk_limit_mib", self.log_disk_limit_mib, 16..=1 << 30),
+            ("log_disk_limit_mib", self.log_disk_limit_mib.unwrap_or(16), 16..=1 << 30),
             ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),
             ("max_database_memory_mib", self.max_database_memory_mib, 1..=1 << 24),
@@ -205,8 +205,9 @@ impl CellSettings {
     }
 
     /// Returns the name and value of each setting that may be any non-negative number.
-    pub(crate) fn list_averages(&self) -> [(&'static str, f64); 3] {
+    pub(crate) fn list_averages(&self) -> [(&'static str, f64); 4] {
         [
+            ("planned_outage_hours", self.planned_outage_hours),
             ("planned_requests_per_second", self.planned_requests_per_second),
             ("planned_connections", self.planned_connections),
             ("planned_size_mib", self.planned_size_mib),

@@ -11,7 +11,7 @@ use celldb_protocol::map::Role;
 use futures_util::future::join_all;
 use metrics::gauge;
 
-use crate::status::{CellStatus, Health, observe_cell};
+use crate::status::{CellStatus, Health, NodeStatus, observe_cell};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -43,13 +43,8 @@ async fn monitor_cell(config: &RegionConfig, cell: &CellConfig, observer_name: &
     loop {
         match observe_cell(config, cell, observer_name).await {
             Ok(status) => {
-                let log_sizes =
-                    status.nodes.iter().filter_map(|node| Some(node.log.as_ref()?.log_bytes));
-                let limit_bytes = cell.settings.get_log_disk_limit_bytes();
-                export_cell(
-                    &status.cells[0],
-                    log_sizes.max().unwrap_or(0) as f64 / limit_bytes as f64,
-                );
+                export_cell(&status.cells[0]);
+                export_log_space(&cell.name, &status.nodes);
             }
             Err(error) => tracing::warn!("cannot read the status of {}: {error:#}", cell.name),
         }
@@ -57,14 +52,23 @@ async fn monitor_cell(config: &RegionConfig, cell: &CellConfig, observer_name: &
     }
 }
 
-fn export_cell(cell: &CellStatus, log_usage: f64) {
+fn export_log_space(cell_name: &str, nodes: &[NodeStatus]) {
+    let labels = [("cell", cell_name.to_owned())];
+    let logs = || nodes.iter().filter_map(|node| node.log.as_ref());
+    let ratios = logs().map(|log| log.log_bytes as f64 / log.log_capacity_bytes as f64);
+    gauge!("celldb_cell_log_usage_ratio", &labels).set(ratios.fold(0.0, f64::max));
+    let seconds = logs().filter_map(|log| log.seconds_until_disk_full).min();
+    gauge!("celldb_cell_seconds_until_disk_full", &labels)
+        .set(seconds.map_or(f64::INFINITY, |seconds| seconds as f64));
+}
+
+fn export_cell(cell: &CellStatus) {
     for (name, value) in [
         ("celldb_cell_available", f64::from(cell.health != Health::Unavailable)),
         ("celldb_cell_healthy", f64::from(cell.health == Health::Healthy)),
         ("celldb_cell_databases", cell.database_count as f64),
         ("celldb_cell_database_limit", cell.database_limit as f64),
         ("celldb_cell_quarantined_databases", cell.quarantined_databases.len() as f64),
-        ("celldb_cell_log_usage_ratio", log_usage),
     ] {
         gauge!(name, "cell" => cell.name.clone()).set(value);
     }

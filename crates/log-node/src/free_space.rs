@@ -45,6 +45,25 @@ impl FreeSpaceMonitor {
         Ok(Self { directory: File::open(&node.data_dir)?, node_count, emergency_space })
     }
 
+    /// Reports a file system that is smaller than planned. The node runs on it all the same, because
+    /// the retention policy follows the real space.
+    pub fn check_disk_size(&self, required_bytes: u64) -> io::Result<()> {
+        let usage = rustix::fs::fstatvfs(&self.directory)?;
+        let privileged_block_count = usage.f_bfree.saturating_sub(usage.f_bavail);
+        let block_count = usage.f_blocks.saturating_sub(privileged_block_count);
+        let disk_bytes = block_count * usage.f_frsize / self.node_count;
+        let missing_bytes = required_bytes.saturating_sub(disk_bytes);
+        metrics::gauge!("celldb_log_node_missing_disk_bytes").set(missing_bytes as f64);
+        if missing_bytes > 0 {
+            tracing::warn!(
+                disk_bytes,
+                required_bytes,
+                "the disk is too small for page_disk_mib and the log of planned_outage_hours"
+            );
+        }
+        Ok(())
+    }
+
     pub fn update_server(&self, server: &mut LogServer) -> io::Result<()> {
         let usage = rustix::fs::fstatvfs(&self.directory)?;
         let (free_bytes, total_bytes) =
@@ -76,7 +95,8 @@ fn classify_space(free_bytes: u64, total_bytes: u64, node_count: u64) -> FreeSpa
         (node_count.min(2 * ZONE_COUNT as u64), node_count.min(ZONE_COUNT as u64));
     let max_commit_bytes = usable_bytes / (log_count + 2 * page_file_count);
     FreeSpace {
-        is_low: usable_bytes == 0,
+        usable_bytes,
+        node_count,
         is_scarce: usable_bytes < SCARCE_RESERVE_COUNT * compute_reserve_bytes(total_bytes, 1),
         max_commit_mib: u32::try_from(max_commit_bytes >> 20).unwrap_or(u32::MAX),
     }
@@ -90,7 +110,7 @@ mod tests {
     fn scales_reserve_and_commit_size_with_nodes_on_file_system() {
         let classify = |free_mib: u64, total_mib: u64, node_count| {
             let space = classify_space(free_mib << 20, total_mib << 20, node_count);
-            (space.is_low, space.is_scarce, space.max_commit_mib)
+            (space.usable_bytes == 0, space.is_scarce, space.max_commit_mib)
         };
         assert_eq!(classify(256, 8192, 1), (true, true, 0));
         assert_eq!(classify(1024, 8192, 1), (false, false, 256));

@@ -15,7 +15,7 @@ mod worker;
 use std::sync::Arc;
 
 use anyhow::Context;
-use celldb_config::{RegionConfig, make_directory_private};
+use celldb_config::{DiskPlan, RegionConfig, make_directory_private};
 use celldb_protocol::{BootId, PAGE_SIZE};
 use celldb_replication::{LogServer, LogServerOptions, count_ticks};
 use celldb_storage::{LogOptions, LogStore, PageOptions, PageService};
@@ -43,7 +43,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     if let Err(error) = make_directory_private(&node.data_dir) {
         tracing::warn!("{error}");
     }
-    let log_limit_bytes = settings.get_log_disk_limit_bytes();
+    let DiskPlan { log_limit_bytes, required_disk_bytes, .. } = config.build_disk_plan(cell);
     let emergency_space =
         Arc::new(EmergencySpace::open(&node.data_dir).context("cannot open the emergency space")?);
     let log_disk =
@@ -72,6 +72,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     celldb_archive::start_archiver(cell, node.id, &network)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
+    free_space.check_disk_size(required_disk_bytes)?;
     free_space.update_server(&mut server)?;
     Driver::new(&network, server, PageThread::start(pages)?, free_space)?.run().await
 }

@@ -7,6 +7,7 @@ use celldb_protocol::map::{CapacityPlan, NodeEntry, Role};
 use celldb_protocol::{CellMap, NodeId, ZONE_COUNT};
 
 use crate::change::{ChangeResult, require};
+use crate::retention::LogNodeLoad;
 
 /// CPU time per request of the payment workload, with data in the cache. The log figure is per
 /// replica. docs/capacity.md gives the measurement.
@@ -17,6 +18,8 @@ const LOG_CPU_MICROSECONDS: f64 = 17.0;
 const USABLE_CPU_MICROSECONDS_PER_SECOND: f64 = 700_000.0;
 /// What a compute node keeps outside its page cache, for an idle database and for a connection.
 const SESSION_MEMORY_MIB: f64 = 32.0 / 1024.0;
+/// What a request of the payment workload adds to the log of each replica, on average.
+const LOG_BYTES_PER_REQUEST: f64 = 520.0;
 /// Page files are larger than the databases in them.
 const DISK_OVERHEAD_FACTOR: f64 = 1.15;
 
@@ -84,8 +87,7 @@ pub fn list_database_limits(
     };
     let (gateways, compute_nodes) =
         (count_survivors(pool.gateways), count_survivors(pool.compute_nodes));
-    // Each zone holds two replicas of the log and one of the pages, whatever the other zones do.
-    let log_nodes = pool.log_nodes.iter().min().map_or(0, |count| count.saturating_sub(1)) as f64;
+    let log_nodes = pool.count_surviving_log_nodes();
     let (cpu, rate) = (USABLE_CPU_MICROSECONDS_PER_SECOND, demand.requests_per_second);
     let session_count = demand.connection_count + 1.0;
     let mut limits = [
@@ -117,26 +119,22 @@ pub fn compute_database_limit(
     nodes: &BTreeMap<NodeId, NodeEntry>,
     plan: &CapacityPlan,
 ) -> DatabaseLimit {
-    let count_nodes = |role| {
-        array::from_fn(|index| {
-            nodes
-                .values()
-                .filter(|node| node.role == role && usize::from(node.zone.0) == index)
-                .count()
-        })
-    };
-    let pool = Pool {
-        gateways: count_nodes(Role::Gateway),
-        compute_nodes: count_nodes(Role::Compute),
-        log_nodes: count_nodes(Role::Log),
-    };
-    let get_average = |total: u64| total as f64 / CapacityPlan::DATABASE_COUNT;
-    let demand = DatabaseDemand {
-        requests_per_second: get_average(plan.requests_per_second),
-        connection_count: get_average(plan.connection_count),
-        size_mib: get_average(plan.size_mib),
-    };
-    list_database_limits(&pool, &demand, &plan.into())[0]
+    list_database_limits(&nodes.into(), &plan.into(), &plan.into())[0]
+}
+
+/// Returns the load of each log node of `pool` at its database limit, after the same loss.
+pub fn compute_log_node_load(
+    pool: &Pool,
+    demand: &DatabaseDemand,
+    node: &NodeResources,
+) -> LogNodeLoad {
+    let [limit, ..] = list_database_limits(pool, demand, node);
+    let database_count = limit.database_count as f64 / pool.count_surviving_log_nodes().max(1.0);
+    let requests_per_second = 2.0 * database_count * demand.requests_per_second;
+    LogNodeLoad {
+        log_bytes_per_second: requests_per_second * LOG_BYTES_PER_REQUEST,
+        page_bytes: database_count * demand.size_mib * f64::from(1 << 20),
+    }
 }
 
 /// Returns the limit that the cell itself enforces. A map of format 1 has none.
@@ -180,6 +178,43 @@ pub fn plan_pool(
             return Err(PoolTooLarge(limit.resource));
         }
         *counts = counts.map(|count| count + 1);
+    }
+}
+
+impl Pool {
+    /// Returns the log nodes of the smallest zone, less one. Each zone holds two replicas of the log
+    /// and one of the pages, whatever the other zones do.
+    fn count_surviving_log_nodes(&self) -> f64 {
+        self.log_nodes.iter().min().map_or(0, |count| count.saturating_sub(1)) as f64
+    }
+}
+
+impl From<&BTreeMap<NodeId, NodeEntry>> for Pool {
+    fn from(nodes: &BTreeMap<NodeId, NodeEntry>) -> Self {
+        let count_nodes = |role| {
+            array::from_fn(|index| {
+                nodes
+                    .values()
+                    .filter(|node| node.role == role && usize::from(node.zone.0) == index)
+                    .count()
+            })
+        };
+        Self {
+            gateways: count_nodes(Role::Gateway),
+            compute_nodes: count_nodes(Role::Compute),
+            log_nodes: count_nodes(Role::Log),
+        }
+    }
+}
+
+impl From<&CapacityPlan> for DatabaseDemand {
+    fn from(plan: &CapacityPlan) -> Self {
+        let get_average = |total: u64| total as f64 / CapacityPlan::DATABASE_COUNT;
+        Self {
+            requests_per_second: get_average(plan.requests_per_second),
+            connection_count: get_average(plan.connection_count),
+            size_mib: get_average(plan.size_mib),
+        }
     }
 }
 

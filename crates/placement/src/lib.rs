@@ -12,6 +12,7 @@ mod quarantine;
 mod rebalance;
 mod removal;
 mod repair;
+pub mod retention;
 
 pub use change::{apply_change, validate_database_name};
 pub use layout::{create_map, place_map_group};

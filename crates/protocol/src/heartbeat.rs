@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::map::GroupPlacement;
-use crate::{BootId, Epoch, GroupId, NodeId};
+use crate::{BootId, Epoch, GroupId, LogSpace, NodeId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -74,8 +74,7 @@ pub struct LogHeartbeat {
     pub disk_clock: u64,
     /// Whether the sender has read the cell map by quorum and its disk completes writes.
     pub is_healthy: bool,
-    /// Whether the sender's log has grown so long that more full replicas would be cheaper.
-    pub is_log_long: bool,
+    pub log_space: LogSpace,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,
     /// Those of `healthy_owners` that report the sender as impaired, or themselves as slow.
@@ -97,6 +96,8 @@ pub struct ReplicaReport {
     pub truncated_generation: u32,
     /// Whether the replica's pages are complete and close to the end of its log.
     pub has_current_pages: bool,
+    /// The size of the replica's pages, including those that it is copying.
+    pub page_bytes: u64,
 }
 
 /// Sent by a gateway to every compute node.

@@ -13,6 +13,7 @@ mod ids;
 pub mod import;
 pub mod load;
 pub mod log;
+mod log_space;
 pub mod map;
 pub mod map_service;
 pub mod moves;
@@ -25,6 +26,7 @@ pub mod transfer;
 
 pub use identity::CellIncarnation;
 pub use ids::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, Round, ZONE_COUNT, ZoneId};
+pub use log_space::LogSpace;
 pub use map::CellMap;
 pub use page::{PAGE_SIZE, Page, PageNumber};
 pub use record::{Record, RecordKind};

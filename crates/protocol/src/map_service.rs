@@ -155,6 +155,9 @@ pub enum MapChangeError {
 pub struct LogNodeStatus {
     pub map_version: u64,
     pub log_bytes: u64,
+    pub log_capacity_bytes: u64,
+    /// `None` if the node's space is not shrinking.
+    pub seconds_until_disk_full: Option<u64>,
     pub is_disk_full: bool,
     /// The nodes whose healthy owner heartbeat this node currently receives.
     pub healthy_owners: Vec<NodeId>,

@@ -247,11 +247,10 @@ impl Cell {
 
     /// Tells every running log node whether its file system is nearly full.
     pub fn set_space_low(&mut self, is_space_low: bool) {
+        let usable_bytes = if is_space_low { 0 } else { u64::MAX };
         for node in &mut self.nodes {
             if let Process::Log(process) = &mut node.process {
-                process
-                    .server
-                    .set_free_space(FreeSpace { is_low: is_space_low, ..FreeSpace::UNLIMITED });
+                process.server.set_free_space(FreeSpace { usable_bytes, ..FreeSpace::UNLIMITED });
             }
         }
     }

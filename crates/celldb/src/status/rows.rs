@@ -111,7 +111,12 @@ fn list_details(node: &NodeStatus) -> Vec<String> {
                 "{}/{} replicas caught up",
                 log.caught_up_replica_count, log.replica_count
             )),
-            Some(format!("log {}", format_bytes(log.log_bytes))),
+            Some(format!(
+                "log {} of {}",
+                format_bytes(log.log_bytes),
+                format_bytes(log.log_capacity_bytes)
+            )),
+            log.seconds_until_disk_full.and_then(format_forecast),
             (log.missing_record_count > 0)
                 .then(|| format!("{} records to copy", log.missing_record_count)),
             (log.missing_page_count > 0)
@@ -125,6 +130,15 @@ fn list_details(node: &NodeStatus) -> Vec<String> {
         ),
     }
     node.problems.iter().cloned().chain(details.into_iter().flatten()).collect()
+}
+
+/// Omits a disk that is full already, or that lasts for more than a week.
+fn format_forecast(seconds: u64) -> Option<String> {
+    match seconds.div_ceil(60) {
+        minutes @ 1..120 => Some(format!("space for {minutes} min")),
+        minutes @ 120..=10_080 => Some(format!("space for {} h", minutes / 60)),
+        _ => None,
+    }
 }
 
 fn format_bytes(byte_count: u64) -> String {

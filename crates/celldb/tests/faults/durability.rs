@@ -83,7 +83,7 @@ fn data_survives_replacement_of_every_disk() -> TestResult {
 fn log_stays_bounded_during_long_outage_and_zone_returns_under_load() -> TestResult {
     const LOG_LIMIT_MIB: u64 = 64;
     let mut layout = create_layout();
-    layout.settings.log_disk_limit_mib = LOG_LIMIT_MIB;
+    layout.settings.log_disk_limit_mib = Some(LOG_LIMIT_MIB);
     run_with_cell(layout, 20, async |cell| {
         let mut client = create_client(cell, "b");
         client

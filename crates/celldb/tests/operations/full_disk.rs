@@ -1,11 +1,13 @@
 //! Log nodes that share a small file system. Mounting it needs root; otherwise the tests skip.
 
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use celldb_control::get_status;
 use celldb_protocol::map::Role;
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 use rustix::mount::{
     MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_change, unmount,
@@ -18,7 +20,7 @@ use crate::harness::{TestRegion, connect, get_sqlstate, wait_until};
 use crate::metrics::read_metric;
 
 const ROWS_PER_MIB: i64 = 1024;
-const DISK_FULL: &str = "53100";
+pub const DISK_FULL: &str = "53100";
 
 /// Makes later mounts visible only to the calling thread and its children.
 pub fn enter_mount_namespace() -> Option<()> {
@@ -34,22 +36,35 @@ pub fn enter_mount_namespace() -> Option<()> {
     Some(())
 }
 
-/// A file system of 512 MiB that only the calling thread and its children see, so that it cannot
-/// outlive the test.
-struct SmallDisk(TempDir);
+/// A file system that only the calling thread and its children see, so that it cannot outlive the
+/// test.
+pub struct SmallDisk(TempDir);
 
 impl SmallDisk {
     fn mount() -> Option<Self> {
-        enter_mount_namespace()?;
+        enter_mount_namespace().map(|()| Self::mount_with_size(512))
+    }
+
+    /// Call [`enter_mount_namespace`] first.
+    pub fn mount_with_size(size_mib: u64) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        mount("tmpfs", directory.path(), "tmpfs", MountFlags::empty(), c"size=512m").unwrap();
-        Some(Self(directory))
+        let options = CString::new(format!("size={size_mib}m")).unwrap();
+        mount("tmpfs", directory.path(), "tmpfs", MountFlags::empty(), &*options).unwrap();
+        Self(directory)
+    }
+
+    /// Creates the file `filler`, which takes all free space but `free_mib`.
+    pub fn set_free_space(&self, free_mib: u64) {
+        let usage = statvfs(self.0.path()).unwrap();
+        let length = usage.f_bavail * usage.f_frsize - (free_mib << 20);
+        let file = File::create_new(self.get_path("filler")).unwrap();
+        fallocate(file, FallocateFlags::empty(), 0, length).unwrap();
     }
 
     async fn start_region(&self) -> TestRegion {
         TestRegion::start_with(1, |config, _| {
             // Under the default limit, the pre-written segments alone can fill this disk.
-            config.cells[0].settings.log_disk_limit_mib = 128;
+            config.cells[0].settings.log_disk_limit_mib = Some(128);
             for node in config.cells[0].nodes.iter_mut().filter(|node| node.role == Role::Log) {
                 node.data_dir = self.get_path(&node.name);
             }
@@ -57,7 +72,7 @@ impl SmallDisk {
         .await
     }
 
-    fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
+    pub fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.0.path().join(name)
     }
 
@@ -216,6 +231,23 @@ async fn waits_for_space_after_emergency_space_is_used_up() {
     test.wait_until_healthy().await;
     wait_until("writes are accepted", async || table.try_insert_rows(1).await).await;
     table.check_rows().await;
+}
+
+#[tokio::test]
+async fn serves_on_disk_that_is_smaller_than_planned_and_reports_it() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let test = TestRegion::start_with(1, |config, _| {
+        let cell = &mut config.cells[0];
+        cell.settings.planned_outage_hours = 24.0;
+        (cell.settings.page_disk_mib, cell.settings.log_disk_limit_mib) = (500, Some(128));
+        let node = cell.nodes.iter_mut().find(|node| node.name == "cell1-log-a1").unwrap();
+        node.data_dir = disk.get_path(&node.name);
+    })
+    .await;
+    let missing_bytes =
+        read_metric(&test, "cell1-log-a1", "celldb_log_node_missing_disk_bytes", "").await;
+    assert_eq!(missing_bytes, Some(f64::from((500 + 128 - 512) << 20)));
+    assert!(Table::create(&test).await.try_insert_rows(1).await);
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ mod identity;
 mod isolation;
 mod large_transactions;
 mod load;
+mod long_outage;
 mod maintenance;
 mod membership;
 mod metrics;

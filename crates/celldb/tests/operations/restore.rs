@@ -336,7 +336,8 @@ async fn restores_time_inside_outage_after_log_was_truncated() {
 
 #[tokio::test]
 async fn commits_more_than_log_limit_during_archive_outage() {
-    let (region, store) = MockS3::start_region(|settings| settings.log_disk_limit_mib = 32).await;
+    let (region, store) =
+        MockS3::start_region(|settings| settings.log_disk_limit_mib = Some(32)).await;
     let client = create_source(&region).await;
     wait_until_archived(&region, 0).await;
     store.set_rule(|_| Verdict::Deny);

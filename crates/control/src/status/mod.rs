@@ -137,6 +137,10 @@ pub struct NodeStatus {
 #[derive(Debug, Serialize)]
 pub struct LogStatus {
     pub log_bytes: u64,
+    /// The size at which the log reaches its limit or fills the disk.
+    pub log_capacity_bytes: u64,
+    /// The time until then at the last minute's rate. `None` if the space is not shrinking.
+    pub seconds_until_disk_full: Option<u64>,
     pub is_disk_full: bool,
     pub replica_count: usize,
     pub caught_up_replica_count: usize,

@@ -336,6 +336,8 @@ fn summarize_log(name: &String, log: &LogNodeStatus, groups: &[GroupStatus]) -> 
     let copies = log.replicas.iter().filter_map(|replica| replica.copy_progress);
     LogStatus {
         log_bytes: log.log_bytes,
+        log_capacity_bytes: log.log_capacity_bytes,
+        seconds_until_disk_full: log.seconds_until_disk_full,
         is_disk_full: log.is_disk_full,
         has_unverified_pages: has_unverified_pages(log),
         replica_count: groups.iter().filter(|group| group.replicas.contains(name)).count(),

@@ -1,7 +1,8 @@
 //! What the groups of one log node share.
 
+use celldb_placement::retention::{self, SpaceForecast};
 use celldb_protocol::encoding::DecodeError;
-use celldb_protocol::{BootId, GroupId, Lsn, NodeId, Record};
+use celldb_protocol::{BootId, GroupId, LogSpace, Lsn, NodeId, Record};
 use celldb_storage::{DamagedRecords, LogStore, PageCommand};
 
 use super::disk_clock::DiskClock;
@@ -29,8 +30,10 @@ pub struct LogServerOptions {
 /// The state of the file system, whatever has filled it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FreeSpace {
-    /// The node reports a full disk, as it does at the limit of its log.
-    pub is_low: bool,
+    /// The free space beyond the reserve.
+    pub usable_bytes: u64,
+    /// The log nodes that share `usable_bytes`, including this one.
+    pub node_count: u64,
     /// The node keeps no records for the archiver.
     pub is_scarce: bool,
     /// The size of the largest commit that still fits.
@@ -38,7 +41,8 @@ pub struct FreeSpace {
 }
 
 impl FreeSpace {
-    pub const UNLIMITED: Self = Self { is_low: false, is_scarce: false, max_commit_mib: u32::MAX };
+    pub const UNLIMITED: Self =
+        Self { usable_bytes: u64::MAX, node_count: 1, is_scarce: false, max_commit_mib: u32::MAX };
 }
 
 pub(super) struct Environment {
@@ -51,6 +55,9 @@ pub(super) struct Environment {
     /// The size of the log at the last tick.
     pub log_bytes: u64,
     pub free_space: FreeSpace,
+    /// The space that the running page copies have yet to take.
+    reserved_copy_bytes: u64,
+    pub space_forecast: SpaceForecast,
     pub flush_timer: FlushTimer,
     pub now: Tick,
 }
@@ -66,6 +73,8 @@ impl Environment {
             page_commands: Vec::new(),
             damaged_records: Vec::new(),
             free_space: FreeSpace::UNLIMITED,
+            reserved_copy_bytes: 0,
+            space_forecast: SpaceForecast::default(),
             flush_timer: FlushTimer::default(),
             now: 0,
         })
@@ -85,18 +94,42 @@ impl Environment {
         })
     }
 
+    /// Call it once per tick.
+    pub fn measure_space(&mut self, reserved_copy_bytes: u64) {
+        self.log_bytes = self.store.get_used_bytes();
+        self.reserved_copy_bytes = reserved_copy_bytes;
+        if self.now.is_multiple_of(TICKS_PER_SECOND) {
+            self.space_forecast.record_sample(self.get_log_space());
+        }
+    }
+
+    pub fn get_log_space(&self) -> LogSpace {
+        LogSpace {
+            log_bytes: self.log_bytes,
+            limit_bytes: self.options.log_limit_bytes,
+            free_bytes: self.get_unreserved_bytes() / self.free_space.node_count,
+        }
+    }
+
+    /// Keeps `copy_bytes` from the log and from other copies. Returns `false` if they are not free.
+    pub fn try_reserve_copy_space(&mut self, copy_bytes: u64) -> bool {
+        let has_space = copy_bytes <= self.get_unreserved_bytes();
+        if has_space {
+            self.reserved_copy_bytes += copy_bytes;
+        }
+        has_space
+    }
+
+    fn get_unreserved_bytes(&self) -> u64 {
+        self.free_space.usable_bytes.saturating_sub(self.reserved_copy_bytes)
+    }
+
     pub fn is_disk_full(&self) -> bool {
-        self.free_space.is_low || self.log_bytes >= self.options.log_limit_bytes
+        retention::is_out_of_space(self.get_log_space())
     }
 
-    /// A quarter of the limit leaves room for the log to grow while pages are copied.
-    pub fn is_log_long(&self) -> bool {
-        self.log_bytes >= self.options.log_limit_bytes / 4
-    }
-
-    /// Retention ends well before the log counts as long, so an archive outage has no other effect.
     pub fn get_archive_retention(&self) -> Tick {
-        if self.log_bytes < self.options.log_limit_bytes / 8 && !self.free_space.is_scarce {
+        if retention::can_retain_for_archive(self.get_log_space()) && !self.free_space.is_scarce {
             self.options.archive_retention
         } else {
             0

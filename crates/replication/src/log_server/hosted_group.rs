@@ -243,7 +243,7 @@ impl HostedGroup {
         if let Some((pages, source)) =
             self.pages.as_mut().zip(source.or(first_source)).filter(|_| is_truncated)
         {
-            pages.start_copy(self.group, source, environment);
+            pages.start_copy(self.group, source, health.get_page_bytes(self.group), environment);
         }
         false
     }
@@ -323,6 +323,7 @@ impl HostedGroup {
                 .get_epoch_at(*truncate_lsn)
                 .map_or(0, |epoch| epoch.generation),
             has_current_pages: self.has_current_pages(),
+            page_bytes: self.pages.as_ref().map_or(0, PageFeed::get_page_bytes),
         }
     }
 

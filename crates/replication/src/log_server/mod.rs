@@ -17,6 +17,7 @@ mod map_membership;
 mod map_owner;
 mod map_pages;
 mod map_placement;
+mod page_copies;
 mod page_feed;
 mod problems;
 mod repair;
@@ -49,6 +50,7 @@ use self::latency::{LatencyMonitor, PROBE_TICKS};
 use self::map_follower::MapFollower;
 use self::map_owner::MapOwner;
 use self::map_placement::{MAP_PLACEMENT_KEY, load_map_placement};
+use self::page_feed::PageFeed;
 use self::seen_peers::SeenPeers;
 use self::tail_throttle::TailThrottle;
 use self::witness::OwnerWitness;
@@ -161,6 +163,8 @@ impl LogServer {
         LogNodeStatus {
             map_version: self.get_map_version(),
             log_bytes: self.environment.log_bytes,
+            log_capacity_bytes: self.environment.get_log_space().get_capacity_bytes(),
+            seconds_until_disk_full: self.environment.space_forecast.estimate_remaining_seconds(),
             is_disk_full: self.environment.is_disk_full(),
             healthy_owners: self.witness.list_healthy_owners(),
             impaired_log_nodes: self
@@ -216,7 +220,8 @@ impl LogServer {
 
     pub fn tick(&mut self) {
         self.environment.now += 1;
-        self.environment.log_bytes = self.environment.store.get_used_bytes();
+        let reserved_copy_bytes = self.list_page_feeds().map(PageFeed::get_reserved_bytes).sum();
+        self.environment.measure_space(reserved_copy_bytes);
         self.is_heartbeat_due |= self.witness.expire_entries(self.environment.now);
         self.map_owner.tick(
             self.map.as_ref(),
@@ -492,7 +497,7 @@ impl LogServer {
             map_placement: self.map_owner.get_placement().clone(),
             disk_clock: self.environment.disk_clock.get_durable_value(),
             is_healthy: self.map.is_some() && !is_disk_stalled,
-            is_log_long: self.environment.is_log_long(),
+            log_space: self.environment.get_log_space(),
             healthy_owners: self.witness.list_healthy_owners(),
             impeded_owners: self.witness.list_impeded_owners(self.environment.options.node),
             slow_nodes: self.latency.list_slow_nodes(),

@@ -1,6 +1,6 @@
 //! Passing a full replica's committed records to its page service.
 
-use celldb_protocol::{GroupId, Lsn, NodeId, Record};
+use celldb_protocol::{GroupId, Lsn, NodeId, PAGE_SIZE, Record};
 use celldb_storage::{PageCommand, PageProgress};
 
 use super::environment::Environment;
@@ -23,6 +23,10 @@ pub(super) struct PageFeed {
     awaited_lsn: Lsn,
     /// A commit LSN that has not been passed on, and the number of ticks since it was known.
     delayed_commit: Option<(Lsn, Tick)>,
+    /// By how much the latest copy enlarges the pages.
+    copy_bytes: u64,
+    /// Whether that copy has not started, because `copy_bytes` are not free.
+    is_copy_deferred: bool,
 }
 
 impl PageFeed {
@@ -76,7 +80,36 @@ impl PageFeed {
         self.progress = Some(progress);
     }
 
-    pub fn start_copy(&mut self, group: GroupId, source: NodeId, environment: &mut Environment) {
+    pub fn get_page_bytes(&self) -> u64 {
+        self.get_progress().page_count * PAGE_SIZE as u64
+    }
+
+    /// Returns the space that a running copy has yet to take.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.get_progress().copy.map_or(0, |copy| {
+            let copied_share = copy.copied_page_count as f64 / copy.total_page_count.max(1) as f64;
+            (self.copy_bytes as f64 * (1.0 - copied_share)) as u64
+        })
+    }
+
+    /// Returns the space for which a copy waits.
+    pub fn get_deferred_bytes(&self) -> u64 {
+        if self.is_copy_deferred && self.is_blocked { self.copy_bytes } else { 0 }
+    }
+
+    /// Starts to copy pages whose size is `page_bytes`, if they fit on the disk.
+    pub fn start_copy(
+        &mut self,
+        group: GroupId,
+        source: NodeId,
+        page_bytes: u64,
+        environment: &mut Environment,
+    ) {
+        self.copy_bytes = page_bytes.saturating_sub(self.get_page_bytes());
+        self.is_copy_deferred = !environment.try_reserve_copy_space(self.copy_bytes);
+        if self.is_copy_deferred {
+            return;
+        }
         tracing::info!(%group, %source, applied_lsn = %self.fed_lsn, "copying pages");
         environment.page_commands.push(PageCommand::StartCopy { group, source });
         self.progress.get_or_insert_default().copy = Some(Default::default());

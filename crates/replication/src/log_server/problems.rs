@@ -3,11 +3,12 @@
 use celldb_protocol::map::Role;
 
 use super::LogServer;
+use super::page_feed::PageFeed;
 use crate::quorum::has_write_quorum;
 
 impl LogServer {
     /// Returns each kind of problem, with a description if the node has it at the moment.
-    pub fn list_problems(&self) -> [(&'static str, Option<String>); 4] {
+    pub fn list_problems(&self) -> [(&'static str, Option<String>); 5] {
         let (owner, node) = (&self.map_owner.owner, self.environment.options.node);
         let is_isolated = !has_write_quorum(&self.map_owner.get_placement().members, |peer| {
             owner.get_health().get_heartbeat(peer).is_some()
@@ -20,7 +21,14 @@ impl LogServer {
             .filter(|peer| owner.get_health().get_healthy_since(*peer).is_some())
             .filter(|peer| impeded_owners.contains(peer) || !heard_owners.contains(peer))
             .count();
+        let deferred_bytes: u64 = self.list_page_feeds().map(PageFeed::get_deferred_bytes).sum();
+        let deferred_mib = deferred_bytes.div_ceil(1 << 20);
         [
+            (
+                "no_space_for_pages",
+                (deferred_mib > 0)
+                    .then(|| format!("has no space to copy {deferred_mib} MiB of pages")),
+            ),
             (
                 "disk_stalled",
                 self.environment.is_disk_stalled().then(|| "its disk is stalled".to_owned()),

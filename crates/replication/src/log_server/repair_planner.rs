@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_placement::plan_repair;
 use celldb_protocol::heartbeat::Progress;
-use celldb_protocol::map::{GroupPlacement, Member, Role};
+use celldb_protocol::map::{Member, Role};
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{CellMap, Epoch, GroupId, NodeId};
 
 use super::demands::{Connectivity, LinkQuality};
 use super::map_editor::MapEditor;
+use super::page_copies::{has_space_for_pages, plan_demotion, plan_promotion};
 use crate::backoff::Backoff;
-use crate::owner::HealthView;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
 /// A group that does not commit is repaired once that has been demanded for this long.
@@ -131,7 +131,7 @@ impl RepairPlanner {
             return new_target.filter(|_| !can_finish(target)).map(begin_repair);
         }
         // A promotion does not interrupt the owner, and the log grows until it is done.
-        if let Some(nodes) = plan_promotion(&placement.members, health, &failed_nodes) {
+        if let Some(nodes) = plan_promotion(group, map, health, &failed_nodes) {
             return Some(MapChange::SetFullReplicas { group, generation, nodes });
         }
         if now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
@@ -171,7 +171,8 @@ impl RepairPlanner {
             views.can_repair(members, &target)
                 && views.count_capable_owners(&target) >= views.count_capable_owners(members)
         });
-        is_harmless.then_some(target)
+        (is_harmless && has_space_for_pages(group, &target, map, connectivity.health))
+            .then_some(target)
     }
 
     fn list_failed_nodes(&self, delay: Tick, now: Tick) -> BTreeSet<NodeId> {
@@ -211,42 +212,4 @@ impl GroupTimers {
 
 fn list_data_groups(map: &CellMap) -> impl Iterator<Item = GroupId> {
     map.groups.keys().copied().filter(|group| *group != GroupId::MAP)
-}
-
-/// While a zone has no full replica, the log can be truncated only if four others keep pages.
-/// Returns the new full replicas, which include every live member, once the log is long.
-fn plan_promotion(
-    members: &[Member],
-    health: &HealthView,
-    failed_nodes: &BTreeSet<NodeId>,
-) -> Option<Vec<NodeId>> {
-    let is_live = |member: &Member| !failed_nodes.contains(&member.node);
-    let has_full_replica = |zone| {
-        members.iter().any(|member| member.zone == zone && member.is_full && is_live(member))
-    };
-    let mut heartbeats = members.iter().filter_map(|member| health.get_heartbeat(member.node));
-    let is_due = members.iter().any(|member| !has_full_replica(member.zone))
-        && members.iter().any(|member| !member.is_full && is_live(member))
-        && heartbeats.any(|heartbeat| heartbeat.is_log_long);
-    let full_replicas = members.iter().filter(|member| member.is_full || is_live(member));
-    is_due.then(|| full_replicas.map(|member| member.node).collect())
-}
-
-/// Returns to one full replica per zone once every zone has current pages again.
-fn plan_demotion(
-    group: GroupId,
-    placement: &GroupPlacement,
-    health: &HealthView,
-) -> Option<MapChange> {
-    let full_replicas = placement.members.iter().filter(|member| member.is_full);
-    let mut current_replicas = BTreeMap::new();
-    for member in full_replicas.clone() {
-        if health.get_report(member.node, group).is_some_and(|report| report.has_current_pages) {
-            current_replicas.entry(member.zone).or_insert(member.node);
-        }
-    }
-    let is_due = placement.members.iter().all(|member| current_replicas.contains_key(&member.zone))
-        && full_replicas.count() > current_replicas.len();
-    let nodes = current_replicas.into_values().collect();
-    is_due.then_some(MapChange::SetFullReplicas { group, generation: placement.generation, nodes })
 }

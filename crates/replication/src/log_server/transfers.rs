@@ -42,6 +42,10 @@ impl LogServer {
         self.has_page_backlog = has_page_backlog;
     }
 
+    pub(super) fn list_page_feeds(&self) -> impl Iterator<Item = &PageFeed> {
+        self.groups.values().filter_map(|group| group.pages.as_ref())
+    }
+
     pub(super) fn handle_transfer(&mut self, sender: NodeId, message: TransferMessage) {
         let environment = &mut self.environment;
         match message {

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use celldb_placement::retention::find_write_rate_limit;
 use celldb_protocol::heartbeat::{LogHeartbeat, Progress, ReplicaReport};
 use celldb_protocol::map::GroupPlacement;
-use celldb_protocol::{CellMap, Epoch, GroupId, NodeId};
+use celldb_protocol::{CellMap, Epoch, GroupId, LogSpace, NodeId};
 
-use crate::quorum::has_write_quorum;
+use crate::quorum::{find_quorum_value, get_write_quorum, has_write_quorum};
 use crate::time::Tick;
 
 #[derive(Debug)]
@@ -79,6 +80,31 @@ impl HealthView {
             .binary_search_by_key(&group, |report| report.group)
             .ok()
             .map(|index| &replicas[index])
+    }
+
+    pub fn get_log_space(&self, log_node: NodeId) -> Option<LogSpace> {
+        self.get_heartbeat(log_node).map(|heartbeat| heartbeat.log_space)
+    }
+
+    /// Returns the size of the most recent pages of `group` that any log node reports.
+    pub fn get_page_bytes(&self, group: GroupId) -> u64 {
+        let reports = self.heartbeats.keys().filter_map(|node| self.get_report(*node, group));
+        let sizes = reports.map(|report| (report.has_current_pages, report.page_bytes));
+        sizes.max().map_or(0, |(_, page_bytes)| page_bytes)
+    }
+
+    pub fn count_missing_page_bytes(&self, log_node: NodeId, group: GroupId) -> u64 {
+        let stored_bytes = self.get_report(log_node, group).map_or(0, |report| report.page_bytes);
+        self.get_page_bytes(group).saturating_sub(stored_bytes)
+    }
+
+    /// Returns the highest write rate per database that a write quorum allows, unless that is
+    /// unlimited or no write quorum is heard.
+    pub fn find_write_rate_limit(&self, placement: &GroupPlacement) -> Option<u64> {
+        let spaces = placement.members.iter().filter_map(|member| self.get_log_space(member.node));
+        let rates = spaces.map(|space| Some(find_write_rate_limit(space).unwrap_or(u64::MAX)));
+        find_quorum_value(rates, get_write_quorum(placement.members.len()))
+            .filter(|rate| *rate < u64::MAX)
     }
 
     /// Returns whether a write quorum of the members hears `owner` and answers it in time.

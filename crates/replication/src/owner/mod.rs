@@ -287,6 +287,11 @@ impl Owner {
         self.succession.preferred_owners = preferred_owners;
     }
 
+    /// Returns the bytes per second that each database of `group` may write, if space is scarce.
+    pub fn find_write_rate_limit(&self, group: GroupId) -> Option<u64> {
+        self.health.find_write_rate_limit(self.map.groups.get(&group)?)
+    }
+
     pub(crate) fn get_health(&self) -> &HealthView {
         &self.health
     }

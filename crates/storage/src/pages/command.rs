@@ -130,6 +130,8 @@ pub struct PageProgress {
     /// records after it.
     pub checkpoint_lsn: Lsn,
     pub is_readable: bool,
+    /// The pages of all databases, including those that a running copy has yet to receive.
+    pub page_count: u64,
     /// `Some` while a copy runs.
     pub copy: Option<CopyProgress>,
     /// Pages that failed verification and wait for a peer.

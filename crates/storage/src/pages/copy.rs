@@ -108,7 +108,7 @@ impl GroupPages {
         let changed_after = self.state.applied_lsn;
         for &DatabaseListing { database, page_count, changed_lsn } in databases {
             deleted_databases.remove(&database);
-            self.state.layout.resize_database(database, page_count, changed_lsn);
+            self.resize_database(database, page_count, changed_lsn);
             if changed_lsn > changed_after {
                 copy.progress.total_page_count += u64::from(page_count);
                 let range = RangeRequest {

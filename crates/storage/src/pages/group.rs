@@ -21,6 +21,8 @@ use super::{Context, PageEvent, PageProgress};
 pub struct GroupPages {
     /// The manifest that a checkpoint would write now.
     pub state: Manifest,
+    /// The sum over the databases of `state`.
+    page_count: u64,
     pub peers: Vec<NodeId>,
     pub checkpoint_lsn: Lsn,
     pub next_checkpoint_tick: u64,
@@ -48,7 +50,9 @@ enum ApplyError {
 
 impl GroupPages {
     pub fn new(manifest: Manifest) -> GroupPages {
+        let databases = manifest.layout.databases.values();
         GroupPages {
+            page_count: databases.map(|layout| u64::from(layout.page_count)).sum(),
             checkpoint_lsn: manifest.get_checkpoint_lsn(),
             state: manifest,
             peers: Vec::new(),
@@ -81,6 +85,7 @@ impl GroupPages {
             applied_lsn: self.state.applied_lsn,
             checkpoint_lsn: self.checkpoint_lsn,
             is_readable: self.is_readable(),
+            page_count: self.page_count,
             copy: self.copy.as_ref().map(|copy| copy.progress),
             damaged_page_count: self.repairs.len(),
             is_scrubbed: self.scrub.has_finished_first_pass(),
@@ -138,7 +143,14 @@ impl GroupPages {
         Ok(())
     }
 
+    pub fn resize_database(&mut self, database: DatabaseId, page_count: u32, changed_lsn: Lsn) {
+        self.page_count -= u64::from(self.state.layout.get_page_count(database));
+        self.page_count += u64::from(page_count);
+        self.state.layout.resize_database(database, page_count, changed_lsn);
+    }
+
     pub fn remove_database(&mut self, database: DatabaseId) {
+        self.page_count -= u64::from(self.state.layout.get_page_count(database));
         self.removed_extents.extend(self.state.layout.remove_database(database));
     }
 
@@ -158,7 +170,8 @@ impl GroupPages {
             // Its only page replaces all others, whose extents become free.
             self.remove_database(database);
         }
-        let layout = self.state.layout.resize_database(database, commit.page_count, lsn);
+        self.resize_database(database, commit.page_count, lsn);
+        let layout = &self.state.layout.databases[&database];
         for delta in commit {
             let delta = delta.map_err(ApplyError::Commit)?;
             let Some(slot) = layout.find_slot(delta.page_number) else { continue };

@@ -1,0 +1,108 @@
+//! Everything that can delay or refuse a database's next commit.
+
+mod log_quota;
+mod space_throttle;
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use celldb_engine::LogError;
+use celldb_protocol::{DatabaseId, Round};
+use celldb_replication::Capacity;
+
+pub(crate) use self::log_quota::LogQuota;
+use self::space_throttle::SpaceThrottle;
+use crate::group_log::GroupLog;
+
+/// A payment is about 2 KB.
+const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A commit holds locks while it waits, so it is refused after 10 s.
+const MAX_SPACE_POLL_COUNT: usize = 500;
+
+pub(crate) struct WriteAdmission {
+    database: DatabaseId,
+    /// `None` for the commits of restores and moves.
+    client_limits: Option<ClientLimits>,
+}
+
+struct ClientLimits {
+    quota: LogQuota,
+    space_throttle: SpaceThrottle,
+    /// Whether the last commit had at least [`MIN_BULK_COMMIT_BYTES`].
+    is_loading: Cell<bool>,
+}
+
+impl WriteAdmission {
+    pub fn new(database: DatabaseId, quota: Option<LogQuota>) -> Self {
+        let client_limits = quota.map(|quota| ClientLimits {
+            quota,
+            space_throttle: SpaceThrottle::new(),
+            is_loading: Cell::new(false),
+        });
+        Self { database, client_limits }
+    }
+
+    /// Waits for the database's quota, its share of scarce space, a move that copies it, replicas
+    /// whose pages lag, and the writer's window.
+    pub async fn wait_for_capacity(&self, log: &GroupLog) -> Result<(), LogError> {
+        if let Some(limits) = &self.client_limits {
+            limits.quota.wait_for_tokens().await;
+            wait_for_space(&limits.space_throttle, log).await?;
+        }
+        if let Some(tracker) = log.find_tracker(self.database) {
+            Box::pin(tracker.wait_for_tokens()).await;
+        }
+        if self.client_limits.as_ref().is_some_and(|limits| limits.is_loading.get()) {
+            log.wait_for_replica_pages().await?;
+        }
+        wait_for_window(log).await
+    }
+
+    /// Charges `payload` to every limit, unless it does not fit on the replicas' disks.
+    pub fn admit_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
+        // A small commit fits into the replicas' reserve, and `wait_for_capacity` has admitted it.
+        let size_mib = u32::try_from(payload.len() >> 20).unwrap_or(u32::MAX);
+        if size_mib > 0 {
+            check_disk_space(log, size_mib)?;
+        }
+        if let Some(tracker) = log.find_tracker(self.database) {
+            tracker.record_commit(payload);
+        }
+        if let Some(limits) = &self.client_limits {
+            limits.quota.record_append(payload.len());
+            limits.space_throttle.record_append(payload.len());
+            limits.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
+        }
+        Ok(())
+    }
+}
+
+fn check_disk_space(log: &GroupLog, size_mib: u32) -> Result<(), LogError> {
+    let has_space = log.use_writer(|writer| writer.has_disk_space(size_mib))?;
+    has_space.then_some(()).ok_or(LogError::DiskFull)
+}
+
+async fn wait_for_space(throttle: &SpaceThrottle, log: &GroupLog) -> Result<(), LogError> {
+    let find_rate_limit = || log.client.borrow_owner().find_write_rate_limit(log.get_group());
+    for _ in 0..MAX_SPACE_POLL_COUNT {
+        if !throttle.is_exceeded(find_rate_limit) {
+            return Ok(());
+        }
+        check_disk_space(log, 0)?;
+        tokio::time::sleep(SPACE_POLL_INTERVAL).await;
+    }
+    Err(LogError::DiskFull)
+}
+
+async fn wait_for_window(log: &GroupLog) -> Result<(), LogError> {
+    loop {
+        match log.use_writer(|writer| (writer.get_capacity(), writer.get_commit_lsn()))? {
+            (Capacity::Available, _) => return Ok(()),
+            (Capacity::DiskFull, _) => return Err(LogError::DiskFull),
+            (Capacity::Exhausted, commit_lsn) => {
+                log.wait_for_quorum(commit_lsn.next(), Round(0)).await?
+            }
+        }
+    }
+}
