@@ -41,6 +41,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A log node of {{ $labels.cell }} refuses writes when its log reaches the limit"
+      - alert: DiskFullWithinHours
+        expr: min by (cell) (celldb_cell_seconds_until_disk_full) < 6 * 3600
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "A log node of {{ $labels.cell }} is out of space in {{ $value | humanizeDuration }}"
+      - alert: DiskSmallerThanPlanned
+        expr: celldb_log_node_missing_disk_bytes > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} lacks {{ $value | humanize1024 }}B of disk for the planned zone outage"
       - alert: DiskFilling
         expr: celldb_log_node_disk_usage_ratio > 0.8
         for: 1m
