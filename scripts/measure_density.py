@@ -68,7 +68,7 @@ def measure_idle_space(arguments: argparse.Namespace, directory: Path, urls: lis
     time.sleep(SETTLING_SECONDS)
     for part in ["pages", "log"]:
         kib = count_stored_bytes(directory, part) / len(urls) / FULL_REPLICA_COUNT / 1024
-        print(f"KiB of {part} per idle database and full replica: {kib:.1f}")
+        print(f"KiB of {part} per idle database and page replica: {kib:.1f}")
 
 
 def measure_steady_space(arguments: argparse.Namespace, directory: Path, urls: list[str]) -> None:

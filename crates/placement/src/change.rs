@@ -52,9 +52,9 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             placement.members = target.ok_or(reject(format!("group {group} has no target")))?;
             placement.generation += 1;
         }
-        MapChange::SetFullReplicas { group, generation, nodes } => {
+        MapChange::SetPageReplicas { group, generation, nodes } => {
             let placement = get_data_group(&mut next, *group, *generation)?;
-            set_full_replicas(placement, nodes)?;
+            set_page_replicas(placement, nodes)?;
             validate_members(map, &placement.members)?;
         }
         MapChange::SetVerifier { database, previous_salt, verifier } => {
@@ -254,17 +254,20 @@ fn get_group(
     Ok(placement)
 }
 
-fn set_full_replicas(placement: &mut GroupPlacement, nodes: &[NodeId]) -> ChangeResult {
+fn set_page_replicas(placement: &mut GroupPlacement, nodes: &[NodeId]) -> ChangeResult {
     require(placement.target.is_none(), || "the group is being repaired".to_owned())?;
     let is_member = |node: &NodeId| placement.members.iter().any(|member| member.node == *node);
     require(nodes.iter().all(is_member), || format!("nodes {nodes:?} are not all members"))?;
-    let is_demoted = |member: &Member| member.is_full && !nodes.contains(&member.node);
+    let is_demoted = |member: &Member| member.keeps_pages && !nodes.contains(&member.node);
     placement.generation += u32::from(placement.members.iter().any(is_demoted));
-    placement.members.iter_mut().for_each(|member| member.is_full = nodes.contains(&member.node));
+    placement
+        .members
+        .iter_mut()
+        .for_each(|member| member.keeps_pages = nodes.contains(&member.node));
     Ok(())
 }
 
-/// Checks that `members` are two distinct log nodes per zone, with at least three full replicas.
+/// Checks that `members` are two distinct log nodes per zone, with at least three page replicas.
 fn validate_members(map: &CellMap, members: &[Member]) -> ChangeResult {
     let mut zones = BTreeMap::<ZoneId, BTreeSet<NodeId>>::new();
     for &Member { node, zone, .. } in members {
@@ -277,8 +280,8 @@ fn validate_members(map: &CellMap, members: &[Member]) -> ChangeResult {
     require(is_balanced, || {
         format!("a replica set must have {MEMBERS_PER_ZONE} members per zone")
     })?;
-    require(members.iter().filter(|member| member.is_full).count() >= ZONE_COUNT, || {
-        format!("a replica set must have at least {ZONE_COUNT} full replicas")
+    require(members.iter().filter(|member| member.keeps_pages).count() >= ZONE_COUNT, || {
+        format!("a replica set must have at least {ZONE_COUNT} page replicas")
     })
 }
 

@@ -43,7 +43,7 @@ pub(crate) fn assign_successions(map: &mut CellMap) {
 
 /// Sorts the groups by owner and cuts that sequence into one run per log node of a zone. An owner's
 /// groups therefore share one or two replica sets, which keeps its batches large. Each zone's
-/// full replica precedes its tail replica.
+/// page replica precedes its tail replica.
 pub(crate) fn assign_members(map: &mut CellMap) {
     let log_nodes = list_nodes_by_zone(map, Role::Log);
     let mut placements: Vec<_> = map.groups.values_mut().collect();
@@ -56,7 +56,7 @@ pub(crate) fn assign_members(map: &mut CellMap) {
             placement.members.extend((0..MEMBERS_PER_ZONE).map(|offset| Member {
                 node: nodes[(first_index + offset) % nodes.len()],
                 zone,
-                is_full: offset == 0,
+                keeps_pages: offset == 0,
             }));
         }
     }
@@ -68,7 +68,10 @@ pub fn place_map_group(map: &CellMap) -> GroupPlacement {
     log_nodes.values_mut().for_each(|nodes| nodes.truncate(MAP_MEMBERS_PER_ZONE));
     let slots = interleave_zones(&log_nodes);
     GroupPlacement {
-        members: slots.iter().map(|&(node, zone)| Member { node, zone, is_full: true }).collect(),
+        members: slots
+            .iter()
+            .map(|&(node, zone)| Member { node, zone, keeps_pages: true })
+            .collect(),
         succession: slots.iter().map(|&(node, _)| node).collect(),
         ..GroupPlacement::default()
     }

@@ -29,8 +29,9 @@ pub struct MapGroupHealth {
 /// restart of one more would leave no majority, or to make room for a candidate.
 pub fn plan_map_members(map: &CellMap, health: &MapGroupHealth) -> Option<Vec<Member>> {
     let members = &map.groups[&GroupId::MAP].members;
-    let candidates = (health.candidates.iter())
-        .filter_map(|&node| Some(Member { node, zone: map.nodes.get(&node)?.zone, is_full: true }));
+    let candidates = (health.candidates.iter()).filter_map(|&node| {
+        Some(Member { node, zone: map.nodes.get(&node)?.zone, keeps_pages: true })
+    });
 
     // A new member votes only after it has recovered from a majority of the new set.
     if health.voters.len() >= get_majority(members.len() + 1)
@@ -64,9 +65,9 @@ pub fn plan_map_members(map: &CellMap, health: &MapGroupHealth) -> Option<Vec<Me
 
 /// Checks that `members` may follow the current replica set of the map.
 pub(crate) fn validate_map_members(map: &CellMap, members: &[Member]) -> ChangeResult {
-    for &Member { node, zone, is_full } in members {
+    for &Member { node, zone, keeps_pages } in members {
         require_log_node(map, node, zone)?;
-        require(is_full, || format!("member {node} of the cell map must be a full replica"))?;
+        require(keeps_pages, || format!("member {node} of the cell map must be a page replica"))?;
     }
     let [old_nodes, new_nodes] = [&map.groups[&GroupId::MAP].members[..], members]
         .map(|members| BTreeSet::from_iter(members.iter().map(|member| member.node)));

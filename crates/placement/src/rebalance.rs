@@ -24,19 +24,19 @@ pub fn plan_rebalance(map: &CellMap) -> Vec<MapChange> {
 }
 
 /// Returns `members` one step closer to the two members of one zone, or `None` if it has them.
-fn plan_zone_step(members: &[Member], &[full, tail]: &[Member; 2]) -> Option<Vec<Member>> {
-    if members.contains(&full) && members.contains(&tail) {
+fn plan_zone_step(members: &[Member], &[page_replica, tail]: &[Member; 2]) -> Option<Vec<Member>> {
+    if members.contains(&page_replica) && members.contains(&tail) {
         return None;
     }
     let (old_members, mut target): (Vec<Member>, Vec<_>) =
-        members.iter().partition(|member| member.zone == full.zone);
+        members.iter().partition(|member| member.zone == page_replica.zone);
     let is_member = |node| old_members.iter().any(|member| member.node == node);
-    let tail_node = if is_member(full.node) || is_member(tail.node) {
+    let tail_node = if is_member(page_replica.node) || is_member(tail.node) {
         tail.node
     } else {
-        old_members.iter().min_by_key(|member| member.is_full)?.node
+        old_members.iter().min_by_key(|member| member.keeps_pages)?.node
     };
-    target.extend([full, Member { node: tail_node, ..tail }]);
+    target.extend([page_replica, Member { node: tail_node, ..tail }]);
     target.sort_by_key(|member| member.zone);
     Some(target)
 }

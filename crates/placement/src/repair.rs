@@ -9,7 +9,7 @@ use celldb_protocol::{CellMap, GroupId, NodeId, ZoneId};
 ///
 /// It starts from the target of a repair in progress, and otherwise from the members. Each failed
 /// member is replaced by a live log node of its own zone, if one is left, so every zone keeps two
-/// members. A zone with a live member ends up with a live full replica.
+/// members. A zone with a live member ends up with a live page replica.
 pub fn plan_repair(
     map: &CellMap,
     group: GroupId,
@@ -28,7 +28,7 @@ pub fn plan_repair(
         }
     }
     for zone in current.iter().map(|member| member.zone) {
-        move_full_role(&mut planned, zone, failed);
+        move_page_role(&mut planned, zone, failed);
     }
     (planned != *current).then_some(planned)
 }
@@ -52,12 +52,13 @@ fn find_replacement(
         .min_by_key(|&node| (is_new(node), count_replicas(node)))
 }
 
-fn move_full_role(members: &mut [Member], zone: ZoneId, failed: &BTreeSet<NodeId>) {
+fn move_page_role(members: &mut [Member], zone: ZoneId, failed: &BTreeSet<NodeId>) {
     let is_live = |member: &&Member| member.zone == zone && !failed.contains(&member.node);
-    let best_member = members.iter().filter(is_live).max_by_key(|member| member.is_full).copied();
-    if let Some(Member { node, is_full: false, .. }) = best_member {
+    let best_member =
+        members.iter().filter(is_live).max_by_key(|member| member.keeps_pages).copied();
+    if let Some(Member { node, keeps_pages: false, .. }) = best_member {
         for member in members.iter_mut().filter(|member| member.zone == zone) {
-            member.is_full = member.node == node;
+            member.keeps_pages = member.node == node;
         }
     }
 }

@@ -48,10 +48,10 @@ fn measure_balance(nodes: impl Iterator<Item = NodeId>) -> (usize, usize) {
     (counts.len(), counts.values().max().unwrap() - counts.values().min().unwrap())
 }
 
-/// Formats members like `0* 1`, where the star marks a full replica.
+/// Formats members like `0* 1`, where the star marks a page replica.
 fn format_members(members: &[Member]) -> String {
     let format =
-        |member: &Member| format!("{}{}", member.node, if member.is_full { "*" } else { "" });
+        |member: &Member| format!("{}{}", member.node, if member.keeps_pages { "*" } else { "" });
     members.iter().map(format).collect::<Vec<_>>().join(" ")
 }
 
@@ -70,7 +70,8 @@ fn balances_replicas_and_owners_before_and_after_zone_loss() {
         let map = build_map(log_count, compute_count, 64);
         let (log_count, compute_count) = (log_count as usize, compute_count as usize);
         let members = || list_data_groups(&map).flat_map(|placement| &placement.members);
-        let (node_count, spread) = measure_balance(members().filter(|m| m.is_full).map(|m| m.node));
+        let (node_count, spread) =
+            measure_balance(members().filter(|m| m.keeps_pages).map(|m| m.node));
         assert!(node_count == 3 * log_count && spread <= 1);
         assert!(measure_balance(members().map(|member| member.node)).1 <= 2);
 
@@ -141,12 +142,12 @@ fn redirects_and_finishes_repair_by_generation() {
     assert_rejected(&map, finish(3), "group 1 has no target");
 
     let mut target = map.groups[&GROUP].members.clone();
-    target[2] = Member { node: NodeId(0), zone: ZoneId(0), is_full: true };
+    target[2] = Member { node: NodeId(0), zone: ZoneId(0), keeps_pages: true };
     assert_rejected(&map, begin(3, target), "a replica set must have 2 members per zone");
     assert_rejected(
         &map,
-        MapChange::SetFullReplicas { group: GROUP, generation: 3, nodes: vec![NodeId(1)] },
-        "a replica set must have at least 3 full replicas",
+        MapChange::SetPageReplicas { group: GROUP, generation: 3, nodes: vec![NodeId(1)] },
+        "a replica set must have at least 3 page replicas",
     );
 }
 
@@ -206,14 +207,14 @@ fn drains_and_adds_compute_nodes() {
 }
 
 #[test]
-fn increments_generation_only_to_demote_full_replica() {
-    let set_full = |map: &CellMap, nodes: &[u32]| {
+fn increments_generation_only_to_demote_page_replica() {
+    let set_page_replicas = |map: &CellMap, nodes: &[u32]| {
         let nodes = nodes.iter().copied().map(NodeId).collect();
-        apply_change(map, &MapChange::SetFullReplicas { group: GROUP, generation: 0, nodes })
+        apply_change(map, &MapChange::SetPageReplicas { group: GROUP, generation: 0, nodes })
             .unwrap()
     };
-    let promoted = set_full(&build_map(3, 1, 3), &[0, 1, 10, 20]);
-    let demoted = set_full(&promoted, &[1, 10, 20]);
+    let promoted = set_page_replicas(&build_map(3, 1, 3), &[0, 1, 10, 20]);
+    let demoted = set_page_replicas(&promoted, &[1, 10, 20]);
     assert_eq!((promoted.groups[&GROUP].generation, demoted.groups[&GROUP].generation), (0, 1));
 }
 

@@ -25,7 +25,7 @@ pub struct CellMap {
     /// The highest identifier that any database has had.
     pub last_database_id: DatabaseId,
     pub nodes: BTreeMap<NodeId, NodeEntry>,
-    /// Includes [`GroupId::MAP`], whose members are full replicas and are also its succession order.
+    /// Includes [`GroupId::MAP`], whose members are page replicas and are also its succession order.
     pub groups: BTreeMap<GroupId, GroupPlacement>,
     /// Increases with every change. The initial map has version 1.
     pub version: u64,
@@ -113,8 +113,8 @@ pub struct GroupPlacement {
 pub struct Member {
     pub node: NodeId,
     pub zone: ZoneId,
-    /// A full replica keeps pages as well as the log.
-    pub is_full: bool,
+    /// A page replica keeps pages as well as the log.
+    pub keeps_pages: bool,
 }
 
 impl CellMap {

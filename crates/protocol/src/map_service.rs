@@ -71,9 +71,9 @@ pub enum MapChange {
         group: GroupId,
         generation: u32,
     },
-    /// If the group has `generation` and no target: makes exactly `nodes` its full replicas.
+    /// If the group has `generation` and no target: makes exactly `nodes` its page replicas.
     /// Increments the generation if that demotes a member, so that no owner relies on its pages.
-    SetFullReplicas {
+    SetPageReplicas {
         group: GroupId,
         generation: u32,
         nodes: Vec<NodeId>,

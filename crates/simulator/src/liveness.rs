@@ -103,7 +103,7 @@ impl Cell {
         })
     }
 
-    /// Checks that every running member fills its log, and that every running full replica ends up
+    /// Checks that every running member fills its log, and that every running page replica ends up
     /// with exactly the pages that clients have seen last. There must be no writes meanwhile.
     pub fn verify_replicas(&mut self) -> Result<(), Violation> {
         self.wait_until("every member has its whole log", |cell| {
@@ -119,7 +119,7 @@ impl Cell {
                 |cell| {
                     let members = cell.get_placement(get_group(database)).members.clone();
                     members.iter().all(|member| {
-                        !member.is_full || cell.has_visible_pages(member.node, database)
+                        !member.keeps_pages || cell.has_visible_pages(member.node, database)
                     })
                 },
             )?;
@@ -136,7 +136,7 @@ impl Cell {
             || self.get_replica_status(member.node, group).is_some_and(|replica| {
                 replica.state == ReplicaState::Voting
                     && replica.missing_record_count == 0
-                    && (!member.is_full || replica.applied_lsn >= Some(replica.commit_lsn))
+                    && (!member.keeps_pages || replica.applied_lsn >= Some(replica.commit_lsn))
             })
     }
 

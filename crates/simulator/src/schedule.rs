@@ -339,7 +339,11 @@ impl FaultSchedule {
             let nodes: Vec<_> =
                 map.list_nodes(Role::Log).filter(|node| map.nodes[node].zone == zone).collect();
             let chosen_nodes = nodes.choose_multiple(&mut self.random, 2).zip([true, false]);
-            target.extend(chosen_nodes.map(|(&node, is_full)| Member { node, zone, is_full }));
+            target.extend(chosen_nodes.map(|(&node, keeps_pages)| Member {
+                node,
+                zone,
+                keeps_pages,
+            }));
         }
         let generation = map.groups[&group].generation;
         cell.submit_map_change(MapChange::BeginRepair { group, generation, target });

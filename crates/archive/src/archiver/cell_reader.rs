@@ -193,8 +193,8 @@ impl CellReader {
             page_numbers: range.clone().collect(),
             min_lsn,
         });
-        let full_replicas = replicas.iter().filter(|(_, replica)| replica.applied_lsn.is_some());
-        for node in self.order_nodes(full_replicas) {
+        let page_replicas = replicas.iter().filter(|(_, replica)| replica.applied_lsn.is_some());
+        for node in self.order_nodes(page_replicas) {
             if let Some(TransferMessage::FetchReply { pages: Some(reply), .. }) =
                 self.send_request(node, &request, TRANSFER_TIMEOUT).await
                 && reply.pages.len() == range.len()

@@ -88,7 +88,8 @@ mod tests {
     const GROUP: GroupId = GroupId(6);
 
     fn is_elected(election: &Election, now: Instant) -> bool {
-        let build_member = |node| Member { node: NodeId(node), zone: ZoneId(0), is_full: false };
+        let build_member =
+            |node| Member { node: NodeId(node), zone: ZoneId(0), keeps_pages: false };
         election.is_elected(GROUP, &[0, 1, 2, 3, 4, 5].map(build_member), now)
     }
 

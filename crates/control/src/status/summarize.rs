@@ -184,7 +184,7 @@ impl Summarizer<'_> {
             let survivors: Vec<_> =
                 members.filter(|m| m.zone != zone && self.is_caught_up(group, m)).collect();
             survivors.len() > placement.members.len() / 2
-                && survivors.iter().any(|member| member.is_full)
+                && survivors.iter().any(|member| member.keeps_pages)
         };
         ZoneStatus {
             name: name.to_owned(),
@@ -289,7 +289,7 @@ impl Summarizer<'_> {
                 && replica.commit_lsn > Lsn(0)
                 && replica.missing_record_count == 0
                 && replica.damaged_page_count == 0
-                && (!member.is_full || replica.applied_lsn.is_some())
+                && (!member.keeps_pages || replica.applied_lsn.is_some())
         })
     }
 

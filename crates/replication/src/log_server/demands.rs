@@ -91,9 +91,9 @@ impl<'a> Connectivity<'a> {
         let views = self.build_views(group, LinkQuality::Timely);
         let mut targets = views.list_better_targets(group, map);
         let has_page_source = |node: &NodeId, target: &[Member]| {
-            let sources = target
-                .iter()
-                .filter(|member| member.is_full && !views.owner_views[node].contains(&member.node));
+            let sources = target.iter().filter(|member| {
+                member.keeps_pages && !views.owner_views[node].contains(&member.node)
+            });
             sources
                 .filter_map(|member| self.health.get_report(member.node, group))
                 .any(|report| report.has_current_pages)

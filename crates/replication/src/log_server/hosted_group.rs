@@ -120,9 +120,9 @@ impl HostedGroup {
             placement
                 .list_participants()
                 .find(|member| member.node == *peer)
-                .map_or(2, |member| u8::from(!member.is_full))
+                .map_or(2, |member| u8::from(!member.keeps_pages))
         });
-        if is_full_replica(placement, node) && !self.replica.get_metadata().has_pages {
+        if is_page_replica(placement, node) && !self.replica.get_metadata().has_pages {
             self.replica.set_has_pages(true, &mut environment.store);
         }
         if self.replica.get_metadata().has_pages {
@@ -200,7 +200,7 @@ impl HostedGroup {
         placement: &GroupPlacement,
         environment: &mut Environment,
     ) -> bool {
-        if !is_full_replica(placement, environment.options.node) && self.pages.take().is_some() {
+        if !is_page_replica(placement, environment.options.node) && self.pages.take().is_some() {
             environment.page_commands.push(PageCommand::RemoveGroup { group: self.group });
             self.replica.set_has_pages(false, &mut environment.store);
         }
@@ -371,6 +371,6 @@ impl HostedGroup {
     }
 }
 
-fn is_full_replica(placement: &GroupPlacement, node: NodeId) -> bool {
-    placement.list_participants().any(|member| member.node == node && member.is_full)
+fn is_page_replica(placement: &GroupPlacement, node: NodeId) -> bool {
+    placement.list_participants().any(|member| member.node == node && member.keeps_pages)
 }

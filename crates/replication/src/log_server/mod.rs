@@ -460,7 +460,7 @@ impl LogServer {
         }
     }
 
-    /// Once a group has truncated its log in the current generation, its current full replicas
+    /// Once a group has truncated its log in the current generation, its current page replicas
     /// protect everything that earlier ones held (I1).
     fn remove_unneeded_data(&mut self) {
         let Some(map) = &self.map else { return };

@@ -9,8 +9,8 @@ use celldb_protocol::{CellMap, GroupId, NodeId};
 
 use crate::owner::HealthView;
 
-/// While a zone has no full replica, the log can be truncated only if four others keep pages.
-/// Returns the new full replicas, which include every live member, once the log is long and each of
+/// While a zone has no page replica, the log can be truncated only if four others keep pages.
+/// Returns the new page replicas, which include every live member, once the log is long and each of
 /// them can afford the pages of all its groups. Otherwise the log is kept.
 pub(super) fn plan_promotion(
     group: GroupId,
@@ -20,40 +20,40 @@ pub(super) fn plan_promotion(
 ) -> Option<Vec<NodeId>> {
     let members = &map.groups[&group].members;
     let is_live = |member: &Member| !failed_nodes.contains(&member.node);
-    let has_full_replica = |zone| {
-        members.iter().any(|member| member.zone == zone && member.is_full && is_live(member))
+    let has_page_replica = |zone| {
+        members.iter().any(|member| member.zone == zone && member.keeps_pages && is_live(member))
     };
     let can_afford_pages = |member: &Member| {
         let copy_bytes = count_missing_bytes(member.node, map, health, |_| true);
         (health.get_log_space(member.node))
             .is_some_and(|space| can_afford_second_copies(space, copy_bytes))
     };
-    let mut candidates = members.iter().filter(|member| !member.is_full && is_live(member));
-    let is_due = members.iter().any(|member| !has_full_replica(member.zone))
+    let mut candidates = members.iter().filter(|member| !member.keeps_pages && is_live(member));
+    let is_due = members.iter().any(|member| !has_page_replica(member.zone))
         && candidates.clone().next().is_some()
         && members.iter().filter_map(|member| health.get_log_space(member.node)).any(is_log_long)
         && candidates.all(can_afford_pages);
-    let full_replicas = members.iter().filter(|member| member.is_full || is_live(member));
-    is_due.then(|| full_replicas.map(|member| member.node).collect())
+    let page_replicas = members.iter().filter(|member| member.keeps_pages || is_live(member));
+    is_due.then(|| page_replicas.map(|member| member.node).collect())
 }
 
-/// Returns to one full replica per zone once every zone has current pages again.
+/// Returns to one page replica per zone once every zone has current pages again.
 pub(super) fn plan_demotion(
     group: GroupId,
     placement: &GroupPlacement,
     health: &HealthView,
 ) -> Option<MapChange> {
-    let full_replicas = placement.members.iter().filter(|member| member.is_full);
+    let page_replicas = placement.members.iter().filter(|member| member.keeps_pages);
     let mut current_replicas = BTreeMap::new();
-    for member in full_replicas.clone() {
+    for member in page_replicas.clone() {
         if health.get_report(member.node, group).is_some_and(|report| report.has_current_pages) {
             current_replicas.entry(member.zone).or_insert(member.node);
         }
     }
     let is_due = placement.members.iter().all(|member| current_replicas.contains_key(&member.zone))
-        && full_replicas.count() > current_replicas.len();
+        && page_replicas.count() > current_replicas.len();
     let nodes = current_replicas.into_values().collect();
-    is_due.then_some(MapChange::SetFullReplicas { group, generation: placement.generation, nodes })
+    is_due.then_some(MapChange::SetPageReplicas { group, generation: placement.generation, nodes })
 }
 
 /// Returns whether the nodes to which `target` newly assigns the pages of `group` have space for them.
@@ -64,9 +64,9 @@ pub(super) fn has_space_for_pages(
     health: &HealthView,
 ) -> bool {
     let members = &map.groups[&group].members;
-    target.iter().filter(|member| member.is_full && !members.contains(member)).all(|member| {
+    target.iter().filter(|member| member.keeps_pages && !members.contains(member)).all(|member| {
         let copy_bytes = health.count_missing_page_bytes(member.node, group)
-            + count_missing_bytes(member.node, map, health, |member| member.is_full);
+            + count_missing_bytes(member.node, map, health, |member| member.keeps_pages);
         health.get_log_space(member.node).is_some_and(|space| copy_bytes <= space.free_bytes)
     })
 }

@@ -1,4 +1,4 @@
-//! Passing a full replica's committed records to its page service.
+//! Passing a page replica's committed records to its page service.
 
 use celldb_protocol::{GroupId, Lsn, NodeId, PAGE_SIZE, Record};
 use celldb_storage::{PageCommand, PageProgress};

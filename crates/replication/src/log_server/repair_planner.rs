@@ -132,7 +132,7 @@ impl RepairPlanner {
         }
         // A promotion does not interrupt the owner, and the log grows until it is done.
         if let Some(nodes) = plan_promotion(group, map, health, &failed_nodes) {
-            return Some(MapChange::SetFullReplicas { group, generation, nodes });
+            return Some(MapChange::SetPageReplicas { group, generation, nodes });
         }
         if now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
             return None;

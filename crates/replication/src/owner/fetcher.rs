@@ -1,4 +1,4 @@
-//! Page fetches in flight, with hedging across the full replicas.
+//! Page fetches in flight, with hedging across the page replicas.
 
 use std::collections::BTreeMap;
 

@@ -70,11 +70,11 @@ impl Follower {
 }
 
 impl Writer {
-    /// Returns whether the loss of a zone could leave only full replicas whose pages lag, so that
+    /// Returns whether the loss of a zone could leave only page replicas whose pages lag, so that
     /// the next owner would have to wait for them. One lagging replica delays nobody.
     pub fn has_lagging_pages(&self) -> bool {
         let is_lagging = |follower: &&Follower| {
-            follower.member.is_full
+            follower.member.keeps_pages
                 && !follower.has_current_pages
                 && follower.is_responsive(self.now)
         };

@@ -178,10 +178,10 @@ impl Writer {
             || self.has_quorum_with_disk_space(size_mib)
     }
 
-    /// Returns the full replicas in the order in which a node in `zone` should fetch from them.
+    /// Returns the page replicas in the order in which a node in `zone` should fetch from them.
     pub fn list_page_sources(&self, zone: Option<ZoneId>) -> Vec<NodeId> {
         let mut sources: Vec<_> =
-            self.followers.iter().filter(|follower| follower.member.is_full).collect();
+            self.followers.iter().filter(|follower| follower.member.keeps_pages).collect();
         sources.sort_by_key(|follower| {
             Reverse((
                 follower.has_current_pages,
@@ -192,10 +192,10 @@ impl Writer {
         sources.iter().map(|follower| follower.member.node).collect()
     }
 
-    /// Takes note of members that became full replicas within the same generation.
+    /// Takes note of members that became page replicas within the same generation.
     pub fn update_placement(&mut self, placement: &GroupPlacement) {
         for (follower, member) in self.followers.iter_mut().zip(placement.get_next_members()) {
-            follower.member.is_full = member.is_full;
+            follower.member.keeps_pages = member.keeps_pages;
         }
     }
 
@@ -473,16 +473,16 @@ impl Writer {
 
     /// A prefix may be removed once its pages are durable in every zone or on a write quorum (I1).
     fn advance_truncation(&mut self) {
-        let full_replicas = || self.followers.iter().filter(|follower| follower.member.is_full);
+        let page_replicas = || self.followers.iter().filter(|follower| follower.member.keeps_pages);
         let zone_lsns = (0..ZONE_COUNT as u8).filter_map(|zone| {
-            full_replicas()
+            page_replicas()
                 .filter(|follower| follower.member.zone == ZoneId(zone))
                 .map(|follower| follower.checkpoint_lsn)
                 .max()
         });
         let every_zone_lsn = find_quorum_value(zone_lsns, ZONE_COUNT);
         let quorum_lsn = find_quorum_value(
-            full_replicas().map(|follower| follower.checkpoint_lsn),
+            page_replicas().map(|follower| follower.checkpoint_lsn),
             self.get_quorum(),
         );
         self.truncate_lsn =

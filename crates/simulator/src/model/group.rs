@@ -57,7 +57,7 @@ pub struct Group {
 fn build_members(nodes: impl IntoIterator<Item = u32>) -> Vec<Member> {
     nodes
         .into_iter()
-        .map(|node| Member { node: NodeId(node), zone: ZoneId(0), is_full: false })
+        .map(|node| Member { node: NodeId(node), zone: ZoneId(0), keeps_pages: false })
         .collect()
 }
 

@@ -10,7 +10,7 @@ use celldb_simulator::{Access, Cell, CellOptions, Crash, Envelope, Fault, SECOND
 
 pub type TestResult = Result<(), Violation>;
 
-/// Its members are nodes 0, 1, 3, 4, 6 and 7, of which 0, 3 and 6 are full. Zones have three log
+/// Its members are nodes 0, 1, 3, 4, 6 and 7, of which 0, 3 and 6 keep pages. Zones have three log
 /// nodes each. Its succession order is 9, 10, 11.
 pub const GROUP: GroupId = GroupId(1);
 pub const DATABASE: DatabaseId = DatabaseId(2);
@@ -81,12 +81,12 @@ pub fn get_body(envelope: &Envelope) -> Option<&LogBody> {
     }
 }
 
-/// Moves [`GROUP`] to `nodes`: the full and then the tail replica of each zone.
+/// Moves [`GROUP`] to `nodes`: the page replica and then the tail replica of each zone.
 pub fn change_members(cell: &mut Cell, nodes: [u32; 6]) -> TestResult {
     let build_member = |(index, node): (usize, u32)| Member {
         node: NodeId(node),
         zone: ZoneId(index as u8 / 2),
-        is_full: index % 2 == 0,
+        keeps_pages: index % 2 == 0,
     };
     let target: Vec<_> = nodes.into_iter().enumerate().map(build_member).collect();
     let generation = cell.get_placement(GROUP).generation;

@@ -220,7 +220,7 @@ fn repair_uses_each_set_own_quorum() {
 
 /// The mistake: trimming the log while a copy still needs it.
 #[test]
-fn log_is_not_truncated_while_new_full_replica_lacks_pages() -> TestResult {
+fn log_is_not_truncated_while_new_page_replica_lacks_pages() -> TestResult {
     let mut cell = start_cell()?;
     cell.run_for(SECOND)?;
     cell.hold_messages(|envelope| {

@@ -87,7 +87,10 @@ fn long_zone_outage_keeps_logs_bounded_and_zone_returns_without_second_outage() 
         cell.run_for(SECOND / 20)?;
     }
     assert_eq!(cell.list_owners(GROUP), [OWNER]);
-    assert_eq!(cell.get_placement(GROUP).members.iter().filter(|member| member.is_full).count(), 3);
+    assert_eq!(
+        cell.get_placement(GROUP).members.iter().filter(|member| member.keeps_pages).count(),
+        3
+    );
     cell.verify_replicas()
 }
 

@@ -1,4 +1,4 @@
-//! The page files of a full replica: applying commits, serving fetches, copying and repairing.
+//! The page files of a page replica: applying commits, serving fetches, copying and repairing.
 //!
 //! - **PAGE-1** Every byte of a page either has its value at `applied_lsn`, or is overwritten by a
 //!   later committed record. Pages may thus be written in place, torn, and ahead of the checkpoint:
