@@ -85,6 +85,10 @@ impl MockS3 {
         std::mem::take(&mut self.served_operations.lock().unwrap())
     }
 
+    pub fn has_objects(&self, directory: &str) -> bool {
+        self.objects.lock().unwrap().keys().any(|key| key.contains(&format!("/{directory}/")))
+    }
+
     pub fn delete_all_objects(&self) {
         self.objects.lock().unwrap().clear();
     }

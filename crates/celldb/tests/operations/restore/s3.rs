@@ -162,3 +162,20 @@ async fn refuses_time_at_which_name_was_reused_during_outage() {
     .await;
     assert!(error.contains("deleted and created again"), "{error}");
 }
+
+#[tokio::test]
+async fn expires_other_databases_beside_unreadable_manifest() {
+    let (region, store) = MockS3::start_region(|settings| {
+        (settings.group_count, settings.restore_window_days) = (2, 0.0001);
+    })
+    .await;
+    store.set_rule(|operation| match operation.is_match(Method::GET, "bases/1") {
+        true => Verdict::Deny,
+        false => Verdict::Serve,
+    });
+    region.create_database("unreadable in_other_group in_same_group").await;
+    let have_bases = || ["bases/1", "bases/2", "bases/3"].map(|name| store.has_objects(name));
+    wait_until("all have a base", async || have_bases() == [true; 3]).await;
+    region.run("db delete in_other_group in_same_group").await.unwrap();
+    wait_until("the deleted ones expire", async || have_bases() == [true, false, false]).await;
+}
