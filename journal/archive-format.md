@@ -84,7 +84,7 @@ One run each, with `celldb dev --archive`, the default settings, 100 databases a
 
 The likely cause of the 17 s was that a poll waited a fixed 500 ms, and a group with too few replies then lost a whole round. The 500 ms now start when most nodes have replied, and an incomplete poll is repeated at once.
 
-One test lost the times of a whole outage: the writer asked for the samples once, and went on without them. That request is now repeated when it fails or is slow.
+One test lost the times of a whole outage: the writer asked for the samples once, and went on without them. That request is now repeated when it fails or is slow. With a new connection for each group, replica and attempt, the repetitions made each other slow, further members started as writers, and a new cell's first base came 8 to 14 s after it served. The groups now share one connection per node, and a new group asks for no samples: 2 to 3 s, in three runs.
 
 ## Left open
 

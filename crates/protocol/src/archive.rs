@@ -15,7 +15,7 @@ pub enum ArchiveMessage {
         group: GroupId,
         max_age: Duration,
     },
-    CommitSamples(Vec<CommitSample>),
+    CommitSamples(GroupId, Vec<CommitSample>),
     /// The sender is archiving these groups, each complete up to a Unix time in milliseconds.
     Progress(Vec<(GroupId, i64)>),
 }

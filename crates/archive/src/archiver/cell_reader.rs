@@ -6,28 +6,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use celldb_protocol::archive::{ArchiveMessage, CommitSample};
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map_service::{MapChange, MapMessage, ReplicaStatus};
 use celldb_protocol::page::{FetchedPages, verify_page};
 use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber, Record};
 use celldb_transport::{Channel, Event, MapClient, MapSubscription, Network, Receiver, Sender};
-use futures_util::future::join_all;
-use jiff::Timestamp;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::cell_view::Replicas;
-use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
+use super::timeline::MIN_REPLICA_COUNT;
 use crate::HistoryId;
-use crate::format::get_current_time;
 
-const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The delay of a reply shifts its samples' times, and an outage without matching samples can never
-/// be restored by time. A slow or failed request is therefore repeated.
-const MAX_SAMPLE_DELAY: Duration = Duration::from_millis(200);
-const MAX_SAMPLE_ATTEMPT_COUNT: usize = 4;
 /// A round waits this long for a replica that has just gone dark. If the next one is slow too, the
 /// cause is load, which a short timeout would only add to.
 const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -79,50 +70,6 @@ impl CellReader {
 
     pub(super) async fn change_map(&self, change: MapChange) -> anyhow::Result<u64> {
         Ok(self.map_client.lock().await.change_map(change, MAP_TIMEOUT).await?)
-    }
-
-    /// Returns the samples that `replicas` have taken since `start_time`. Each has a time that is
-    /// no earlier than the true one.
-    pub(super) async fn collect_samples(
-        &self,
-        group: GroupId,
-        replicas: &Replicas,
-        start_time: Timestamp,
-    ) -> Samples {
-        let requests = replicas.iter().map(async |&(node, _)| {
-            let mut replies = Vec::new();
-            for _ in 0..MAX_SAMPLE_ATTEMPT_COUNT {
-                let request_time = Instant::now();
-                let Some(samples) = self.request_samples(node, group, start_time).await else {
-                    continue;
-                };
-                let delay = request_time.elapsed();
-                replies.push((delay, samples));
-                if delay <= MAX_SAMPLE_DELAY {
-                    break;
-                }
-            }
-            replies.into_iter().min_by_key(|(delay, _)| *delay).map(|(_, samples)| samples)
-        });
-        join_all(requests).await.into_iter().flatten().flatten().collect()
-    }
-
-    async fn request_samples(
-        &self,
-        node: NodeId,
-        group: GroupId,
-        start_time: Timestamp,
-    ) -> Option<Samples> {
-        let max_age = get_current_time().duration_since(start_time).try_into().unwrap_or_default();
-        let request = ArchiveMessage::GetCommitSamples { group, max_age };
-        let reply = self.network.send_request(node, Channel::Control, &request, SAMPLE_TIMEOUT);
-        let Ok(ArchiveMessage::CommitSamples(samples)) = reply.await else { return None };
-        let reply_time = get_current_time();
-        let convert_sample = |CommitSample { age, commit_lsn }| {
-            let age = Duration::from_millis(age.min(max_age).as_millis() as u64);
-            (node, Observation { time: reply_time - age, commit_lsn })
-        };
-        Some(samples.into_iter().map(convert_sample).collect())
     }
 
     /// Lets `nodes` remove the group's records up to `lsn`. A node that misses the message gets the

@@ -14,6 +14,7 @@ mod expiry;
 mod fork;
 mod location;
 mod round;
+mod sample_client;
 mod scan;
 mod timeline;
 mod upload;
@@ -43,6 +44,7 @@ pub(crate) use self::cell_reader::CellReader;
 use self::cell_view::CellObserver;
 use self::commit_samples::CommitSampler;
 use self::election::{ANNOUNCEMENT_INTERVAL, Election};
+use self::sample_client::SampleClient;
 use self::writer::GroupWriter;
 use crate::format::History;
 use crate::format::batch::Span;
@@ -62,6 +64,7 @@ struct Archiver {
     reader: CellReader,
     observer: CellObserver,
     sampler: CommitSampler,
+    sample_client: Mutex<SampleClient>,
     election: RefCell<Election>,
     /// `None` while the location is unreachable or belongs to another cell.
     history: RefCell<Option<History>>,
@@ -92,6 +95,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
             reader: CellReader::new(network.clone()),
             observer: CellObserver::default(),
             sampler: CommitSampler::default(),
+            sample_client: SampleClient::new(&network).into(),
             election: Election::new(node, Instant::now()).into(),
             history: RefCell::default(),
             archived_group_count: Cell::default(),
@@ -141,7 +145,7 @@ impl Archiver {
                     }
                     Event::Message(peer, ArchiveMessage::GetCommitSamples { group, max_age }) => {
                         let samples = self.sampler.list_samples(group, max_age);
-                        sender.send(peer, &ArchiveMessage::CommitSamples(samples));
+                        sender.send(peer, &ArchiveMessage::CommitSamples(group, samples));
                     }
                     _ => {}
                 },

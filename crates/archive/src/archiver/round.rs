@@ -81,10 +81,12 @@ impl GroupWriter {
         time: Timestamp,
     ) -> Vec<Observation> {
         let last_time = self.state.borrow().time;
-        if time <= last_time + get_time_tolerance(&self.archiver.cell.settings) {
+        let is_new = last_time == Timestamp::default();
+        if is_new || time <= last_time + get_time_tolerance(&self.archiver.cell.settings) {
             return Vec::new();
         }
-        let samples = self.archiver.reader.collect_samples(self.group, replicas, last_time).await;
+        let mut client = self.archiver.sample_client.lock().await;
+        let samples = client.collect_samples(self.group, replicas, last_time).await;
         let mut observations = merge_samples(samples);
         observations.retain(|observation| last_time < observation.time && observation.time < time);
         observations

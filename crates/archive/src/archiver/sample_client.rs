@@ -1,0 +1,96 @@
+//! Asks a group's replicas for their commit samples.
+//!
+//! After an outage all groups ask at once. They take turns on one connection per node, because the
+//! handshakes of separate connections would delay the replies, and a delay shifts the samples' times.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use celldb_protocol::archive::{ArchiveMessage, CommitSample};
+use celldb_protocol::{GroupId, NodeId};
+use celldb_transport::{Channel, Event, Network, Receiver, Sender};
+use jiff::Timestamp;
+use tokio::time::{Instant, timeout_at};
+
+use super::cell_view::Replicas;
+use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
+use crate::format::get_current_time;
+
+/// The timeout of the first attempt. A reply within it matches those of other nodes.
+const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
+/// An outage without samples can never be restored by time. Each attempt doubles the timeout.
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+pub(super) struct SampleClient(Sender<ArchiveMessage>, Receiver<ArchiveMessage>);
+
+struct Reply {
+    delay: Duration,
+    samples: Samples,
+}
+
+impl SampleClient {
+    pub fn new(network: &Network) -> Self {
+        let (sender, receiver) = network.open_client_channel(Channel::Control);
+        Self(sender, receiver)
+    }
+
+    /// Returns the samples that `replicas` have taken since `start_time`. Each has a time that is
+    /// no earlier than the true one.
+    pub async fn collect_samples(
+        &mut self,
+        group: GroupId,
+        replicas: &Replicas,
+        start_time: Timestamp,
+    ) -> Samples {
+        let mut fastest_replies = BTreeMap::<NodeId, Reply>::new();
+        for attempt in 0..MAX_ATTEMPT_COUNT {
+            let nodes = replicas.iter().map(|&(node, _)| node).collect();
+            let time_limit = MAX_PROMPT_DELAY * (1 << attempt);
+            for (node, reply) in self.request_samples(group, nodes, start_time, time_limit).await {
+                if fastest_replies.get(&node).is_none_or(|fastest| reply.delay < fastest.delay) {
+                    fastest_replies.insert(node, reply);
+                }
+            }
+            let replies = fastest_replies.values();
+            if replies.filter(|reply| reply.delay <= MAX_PROMPT_DELAY).count() > MIN_REPLICA_COUNT {
+                break;
+            }
+        }
+        fastest_replies.into_values().flat_map(|reply| reply.samples).collect()
+    }
+
+    async fn request_samples(
+        &mut self,
+        group: GroupId,
+        mut nodes: BTreeSet<NodeId>,
+        start_time: Timestamp,
+        time_limit: Duration,
+    ) -> Vec<(NodeId, Reply)> {
+        let (Self(sender, receiver), mut replies) = (self, Vec::new());
+        while receiver.try_recv().is_some() {}
+        let max_age = get_current_time().duration_since(start_time).try_into().unwrap_or_default();
+        let (request, send_time) =
+            (ArchiveMessage::GetCommitSamples { group, max_age }, Instant::now());
+        nodes.iter().for_each(|&node| sender.send(node, &request));
+        while !nodes.is_empty()
+            && let Ok(event) = timeout_at(send_time + time_limit, receiver.recv()).await
+        {
+            match event {
+                Event::Message(node, ArchiveMessage::CommitSamples(reply_group, samples))
+                    if reply_group == group && nodes.remove(&node) =>
+                {
+                    let reply_time = get_current_time();
+                    let convert_sample = |CommitSample { age, commit_lsn }| {
+                        let age = Duration::from_millis(age.min(max_age).as_millis() as u64);
+                        (node, Observation { time: reply_time - age, commit_lsn })
+                    };
+                    let samples = samples.into_iter().map(convert_sample).collect();
+                    replies.push((node, Reply { delay: send_time.elapsed(), samples }));
+                }
+                Event::Message(..) => {}
+                Event::Disconnected(node) => drop(nodes.remove(&node)),
+            }
+        }
+        replies
+    }
+}
