@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use celldb_archive::Timestamp;
-use celldb_config::{ArchiveLocation, CellSettings};
+use celldb_config::{ArchiveLocation, CellSettings, PortReservation};
 use celldb_event_loop::spawn_event_loop;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
@@ -41,6 +41,7 @@ pub struct MockS3 {
     objects: Mutex<BTreeMap<String, (Bytes, SystemTime)>>,
     rule: watch::Sender<Rule>,
     served_operations: Mutex<Vec<Operation>>,
+    _port: PortReservation,
 }
 
 impl MockS3 {
@@ -48,12 +49,15 @@ impl MockS3 {
     pub async fn start_region(
         edit_settings: impl FnOnce(&mut CellSettings),
     ) -> (TestRegion, Arc<Self>) {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        // The closed connections of concurrent tests can occupy every ephemeral port.
+        let port = PortReservation::reserve(1).unwrap();
+        let listener = std::net::TcpListener::bind(("127.0.0.1", port.get_base_port())).unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let server = Arc::new(Self {
             objects: Mutex::default(),
             rule: watch::Sender::new(Box::new(|_| Verdict::Serve)),
             served_operations: Mutex::default(),
+            _port: port,
         });
         let handle = Arc::clone(&server);
         spawn_event_loop("mock-s3", async move || server.accept_connections(listener).await)
