@@ -32,6 +32,8 @@ const STARTUP_TICKS: Tick = TICKS_PER_SECOND;
 /// A node must have been healthy for this long before it gets groups back.
 const MIN_HYSTERESIS_TICKS: Tick = 5 * TICKS_PER_SECOND;
 const MAX_HYSTERESIS_TICKS: Tick = 600 * TICKS_PER_SECOND;
+/// The requests that have waited for a takeover get this long before their group moves again.
+const MIN_OWNERSHIP_TICKS: Tick = TICKS_PER_SECOND;
 /// A handoff counts as failed if the group returns within this time.
 const HANDOFF_PROBATION_TICKS: Tick = 60 * TICKS_PER_SECOND;
 
@@ -58,6 +60,7 @@ pub(super) struct Succession {
     backoffs: BTreeMap<GroupId, Backoff>,
     released_at: BTreeMap<GroupId, Tick>,
     handed_off_at: BTreeMap<GroupId, Tick>,
+    last_takeover_at: Tick,
     hysteresis: Tick,
     /// No handoff starts before this time.
     handoff_allowed_at: Tick,
@@ -72,6 +75,7 @@ impl Succession {
             backoffs: BTreeMap::new(),
             released_at: BTreeMap::new(),
             handed_off_at: BTreeMap::new(),
+            last_takeover_at: 0,
             hysteresis: MIN_HYSTERESIS_TICKS,
             handoff_allowed_at: 0,
         }
@@ -132,6 +136,7 @@ impl Succession {
     ) -> Option<NodeId> {
         self.list_predecessors(&placement.succession, map, health).find(|candidate| {
             self.is_handoff_allowed(now)
+                && now - self.last_takeover_at >= MIN_OWNERSHIP_TICKS
                 && is_eligible(*candidate, health, now)
                 && health.can_serve(*candidate, placement)
         })
@@ -173,6 +178,7 @@ impl Succession {
     /// Doubles the pause before further handoffs if `group` came back soon after one.
     pub fn record_takeover(&mut self, group: GroupId, now: Tick) {
         self.vacancies.remove(&group);
+        self.last_takeover_at = now;
         let Some(handed_off_at) = self.handed_off_at.remove(&group) else { return };
         if now - handed_off_at >= HANDOFF_PROBATION_TICKS {
             self.hysteresis = MIN_HYSTERESIS_TICKS;
