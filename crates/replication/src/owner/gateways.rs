@@ -8,8 +8,9 @@ use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 
 /// A longer gap between two heartbeats means that packets were lost.
 const MAX_GAP_TICKS: Tick = 5 * HEARTBEAT_TICKS / 2;
-/// How long a link counts as lossy after such a gap.
+/// How long a link counts as lossy for each such gap.
 const LOSS_MEMORY_TICKS: Tick = TICKS_PER_SECOND;
+const MAX_LOSS_MEMORY_TICKS: Tick = 4 * LOSS_MEMORY_TICKS;
 
 #[derive(Debug)]
 struct Contact {
@@ -26,20 +27,18 @@ pub(super) struct GatewayContacts {
 impl GatewayContacts {
     /// Takes note that `gateway` says that it hears this node.
     pub fn record_contact(&mut self, gateway: NodeId, now: Tick) {
-        self.contacts
-            .entry(gateway)
-            .or_insert(Contact { heard_at: now, lossy_until: 0 })
-            .heard_at = now;
+        let contact =
+            self.contacts.entry(gateway).or_insert(Contact { heard_at: now, lossy_until: 0 });
+        if now - std::mem::replace(&mut contact.heard_at, now) > MAX_GAP_TICKS {
+            contact.lossy_until =
+                (contact.lossy_until.max(now) + LOSS_MEMORY_TICKS).min(now + MAX_LOSS_MEMORY_TICKS);
+        }
     }
 
     pub fn update(&mut self, map: &CellMap, now: Tick) {
-        for contact in
-            self.contacts.values_mut().filter(|contact| now - contact.heard_at > MAX_GAP_TICKS)
-        {
-            contact.lossy_until = now + LOSS_MEMORY_TICKS;
-        }
-        let steady_contacts =
-            self.contacts.iter().filter(|(_, contact)| contact.lossy_until <= now);
+        let steady_contacts = self.contacts.iter().filter(|(_, contact)| {
+            contact.lossy_until <= now && now - contact.heard_at <= MAX_GAP_TICKS
+        });
 
         let mut zones =
             steady_contacts.filter_map(|(gateway, _)| Some(map.nodes.get(gateway)?.zone));
