@@ -95,6 +95,7 @@ impl LinkMonitor {
     }
 
     /// Returns the latency of `log_node` if its replies keep arriving, however late. It has no
+    /// bound if most are lost. It has no
     /// bound if most are lost.
     pub fn get_latency(&self, log_node: NodeId, now: Tick) -> Option<Tick> {
         let link = self.links.get(&log_node)?;
