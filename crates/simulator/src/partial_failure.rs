@@ -102,6 +102,9 @@ impl PartialFailureRun {
                 self.cell.get_map().list_nodes(role).filter(|node| survivors.contains(node));
             nodes.choose(&mut self.random).expect("two zones survive")
         });
+        if self.random.random() {
+            self.start_fault(Fault::Isolate { nodes: self.budget.list_nodes() });
+        }
         let delay = self.random.random_range(0..=MAX_LINK_DELAY);
         self.start_fault(Fault::Delay { nodes: vec![log_node], delay });
         self.cell.restart_nodes(&[compute_node], Crash::Kill);

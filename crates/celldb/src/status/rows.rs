@@ -3,6 +3,8 @@
 use celldb_control::status::{
     ActivityStatus, CellStatus, NodeStatus, QuarantinedDatabase, ZoneStatus,
 };
+use celldb_protocol::ZONE_COUNT;
+use celldb_protocol::map::MAP_MEMBERS_PER_ZONE;
 
 const NO: &str = "NO";
 const DOWN: &str = "DOWN";
@@ -26,7 +28,12 @@ pub const DATABASE_HEADER: [&str; 2] = ["BUSIEST DATABASES", "REQUESTS/S"];
 pub fn format_summary(cell: &CellStatus) -> String {
     let owned_count = cell.groups.iter().filter(|group| group.owner.is_some()).count();
     let repairing_count = cell.groups.iter().filter(|group| group.is_repairing).count();
+    let missing_map_count = cell
+        .groups
+        .first()
+        .map_or(0, |map_group| ZONE_COUNT * MAP_MEMBERS_PER_ZONE - map_group.replicas.len());
     let notes: String = [
+        ("missing replicas of the cell map", missing_map_count),
         ("log nodes verifying pages", cell.verifying_node_count),
         ("nodes with old addresses", cell.outdated_node_count),
     ]

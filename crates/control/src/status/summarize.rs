@@ -6,9 +6,9 @@ use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_placement::capacity::find_database_limit;
 use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus};
 use celldb_protocol::log::ReplicaState;
-use celldb_protocol::map::{GroupPlacement, Member, Role};
+use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
-use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, ZoneId};
+use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, ZONE_COUNT, ZoneId};
 
 use super::collect::{CellReport, ProcessReport};
 use super::{
@@ -116,6 +116,7 @@ impl Summarizer<'_> {
         {
             Health::Unavailable
         } else if groups.iter().all(is_complete)
+            && groups[0].replicas.len() == ZONE_COUNT * MAP_MEMBERS_PER_ZONE
             && self.cell.nodes.iter().all(|node| self.is_healthy(node))
             && !self.report.log_nodes.values().any(|status| status.is_disk_full)
         {
