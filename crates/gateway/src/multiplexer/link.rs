@@ -8,6 +8,9 @@ use super::Action;
 /// A relayed link tries to return to the direct path after this many probes in a row were answered.
 /// Each attempt holds new transactions for a tick, so a flapping path must not cause it often.
 const DIRECT_PROBE_COUNT: u32 = 50;
+/// Each change of the path discards the replies in flight, so a link that has left a silent relay
+/// for a lossy direct path keeps that for this many ticks.
+const FALLBACK_TICK_COUNT: u32 = 50;
 
 pub(super) struct Link {
     pub id: LinkId,
@@ -22,6 +25,7 @@ pub(super) struct Link {
     answered_probe_count: u32,
     /// Ticks since the direct path last answered a probe.
     probe_age: u32,
+    fallback_tick_count: u32,
 }
 
 impl Link {
@@ -36,6 +40,7 @@ impl Link {
             offered_tick_count: 0,
             answered_probe_count: 0,
             probe_age: u32::MAX,
+            fallback_tick_count: 0,
         }
     }
 
@@ -97,13 +102,16 @@ impl Link {
         self.offered_tick_count = relay.map_or(0, |_| self.offered_tick_count.saturating_add(1));
         let relay = relay.filter(|_| self.offered_tick_count >= self.silence_limit);
 
+        self.fallback_tick_count = self.fallback_tick_count.saturating_sub(1);
         let next_hop = if is_drained {
             self.id.compute
-        } else if self.silent_tick_count >= self.silence_limit {
-            // A lossy direct path is better than a series of silent relays.
-            relay.filter(|_| self.probe_age >= self.silence_limit).unwrap_or(self.id.compute)
-        } else {
+        } else if self.silent_tick_count < self.silence_limit || self.fallback_tick_count > 0 {
             self.next_hop
+        } else if self.is_relayed() && self.probe_age < self.silence_limit {
+            self.fallback_tick_count = FALLBACK_TICK_COUNT;
+            self.id.compute
+        } else {
+            relay.unwrap_or(self.id.compute)
         };
         if next_hop != self.next_hop {
             tracing::info!(compute = %self.id.compute, %next_hop, "changing the path to a compute node");

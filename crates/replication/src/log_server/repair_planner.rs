@@ -19,6 +19,9 @@ const URGENT_REPAIR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
 /// The same for a group that commits. It doubles with each repair, because a new member is busy
 /// catching up and may be the next one that is slow.
 const SLOW_REPAIR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND;
+/// The pause between two demanded repairs of a group. It doubles too, so that members that prove
+/// useless only once they are enlisted cannot interrupt a slow takeover for ever.
+const REPAIR_INTERVAL_TICKS: Tick = TICKS_PER_SECOND / 4;
 /// How long the owner of the map has for a repair that another log node could do.
 const OVERDUE_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
 /// Repairs that can wait interrupt their group's owner, so they start one at a time.
@@ -200,7 +203,8 @@ impl GroupTimers {
             }
             Some((Progress::Stalled, _)) | None => URGENT_REPAIR_DELAY_TICKS,
         };
-        self.is_demand_due = self.demanded_since.is_some_and(|since| now - since >= delay);
+        self.is_demand_due = self.backoff.has_elapsed(REPAIR_INTERVAL_TICKS, now)
+            && self.demanded_since.is_some_and(|since| now - since >= delay);
         let can_finish = placement.target.as_ref().is_some_and(|target| {
             connectivity
                 .build_views(group, LinkQuality::Timely)
