@@ -35,9 +35,22 @@ Only the last option was built.
 | Limit the rate to the remaining space per minute | At full size, that tenant is not slowed until 16 GB are left |
 | **One limit for each database: the remaining space per six hours** | Needs only the heartbeats. It falls as the space does, so it reaches writers in the order of their rates |
 
+## Result
+
+One run of each of the two scale models from the problem, with writes of 16 KB. Their log limits, 32 and 16 MiB, are far below the plan, so both end up past it.
+
+| Fault | Result |
+|---|---|
+| Disks 60% full, a zone frozen for 55 s | No copy starts. After 9 s, each of the six writers is slowed to about one commit per second. Uncached reads succeed. The first sample, 10 s after the zone's return, shows a healthy cell at the full rate |
+| A disk with 979 MiB of pages is replaced | The writers are slowed for a part of the copy |
+| The same cell on a large disk, a zone frozen for 55 s | The writers are slowed until the second copies are complete, and have their full rate by 28 s |
+
+No write was refused.
+
 ## Not solved
 
 - A restart reads the whole log, and a returning zone's records are read on the event loop. Both matter more now that a log may have hundreds of GB. The first needs an index per segment.
+- A returning node that still copies pages fetches records past its own limit: 34 MiB at a limit of 16 MiB in the last run above.
 - Within the plan nobody is slowed, so a bulk load during an outage can use three quarters of the space. `DiskFullWithinHours` reports that.
 - The figure of 520 bytes per request is derived from the log rate above, and holds only for the payment workload.
 
