@@ -46,7 +46,7 @@ def run_bench(arguments: argparse.Namespace, system: RunningSystem, *options: st
     """Runs one benchmark. Failed requests are expected in overload; wrong answers never are."""
     command = ["taskset", "--cpu-list", arguments.client_cpus, arguments.celldb, "bench", "--json"]
     command += ["--url-file=-", f"--server-pid={','.join(system.server_pids)}"]
-    command += [f"--duration={arguments.duration}", f"--history={arguments.history}"]
+    command.append(f"--history={arguments.history}")
     # A saturated system spends its time on requests that are about to time out, so the
     # saturation throughput is measured with a timeout that none reaches.
     timeout_seconds = 40 if arguments.scenario == "hot-tenant" else 2
@@ -168,7 +168,7 @@ def measure_system(
         system = stack.enter_context(start_system(arguments, name, directory, bool(cold_directory)))
 
         def bench(*options: str) -> Report:
-            return run_bench(arguments, system, *options)
+            return run_bench(arguments, system, f"--duration={arguments.duration}", *options)
 
         if arguments.scenario == "cost":
             return measure_cost(bench, arguments.rate)
