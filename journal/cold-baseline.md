@@ -33,7 +33,32 @@ The scenario `zone-outage` came after 6769b6e, in ecb6b6d. Probes of idle databa
 
 No answer was wrong, in audits of 55 million rows. **The highest rate that held through the zone loss is 500 requests a second**, an 80th of the peak, and no rate met the latency objective.
 
+## One machine
+
+The same cell and its clients on one reserved 32-core AMD EPYC virtual machine, with one ext4 disk. A zone freezes after 10 of the 30 measured seconds, and each figure covers both phases. One run per rate.
+
+```sh
+celldb demo --cold --reuse --data-dir DIR --pool-size 64 --rate RATE
+```
+
+| | 1,000/s offered | 2,000/s offered |
+|---|---|---|
+| Served | 594/s | 571/s |
+| Failed requests | 9,549 | 39,518 |
+| Stall; clients stop retrying after 40 s | 47 s | 50 s |
+| Databases writable again, of 4,000 | 3,995 | 2,904 |
+| Device reads and writes per request | 53.9 and 16.9 | 53.2 and 15.6 |
+| Compute cache: hit rate, misses per request | 78.6%, 14.4 | 78.7%, 14.1 |
+| Log node cache: hit rate, misses per request | 3.0%, 64.6 | 2.8%, 64.9 |
+| Server CPU per request | 11.0 ms | 11.8 ms |
+| Memory for pages: nodes, and the kernel's peak | 399 and 72 MiB | 399 and 193 MiB, above the limit |
+
+**Both rates failed**, and no lower one was tried. No answer was wrong. The cell was overloaded before the fault: requests from the warm-up are among those that failed.
+
+**The load did not fit on the disk in one pass.** It took all 77 GB of free space in three minutes, and the demo stopped with `53100` after 218 databases. The next run finished the load and left 20 GB, and the one after it 16 GB. The guess is that the logs grow faster than checkpoints truncate them. Commit 8c3100e stopped in the same way, at 57 and at 62 GB, so it has no figures.
+
 ## Where to look
 
 - A request costs about 30 device operations, not the 9 that a single database suggested. The guess is that the cache, 91 KB per database, does not hold even the upper levels of the small tenants' trees.
+- On one machine, log nodes miss 4.5 pages for each page that a compute node misses. Read-ahead and repeated fetches were not counted separately.
 - Goodput falls under overload, and falls further when the zone returns: to 795/s with 89 reads per request. Clients time out and retry, fetches are repeated, and the returning replicas catch up on the same thread.
