@@ -40,6 +40,7 @@ The first version failed 21 of 600 seeds.
 | A group changed hands four times a second | Only the node itself believed that it was slow | Its heartbeat says so |
 | Two members that were useless only once enlisted replaced each other 30 times | A node that is no member cannot be seen not to vote | The pause between repairs of a group doubles |
 | An owner behind 60% loss counted as merely slow | Each lost record made the only page source look stale, which reset the demand | A quorum that loses most probes is stalled |
+| A repair never finished | The owner of the map had a quorum, but its pages never caught up, so it could not read the map | It gives the map up after 3 s |
 | A new member never learned the map | It always asked the same peer, which did not hear it | It asks each peer in turn |
 | A gateway that was cut off with its zone and one more log node kept its clients | Three old members reported no owner, so no other gateway seemed better | That conclusion needs a majority of the map's members |
 | A gateway alternated between two slow relays for ever | Their offers counted as contact | It gives up after 2.4 s if a peer reaches more, and retries a direct path that answers |

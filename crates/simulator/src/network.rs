@@ -39,6 +39,8 @@ pub struct NetworkConditions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Impairment {
     Delay(Step),
+    /// A full send queue delays the log channel, while heartbeats pass.
+    Backlog(Step),
     /// Single messages are lost, which TCP never does but replication must tolerate. For session
     /// messages this is `PacketLoss`.
     MessageLoss {
@@ -61,6 +63,7 @@ pub(crate) struct Inbox {
 #[derive(Clone, Default)]
 struct Link {
     cut_count: i32,
+    backlog: Step,
     delay: Step,
     message_loss_percent: u32,
     packet_loss_percent: u32,
@@ -114,7 +117,8 @@ impl Network {
             return;
         }
         let link_delay =
-            link.draw_delay(link.packet_loss_percent, Stream::Replication, self.now, random);
+            link.draw_delay(link.packet_loss_percent, Stream::Replication, self.now, random)
+                + if matches!(envelope.message, Message::Log(_)) { link.backlog } else { 0 };
         if random.random_bool(self.conditions.loss_probability) {
             return;
         }
@@ -207,11 +211,13 @@ impl Link {
         let add_percent = |sum: &mut u32, percent: u32| {
             *sum = sum.strict_add_signed(sign * percent.cast_signed())
         };
+        let add_delay = |sum: &mut Step, delay: Step| {
+            *sum = sum.strict_add_signed(i64::from(sign) * delay.cast_signed())
+        };
         match impairment {
             None => self.cut_count += sign,
-            Some(Impairment::Delay(delay)) => {
-                self.delay = self.delay.strict_add_signed(i64::from(sign) * delay.cast_signed())
-            }
+            Some(Impairment::Delay(delay)) => add_delay(&mut self.delay, delay),
+            Some(Impairment::Backlog(delay)) => add_delay(&mut self.backlog, delay),
             Some(Impairment::MessageLoss { percent }) => {
                 add_percent(&mut self.message_loss_percent, percent)
             }

@@ -106,7 +106,16 @@ impl PartialFailureRun {
             self.start_fault(Fault::Isolate { nodes: self.budget.list_nodes() });
         }
         let delay = self.random.random_range(0..=MAX_LINK_DELAY);
-        self.start_fault(Fault::Delay { nodes: vec![log_node], delay });
+        let fault = if self.random.random() {
+            Fault::Delay { nodes: vec![log_node], delay }
+        } else {
+            Fault::Impair {
+                senders: vec![log_node],
+                recipients: survivors,
+                impairment: Impairment::Backlog(2 * delay),
+            }
+        };
+        self.start_fault(fault);
         self.cell.restart_nodes(&[compute_node], Crash::Kill);
         self.cell.environment.checker.count_event("slow survivors");
         let timeout = COMMIT_TIMEOUT + MAX_SEQUENTIAL_MESSAGE_COUNT * delay;

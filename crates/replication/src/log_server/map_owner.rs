@@ -19,8 +19,11 @@ use super::map_pages::MapPages;
 use super::repair::RepairWriters;
 use super::repair_planner::RepairPlanner;
 use super::witness::OwnerWitness;
-use crate::time::HEARTBEAT_TICKS;
+use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 use crate::{Message, Outbox, Owner, OwnerEvent};
+
+/// A node whose pages take longer to reach its marker leaves the map to others until they have.
+const PAGE_TIMEOUT_TICKS: Tick = 3 * TICKS_PER_SECOND;
 
 pub(super) struct MapOwner {
     /// Its map has the configured nodes and the map group only.
@@ -28,6 +31,8 @@ pub(super) struct MapOwner {
     initial_map: Arc<CellMap>,
     /// Present once this node serves the map group and has read the map from its own pages.
     editor: Option<MapEditor>,
+    /// The marker of a takeover that the pages have not reached, and since when.
+    awaited_marker: Option<(Lsn, Tick)>,
     planner: RepairPlanner,
     membership: MapMembership,
     repairs: RepairWriters,
@@ -39,6 +44,7 @@ impl MapOwner {
             owner: Owner::new(options.node, options.boot, options.failure_timeout, Arc::default()),
             initial_map,
             editor: None,
+            awaited_marker: None,
             planner: RepairPlanner::new(options.replace_delay),
             membership: MapMembership::new(options.replace_delay),
             repairs: RepairWriters::new(options.node, options.boot),
@@ -130,11 +136,21 @@ impl MapOwner {
     ) {
         let has_usable_replica = map_group
             .is_some_and(|group| group.is_voting() && group.get_page_progress().is_readable);
-        self.owner.set_available(has_usable_replica && !environment.is_disk_stalled());
+        let applied_lsn = map_group.map(|group| group.get_page_progress().applied_lsn);
+        let marker = self
+            .owner
+            .get_writer(GroupId::MAP)
+            .map(|writer| (writer.get_marker_lsn(), environment.now));
+        self.awaited_marker =
+            self.awaited_marker.or(marker).filter(|(lsn, _)| applied_lsn < Some(*lsn));
+        let has_late_pages = self
+            .awaited_marker
+            .is_some_and(|(_, since)| environment.now - since > PAGE_TIMEOUT_TICKS);
+        self.owner
+            .set_available(has_usable_replica && !has_late_pages && !environment.is_disk_stalled());
         self.owner.tick(&mut environment.outbox);
         self.discard_stale_editor();
 
-        let applied_lsn = map_group.map(|group| group.get_page_progress().applied_lsn);
         if self.editor.is_none()
             && self
                 .owner
