@@ -12,7 +12,7 @@ from clients import Database, connect
 from faults import Fault
 from history import Interval
 from load import count_takeovers, expect_padding, insert_padding, overload_target, wait_for_refusals
-from network import drop_packets, format_partition
+from network import create_partition, drop_packets
 from region import Node, Region, wait_until
 
 OTHER_CELL = {"cell1": "cell2", "cell2": "cell1"}
@@ -131,7 +131,7 @@ def move_and_freeze_owners(fault: Fault) -> None:
 def move_and_partition_owners(fault: Fault) -> None:
     def interrupt() -> None:
         owners = fault.region.get_nodes("compute", fault.zones[0])
-        with drop_packets(*format_partition(fault, owners)):
+        with drop_packets(fault, *create_partition(fault, owners)):
             fault.expect_writes(minimum_seconds=2)
 
     interrupt_moves(fault, interrupt)

@@ -172,9 +172,10 @@ def get_expected_sqlstates(history: History, transaction: Transaction) -> list[s
 
 
 def check_errors(history: History) -> Iterator[str]:
-    """P4, I4: within the budget, only a killed gateway ends a session or leaves a commit in doubt.
+    """P4, I4, I12: within the budget, only a killed or cut-off gateway ends a session.
 
-    A relayed session depends on gateways that the client cannot name, and ends if one is frozen.
+    No other leaves a commit in doubt. A relayed session depends on gateways that the client cannot
+    name, and also ends if one is frozen.
     """
     for transaction in history.transactions:
         if transaction.sqlstate not in get_expected_sqlstates(history, transaction):
@@ -187,10 +188,15 @@ def check_errors(history: History) -> Iterator[str]:
                 interval.name == transaction.gateway and interval.kind == "gateway_killed"
                 for interval in intervals
             )
-            is_path_broken = transaction.is_relayed and any(
-                interval.kind in ("gateway_killed", "gateway_frozen") for interval in intervals
+            is_gateway_cut_off = any(
+                interval.name == transaction.gateway and interval.kind == "gateway_cut_off"
+                for interval in intervals
             )
-            if not (is_past_budget or is_gateway_killed or is_path_broken):
+            is_path_broken = transaction.is_relayed and any(
+                interval.kind in ("gateway_killed", "gateway_frozen", "gateway_cut_off")
+                for interval in intervals
+            )
+            if not (is_past_budget or is_gateway_killed or is_gateway_cut_off or is_path_broken):
                 yield f"a running gateway ended the session: {transaction}"
 
 

@@ -92,12 +92,13 @@ class Interval:
     """A period in which a gateway has failed, or in which databases must or must not answer.
 
     `undisturbed` also forbids every error that a failover or an overload would cause.
-    `disk_full` permits 53100.
+    `disk_full` permits 53100. `gateway_cut_off` permits the gateway `name` to end its sessions.
     """
 
     kind: Literal[
-        "gateway_killed", "gateway_frozen", "available", "undisturbed", "stopped", "disk_full"
-    ]
+        "gateway_killed", "gateway_frozen", "gateway_cut_off",
+        "available", "undisturbed", "stopped", "disk_full",
+    ]  # fmt: skip
     name: str
     start_time: float
     end_time: float = float("inf")

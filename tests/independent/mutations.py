@@ -93,6 +93,16 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     yield "direct session ended by a pause", checker.check_errors, closed_session
     closed_relay = with_error_during(Interval("available", "", 0), None, is_relayed=True)
     yield "relayed session ended without a fault", checker.check_errors, closed_relay
+    unrelated_cut_offs = {
+        "during another gateway's cut-off": Interval("gateway_cut_off", "another gateway", 0),
+        "before a cut-off": Interval("gateway_cut_off", write.gateway, write.end_time + 1e-6),
+        "after a cut-off": Interval("gateway_cut_off", write.gateway, 0, write.start_time - 1e-6),
+    }
+    for description, interval in unrelated_cut_offs.items():
+        for fatal_sqlstate in (None, "57P03", "08007"):
+            ended_session = with_error_during(interval, fatal_sqlstate, is_relayed=False)
+            anomaly = f"{fatal_sqlstate or 'lost connection'} {description}"
+            yield anomaly, checker.check_errors, ended_session
     for sqlstate in ("40001", "53000"):
         spill_over = with_error_during(Interval("undisturbed", "", 0), sqlstate)
         yield f"{sqlstate} in an unaffected cell", checker.check_undisturbed_intervals, spill_over

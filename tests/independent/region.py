@@ -48,6 +48,8 @@ class Node:
     # A pidfd cannot name another process after the pid is reused. None while the node is killed.
     pidfd: int | None
     process: subprocess.Popen[bytes] | None = None
+    # False from SIGSTOP or SIGKILL until the node is resumed or restarted.
+    is_running: bool = True
 
     def has_exited(self, timeout_seconds: float = 0) -> bool:
         return self.pidfd is None or bool(select.select([self.pidfd], [], [], timeout_seconds)[0])
@@ -74,6 +76,9 @@ class Region:
         self.nodes: list[Node] = []
         self.intervals: list[Interval] = []
         self.measurements: list[Measurement] = []
+        # The (source, destination) pairs between which every packet is dropped.
+        self.blocked_paths: set[tuple[Node, Node]] = set()
+        self.open_cut_offs: dict[Node, Interval] = {}
         self.launcher: subprocess.Popen[bytes] | None = None
 
     def create(self, options: list[str], settings: dict[str, str], extra_config: str) -> None:
@@ -187,6 +192,32 @@ class Region:
                 signal.pidfd_send_signal(node.pidfd, signal_number)
             if signal_number != signal.SIGSTOP:
                 self.end_freeze(node)
+            if signal_number in (signal.SIGSTOP, signal.SIGKILL, signal.SIGCONT):
+                node.is_running = signal_number == signal.SIGCONT
+        self.record_cut_offs()
+
+    def set_blocked_paths(self, blocked_paths: set[tuple[Node, Node]]) -> None:
+        self.blocked_paths = blocked_paths
+        self.record_cut_offs()
+
+    def is_cut_off(self, gateway: Node) -> bool:
+        """Whether `gateway` runs, and exchanges packets with no node in its cell's other zones."""
+        return gateway.is_running and not any(
+            node.is_running and self.blocked_paths.isdisjoint([(gateway, node), (node, gateway)])
+            for node in self.get_nodes(cell=gateway.cell)
+            if node.zone != gateway.zone
+        )
+
+    def record_cut_offs(self) -> None:
+        """Starts or ends a `gateway_cut_off` interval for each gateway whose state has changed."""
+        for gateway in self.get_nodes("gateway"):
+            if not self.is_cut_off(gateway):
+                if interval := self.open_cut_offs.pop(gateway, None):
+                    interval.end_time = time.monotonic() + NOTICE_SECONDS
+            elif gateway not in self.open_cut_offs:
+                interval = Interval("gateway_cut_off", gateway.name, time.monotonic())
+                self.open_cut_offs[gateway] = interval
+                self.intervals.append(interval)
 
     def end_freeze(self, node: Node) -> None:
         for interval in self.intervals:
@@ -217,3 +248,5 @@ class Region:
                 with (self.directory / "logs" / f"{node.name}.log").open("a") as log_file:
                     node.process = subprocess.Popen(node.argv, stdout=log_file, stderr=log_file)
                 node.pidfd = os.pidfd_open(node.process.pid)
+                node.is_running = True
+        self.record_cut_offs()
