@@ -143,3 +143,36 @@ fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
         assert_eq!(fixture.run(query), "3");
     });
 }
+
+#[test]
+fn charges_hash_joins_to_their_database_until_they_end() {
+    let options = EngineOptions {
+        working_memory_bytes: 8 << 20,
+        time_slice: Duration::ZERO,
+        ..EngineOptions::default()
+    };
+    run_test_with_options(options, |fixture| {
+        let neighbour = Fixture::create(&fixture.engine);
+        for database in [&fixture, &neighbour] {
+            database
+                .connect()
+                .run_all("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 100000) n");
+        }
+        // A hash table of all rows takes 2.5 MiB, and one database may hold 4 MiB.
+        let join = "SELECT count(b.n) FROM numbers a LEFT JOIN numbers b ON a.n = b.n";
+        let two_joins = format!("{join} LEFT JOIN numbers c ON b.n = c.n");
+        assert_eq!(fixture.run(&two_joins), "53200");
+        assert_eq!([fixture.run(join), fixture.run(join)], ["100000", "100000"]);
+
+        let run_concurrently = |databases: [&Fixture; 2]| {
+            let tasks = databases.map(|database| {
+                let client = database.connect();
+                spawn_local(run_coroutine(move || client.run(join)))
+            });
+            tasks.map(|task| celldb_engine::block_on(task).unwrap())
+        };
+        let results = run_concurrently([&fixture, &fixture]);
+        assert!(results.iter().any(|result| result == "53200"), "{results:?}");
+        assert_eq!(run_concurrently([&fixture, &neighbour]), ["100000", "100000"]);
+    });
+}
