@@ -15,6 +15,7 @@ mod error;
 #[macro_use]
 mod function;
 
+mod abbreviated_key;
 mod aggregate;
 mod array;
 mod boolean;
@@ -40,6 +41,7 @@ mod uuid;
 mod value;
 mod vector;
 
+pub use abbreviated_key::AbbreviatedKey;
 pub use aggregate::{Accumulator, AccumulatorFactory, SlidingAccumulator};
 pub use cast::{Cast, CastContext, cast_value, find_cast, select_common_type};
 pub use codec::binary::{parse_binary, write_binary};

@@ -4,6 +4,7 @@ mod harness;
 mod samples;
 
 mod registry;
+mod sorted_aggregates;
 mod statements;
 mod workers;
 

@@ -13,7 +13,7 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
 pub(crate) use codec::compare_formatted;
-use coefficient::Coefficient;
+use coefficient::{Coefficient, POWERS_OF_TEN};
 use decimal::{Decimal, Rounding};
 pub(crate) use functions::{check_bucket_arguments, register_functions};
 use num_bigint::BigInt;
@@ -85,6 +85,22 @@ impl Numeric {
         match &self.0 {
             Finite(decimal) => Some(decimal),
             _ => None,
+        }
+    }
+
+    /// Returns the value times 10^18, truncated, and whether that is exact. Returns `None` if that or
+    /// the coefficient exceeds 128 bits.
+    pub(crate) fn to_fixed_point(&self) -> Option<(i128, bool)> {
+        const SCALE: i32 = 18;
+        let &Decimal { coefficient: Coefficient::Small(coefficient), scale } = self.as_decimal()?
+        else {
+            return None;
+        };
+        let factor = *POWERS_OF_TEN.get(scale.abs_diff(SCALE) as usize)?;
+        if scale <= SCALE {
+            Some((coefficient.checked_mul(factor)?, true))
+        } else {
+            Some((coefficient / factor, coefficient % factor == 0))
         }
     }
 

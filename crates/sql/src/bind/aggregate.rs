@@ -47,10 +47,7 @@ impl Binder<'_> {
         let original_types: Vec<_> = arguments.iter().map(|argument| argument.data_type).collect();
         let nominal_oid = self.find_nominal_result(resolved.function.name, &arguments);
         let mut arguments = self.coerce_arguments(arguments, &resolved)?;
-        let mut sort_keys = match (call.within_group.first(), arguments.last()) {
-            (Some(key), Some(value)) => vec![create_sort_key(self.copy_expr(value)?, key)],
-            _ => self.bind_sort_keys(&call.order_by)?,
-        };
+        let mut sort_keys = self.bind_sort_keys(&call.order_by)?;
         if call.is_distinct {
             // A key that matches an argument without its implicit cast sorts by the argument.
             for (argument, original_type) in arguments.iter().zip(original_types) {
@@ -70,7 +67,12 @@ impl Binder<'_> {
             && arguments.iter().all(|value| value.type_modifier != NO_TYPMOD);
         let function = match resolved.function.implementation {
             Implementation::Aggregate(_) if !is_native => {
-                let mode = select_mode(call.is_distinct, &sort_keys, window.as_ref());
+                let mode = match call.within_group.first() {
+                    Some(&ast::OrderKey { is_descending, is_nulls_first, .. }) => {
+                        AggregateMode::OrderedSet(SortDirection { is_descending, is_nulls_first })
+                    }
+                    None => select_mode(call.is_distinct, &sort_keys, window.as_ref()),
+                };
                 let mut callee = Callee::from_resolved(Routine::Function, resolved)
                     .with_options(mode.to_options());
                 callee.argument_types.extend(sort_keys.iter().map(|key| key.expr.data_type));
@@ -293,6 +295,12 @@ fn check_call_clauses(call: &ast::FunctionCall, resolved: &ResolvedCall) -> SqlR
         return Err(sql_error!(
             WRONG_OBJECT_TYPE,
             "WITHIN GROUP does not match the aggregate {name}"
+        ));
+    }
+    if !call.within_group.is_empty() && (call.is_distinct || !call.order_by.is_empty()) {
+        return Err(sql_error!(
+            SYNTAX_ERROR,
+            "cannot use DISTINCT or a second ORDER BY with WITHIN GROUP"
         ));
     }
     if !is_window_function && resolved.argument_types.is_empty() {

@@ -1,19 +1,17 @@
 //! The state of a call of an aggregate that SQLite does not have.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
 use celldb_quota::WorkingMemory;
 use celldb_sql_types::{
-    Accumulator, AccumulatorFactory, Context, Cost, Function, Implementation, SlidingAccumulator,
-    SqlResult, Type, Value, compare_values, count_steps, drop_in_background, offload,
-    run_with_context, should_offload,
+    Accumulator, Context, Cost, Function, Implementation, SlidingAccumulator, SqlResult, Type,
+    Value, compare_values, drop_in_background, offload, run_with_context, should_offload,
 };
 
 use super::range_frame::{RangeFrame, RangeRows};
+use super::sorted_rows::SortedRows;
 use super::{Callee, Routine, internal, is_null};
-use crate::row_buffer::RowBuffer;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SortDirection {
@@ -28,6 +26,8 @@ pub(crate) enum AggregateMode {
     /// Over a window frame from which rows are also removed.
     Sliding,
     Range(RangeFrame),
+    /// With `WITHIN GROUP`. The last argument is the sort key.
+    OrderedSet(SortDirection),
     /// With `DISTINCT` or `ORDER BY`. The sort keys follow the arguments of the call.
     Sorted {
         is_distinct: bool,
@@ -40,12 +40,16 @@ impl AggregateMode {
     const SORTED: i64 = 1;
     const DISTINCT: i64 = 2;
     const RANGE: i64 = 3;
+    const ORDERED_SET: i64 = 4;
 
     pub fn to_options(&self) -> Vec<i64> {
         match self {
             Self::Plain => Vec::new(),
             Self::Sliding => vec![Self::SLIDING],
             Self::Range(frame) => [&[Self::RANGE][..], &frame.to_options()].concat(),
+            Self::OrderedSet(key) => {
+                vec![Self::ORDERED_SET, key.is_descending.into(), key.is_nulls_first.into()]
+            }
             Self::Sorted { is_distinct, directions } => {
                 let tag = if *is_distinct { Self::DISTINCT } else { Self::SORTED };
                 let flags =
@@ -56,17 +60,20 @@ impl AggregateMode {
     }
 
     pub fn from_options(options: &[i64]) -> Self {
+        let decode = |&[is_descending, is_nulls_first]: &[i64; 2]| SortDirection {
+            is_descending: is_descending != 0,
+            is_nulls_first: is_nulls_first != 0,
+        };
         match options {
             [] => Self::Plain,
             [Self::SLIDING] => Self::Sliding,
             [Self::RANGE, fields @ ..] if let Ok(fields) = fields.try_into() => {
                 Self::Range(RangeFrame::from_options(fields))
             }
+            [Self::ORDERED_SET, flags @ ..] if let Ok(flags) = flags.try_into() => {
+                Self::OrderedSet(decode(flags))
+            }
             [tag, flags @ ..] => {
-                let decode = |&[is_descending, is_nulls_first]: &[i64; 2]| SortDirection {
-                    is_descending: is_descending != 0,
-                    is_nulls_first: is_nulls_first != 0,
-                };
                 let directions = flags.as_chunks().0.iter().map(decode).collect();
                 Self::Sorted { is_distinct: *tag == Self::DISTINCT, directions }
             }
@@ -76,7 +83,7 @@ impl AggregateMode {
     /// Returns the number of arguments that follow those of the function.
     pub fn get_extra_argument_count(&self) -> usize {
         match self {
-            Self::Plain | Self::Sliding => 0,
+            Self::Plain | Self::Sliding | Self::OrderedSet(_) => 0,
             Self::Range(_) => RangeFrame::ARGUMENT_COUNT,
             Self::Sorted { directions, .. } => directions.len(),
         }
@@ -86,7 +93,7 @@ impl AggregateMode {
 pub(crate) struct AggregateState {
     pub callee: Rc<Callee>,
     rows: RowState,
-    /// For an accumulator. A [`RowBuffer`] charges its own memory.
+    /// For an accumulator. Buffered rows charge their own memory.
     memory: WorkingMemory,
     /// The cost of the rows since `memory` was updated.
     uncharged_cost: Cost,
@@ -96,7 +103,7 @@ enum RowState {
     Plain(Box<dyn Accumulator>),
     Sliding(SlidingAccumulator),
     Range(RangeRows),
-    Sorted(SortedRows),
+    Sorted(Box<SortedRows>),
     First(FirstRow),
 }
 
@@ -105,13 +112,6 @@ struct FirstRow {
     directions: Vec<SortDirection>,
     /// The argument and the sort keys. Of rows with equal keys, the earliest stays.
     row: Vec<Value>,
-}
-
-struct SortedRows {
-    create_accumulator: AccumulatorFactory,
-    is_distinct: bool,
-    directions: Vec<SortDirection>,
-    buffer: RowBuffer,
 }
 
 impl AggregateState {
@@ -123,6 +123,7 @@ impl AggregateState {
             }) => Ok(create_accumulator),
             _ => Err(callee.create_misuse_error()),
         };
+        let argument_count = callee.argument_types.len();
         let rows = match AggregateMode::from_options(&callee.options) {
             AggregateMode::Plain => RowState::Plain(get_factory()?()),
             AggregateMode::Sliding => RowState::Sliding(SlidingAccumulator::new(get_factory()?)),
@@ -132,10 +133,12 @@ impl AggregateState {
             {
                 RowState::First(FirstRow { directions, row: Vec::new() })
             }
-            AggregateMode::Sorted { is_distinct, directions } => {
-                let (create_accumulator, buffer) = (get_factory()?, RowBuffer::default());
-                RowState::Sorted(SortedRows { create_accumulator, is_distinct, directions, buffer })
-            }
+            AggregateMode::Sorted { is_distinct, directions } => RowState::Sorted(Box::new(
+                SortedRows::new(get_factory()?, argument_count, directions, is_distinct),
+            )),
+            AggregateMode::OrderedSet(direction) => RowState::Sorted(Box::new(
+                SortedRows::for_ordered_set(get_factory()?, argument_count, direction),
+            )),
         };
         Ok(Self { callee, rows, memory: WorkingMemory::default(), uncharged_cost: Cost::default() })
     }
@@ -207,7 +210,7 @@ impl RowState {
             Self::Plain(accumulator) => accumulator.add_row(arguments, context),
             Self::Sliding(accumulator) => accumulator.add_row(arguments.to_vec(), context),
             Self::Range(rows) => rows.buffer.push(arguments.to_vec()),
-            Self::Sorted(rows) => rows.buffer.push(arguments.to_vec()),
+            Self::Sorted(rows) => rows.add_row(arguments),
             Self::First(first) => {
                 first.add_row(arguments, &callee.argument_types, context);
                 Ok(())
@@ -229,9 +232,7 @@ impl RowState {
             Self::Plain(accumulator) => accumulator.estimate_cost(),
             Self::Sliding(accumulator) => accumulator.estimate_cost(),
             Self::Range(rows) => rows.estimate_cost(),
-            Self::Sorted(SortedRows { buffer, .. }) => {
-                Cost::of_sort(buffer.get_rows().len(), buffer.get_mean_row_cost())
-            }
+            Self::Sorted(rows) => rows.estimate_cost(),
             Self::First(first) => Cost::of_row(&first.row),
         }
     }
@@ -257,58 +258,6 @@ impl FirstRow {
         } else if orderings.find(|ordering| ordering.is_ne()) == Some(Ordering::Less) {
             self.row.clone_from_slice(row);
         }
-    }
-}
-
-/// A row with a copy of its first key, so that most comparisons do not wait for the row's memory.
-struct SortEntry<'a> {
-    first_key: Cow<'a, Value>,
-    row: &'a [Value],
-}
-
-impl<'a> SortEntry<'a> {
-    fn new(row: &'a [Value], key_index: usize) -> Self {
-        let key = &row[key_index];
-        let is_inline = key.get_size() <= size_of::<Value>();
-        Self {
-            first_key: if is_inline { Cow::Owned(key.clone()) } else { Cow::Borrowed(key) },
-            row,
-        }
-    }
-}
-
-impl SortedRows {
-    fn get_result(&self, types: &[Type], context: &dyn Context) -> SqlResult<Value> {
-        let argument_count = types.len() - self.directions.len();
-        let mut keys: Vec<_> = (argument_count..).zip(self.directions.iter().copied()).collect();
-        if self.is_distinct {
-            keys.extend((0..argument_count).map(|index| (index, SortDirection::default())));
-        }
-        let first_index = keys.first().map_or(0, |&(index, _)| index);
-        let compare_rows = |left: &SortEntry, right: &SortEntry| {
-            let compare_key = |&(index, direction): &(usize, SortDirection)| {
-                let [left, right] = [left, right].map(|entry| {
-                    if index == first_index { &*entry.first_key } else { &entry.row[index] }
-                });
-                compare_keys(left, right, types[index], direction, context)
-            };
-            keys.iter()
-                .map(compare_key)
-                .find(|ordering| ordering.is_ne())
-                .unwrap_or(Ordering::Equal)
-        };
-        let mut rows: Vec<_> =
-            self.buffer.get_rows().iter().map(|row| SortEntry::new(row, first_index)).collect();
-        rows.sort_by(|left, right| compare_rows(left, right));
-        if self.is_distinct {
-            rows.dedup_by(|left, right| compare_rows(left, right).is_eq());
-        }
-        let mut accumulator = (self.create_accumulator)();
-        for SortEntry { row, .. } in rows {
-            count_steps(1)?;
-            accumulator.add_row(&row[..argument_count], context)?;
-        }
-        accumulator.get_result(context)
     }
 }
 

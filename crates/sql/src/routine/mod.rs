@@ -11,6 +11,7 @@ pub(crate) mod internal;
 mod json_record;
 mod range_frame;
 mod session;
+mod sorted_rows;
 
 use celldb_sql_types::{
     Context, Cost, Function, Implementation, MAX_VALUE_BYTES, ResolvedCall, RowIterator, SqlError,
