@@ -7,12 +7,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use celldb_sql_types::{
-    SqlError, SqlResult, Workers, count_steps, reset_step_count, set_interrupt_handler,
-    set_workers, sql_error,
+    Cost, SqlError, SqlResult, Workers, count_steps, reset_step_count, run_with_cost,
+    set_interrupt_handler, set_workers, sql_error,
 };
 
 use crate::interrupt::Interrupt;
-use crate::workers::{WorkerSet, check_job_cancellation, find_job_account};
+use crate::workers::{WorkerSet, check_job_cancellation, find_job_account, is_worker_thread};
 
 /// Limits the sum of SQLite's allocations for one statement. It copies a subquery's output
 /// expression to each reference, so a short text can expand exponentially.
@@ -33,6 +33,11 @@ thread_local! {
     static COMPILATION_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
+thread_local! {
+    /// The argument of [`fail_statement`] on a worker, which has no [`Scope`].
+    static WORKER_ERROR: Cell<Option<SqlError>> = const { Cell::new(None) };
+}
+
 /// Runs `function`, which yields in [`count_steps`] and waits for workers. If either has failed, so
 /// does this.
 pub(crate) fn run_preemptible<T>(
@@ -45,11 +50,17 @@ pub(crate) fn run_preemptible<T>(
     SCOPE.replace(outer_scope).and_then(|scope| scope.error).map_or(result, Err)
 }
 
-/// Runs `compile`, in which SQLite's allocations are limited and may yield.
-pub(crate) fn run_compilation(compile: &mut dyn FnMut()) {
-    let outer_bytes = COMPILATION_BYTES.replace(Some(0));
-    compile();
-    COMPILATION_BYTES.set(outer_bytes);
+/// Runs `compile`, on a worker if `cost` is high. SQLite's allocations are limited and may yield.
+pub(crate) fn run_compilation(cost: Cost, compile: &mut (dyn FnMut() + Send)) {
+    let worker_error = run_with_cost(cost, || {
+        let outer_bytes = COMPILATION_BYTES.replace(Some(0));
+        compile();
+        COMPILATION_BYTES.set(outer_bytes);
+        WORKER_ERROR.take()
+    });
+    if let Some(error) = worker_error {
+        fail_statement(error);
+    }
 }
 
 /// Hides the state of the running coroutine from those that run during `suspend`.
@@ -129,7 +140,11 @@ pub(crate) fn admit_allocation(byte_count: usize) -> bool {
 
 /// Makes [`run_preemptible`] fail, for a caller that cannot return `error`.
 pub(crate) fn fail_statement(error: SqlError) {
-    let _ = check_scope(|_| Err(error));
+    if is_worker_thread() {
+        WORKER_ERROR.set(Some(error));
+    } else {
+        let _ = check_scope(|_| Err(error));
+    }
 }
 
 fn check_scope(check: impl FnOnce(&Interrupt) -> SqlResult<()>) -> SqlResult<()> {

@@ -44,6 +44,10 @@ pub fn find_job_database() -> Option<DatabaseId> {
     JOB_DATABASE.get()
 }
 
+pub(crate) fn is_worker_thread() -> bool {
+    find_job_database().is_some()
+}
+
 /// Returns the database of the running job that has started last.
 pub fn find_newest_job_database() -> Option<DatabaseId> {
     lock_running_jobs().last().copied()

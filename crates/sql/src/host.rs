@@ -2,7 +2,7 @@
 
 pub use celldb_sql_parser::ast::WaitPolicy;
 pub use celldb_sql_parser::ast::procedural::RaiseLevel;
-use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, Value};
+use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, Value};
 
 use crate::catalog::Sequence;
 
@@ -106,8 +106,9 @@ pub trait Host {
     fn check_interrupt(&self) -> SqlResult<()>;
 
     /// Calls `compile`, in which SQLite compiles a statement. The host may yield in SQLite's
-    /// allocator during the call, or fail an allocation.
-    fn run_compilation(&self, compile: &mut dyn FnMut()) {
+    /// allocator during the call, or fail an allocation. It may use a worker thread only if
+    /// [`should_offload`](celldb_sql_types::should_offload) holds for `cost`.
+    fn run_compilation(&self, _cost: Cost, compile: &mut (dyn FnMut() + Send)) {
         compile();
     }
 

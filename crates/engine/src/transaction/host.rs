@@ -7,7 +7,7 @@ use celldb_sql::{
     AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SettingDescription,
     WaitPolicy,
 };
-use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp, sql_error};
+use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
 
 use super::inputs::{AmbientSettings, Call, Reply};
@@ -129,8 +129,8 @@ impl Host for Run<'_> {
         self.transaction.session.interrupt.check()
     }
 
-    fn run_compilation(&self, compile: &mut dyn FnMut()) {
-        crate::preemption::run_compilation(compile);
+    fn run_compilation(&self, cost: Cost, compile: &mut (dyn FnMut() + Send)) {
+        crate::preemption::run_compilation(cost, compile);
     }
 
     fn get_time_zone(&self) -> TimeZone {

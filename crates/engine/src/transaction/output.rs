@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use celldb_sql::{CursorPosition, RowSink};
-use celldb_sql_types::{SqlResult, Value, sql_error};
+use celldb_sql_types::{Cost, SqlResult, Value, run_with_cost, sql_error};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::history::estimate_size;
@@ -65,7 +65,7 @@ impl<'a> RunOutput<'a> {
 
 impl RowSink for RunOutput<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        row.hash(&mut self.hasher);
+        run_with_cost(Cost::of_row(row), || row.hash(&mut self.hasher));
         let Some(client) = &mut self.client else { return Ok(()) };
         let has_buffered_rows = !self.run.effects.borrow().rows.rows.is_empty();
         match !has_buffered_rows && self.run.try_finalize() {

@@ -25,6 +25,8 @@ pub(crate) use view::View;
 use write_log::WriteLog;
 pub(crate) use write_log::{RowWrite, WriteKind};
 
+use crate::workers::is_worker_thread;
+
 /// About 10 µs of execution.
 const INSTRUCTIONS_PER_INTERRUPT_CHECK: c_int = 1000;
 /// The sorter's minimum buffer in pages. Sorting one buffer is the longest step that cannot yield.
@@ -45,7 +47,8 @@ impl VfsHandle {
     /// Opens a connection to the file that `view` shows.
     ///
     /// # Safety
-    /// The connection must be closed before the handle is dropped, and stay on this thread.
+    /// The connection must be closed before the handle is dropped, and access files only on this
+    /// thread.
     pub unsafe fn open_connection(
         view: Rc<View>,
     ) -> rusqlite::Result<(Self, rusqlite::Connection)> {
@@ -164,6 +167,10 @@ fn configure_sqlite() {
 }
 
 unsafe extern "C" fn handle_progress(vfs: *mut c_void) -> c_int {
+    // The view belongs to the event loop. The allocator cancels a compilation on a worker.
+    if is_worker_thread() {
+        return 0;
+    }
     // SAFETY: the argument was registered as a `Vfs` that outlives the connection.
     let view = unsafe { &(*vfs.cast::<Vfs>()).view };
     view.check_interrupt().map_err(|error| view.set_failure(error)).is_err().into()

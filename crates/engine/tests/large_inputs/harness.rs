@@ -17,9 +17,8 @@ use celldb_sql_types::{SqlResult, SqlState, TimeZone, Value, sql_error, write_te
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::{LocalSet, spawn_local, yield_now};
 
-/// The limit on the event loop's CPU time between two yields, in an unoptimized build. The
-/// slowest statements take half of it, for copies of their values inside SQLite.
-const MAX_POLL_TIME: Duration = Duration::from_millis(25);
+/// The limit on the event loop's CPU time between two yields, in an unoptimized build.
+const MAX_POLL_TIME: Duration = Duration::from_millis(10);
 /// The limit on the CPU time of all threads after a cancellation.
 const MAX_CANCELLED_TIME: Duration = Duration::from_secs(2);
 /// A virtual machine sometimes counts time in which it did not run.
@@ -120,7 +119,7 @@ pub fn open_session(database: &Database) -> Session {
     database.open_session(Rc::new(TestContext::default()))
 }
 
-fn execute(session: &Session, sql: &str) -> SqlResult<String> {
+pub fn execute(session: &Session, sql: &str) -> SqlResult<String> {
     let mut transaction = session.begin(TransactionOptions::default());
     let catalog = transaction.get_catalog()?;
     let plan = session.run_preemptible(|| PlanCache::new(0).prepare(sql, &[], &catalog))?;

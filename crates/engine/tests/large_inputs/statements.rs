@@ -80,7 +80,7 @@ fn long_statements_yield() {
                 "SELECT CASE {} END FROM numbers",
                 join_numbers(5000, " ", |n| format!("WHEN n = {n} THEN {n}"))
             ),
-            format!("SELECT {} FROM numbers", join_numbers(300, ",", |n| format!("sum(n + {n})"))),
+            format!("SELECT {} FROM numbers", join_numbers(1500, ",", |n| format!("sum(n + {n})"))),
         ]);
     });
 }

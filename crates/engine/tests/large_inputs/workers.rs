@@ -9,7 +9,7 @@ use celldb_protocol::DatabaseId;
 use celldb_sql_types::{SqlResult, SqlState, offload, sql_error};
 use tokio::task::spawn_local;
 
-use crate::harness::{open_session, run_test};
+use crate::harness::{execute, open_session, run_test};
 use crate::samples::create_samples;
 
 #[test]
@@ -40,6 +40,29 @@ fn workers_see_enums_and_return_errors() {
         ] {
             assert_eq!(fixture.run(sql), expected, "{sql}");
         }
+    });
+}
+
+#[test]
+fn compilation_on_a_worker_sees_uncommitted_tables_and_keeps_its_limits() {
+    run_test(|fixture| {
+        let sums: Vec<_> = (0..500).map(|index| format!("sum(x + {index})")).collect();
+        let select_from = |source: &str| format!("SELECT {} FROM {source}", sums.join(", "));
+        let expected: Vec<_> = (0..500).map(|index| (3 + 2 * index).to_string()).collect();
+        assert_eq!(fixture.run(&select_from("generate_series(1, 2) x")), expected.join("|"));
+
+        fixture.run(&format!(
+            "DO $$ BEGIN
+                CREATE TABLE numbers AS SELECT x FROM generate_series(1, 2) x;
+                CREATE TABLE sums AS SELECT concat_ws('|', {}) FROM numbers;
+            END $$",
+            sums.join(", ")
+        ));
+        assert_eq!(fixture.run("SELECT * FROM sums"), expected.join("|"));
+
+        let doubling = "(SELECT x + x AS x FROM ".repeat(40) + "numbers" + &") s".repeat(40);
+        let error = execute(&open_session(&fixture.database), &select_from(&doubling)).unwrap_err();
+        assert!(error.to_string().contains("planning the statement takes more than"), "{error}");
     });
 }
 

@@ -113,6 +113,16 @@ impl Value {
         run_with_cost(Cost::of_copies(std::slice::from_ref(self)), || self.clone())
     }
 
+    /// Empties a long array, whose elements are then dropped on another thread.
+    #[inline(always)]
+    pub fn discard_long_array(&mut self) {
+        if let Value::Array(elements) = self
+            && Cost::of_elements(elements.len()).is_high()
+        {
+            drop_in_background(std::mem::take(elements));
+        }
+    }
+
     /// Returns whether the cost of the value is negligible. This is cheaper than estimating it.
     #[inline(always)]
     pub(crate) fn is_small(&self) -> bool {

@@ -67,9 +67,9 @@ impl Lowering<'_> {
         let mut writer = Writer::new(self.catalog, is_input);
         writer.write_common_tables(self.common_tables.iter().chain(&query.common_tables))?;
         writer.write_body(query, Role::Result)?;
-        let Writer { text, bindings, optional_filters, .. } = writer;
+        let Writer { text, bindings, optional_filters, aggregate_count, .. } = writer;
         Ok(SqliteQuery {
-            text: StatementText::new(text),
+            text: StatementText::new(text).with_aggregate_count(aggregate_count),
             bindings,
             column_types: query.get_column_types(),
             optional_filters,
@@ -111,6 +111,7 @@ struct Writer<'a> {
     /// See [`stored_join`].
     added_source_count: u32,
     full_join_count: usize,
+    aggregate_count: usize,
     text: String,
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
@@ -137,6 +138,7 @@ impl<'a> Writer<'a> {
             open_common_tables: Vec::new(),
             added_source_count: 0,
             full_join_count: 0,
+            aggregate_count: 0,
         }
     }
 

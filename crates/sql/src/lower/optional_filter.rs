@@ -34,7 +34,7 @@ impl SqliteQuery {
             text.extend([&general_text[copied_length..filter.offset], CONNECTIVE_FOR_VALUE]);
             copied_length = filter.offset + GENERAL_CONNECTIVE.len();
         }
-        Some(StatementText::new(text + &general_text[copied_length..]))
+        Some(self.text.create_variant(text + &general_text[copied_length..]))
     }
 }
 

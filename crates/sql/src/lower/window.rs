@@ -9,6 +9,7 @@ use crate::tree::{Aggregate, AggregateFunction, Frame, FrameBound, Window};
 impl Writer<'_> {
     pub(super) fn write_aggregate(&mut self, aggregate: &Aggregate) -> SqlResult<()> {
         let Aggregate { function, arguments, filter, window } = aggregate;
+        self.aggregate_count += 1;
         match function {
             AggregateFunction::Native { name, is_distinct } => {
                 write!(self, "{name}({}", if *is_distinct { "DISTINCT " } else { "" })?;

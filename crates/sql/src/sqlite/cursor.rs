@@ -1,44 +1,53 @@
 //! Running SQLite statements, and the cache of prepared ones.
 
 use std::ffi::c_int;
-use std::ptr::{self, NonNull};
 
-use celldb_sql_types::{SqlError, SqlResult, StoredValue, Type, Value, encode_storage, sql_error};
+use celldb_sql_types::{Cost, SqlResult, StoredValue, Type, Value, encode_storage};
 use rusqlite::ffi;
 use rustc_hash::FxHashMap;
 
 use super::SqlConnection;
 use super::callback::{read_value, read_value_into};
-use crate::Host;
+use super::compilation::{PreparedStatement, prepare_statement};
 use crate::environment::Environment;
 
 const MAX_CACHED_STATEMENTS: usize = 128;
 /// Longer statements are bulk statements that seldom repeat, and their programs are large.
 const MAX_CACHED_TEXT_BYTES: usize = 16 << 10;
+const BYTES_PER_TOKEN: usize = 4;
 
 /// The text of a SQLite statement, with its key in the statement cache.
 #[derive(Debug)]
 pub(crate) struct StatementText {
     text: String,
     hash: u128,
+    aggregate_count: usize,
 }
 
 impl StatementText {
     pub fn new(text: String) -> Self {
-        Self { hash: xxhash_rust::xxh3::xxh3_128(text.as_bytes()), text }
+        Self { hash: xxhash_rust::xxh3::xxh3_128(text.as_bytes()), text, aggregate_count: 0 }
+    }
+
+    /// Sets the number of calls of aggregates and window functions in the text.
+    pub fn with_aggregate_count(self, aggregate_count: usize) -> Self {
+        Self { aggregate_count, ..self }
+    }
+
+    /// Returns a statement whose `text` has the same aggregates as this one.
+    pub fn create_variant(&self, text: String) -> Self {
+        Self::new(text).with_aggregate_count(self.aggregate_count)
+    }
+
+    /// SQLite compares each aggregate with all earlier ones, in a loop that reaches no callback.
+    /// Its other passes reach few.
+    fn estimate_compilation_cost(&self) -> Cost {
+        let token_count = self.text.len() / BYTES_PER_TOKEN;
+        Cost::of_elements(token_count) + Cost::of_bytes(token_count).repeat(self.aggregate_count)
     }
 
     pub fn as_str(&self) -> &str {
         &self.text
-    }
-}
-
-struct PreparedStatement(NonNull<ffi::sqlite3_stmt>);
-
-impl Drop for PreparedStatement {
-    fn drop(&mut self) {
-        // SAFETY: `self` owns the statement, and `SqlConnection` drops it before the connection.
-        unsafe { ffi::sqlite3_finalize(self.0.as_ptr()) };
     }
 }
 
@@ -97,12 +106,13 @@ impl<'a> Cursor<'a> {
         let entry = match cached_entry {
             Some(entry) => entry,
             None => {
-                let prepare = || prepare_statement(&text.text, connection, environment.host);
+                let cost = text.estimate_compilation_cost();
+                let prepare = || prepare_statement(&text.text, cost, connection, environment.host);
                 let statement = connection.callback_state.with_environment(environment, prepare)?;
                 CacheEntry { statement, text: text.text.as_str().into(), last_use: 0 }
             }
         };
-        let (hash, handle) = (text.hash, entry.statement.0.as_ptr());
+        let (hash, handle) = (text.hash, entry.statement.get_handle());
         let outer_hash_table_count = environment.hash_tables.borrow().len();
         Ok(Self {
             connection,
@@ -198,29 +208,4 @@ impl Drop for Cursor<'_> {
             self.connection.statements.borrow_mut().put(self.hash, entry);
         }
     }
-}
-
-fn prepare_statement(
-    text: &str,
-    connection: &SqlConnection,
-    host: &dyn Host,
-) -> SqlResult<PreparedStatement> {
-    let length = c_int::try_from(text.len())
-        .map_err(|_| sql_error!(PROGRAM_LIMIT_EXCEEDED, "the statement is too long"))?;
-    let (mut handle, mut code) = (ptr::null_mut(), ffi::SQLITE_OK);
-    // SAFETY: `text` has `length` bytes, and `handle` is a valid output pointer.
-    host.run_compilation(&mut || unsafe {
-        let (database, flags) = (connection.get_handle(), ffi::SQLITE_PREPARE_PERSISTENT);
-        let text = text.as_ptr().cast();
-        code = ffi::sqlite3_prepare_v3(
-            database,
-            text,
-            length,
-            flags,
-            &raw mut handle,
-            ptr::null_mut(),
-        );
-    });
-    connection.check_result(code)?;
-    NonNull::new(handle).map(PreparedStatement).ok_or_else(|| SqlError::internal("empty statement"))
 }

@@ -128,13 +128,17 @@ impl Arguments<'_> {
                 [only_type] => {
                     let mut arguments = [Value::Null];
                     read_value_into(values[0], only_type, environment, &mut arguments[0])?;
-                    consume(&arguments)
+                    consume(&arguments)?;
+                    arguments[0].discard_long_array();
+                    Ok(())
                 }
                 [left_type, right_type] => {
                     let mut arguments = [Value::Null, Value::Null];
                     read_value_into(values[0], left_type, environment, &mut arguments[0])?;
                     read_value_into(values[1], right_type, environment, &mut arguments[1])?;
-                    consume(&arguments)
+                    consume(&arguments)?;
+                    arguments.iter_mut().for_each(Value::discard_long_array);
+                    Ok(())
                 }
                 _ => {
                     let read = |(&value, &data_type)| read_value(value, data_type, environment);
@@ -173,9 +177,11 @@ unsafe extern "C" fn call_scalar(
         run_callback(context, |environment| {
             let callee = arguments.find_callee()?;
             arguments.decode(&callee.argument_types, environment, |values| {
-                match &callee.call(values, environment) {
+                match &mut callee.call(values, environment) {
                     Ok(result) => {
-                        set_result(context, result, callee.get_result_type(), environment)
+                        set_result(context, result, callee.get_result_type(), environment)?;
+                        result.discard_long_array();
+                        Ok(())
                     }
                     Err(error) => Err(error.clone()),
                 }

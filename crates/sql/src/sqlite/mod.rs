@@ -2,6 +2,7 @@
 
 mod call_rows;
 mod callback;
+mod compilation;
 mod cursor;
 mod function;
 mod hash_join;

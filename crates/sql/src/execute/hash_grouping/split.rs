@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use celldb_sql_types::{Collation, Type, Value};
+use celldb_sql_types::{Collation, Type, Value, count_steps};
 
 use super::Fold;
 use crate::routine::{Callee, internal};
@@ -91,7 +91,10 @@ fn repeats_argument(select: &Select) -> bool {
             }
         });
     }
-    calls.iter().take(MAX_FUNCTION_COLUMN_COUNT).any(|call| {
+    calls.truncate(MAX_FUNCTION_COLUMN_COUNT);
+    calls.iter().any(|call| {
+// An error recurs in the next count.
+count_steps(calls.len()).ok();
         matches!(&call.function, AggregateFunction::Custom(callee) if matches!(callee.get_name(), "sum" | "avg"))
             && calls.iter().filter(|other| other.arguments == call.arguments).count() >= 3
     })
@@ -126,6 +129,7 @@ impl Splitter {
         if self.columns.len() > MAX_FUNCTION_COLUMN_COUNT || expr.get_query().is_some() {
             return None;
         }
+        count_steps(self.values.len() + self.inputs.len()).ok();
         let index = match (self.values.iter().position(|value| value == expr), &expr.kind) {
             // A constant key may also be an operand of `LIMIT`, which cannot read a column.
             (Some(_), _) if !expr.is_row_dependent() => return Some(()),
