@@ -14,6 +14,7 @@ use super::rebase::update_plan;
 use super::run::RunKind;
 use super::workspace::StatementTrace;
 use super::{Isolation, Transaction, check_writable, is_transient};
+use crate::preemption::run_preemptible;
 
 /// The assumed size of a row image, for the decision whether to capture a statement's rows.
 const ROW_CHANGE_SIZE: usize = 200;
@@ -76,7 +77,8 @@ impl Transaction {
         if !result.as_ref().is_err_and(is_transient) {
             self.record_statement(plan, parameters, inputs, &result, trace)?;
         }
-        result.and_then(|tag| rows.send_rows(sink).map(|()| tag))
+        let tag = result?;
+        run_preemptible(&self.context.session.interrupt, || rows.send_rows(sink)).map(|()| tag)
     }
 
     /// Takes the database lock that `plan` needs, after which no other transaction can change the

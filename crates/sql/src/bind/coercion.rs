@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use celldb_sql_types::{
     Cast, CastContext, Category, NO_TYPMOD, ResolvedCall, SqlResult, Type, Value, Volatility,
-    cast_value, find_cast, select_common_type, sql_error,
+    cast_value, count_steps, find_cast, select_common_type, sql_error,
 };
 
 use super::{Binder, Clause, check_not_row_identifier};
@@ -148,6 +148,7 @@ impl Binder<'_> {
         type_modifier: i32,
         context: CastContext,
     ) -> SqlResult<Expr> {
+        count_steps(1)?;
         let is_explicit = context == CastContext::Explicit;
         if expr.data_type != target {
             [expr.data_type, target].into_iter().try_for_each(check_not_row_identifier)?;

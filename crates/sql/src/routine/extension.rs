@@ -3,7 +3,8 @@
 use celldb_sql_types::Type::{Bytea, Int4, Text, Uuid};
 use celldb_sql_types::Volatility::{Immutable, Volatile};
 use celldb_sql_types::{
-    BYTES_PER_STEP, SqlError, SqlResult, Value, count_steps, resolve_function, sql_error,
+    BYTES_PER_STEP, Cost, SqlError, SqlResult, Value, count_steps, resolve_function, run_with_cost,
+    sql_error,
 };
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Sha224, Sha256, Sha384, Sha512};
@@ -112,8 +113,10 @@ fn compute_digest(
 }
 
 fn compute_hmac(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
-    fn authenticate<M: Mac + KeyInit>(arguments: &[Value]) -> SqlResult<Value> {
-        let mut mac = M::new_from_slice(get_bytes(&arguments[1])).map_err(SqlError::internal)?;
+    fn authenticate<M: Mac + KeyInit + Send>(arguments: &[Value]) -> SqlResult<Value> {
+        let key = get_bytes(&arguments[1]);
+        let mut mac = run_with_cost(Cost::of_bytes(key.len()), || M::new_from_slice(key))
+            .map_err(SqlError::internal)?;
         for chunk in get_bytes(&arguments[0]).chunks(1 << 16) {
             count_steps(chunk.len() / BYTES_PER_STEP)?;
             mac.update(chunk);
