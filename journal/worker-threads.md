@@ -39,12 +39,40 @@ It runs about 2,600 statements. These failed after the mechanism was in place:
 | `text[]` to `regproc[]`, 100,000 elements | 1.9 s without a yield, because it needs the catalog | It counts steps |
 | One string literal of 8 MB | 77 ms in the lexer, which counted one step per token | Lexing is offloaded. That left 16 to 36 ms, so a large constant now reaches SQLite as a parameter |
 | `INSERT` of a `jsonb` value with 100,000 members | 17 ms, with `Clone` and `Drop` on the event loop | A document is shared, and its last owner frees it on another thread |
-| 1,500 aggregates in one query | 71 to 132 ms. SQLite compares all pairs without allocating | Not fixed; the test uses 300 |
-| Aggregates of strings of 2 MB | 10 to 13 ms, probably for SQLite's copies of them | Not fixed; the test's limit went from 10 to 25 ms |
+| 1,500 aggregates in one query | 71 to 132 ms. SQLite compares all pairs without allocating | It [compiles on a worker](#compiling-on-a-worker) |
+| Aggregates of strings of 2 MB | 10 to 21 ms in SQLite's copies. A yield before each allocation left as much. Touching the block's pages with yields between them left up to 17 ms, in unmapping | The allocator touches the pages, and frees blocks of 1 MiB on another thread |
+| A result array of 100,000 elements | 11 ms to hash the row for replays | The hash is offloaded |
+| `RETURNING` a large `jsonb` value | 21 ms. Buffered rows were encoded outside `run_preemptible` | They are sent inside it |
 
-The times are CPU time of the event loop in an unoptimized build.
+The times are CPU time of the event loop in an unoptimized build. For a while the test allowed 25 ms instead of 10, and had 300 aggregates. That was a mistake: it hid the last two findings. Matching the timestamps of `perf` samples with those of long polls found their causes.
 
 Before the mechanism, 166 of the 487 statements that run an aggregate or a window function over many rows failed the test.
+
+## Compiling on a worker
+
+The first idea for many aggregates was a cheaper comparison. These are CPU times of `sqlite3_prepare` for 1,500 calls:
+
+| Form of a call | Time |
+|---|---|
+| Unchanged | 134 ms |
+| A distinct integer in `FILTER` | 81 ms |
+| A distinct integer as the first argument | 50 ms |
+| That, and 26 different function names | 31 ms |
+| A scalar function, which is not compared | 12 ms |
+
+None suffices, so SQLite compiles on a worker once the text has 64 KiB, or less with many aggregates. The pages belong to the event loop. A running query of `sqlite_schema` therefore loads the schema and holds a read transaction, so that the compiler reads no page. A cancellation waits for the compiler's next allocation.
+
+## Sorted aggregates
+
+Off the event loop, three percentiles over 2 million rows still exceeded a timeout of 15 s. Page faults led the profile, followed by cloning values and the sort. Each row was an allocation with the fraction, the value and the value again as its key. Now rows lie in chunks, `WITHIN GROUP` stores one value, and the sort compares abbreviated keys of 16 bytes. These were not measured separately.
+
+| Time as a multiple of PostgreSQL 15's | Before, release build | After, unoptimized build |
+|---|---|---|
+| Three percentiles | Over 7.3 (timeout) | 4.1 |
+| `mode` | 2.4 | 0.9 |
+| Ordered `string_agg` | 3.5 | 1.1 |
+
+Each is one run on a loaded machine. PostgreSQL sorts once for all three percentiles, and we sort three times.
 
 ## Cost for small calls
 
