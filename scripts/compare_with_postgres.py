@@ -138,6 +138,7 @@ def start_system(
 ) -> AbstractContextManager[RunningSystem]:
     database_count = 1 if arguments.scenario == "hot-tenant" else arguments.databases
     deployment = Deployment(directory, arguments.server_cpus, database_count, arguments.cache_mib)
+    deployment = replace(deployment, is_reused=arguments.cold)
     if is_limited:
         limit_mib = cold_data.compute_limit_mib(database_count * arguments.history)
         deployment = replace(deployment, cold_limit_mib=max(1, limit_mib))

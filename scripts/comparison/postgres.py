@@ -15,6 +15,7 @@ REPLICATION_HOST = "127.0.4.1"
 """The primary's address for standbys. The zone delay applies to its packets."""
 MAX_DATABASE_COUNT = 1000
 """Further tenants get a schema each instead, because an empty database takes 7 MB."""
+REPLAY_TIMEOUT_SECONDS = 1800
 STANDBYS = ["standby1", "standby2"]
 SETTINGS = f"""
 listen_addresses = '127.0.0.1, {REPLICATION_HOST}'
@@ -48,17 +49,27 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
     directory, limit_mib = deployment.directory, deployment.cold_limit_mib
     if USER:
         shutil.chown(directory, USER)
-    url_prefix = f"postgres://postgres@127.0.0.1:{port}/"
+    primary_url, *standby_urls = (
+        f"postgres://postgres@127.0.0.1:{port + offset}/" for offset in range(1 + len(STANDBYS))
+    )
 
     def run_program(name: str, *arguments: str | Path) -> str:
         return run_command(binaries / name, *arguments, user=USER)
 
-    def run_sql(*statements: str) -> str:
+    def run_sql(*statements: str, url: str = primary_url) -> str:
         commands = [f"--command={statement}" for statement in statements]
-        return run_program("psql", "-qAtX", "-vON_ERROR_STOP=1", url_prefix, *commands).strip()
+        return run_program("psql", "-qAtX", "-vON_ERROR_STOP=1", url, *commands).strip()
 
     def is_accepting_connections() -> bool:
-        return subprocess.call([binaries / "pg_isready", "--quiet", "--dbname", url_prefix]) == 0
+        return subprocess.call([binaries / "pg_isready", "--quiet", "--dbname", primary_url]) == 0
+
+    def checkpoint_servers() -> None:
+        """Spares the next start a recovery, which takes minutes with the buffers of cold data."""
+        lsn = run_sql("CHECKPOINT", "SELECT pg_current_wal_flush_lsn()")
+        count_replayed = f"SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= '{lsn}'"
+        wait_until(lambda: run_sql(count_replayed) == "2", "WAL replay", REPLAY_TIMEOUT_SECONDS)
+        for url in standby_urls:
+            run_sql("CHECKPOINT", url=url)
 
     with ExitStack() as stack:
 
@@ -99,6 +110,8 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
         if not limit_mib:
             url_path.write_text("\n".join(create_tenants(run_sql, names, port)))
         yield RunningSystem(url_path.read_text().split(), server_pids)
+        if deployment.is_reused:
+            checkpoint_servers()
 
 
 def create_tenants(run_sql: Callable[..., str], names: list[str], port: int) -> list[str]:

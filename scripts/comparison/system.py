@@ -21,6 +21,8 @@ class Deployment:
     cache_mib: int
     cold_limit_mib: int | None = None
     """Replaces `cache_mib` by a limit for all servers together. The data must be loaded."""
+    is_reused: bool = False
+    """Whether the servers will start again on `directory`."""
 
 
 @dataclass(frozen=True)
@@ -62,11 +64,13 @@ def has_exited(pid: int) -> bool:
         return True
 
 
-def wait_until(is_done: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+def wait_until(
+    is_done: Callable[[], bool], description: str, timeout_seconds: int = START_TIMEOUT_SECONDS
+) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while not is_done():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"no {description} within {START_TIMEOUT_SECONDS} s")
+            raise TimeoutError(f"no {description} within {timeout_seconds} s")
         time.sleep(0.1)
 
 
