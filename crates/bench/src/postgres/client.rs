@@ -109,15 +109,24 @@ pub async fn check_connection(url: &DatabaseUrl) -> anyhow::Result<()> {
     anyhow::bail!("cannot connect to database {:?}: {}", url.database, errors.join("; "))
 }
 
-/// Repeats `attempt` after transient errors until `deadline`, with jittered exponential backoff.
+/// Repeats `attempt` after transient errors until `deadline`.
 pub async fn retry_until<T>(
     deadline: Instant,
+    attempt: impl AsyncFnMut() -> Result<T, QueryError>,
+) -> Result<T, QueryError> {
+    retry_errors_until(deadline, QueryError::is_transient, attempt).await
+}
+
+/// Repeats `attempt` after errors that satisfy `should_retry`, with jittered exponential backoff.
+pub async fn retry_errors_until<T>(
+    deadline: Instant,
+    should_retry: fn(&QueryError) -> bool,
     mut attempt: impl AsyncFnMut() -> Result<T, QueryError>,
 ) -> Result<T, QueryError> {
     let mut backoff = FIRST_BACKOFF;
     loop {
         match attempt().await {
-            Err(error) if error.is_transient() && Instant::now() < deadline => {}
+            Err(error) if should_retry(&error) && Instant::now() < deadline => {}
             result => return result,
         }
         tokio::time::sleep(backoff.mul_f64(rand::random())).await;

@@ -10,7 +10,7 @@ mod startup;
 mod tls;
 mod url;
 
-pub use client::{Client, ClientOptions, check_connection, retry_until};
+pub use client::{Client, ClientOptions, check_connection, retry_errors_until, retry_until};
 pub use connection::{Connection, Row, Statement, StatementResult};
 pub use error::{CHECK_VIOLATION, QueryError, UNIQUE_VIOLATION};
 pub use url::DatabaseUrl;

@@ -1,42 +1,33 @@
 //! Creation of a tenant's tables and history.
 
 use std::fmt::Display;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use super::dataset::Payment;
 use super::model::TenantModel;
 use super::sql;
-use crate::postgres::{Connection, QueryError};
+use crate::postgres::{Connection, QueryError, retry_errors_until};
 
 const ROWS_PER_INSERT: usize = 100;
 const FEATURE_NOT_SUPPORTED: &str = "0A000";
+const DISK_FULL: &str = "53100";
+const DISK_FULL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Replaces the sale's tables with the initial state of `model`.
 pub async fn load_tenant(
     connection: &mut Connection,
     model: &TenantModel,
 ) -> Result<(), QueryError> {
-    connection.query(sql::CREATE_SCHEMA).await?;
+    retry_while_disk_full(async || connection.query(sql::CREATE_SCHEMA).await).await?;
     let dataset = model.dataset;
-    for accounts in split_batches(dataset.account_count) {
-        let rows = accounts.map(|id| [id.to_string(), model.get_confirmed_balance(id).to_string()]);
-        queue_insert(connection, "bench_accounts (id, balance)", rows)?;
-        connection.sync().await?;
+    for ids in split_batches(dataset.account_count) {
+        retry_while_disk_full(async || insert_accounts(connection, model, ids.clone()).await)
+            .await?;
     }
     for indexes in split_batches(dataset.history_count) {
         let payments: Vec<_> = indexes.map(|index| dataset.get_payment(index)).collect();
-        let payment_rows =
-            payments.iter().map(|Payment { key, payer, merchant, amount, .. }| {
-                [key as &dyn Display, payer, merchant, amount]
-            });
-        let table = "bench_payments (idempotency_key, payer_id, merchant_id, amount)";
-        queue_insert(connection, table, payment_rows)?;
-        let ledger_rows = payments.iter().flat_map(|payment| {
-            payment.get_ledger_entries().map(|(account, amount)| {
-                [account.to_string(), payment.key.to_string(), amount.to_string()]
-            })
-        });
-        queue_insert(connection, "bench_ledger (account_id, payment_key, amount)", ledger_rows)?;
-        connection.sync().await?;
+        retry_while_disk_full(async || insert_payments(connection, &payments).await).await?;
     }
     match connection.query("ANALYZE bench_accounts, bench_payments, bench_ledger").await {
         Err(error) if error.get_sqlstate() != Some(FEATURE_NOT_SUPPORTED) => Err(error),
@@ -44,7 +35,44 @@ pub async fn load_tenant(
     }
 }
 
-fn split_batches(count: u32) -> impl Iterator<Item = std::ops::Range<u32>> {
+/// A load can write the log faster than checkpoints truncate it. Unlike a lost connection,
+/// [`DISK_FULL`] means that `transaction` did not commit, so the load need not start over.
+async fn retry_while_disk_full<T>(
+    transaction: impl AsyncFnMut() -> Result<T, QueryError>,
+) -> Result<T, QueryError> {
+    let deadline = Instant::now() + DISK_FULL_TIMEOUT;
+    retry_errors_until(deadline, |error| error.get_sqlstate() == Some(DISK_FULL), transaction).await
+}
+
+async fn insert_accounts(
+    connection: &mut Connection,
+    model: &TenantModel,
+    ids: Range<u32>,
+) -> Result<(), QueryError> {
+    let rows = ids.map(|id| [id.to_string(), model.get_confirmed_balance(id).to_string()]);
+    queue_insert(connection, "bench_accounts (id, balance)", rows)?;
+    connection.sync().await.map(drop)
+}
+
+async fn insert_payments(
+    connection: &mut Connection,
+    payments: &[Payment],
+) -> Result<(), QueryError> {
+    let payment_rows = payments.iter().map(|Payment { key, payer, merchant, amount, .. }| {
+        [key as &dyn Display, payer, merchant, amount]
+    });
+    let table = "bench_payments (idempotency_key, payer_id, merchant_id, amount)";
+    queue_insert(connection, table, payment_rows)?;
+    let ledger_rows = payments.iter().flat_map(|payment| {
+        payment.get_ledger_entries().map(|(account, amount)| {
+            [account.to_string(), payment.key.to_string(), amount.to_string()]
+        })
+    });
+    queue_insert(connection, "bench_ledger (account_id, payment_key, amount)", ledger_rows)?;
+    connection.sync().await.map(drop)
+}
+
+fn split_batches(count: u32) -> impl Iterator<Item = Range<u32>> {
     (0..count)
         .step_by(ROWS_PER_INSERT)
         .map(move |first| first..count.min(first + ROWS_PER_INSERT as u32))
@@ -62,4 +90,21 @@ fn queue_insert<P: Display, const COLUMN_COUNT: usize>(
     connection
         .queue_parse("", &format!("INSERT INTO {target} VALUES ({})", tuples.join("), (")))?;
     connection.queue_execute("", parameters)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn retries_after_full_disk_but_not_after_unknown_outcome() {
+        let mut sqlstates = [DISK_FULL, DISK_FULL, "40003"].into_iter();
+        let result = retry_while_disk_full(async || match sqlstates.next() {
+            Some(sqlstate) => {
+                Err(QueryError::Server { sqlstate: sqlstate.to_owned(), message: String::new() })
+            }
+            None => Ok(()),
+        });
+        assert_eq!(result.await.unwrap_err().get_sqlstate(), Some("40003"));
+    }
 }
