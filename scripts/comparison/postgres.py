@@ -81,7 +81,9 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
                 buffer_mib = max(1, limit_mib * 3 // 4 if name == "primary" else limit_mib // 8)
                 command += [f"--shared-buffers={buffer_mib}MB", "--debug-io-direct=data"]
             log_path = directory / f"{name}.log"
-            server = run_server(command, deployment.cpus, log_path, signal.SIGQUIT, USER)
+            # After an immediate shutdown, the next start would sync every file.
+            stop_signal = signal.SIGINT if deployment.is_reused else signal.SIGQUIT
+            server = run_server(command, deployment.cpus, log_path, stop_signal, USER)
             return f"{name}={stack.enter_context(server).pid}"
 
         if not limit_mib:
@@ -90,7 +92,7 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
             )
             with (directory / "primary/postgresql.conf").open("a") as settings:
                 settings.write(f"{SETTINGS}shared_buffers = {deployment.cache_mib}MB\n")
-                settings.write(f"max_connections = {max(1500, 2 * deployment.database_count)}\n")
+                settings.write(f"max_connections = {compute_max_connections(deployment)}\n")
             (directory / "primary/pg_hba.conf").write_text(ACCESS_RULES)
         server_pids = [start_server("primary", port)]
         wait_until(is_accepting_connections, "connection to the primary")
@@ -112,6 +114,11 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
         yield RunningSystem(url_path.read_text().split(), server_pids)
         if deployment.is_reused:
             checkpoint_servers()
+
+
+def compute_max_connections(deployment: Deployment) -> int:
+    """With `--pool-size 64`, the tenant of rank r has at most 64 / sqrt(r) + 1 connections."""
+    return max(1500, deployment.database_count + int(2 * 64 * deployment.database_count**0.5))
 
 
 def create_tenants(run_sql: Callable[..., str], names: list[str], port: int) -> list[str]:
