@@ -2,6 +2,7 @@
 //! schema, and the positions of sequences.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use celldb_sql::catalog::{Catalog, Sequence};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
@@ -84,6 +85,10 @@ pub(crate) struct Header {
     pub schema: SchemaFingerprint,
     /// By `Sequence::state_id`.
     sequences: BTreeMap<u32, SequenceState>,
+    /// The sequences of `schema`. Empty until this owner changes the schema, before which no
+    /// snapshot has other definitions.
+    #[serde(skip)]
+    sequence_definitions: Rc<[Sequence]>,
 }
 
 impl Header {
@@ -110,7 +115,13 @@ impl Header {
         let sequences = state_ids
             .chain([TRANSACTION_IDS.state_id])
             .filter_map(|id| Some((id, *self.sequences.get(&id)?)));
-        Self { schema, sequences: sequences.collect() }
+        let sequence_definitions = catalog.get_sequences().cloned().collect();
+        Self { schema, sequences: sequences.collect(), sequence_definitions }
+    }
+
+    /// Returns whether `sequence`, from a snapshot with an older schema, is still defined that way.
+    pub fn has_sequence_definition(&self, sequence: &Sequence) -> bool {
+        self.sequence_definitions.contains(sequence)
     }
 
     pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {

@@ -198,7 +198,8 @@ impl Host for Run<'_> {
 
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {
         self.make_call(Call::AdvanceSequence { id: sequence.id }, || {
-            self.check_writable("nextval()")?;
+            self.inputs.check_writable("nextval()")?;
+            self.lock_sequence(sequence)?;
             self.effects.borrow_mut().advance_sequence(&self.transaction.session, sequence)
         })
     }

@@ -19,7 +19,8 @@ const EXCLUSIVE_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Lock
 /// a grant that happens while it is suspended changes nothing about the work in progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LockingMode {
-    /// It has written nothing, and holds only advisory locks.
+    /// It has written nothing. It holds only advisory locks and, after `nextval`, a share of the
+    /// database lock.
     Reading,
     /// It shares the database lock, locks rows and keys, and records its history.
     Optimistic,
@@ -34,6 +35,7 @@ pub(super) enum LockingMode {
 pub(super) struct LockSet {
     session: Rc<SessionState>,
     mode: Cell<LockingMode>,
+    has_shared_database_lock: Cell<bool>,
     /// All but the database locks, in order of acquisition.
     locks: RefCell<Vec<Lock>>,
     /// The blind update locks that have not been upgraded. Another transaction may revoke them.
@@ -48,6 +50,7 @@ impl LockSet {
         Self {
             session,
             mode: Cell::new(LockingMode::Reading),
+            has_shared_database_lock: Cell::new(false),
             locks: RefCell::default(),
             blind_locks: RefCell::default(),
             retained_locks: RefCell::default(),
@@ -65,12 +68,19 @@ impl LockSet {
     /// Must precede any write or row lock. Like the other requests, it returns whether the lock is
     /// held, which it always is if `should_wait`.
     pub fn lock_database_shared(&self, should_wait: bool) -> SqlResult<bool> {
-        if self.mode.get() == LockingMode::Reading
-            && self.session.acquire_lock(SHARED_DATABASE, should_wait)? != Acquisition::Blocked
-        {
+        if self.mode.get() == LockingMode::Reading && self.lock_schema(should_wait)? {
             self.mode.set(LockingMode::Optimistic);
         }
         Ok(self.mode.get() != LockingMode::Reading)
+    }
+
+    /// Takes the shared database lock without a change of mode, so a reader keeps its snapshot.
+    pub fn lock_schema(&self, should_wait: bool) -> SqlResult<bool> {
+        if !self.has_shared_database_lock.get() {
+            let acquisition = self.session.acquire_lock(SHARED_DATABASE, should_wait)?;
+            self.has_shared_database_lock.set(acquisition != Acquisition::Blocked);
+        }
+        Ok(self.has_shared_database_lock.get())
     }
 
     pub fn lock_database_exclusively(&self, should_wait: bool) -> SqlResult<bool> {
@@ -282,7 +292,7 @@ impl Drop for LockSet {
         if self.mode.get() >= LockingMode::Queued {
             self.release_lock(EXCLUSIVE_DATABASE);
         }
-        if self.mode.get() >= LockingMode::Optimistic {
+        if self.has_shared_database_lock.get() {
             self.release_lock(SHARED_DATABASE);
         }
     }

@@ -12,6 +12,7 @@
 use std::cell::{Cell, RefCell};
 
 use celldb_sql::RowId;
+use celldb_sql::catalog::Sequence;
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::effects::Effects;
@@ -196,6 +197,21 @@ impl<'a> Run<'a> {
             if !self.workspace.has_newest_schema(session) {
                 self.mark_stale();
                 self.stop_if_stale()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Excludes DDL before `nextval`. A reader stays a reader, whose results are never compared
+    /// with a newer version, unless the definition of `sequence` has changed since its snapshot.
+    pub fn lock_sequence(&self, sequence: &Sequence) -> SqlResult<()> {
+        let TransactionContext { session, locks, .. } = self.transaction;
+        if locks.get_mode() == LockingMode::Reading {
+            self.request_lock(true, |should_wait| locks.lock_schema(should_wait))?;
+            let is_current = self.workspace.has_newest_schema(session)
+                || session.database.header.borrow().has_sequence_definition(sequence);
+            if !is_current {
+                self.begin_writing()?;
             }
         }
         Ok(())
