@@ -54,6 +54,8 @@ pub enum SessionMessage {
     RelayOffer {
         compute_nodes: Vec<NodeId>,
         is_mutual: bool,
+        /// `compute_nodes`, and those that the sender itself reaches through a relay.
+        reachable_nodes: Vec<NodeId>,
     },
     Cancel(CancelKey, CancelStep),
 }

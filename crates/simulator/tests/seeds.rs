@@ -58,6 +58,16 @@ fn passes_seeds_0_to_199_with_partial_failures() {
 }
 
 #[test]
+fn change_of_map_members_does_not_interrupt_a_repair() {
+    check_seeds(7_118_218..7_118_219, run_seed_with_partial_failures, &["generations of the map"]);
+}
+
+#[test]
+fn gateway_yields_to_a_peer_that_reaches_the_owner_through_a_relay() {
+    check_seeds(7_129_850..7_129_851, run_seed_with_partial_failures, &["generations"]);
+}
+
+#[test]
 fn repeats_run_from_its_seed() {
     for seed in 0..5 {
         assert_eq!(run_seed(seed), run_seed(seed));

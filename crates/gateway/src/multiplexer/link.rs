@@ -60,8 +60,12 @@ impl Link {
 
     /// An offer lapses well before the link counts as silent. When a compute node fails, gateways
     /// therefore do not try to reach it through each other.
+    pub fn has_recent_reply(&self) -> bool {
+        self.is_live() && self.silent_tick_count <= self.silence_limit / 2
+    }
+
     pub fn can_relay(&self) -> bool {
-        self.is_live() && !self.is_relayed() && self.silent_tick_count <= self.silence_limit / 2
+        self.has_recent_reply() && !self.is_relayed()
     }
 
     pub fn send(&mut self, body: ToCompute) -> Action {

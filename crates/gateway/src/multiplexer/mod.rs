@@ -233,11 +233,11 @@ impl Multiplexer {
             SessionMessage::ProbeReply => {
                 self.links.entry(sender).and_modify(Link::record_probe_reply);
             }
-            SessionMessage::RelayOffer { compute_nodes, is_mutual } => {
+            SessionMessage::RelayOffer { compute_nodes, is_mutual, reachable_nodes } => {
                 if let Some(&zone) = self.options.peer_gateways.get(&sender).filter(|_| is_mutual) {
                     self.reachability.record_contact(zone);
                 }
-                if compute_nodes
+                if reachable_nodes
                     .iter()
                     .any(|node| self.links.get(node).is_some_and(|link| !link.is_live()))
                 {
@@ -302,12 +302,16 @@ impl Multiplexer {
                 self.actions.push_back(Action::Send(compute, SessionMessage::Probe));
             }
         }
-        let links = self.links.values().filter(|link| link.can_relay());
-        let compute_nodes: Vec<_> = links.map(|link| link.id.compute).collect();
+        let list_nodes = |predicate: fn(&Link) -> bool| {
+            self.links.values().filter(|link| predicate(link)).map(|link| link.id.compute).collect()
+        };
         self.actions.extend(self.options.peer_gateways.keys().map(|&peer| {
-            let (compute_nodes, is_mutual) =
-                (compute_nodes.clone(), self.offers.contains_key(&peer));
-            Action::Send(peer, SessionMessage::RelayOffer { compute_nodes, is_mutual })
+            let offer = SessionMessage::RelayOffer {
+                compute_nodes: list_nodes(Link::can_relay),
+                is_mutual: self.offers.contains_key(&peer),
+                reachable_nodes: list_nodes(Link::has_recent_reply),
+            };
+            Action::Send(peer, offer)
         }));
     }
 

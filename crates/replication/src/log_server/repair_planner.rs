@@ -81,6 +81,11 @@ impl RepairPlanner {
         }
     }
 
+    /// Returns whether this node can begin or finish a repair that is due.
+    pub fn has_due_repair(&self) -> bool {
+        self.timers.values().any(|timers| timers.due_since.is_some())
+    }
+
     /// Returns whether the owner of the map has had time for a repair that this node could do.
     pub fn is_repair_overdue(&self, now: Tick) -> bool {
         let due_since = self.timers.values().filter_map(|timers| timers.due_since).min();
