@@ -30,6 +30,15 @@ The first version of that sample also required that no ACK had arrived for a sec
 
 A gateway that did not have the session forwarded the CancelRequest and closed the connection at once, so the client's next statement could overtake it. Waiting for an acknowledgement closes that race only until the wait times out. Asking for the request's number first closes it for any delay.
 
+## Rare stalls
+
+Two of the first seeds from 7,100,000 broke the limit of 10 s, after 30,000 others had passed.
+
+- **7,118,218.** The map's owner began a repair and changed the map's own members in one commit. The second change fenced it, and the map went to two faulty nodes in turn while the group had no owner. The map's members now change only while no repair is due. The longest stall of that seed fell to under 6 s.
+- **7,129,850.** A gateway reached neither the owner nor the only peer with a direct path. Its other peer was relayed and so offered nothing, which left the limit of 8 failure timeouts. Offers now also list the nodes that are reached through a relay. That stall also fell to under 6 s.
+
+After both changes, one of 100,000 seeds fails, and is not fixed. In **7,196,844** the map's owner hears no compute node, so it misses their demand for a repair. All other log nodes take the map over at once, and the highest node ID wins. That node has a slow disk and gives the map up, and the succession returns it to the first. Two untried changes: only the winner of such a duel backs off, and a node that hears no compute node goes last in the succession.
+
 ## Separate machines
 
 Commit 90b57aa ran on nine machines, each with a log node, a compute node and a gateway. One `celldb bench` sent 5,000 requests a second to 256 cached databases, with `--request-timeout 10`. A second probed 64 others with `--response-timeout 30`, so that like libpq it left a gateway only when told to. No answer was wrong. From the second row on, a zone was dark and the faults followed each other in one run.

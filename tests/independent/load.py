@@ -202,14 +202,18 @@ def hand_off_under_saturation(fault: Fault) -> None:
     hand_off_by_load(fault, client_count=12)
 
 
-def kill_nodes_during_handoffs(fault: Fault) -> None:
-    with overload_target(fault, client_count=4):
+def kill_nodes_during_handoffs(fault: Fault, client_count: int = 4) -> None:
+    with overload_target(fault, client_count):
         for _ in range(4):
             time.sleep(fault.generator.uniform(1, 2.5))
             nodes = fault.get_zone(fault.generator.randrange(3), "compute")
             fault.region.kill_nodes(nodes)
             fault.expect_writes()
             fault.region.start_nodes(nodes)
+
+
+def kill_nodes_under_saturation(fault: Fault) -> None:
+    kill_nodes_during_handoffs(fault, client_count=12)
 
 
 def interrupt_owners_of_busy_database(fault: Fault) -> None:
