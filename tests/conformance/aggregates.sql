@@ -235,3 +235,6 @@ SELECT id, (SELECT sum(n) FROM generate_series(1, id) n), ARRAY(SELECT generate_
 SELECT count(*), count(DISTINCT u) FROM (SELECT generate_series(1, 4), gen_random_uuid() AS u) t;
 SELECT * FROM regexp_split_to_table('a,b', ',');
 SELECT regexp_matches('ab ab', '(a)(b)', 'g');
+-- error: 42803
+SELECT percentile_cont(n / 10.0) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 9) n;
+SELECT k, percentile_disc(k / 2.0) WITHIN GROUP (ORDER BY n) FROM generate_series(0, 2) k, generate_series(1, 9) n GROUP BY k ORDER BY 1;

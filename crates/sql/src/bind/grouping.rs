@@ -7,7 +7,8 @@ use super::Binder;
 use super::grouping_sets::is_grouping_call;
 use super::scope::{Range, RangeKind};
 use crate::catalog::Oid;
-use crate::tree::{ColumnRef, Expr, Field, Grouping, Select};
+use crate::routine::AggregateMode;
+use crate::tree::{AggregateFunction, ColumnRef, Expr, ExprKind, Field, Grouping, Select};
 
 struct Keys<'a> {
     all: &'a [Expr],
@@ -27,6 +28,18 @@ fn check_key(key: &Expr) -> SqlResult<()> {
         return Err(SqlError::unsupported("a volatile function in GROUP BY"));
     }
     Ok(())
+}
+
+/// Returns the arguments that an aggregate with `WITHIN GROUP` evaluates once for each group.
+fn get_direct_arguments(expr: &Expr) -> &[Expr] {
+    if let ExprKind::Aggregate(call) = &expr.kind
+        && let AggregateFunction::Custom(callee) = &call.function
+        && let AggregateMode::OrderedSet(_) = AggregateMode::from_options(&callee.options)
+        && let [arguments @ .., _sort_key] = &call.arguments[..]
+    {
+        return arguments;
+    }
+    &[]
 }
 
 impl Binder<'_> {
@@ -76,7 +89,10 @@ impl Binder<'_> {
     }
 
     fn check_grouped(&mut self, expr: &Expr, keys: &Keys) -> SqlResult<()> {
-        if expr.is_aggregate() || keys.all.contains(expr) {
+        if expr.is_aggregate() {
+            let mut arguments = get_direct_arguments(expr).iter();
+            return arguments.try_for_each(|argument| self.check_grouped(argument, keys));
+        } else if keys.all.contains(expr) {
             return Ok(());
         }
         let mut columns: Vec<_> = expr.as_column().into_iter().collect();
