@@ -35,30 +35,35 @@ No answer was wrong, in audits of 55 million rows. **The highest rate that held 
 
 ## One machine
 
-The same cell and its clients on one reserved 32-core AMD EPYC virtual machine, with one ext4 disk. A zone freezes after 10 of the 30 measured seconds, and each figure covers both phases. One run per rate.
+The same cell and its clients on a reserved 32-core AMD EPYC virtual machine with one ext4 disk, a different one for each commit. A zone freezes after a third of the run, and each figure covers both phases. One run per column.
 
 ```sh
 celldb demo --cold --reuse --data-dir DIR --pool-size 64 --rate RATE
 ```
 
-| | 1,000/s offered | 2,000/s offered |
-|---|---|---|
-| Served | 594/s | 571/s |
-| Failed requests | 9,549 | 39,518 |
-| Stall; clients stop retrying after 40 s | 47 s | 50 s |
-| Databases writable again, of 4,000 | 3,995 | 2,904 |
-| Device reads and writes per request | 53.9 and 16.9 | 53.2 and 15.6 |
-| Compute cache: hit rate, misses per request | 78.6%, 14.4 | 78.7%, 14.1 |
-| Log node cache: hit rate, misses per request | 3.0%, 64.6 | 2.8%, 64.9 |
-| Server CPU per request | 11.0 ms | 11.8 ms |
-| Memory for pages: nodes, and the kernel's peak | 399 and 72 MiB | 399 and 193 MiB, above the limit |
+The rates below 1,000 also have `--duration 60 --probe-period 15`, so probes add about 200 payments a second instead of 700.
 
-**Both rates failed**, and no lower one was tried. No answer was wrong. The cell was overloaded before the fault: requests from the warm-up are among those that failed.
+| Commit | 6769b6e | 6769b6e | ba5d921 | ba5d921 | ba5d921 |
+|---|---|---|---|---|---|
+| Offered | 1,000/s | 2,000/s | 250/s | 500/s | 1,000/s |
+| Served, probes included | 594/s | 571/s | 470/s | 702/s | 649/s |
+| Failed requests | 9,549 | 39,518 | 0 | 0 | 6,656 |
+| Stall; clients stop retrying after 40 s | 47 s | 50 s | 0.39 s | 0.61 s | 47 s |
+| At the dark gateways | 48 s | 50 s | 3.1 s | 3.1 s | 47 s |
+| Databases writable again | 3,995 | 2,904 | 4,000 | 4,000 | 4,000 |
+| Pipelined p99 | | | 29 ms | 52 ms | 43 s |
+| Device reads and writes per request | 53.9, 16.9 | 53.2, 15.6 | 24.1, 20.1 | 20.0, 14.3 | 51.0, 16.6 |
+| Compute cache: hit rate, misses per request | 78.6%, 14.4 | 78.7%, 14.1 | 76.0%, 6.2 | 76.8%, 5.6 | 77.8%, 14.0 |
+| Log node cache: the same | 3.0%, 64.6 | 2.8%, 64.9 | 1.2%, 50.4 | 2.3%, 37.3 | 2.9%, 63.3 |
+| Server CPU per request | 11.0 ms | 11.8 ms | 6.8 ms | 5.6 ms | 10.6 ms |
+| Peak of the kernel's cache | 72 MiB | 193 MiB | 71 MiB | 51 MiB | 178 MiB |
 
-**The load did not fit on the disk in one pass.** It took all 77 GB of free space in three minutes, and the demo stopped with `53100` after 218 databases. The next run finished the load and left 20 GB, and the one after it 16 GB. The guess is that the logs grow faster than checkpoints truncate them. Commit 8c3100e stopped in the same way, at 57 and at 62 GB, so it has no figures.
+**500 requests a second held, and 1,000 failed.** No answer was wrong. The failed runs were overloaded before the fault: requests from the warm-up are among their failures. The nodes had 399 MiB for pages, so with the kernel's peak two failed runs exceeded the limit of 476 MiB.
+
+**The load first did not fit on the disk.** At 6769b6e it took all 77 GB of free space in three minutes, and the demo stopped with `53100`. Commit 8c3100e stopped at 57 and at 62 GB. The guess is that the logs grow faster than checkpoints truncate them. The loader now repeats a refused batch for up to 120 s. At ba5d921 it took 404 s, peaked at 56 of 79 GB, so did not need that, and left 16 GB.
 
 ## Where to look
 
 - A request costs about 30 device operations, not the 9 that a single database suggested. The guess is that the cache, 91 KB per database, does not hold even the upper levels of the small tenants' trees.
-- On one machine, log nodes miss 4.5 pages for each page that a compute node misses. Read-ahead and repeated fetches were not counted separately.
+- On one machine, log nodes miss 4.5 to 8 pages for each page that a compute node misses. Read-ahead, scrubbing and repeated fetches were not counted separately.
 - Goodput falls under overload, and falls further when the zone returns: to 795/s with 89 reads per request. Clients time out and retry, fetches are repeated, and the returning replicas catch up on the same thread.
