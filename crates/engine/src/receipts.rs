@@ -15,8 +15,8 @@ pub const MAX_RECEIPT_RESULT_SIZE: usize = 64 << 10;
 /// A session's last receipt is kept this long, unless that many later sessions have committed.
 const RETENTION: Duration = Duration::from_secs(600);
 const MAX_RECEIPT_COUNT: u32 = 32_768;
-/// On average, one in this many new sessions scans the table for receipts to evict.
-const EVICTION_INTERVAL: u32 = 256;
+/// One in this many new sessions scans the table for receipts to evict.
+const EVICTION_INTERVAL: i64 = 256;
 
 /// The row whose `session` is empty is the watermark: its `lsn` is the highest of any evicted row.
 /// The table has rowids so that a search for a session compares no large results.
@@ -72,12 +72,12 @@ pub(crate) fn write_receipt(
         params![session, receipt.sequence as i64, lsn as i64, unix_time, &receipt.result[..]];
     let update = "UPDATE celldb_receipts SET sequence = ?2, lsn = ?3, unix_time = ?4, result = ?5 WHERE session = ?1";
     if sqlite.prepare_cached(update)?.execute(values)? == 0 {
-        if rand::random_ratio(1, EVICTION_INTERVAL) {
-            evict_receipts(sqlite, unix_time - RETENTION.as_secs() as i64, MAX_RECEIPT_COUNT)?;
-        }
         sqlite
             .prepare_cached("INSERT INTO celldb_receipts VALUES (?1, ?2, ?3, ?4, ?5)")?
             .execute(values)?;
+        if sqlite.last_insert_rowid() % EVICTION_INTERVAL == 0 {
+            evict_receipts(sqlite, unix_time - RETENTION.as_secs() as i64, MAX_RECEIPT_COUNT)?;
+        }
     }
     Ok(())
 }
