@@ -78,3 +78,8 @@ CREATE TABLE prices (currency currency_code, region text, tags jsonb, UNIQUE NUL
 CREATE INDEX prices_tags ON prices USING gin (tags jsonb_path_ops);
 CREATE INDEX prices_region ON prices USING hash (region);
 INSERT INTO prices (tags) VALUES ('{"a": 1}');
+-- A view over a function that returns the rows of another view.
+CREATE TABLE fees (amount int);
+CREATE VIEW open_fees AS SELECT * FROM fees;
+CREATE FUNCTION list_fees() RETURNS SETOF open_fees LANGUAGE sql STABLE AS 'SELECT * FROM open_fees';
+CREATE VIEW fee_total AS SELECT sum(amount) FROM list_fees();
