@@ -302,14 +302,16 @@ impl Multiplexer {
                 self.actions.push_back(Action::Send(compute, SessionMessage::Probe));
             }
         }
-        let list_nodes = |predicate: fn(&Link) -> bool| {
+        let list_nodes = |predicate: fn(&Link) -> bool| -> Vec<_> {
             self.links.values().filter(|link| predicate(link)).map(|link| link.id.compute).collect()
         };
+        let compute_nodes = list_nodes(Link::can_relay);
+        let reachable_nodes = list_nodes(Link::has_recent_reply);
         self.actions.extend(self.options.peer_gateways.keys().map(|&peer| {
             let offer = SessionMessage::RelayOffer {
-                compute_nodes: list_nodes(Link::can_relay),
+                compute_nodes: compute_nodes.clone(),
                 is_mutual: self.offers.contains_key(&peer),
-                reachable_nodes: list_nodes(Link::has_recent_reply),
+                reachable_nodes: reachable_nodes.clone(),
             };
             Action::Send(peer, offer)
         }));
