@@ -222,7 +222,11 @@ SUITES = {
         settings={"busy_cpu_percent": "30"},
     ),
     "saturation": Suite(
-        [load.hand_off_under_saturation, load.kill_nodes_under_saturation],
+        [
+            load.hand_off_under_saturation,
+            load.kill_nodes_under_saturation,
+            membership.restart_drained_zone,
+        ],
         needs_control=False,
         database_count=load.HANDOFF_DATABASE_COUNT,
         settings={"busy_cpu_percent": "50"},

@@ -254,7 +254,8 @@ async fn restores_consistent_states_from_base_taken_under_load() {
         }
     };
     let check_restores = async {
-        // The first base is taken while the writes continue.
+        // Without its archive, the cell must take a base while the writes continue.
+        store.delete_all_objects();
         store.set_rule(|_| Verdict::Serve);
         let mut min_count = acknowledged_count.get();
         for _ in 0..2 {
@@ -345,6 +346,7 @@ async fn commits_more_than_log_limit_during_archive_outage() {
     for _ in 0..100 {
         add_entries(&client, 400).await;
     }
+    list_log_nodes(&region).for_each(|node| region.restart_node(&node.name));
     store.set_rule(|_| Verdict::Serve);
     wait_until_archived(&region, 40_000).await;
 }
