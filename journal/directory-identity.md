@@ -32,7 +32,7 @@ The old format holds enough randomness. Epochs contain their writer's 64-bit boo
 
 In a large cell, a log node may share no writer with any founder, because an owner's groups share one or two replica sets. The relation is therefore transitive.
 
-The first version looked only at the log. A test with the `pages/` of another region beside the right `log/` then read foreign rows after the upgrade. Page files have no random number of their own, so the password salts in their copy of the cell map stand in. That covers founders only.
+The first version looked only at the log. A test with the `pages/` of another region beside the right `log/` then read foreign rows after the upgrade. Page files have no random number of their own, so the password salts in their copy of the cell map stand in. That covers founders only. For the others, a checkpoint states that a page had one content from its LSN up to the checkpoint's, and replicas of one history cannot contradict each other on that. Each directory therefore publishes the LSNs and hashes of a sample of its pages.
 
 The old format does not record the node's id. The replicas that have announced an incarnation in a group come closest, which catches a swap within a zone but not between nodes with the same groups.
 

@@ -1,11 +1,11 @@
 //! Which life of a cell a data directory or a process belongs to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::BootId;
+use crate::{BootId, DatabaseId, GroupId, Lsn, PageNumber};
 
 /// A random number that the log nodes agree on at a cell's first start. A cell that is rebuilt from
 /// empty disks gets another one, even with the same configuration file.
@@ -42,6 +42,20 @@ pub struct LegacyFingerprint {
     /// The salts of its log segments. Only copies of one directory have one in common.
     pub salts: BTreeSet<u64>,
     /// Hashes of some password salts in the cell map of its page files, which can be another mount.
-    #[serde(default)]
     pub map_sample: BTreeSet<u64>,
+    pub page_sample: BTreeMap<GroupId, GroupSample>,
+}
+
+/// Some pages of a group's checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSample {
+    pub checkpoint_lsn: Lsn,
+    pub versions: Vec<PageVersion>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageVersion {
+    pub page: (DatabaseId, PageNumber),
+    pub lsn: Lsn,
+    pub hash: u64,
 }

@@ -17,6 +17,6 @@ pub use log::{
     MaintenanceResult, OpenReport, inspect_log,
 };
 pub use pages::{
-    CheckpointJob, CheckpointResult, CopyProgress, FetchToken, PageCommand, PageEvent, PageOptions,
-    PageProgress, PageService, inspect_database,
+    CheckpointJob, CheckpointResult, CopyProgress, FetchToken, PageCommand, PageEvent,
+    PageInspection, PageOptions, PageProgress, PageService,
 };

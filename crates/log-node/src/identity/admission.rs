@@ -10,6 +10,8 @@ use std::fmt;
 use celldb_protocol::identity::{DirectoryOrigin, LegacyFingerprint};
 use celldb_protocol::{CellIncarnation, NodeId};
 
+use super::page_sample::compare_samples;
+
 /// A write quorum. Fewer log nodes commit nothing, so waiting for this many costs no availability.
 const MIN_HOLDER_COUNT: usize = 4;
 
@@ -116,14 +118,36 @@ impl Survey {
         };
         let related_origins = self.list_related_origins(fingerprint);
         if related_origins.iter().copied().any(is_of_cell) {
-            check_pages(fingerprint, &related_origins)?;
-            Ok(Decision::Assign(incarnation))
-        } else if self.founders.contains(&node) || self.origins.len() == self.names.len() {
+            check_map_sample(fingerprint, &related_origins)?;
+            let is_confirmed = self.confirm_page_sample(fingerprint, &related_origins)?;
+            Ok(if is_confirmed { Decision::Assign(incarnation) } else { Decision::Wait })
+        } else if self.founders.contains(&node) || self.is_complete() {
             Err(Refusal::UnrelatedData)
         } else {
             // Founders share the log of the map. Other nodes may be related through an absent one.
             Ok(Decision::Wait)
         }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.origins.len() == self.names.len()
+    }
+
+    /// Returns whether other replicas vouch for the page files, or none can. A single replica that
+    /// differs may be the foreign one, so it decides only once every log node has answered.
+    fn confirm_page_sample(
+        &self,
+        fingerprint: &LegacyFingerprint,
+        related_origins: &[&DirectoryOrigin],
+    ) -> Result<bool, Refusal> {
+        let (similar, different): (Vec<_>, Vec<_>) = (related_origins.iter())
+            .filter_map(|origin| origin.legacy.as_ref().filter(|other| *other != fingerprint))
+            .filter_map(|other| compare_samples(&fingerprint.page_sample, &other.page_sample))
+            .partition(|is_similar| *is_similar);
+        if different.len() > similar.len() && (different.len() > 1 || self.is_complete()) {
+            return Err(Refusal::UnrelatedPages);
+        }
+        Ok(!similar.is_empty() || fingerprint.page_sample.is_empty() || self.is_complete())
     }
 
     /// Returns the directories that share a writer with `fingerprint`, directly or through others.
@@ -163,7 +187,7 @@ impl fmt::Display for Survey {
 }
 
 /// Refuses page files whose cell map has no password in common with most of `related_origins`.
-fn check_pages(
+fn check_map_sample(
     fingerprint: &LegacyFingerprint,
     related_origins: &[&DirectoryOrigin],
 ) -> Result<(), Refusal> {
@@ -205,6 +229,7 @@ mod tests {
                     writers: [BootId(writer), BootId(writer + 1)].into(),
                     salts: [index.into()].into(),
                     map_sample: [].into(),
+                    page_sample: [].into(),
                 }),
             }
         };

@@ -19,7 +19,8 @@ use crate::{LOG_DIRECTORY, PAGE_DIRECTORY};
 
 const FILE_NAME: &str = "identity";
 const FORMAT_VERSION: &str = "1";
-const LINE_COUNT: usize = 32;
+/// The copies of the line span at least two blocks.
+const MIN_FILE_BYTES: usize = 8 << 10;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Identity {
@@ -87,7 +88,8 @@ impl DataDirectory {
     pub fn store_identity(&self) -> anyhow::Result<()> {
         let body = format!("{FORMAT_VERSION} {}", serde_json::to_string(&self.identity)?);
         // With an empty line in between, one damaged separator affects only one line.
-        let content = format!("{:016x} {body}\n\n", xxh3_64(body.as_bytes())).repeat(LINE_COUNT);
+        let line = format!("{:016x} {body}\n\n", xxh3_64(body.as_bytes()));
+        let content = line.repeat(2 + MIN_FILE_BYTES / line.len());
         for subdirectory in &self.subdirectories {
             let path = subdirectory.join(FILE_NAME);
             if !fs::read(&path).is_ok_and(|stored| stored == content.as_bytes()) {

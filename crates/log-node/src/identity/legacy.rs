@@ -10,9 +10,11 @@ use celldb_protocol::log::{Incarnation, Incarnations};
 use celldb_protocol::map::ScramVerifier;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, verify_page};
 use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, NodeId};
-use celldb_storage::{FileDisk, inspect_database, inspect_log};
+use celldb_storage::{FileDisk, PageInspection, inspect_log};
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::page_sample::sample_pages;
 
 /// The metadata of this group and the later ones does not describe a replica.
 const FIRST_RESERVED_GROUP: GroupId = GroupId(u16::MAX - 1);
@@ -38,8 +40,12 @@ pub(super) fn read_origin(
     node: NodeId,
 ) -> anyhow::Result<DirectoryOrigin> {
     let log = inspect_log(&FileDisk::open(log_directory)?)?;
-    let mut fingerprint =
-        LegacyFingerprint { writers: [].into(), salts: log.salts, map_sample: [].into() };
+    let mut fingerprint = LegacyFingerprint {
+        writers: [].into(),
+        salts: log.salts,
+        map_sample: [].into(),
+        page_sample: sample_pages(page_directory)?,
+    };
     let mut proposal = fingerprint.salts.first().copied().unwrap_or_default();
     for (&group, bytes) in log.metadata.range(..FIRST_RESERVED_GROUP) {
         let ReplicaMetadata::Version0 { promised, history, voters } = decode(bytes)?;
@@ -65,14 +71,17 @@ pub(super) fn read_origin(
 /// Returns the lowest hashes of the password salts in the cell map of `page_directory`. A map that is
 /// absent, damaged or older than `min_lsn` yields none: its passwords may all have changed since.
 fn sample_map(page_directory: &Path, min_lsn: Lsn) -> anyhow::Result<BTreeSet<u64>> {
-    let checkpoint =
-        inspect_database(&FileDisk::open(page_directory)?, GroupId::MAP, DatabaseId::MAP)?;
-    let (lsn, pages) = checkpoint.unwrap_or_default();
+    let checkpoint = PageInspection::open(&FileDisk::open(page_directory)?, GroupId::MAP)?;
+    let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.get_lsn() >= min_lsn) else {
+        return Ok(BTreeSet::new());
+    };
+    let pages = (0..).map_while(|number| checkpoint.read_page(DatabaseId::MAP, number).transpose());
+    let pages = pages.collect::<Result<Vec<_>, _>>()?;
     let is_intact =
         (0..).zip(&pages).all(|(number, page)| verify_page(page, DatabaseId::MAP, number));
     let content: Vec<_> =
         pages.iter().flat_map(|page| &page[..PAGE_CONTENT_SIZE]).copied().collect();
-    let map = decode::<MapPrefix>(&content).ok().filter(|_| is_intact && lsn >= min_lsn);
+    let map = decode::<MapPrefix>(&content).ok().filter(|_| is_intact);
     let (_, databases) = map.unwrap_or_default();
     let hashes: BTreeSet<_> =
         databases.iter().map(|(_, (.., verifier))| xxh3_64(&verifier.salt)).collect();

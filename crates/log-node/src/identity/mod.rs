@@ -6,6 +6,7 @@
 mod admission;
 mod directory;
 mod legacy;
+mod page_sample;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;

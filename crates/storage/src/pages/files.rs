@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use celldb_protocol::{DatabaseId, GroupId, Lsn, PAGE_SIZE, Page};
+use celldb_protocol::{DatabaseId, GroupId, Lsn, PAGE_SIZE, Page, PageNumber};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{FileLayout, get_slot_offset};
@@ -91,21 +91,37 @@ pub fn write_manifest(file: &dyn DiskFile, manifest: &Manifest) -> io::Result<()
     file.sync_data()
 }
 
-/// Returns the LSN of the group's newest checkpoint and the unverified pages of `database` in it,
-/// without writing to `disk`.
-pub fn inspect_database(
-    disk: &dyn Disk,
-    group: GroupId,
-    database: DatabaseId,
-) -> Result<Option<(Lsn, Vec<Page>)>, StorageError> {
-    let Some((manifest, _)) = read_newest_manifest(disk, group)? else { return Ok(None) };
-    let Some(file) = open_page_file(disk, &manifest)? else { return Ok(None) };
-    let read_page = |slot| {
+/// A group's newest checkpoint, opened without writing to the disk.
+pub struct PageInspection {
+    manifest: Manifest,
+    file: Arc<dyn DiskFile>,
+}
+
+impl PageInspection {
+    pub fn list_groups(disk: &dyn Disk) -> io::Result<Vec<GroupId>> {
+        let parse_name = |name: &String| Some(GroupId(name.strip_suffix(".pages")?.parse().ok()?));
+        Ok(disk.list_files()?.iter().filter_map(parse_name).collect())
+    }
+
+    pub fn open(disk: &dyn Disk, group: GroupId) -> Result<Option<Self>, StorageError> {
+        let Some((manifest, _)) = read_newest_manifest(disk, group)? else { return Ok(None) };
+        Ok(open_page_file(disk, &manifest)?.map(|file| Self { manifest, file }))
+    }
+
+    pub fn get_lsn(&self) -> Lsn {
+        self.manifest.applied_lsn
+    }
+
+    pub fn list_databases(&self) -> impl Iterator<Item = DatabaseId> {
+        self.manifest.layout.databases.keys().copied()
+    }
+
+    /// Returns the unverified page, if it exists.
+    pub fn read_page(&self, database: DatabaseId, number: PageNumber) -> io::Result<Option<Page>> {
+        let Some(slot) = self.manifest.layout.find_slot(database, number) else { return Ok(None) };
         let mut page = [0; PAGE_SIZE];
-        file.read_at(get_slot_offset(slot), &mut page).map(|()| page)
-    };
-    let slots = (0..).map_while(|page_number| manifest.layout.find_slot(database, page_number));
-    Ok(Some((manifest.applied_lsn, slots.map(read_page).collect::<io::Result<_>>()?)))
+        self.file.read_at(get_slot_offset(slot), &mut page).map(|()| Some(page))
+    }
 }
 
 fn load_newest_manifest(disk: &dyn Disk, group: GroupId) -> Result<Option<Manifest>, StorageError> {

@@ -33,7 +33,7 @@ pub use self::checkpoint::{CheckpointJob, CheckpointResult};
 pub use self::command::{
     CopyProgress, FetchToken, PageCommand, PageEvent, PageOptions, PageProgress,
 };
-pub use self::files::inspect_database;
+pub use self::files::PageInspection;
 use self::group::GroupPages;
 use self::message::{PageBody, PageMessage};
 use self::read::Request;
