@@ -2,61 +2,51 @@
 //!
 //! The caller feeds [`LogServer`] with messages, ticks and the results of disk jobs, and calls
 //! [`LogServer::poll`] after each batch of inputs.
+//!
+//! It only routes inputs between its parts, each of which owns its state:
+//!
+//! | Part | State |
+//! |---|---|
+//! | `replica_host` | The log replicas and their store |
+//! | `page_feed` | How far the pages have followed the logs, and the fetches in progress |
+//! | `catch_up` | The requests for missed records |
+//! | `map_service` | The cell map, its ownership, and the plans for repairs |
+//! | `peer_health` | Which nodes are heard, and which are slow |
 
-mod backfill;
-mod demands;
-mod disk_clock;
+mod catch_up;
+mod disk_space;
 mod environment;
-mod flush_timer;
-mod hosted_group;
-mod inventory;
-mod latency;
-mod map_editor;
-mod map_follower;
-mod map_membership;
-mod map_owner;
-mod map_pages;
-mod map_placement;
-mod page_copies;
+mod map_service;
 mod page_feed;
+mod peer_health;
 mod problems;
-mod repair;
-mod repair_planner;
-mod seen_peers;
-mod tail_throttle;
-mod transfers;
-mod witness;
+mod replica_host;
+mod reports;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use celldb_protocol::encoding::DecodeError;
-use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat, Progress};
+use celldb_protocol::heartbeat::{Heartbeat, Progress};
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::{GroupPlacement, MAP_FORMAT_VERSION, Role};
-use celldb_protocol::map_service::{LogNodeStatus, MapMessage};
-use celldb_protocol::{CellMap, Epoch, GroupId, Lsn, NodeId};
+use celldb_protocol::map_service::MapMessage;
+use celldb_protocol::transfer::TransferMessage;
+use celldb_protocol::{CellMap, GroupId, NodeId};
 use celldb_storage::{
-    FetchToken, FlushJob, FlushResult, LogStore, MaintenanceJob, MaintenanceResult, OpenReport,
-    PageCommand, StorageError,
+    FlushJob, FlushResult, LogStore, MaintenanceJob, MaintenanceResult, OpenReport, PageCommand,
+    PageEvent, StorageError,
 };
 
-use self::disk_clock::DISK_CLOCK_KEY;
+use self::catch_up::{BACKFILL_BYTES, CatchUp, list_sources};
+pub use self::disk_space::FreeSpace;
 use self::environment::Environment;
-pub use self::environment::{FreeSpace, LogServerOptions};
-use self::hosted_group::HostedGroup;
-use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
-use self::latency::{LatencyMonitor, PROBE_TICKS};
-use self::map_follower::MapFollower;
-use self::map_owner::MapOwner;
-use self::map_placement::{MAP_PLACEMENT_KEY, load_map_placement};
-use self::page_feed::PageFeed;
-use self::seen_peers::SeenPeers;
-use self::tail_throttle::TailThrottle;
-use self::witness::OwnerWitness;
-use crate::replica::decode_metadata;
+pub use self::environment::LogServerOptions;
+use self::map_service::{MapService, load_map_placement, store_map_placement};
+use self::page_feed::{GroupFeed, PageFeed};
+use self::peer_health::PeerHealth;
+use self::replica_host::{HostedReplica, ReplicaHost};
+use crate::Message;
 use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
-use crate::{Message, Replica, ReplicaLog, ReplicaMetadata};
 
 /// A failure after which the node must stop.
 #[derive(Debug, thiserror::Error)]
@@ -81,20 +71,12 @@ pub struct LogServerOutput {
 
 pub struct LogServer {
     environment: Environment,
-    groups: BTreeMap<GroupId, HostedGroup>,
-    map_follower: MapFollower,
-    /// The map that `groups` reflects. `None` until the map has been read by quorum.
-    map: Option<Arc<CellMap>>,
-    map_owner: MapOwner,
-    witness: OwnerWitness,
-    latency: LatencyMonitor,
-    seen_peers: SeenPeers,
-    tail_throttle: TailThrottle,
-    pending_fetches: BTreeMap<FetchToken, (GroupId, Epoch)>,
-    has_page_backlog: bool,
+    replicas: ReplicaHost,
+    pages: PageFeed,
+    catch_up: CatchUp,
+    map_service: MapService,
+    peers: PeerHealth,
     is_heartbeat_due: bool,
-    /// Writes that no reply waits for are flushed once per heartbeat interval.
-    is_flush_due: bool,
 }
 
 impl LogServer {
@@ -106,78 +88,29 @@ impl LogServer {
         report: &OpenReport,
         initial_map: Arc<CellMap>,
     ) -> Result<Self, LogServerError> {
+        let map_placement = load_map_placement(&store, &initial_map)?;
+        let environment = Environment::new(options, store.get_used_bytes());
         let mut server = Self {
-            map_owner: MapOwner::new(&options, initial_map.clone()),
-            witness: OwnerWitness::new(options.failure_timeout),
-            environment: Environment::new(options, store)?,
-            groups: BTreeMap::new(),
-            map_follower: MapFollower::default(),
-            map: None,
-            pending_fetches: BTreeMap::new(),
-            has_page_backlog: false,
-            latency: LatencyMonitor::default(),
-            seen_peers: SeenPeers::default(),
-            tail_throttle: TailThrottle::default(),
+            replicas: ReplicaHost::open(store, report, &environment)?,
+            pages: PageFeed::default(),
+            catch_up: CatchUp::default(),
+            map_service: MapService::new(&environment.options, initial_map),
+            peers: PeerHealth::new(environment.options.failure_timeout),
+            environment,
             is_heartbeat_due: true,
-            is_flush_due: true,
         };
-        for group in server
-            .environment
-            .store
-            .list_groups()
-            .into_iter()
-            .filter(|group| ![DISK_CLOCK_KEY, INVENTORY_KEY, MAP_PLACEMENT_KEY].contains(group))
-        {
-            match server.environment.store.get_metadata(group) {
-                Some(bytes) => {
-                    let hosted_group = HostedGroup::load(
-                        group,
-                        decode_metadata(&bytes)?,
-                        report.is_damaged,
-                        &mut server.environment,
-                    );
-                    server.groups.insert(group, hosted_group);
-                }
-                None => server.environment.store.remove_group(group),
-            }
-        }
-        if report.is_damaged {
-            set_inventory_complete(false, &mut server.environment.store);
-        }
-        server.set_map_placement(&load_map_placement(&server.environment.store, &initial_map)?);
+        server.set_map_placement(&map_placement);
         Ok(server)
     }
 
     pub fn get_map(&self) -> Option<&Arc<CellMap>> {
-        self.map.as_ref()
+        self.map_service.get_map()
     }
 
     /// Returns whether the heartbeats of some log node have timed out.
     pub fn has_silent_peer(&self) -> bool {
-        let health = self.map_owner.owner.get_health();
-        let mut peers = self.map.iter().flat_map(|map| map.list_nodes(Role::Log));
-        peers.any(|peer| health.get_heartbeat(peer).is_none())
-    }
-
-    pub fn build_status(&self) -> LogNodeStatus {
-        LogNodeStatus {
-            map_version: self.get_map_version(),
-            log_bytes: self.environment.log_bytes,
-            log_capacity_bytes: self.environment.get_log_space().get_capacity_bytes(),
-            seconds_until_disk_full: self.environment.space_forecast.estimate_remaining_seconds(),
-            is_disk_full: self.environment.is_disk_full(),
-            healthy_owners: self.witness.list_healthy_owners(),
-            impaired_log_nodes: self
-                .witness
-                .list_heartbeats()
-                .map(|(owner, heartbeat)| (owner, heartbeat.impaired_log_nodes.clone()))
-                .collect(),
-            replicas: self
-                .groups
-                .values()
-                .map(|group| group.build_status(&self.witness, &self.environment))
-                .collect(),
-        }
+        let mut peers = self.get_map().into_iter().flat_map(|map| map.list_nodes(Role::Log));
+        peers.any(|peer| self.map_service.get_health().get_heartbeat(peer).is_none())
     }
 
     pub fn handle_message(&mut self, sender: NodeId, message: Message) {
@@ -185,69 +118,75 @@ impl LogServer {
             Message::Log(message) => self.handle_log_message(sender, message),
             Message::Transfer(message) => self.handle_transfer(sender, message),
             Message::Map(message) => self.handle_map_message(sender, message),
-            Message::Heartbeat(Heartbeat::Owner(heartbeat)) => {
-                self.witness.record_heartbeat(sender, heartbeat, self.environment.now)
-            }
-            Message::Heartbeat(Heartbeat::Log(ref heartbeat)) => {
-                self.seen_peers.record_heartbeat(sender, self.environment.now);
-                self.environment.disk_clock.record_peer_value(sender, heartbeat.disk_clock);
-                self.observe_map_placement(&heartbeat.map_placement);
-                self.map_follower.observe_version(
-                    sender,
-                    heartbeat.map_version,
-                    &mut self.environment,
-                );
-                self.map_owner.owner.handle_message(sender, message, &mut self.environment.outbox);
-            }
-            Message::Heartbeat(Heartbeat::Probe(sent_at)) => {
-                self.environment.outbox.send_heartbeat(sender, Heartbeat::ProbeReply(sent_at))
-            }
-            Message::Heartbeat(Heartbeat::ProbeReply(sent_at)) => {
-                self.latency.record_reply(sender, sent_at, self.environment.now)
-            }
-            Message::Heartbeat(Heartbeat::Gateway(_)) => {}
+            Message::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
         }
     }
 
     /// Takes note that the heartbeat connection of `peer` has closed, which a crash causes at once.
     pub fn handle_disconnect(&mut self, peer: NodeId) {
-        self.is_heartbeat_due |= self.witness.remove_owner(peer);
+        self.is_heartbeat_due |= self.peers.witness.remove_owner(peer);
+    }
+
+    /// Handles an event of the page service. The caller handles `RunCheckpoint` itself.
+    pub fn handle_page_event(&mut self, event: PageEvent) -> Result<(), LogServerError> {
+        let outbox = &mut self.environment.outbox;
+        match event {
+            PageEvent::Progress { group, progress } => self.pages.handle_progress(group, progress),
+            PageEvent::Fetched { token, pages } => {
+                self.pages.finish_fetch(token, pages, &self.replicas, outbox)
+            }
+            PageEvent::Database { lsn, pages, .. } => {
+                self.map_service.map_owner.handle_pages(lsn, &pages)?
+            }
+            PageEvent::Send { to, message } => {
+                outbox.send_transfer(to, TransferMessage::PageService(message))
+            }
+            PageEvent::RunCheckpoint(_) => unreachable!("the caller runs checkpoint jobs"),
+        }
+        Ok(())
+    }
+
+    /// Tells the server whether the page service is so far behind that it should get no records.
+    pub fn set_page_backlog(&mut self, has_page_backlog: bool) {
+        self.pages.has_backlog = has_page_backlog;
     }
 
     pub fn set_free_space(&mut self, free_space: FreeSpace) {
-        self.environment.free_space = free_space;
+        self.environment.space.free_space = free_space;
     }
 
     pub fn tick(&mut self) {
-        self.environment.now += 1;
-        let reserved_copy_bytes = self.list_page_feeds().map(PageFeed::get_reserved_bytes).sum();
-        self.environment.measure_space(reserved_copy_bytes);
-        self.is_heartbeat_due |= self.witness.expire_entries(self.environment.now);
-        self.map_owner.tick(
-            self.map.as_ref(),
-            self.groups.get(&GroupId::MAP),
-            &self.witness,
-            &mut self.environment,
+        let Self { environment, replicas, pages, map_service, peers, .. } = self;
+        environment.now += 1;
+        let (now, map) = (environment.now, map_service.get_map().cloned());
+        let reserved_copy_bytes = pages.list_feeds().map(GroupFeed::get_reserved_bytes).sum();
+        let log_bytes = replicas.disk.store.get_used_bytes();
+        environment.space.record_usage(log_bytes, reserved_copy_bytes, now);
+        self.is_heartbeat_due |= peers.witness.expire_entries(now);
+        map_service.map_owner.tick(
+            map.as_ref(),
+            replicas.get_replica(GroupId::MAP),
+            replicas.disk.is_stalled(now),
+            pages,
+            &peers.witness,
+            environment,
         );
-        for hosted_group in self.groups.values_mut() {
-            let now = self.environment.now;
-            hosted_group.replica.end_grace_period(|peer| self.seen_peers.is_absent(peer, now));
-            hosted_group.drive_replica(&mut self.environment, Replica::tick);
+        replicas.tick(peers, pages, environment);
+        if replicas.get_replica(GroupId::MAP).is_some_and(HostedReplica::is_recovering)
+            && map_service.has_map_substitute()
+        {
+            replicas.record_map_substitute();
         }
-        self.find_map_substitute();
-        self.advance_transfers();
-        if self.environment.now.is_multiple_of(PROBE_TICKS) {
-            self.send_probes();
+        pages.tick(replicas, now);
+        self.catch_up.tick(replicas, pages, map_service.get_health(), environment);
+        if let Some(map) = &map {
+            peers.send_due_probes(map, environment);
         }
-        if self.environment.now.is_multiple_of(HEARTBEAT_TICKS) {
-            let is_recovering =
-                self.map.is_none() || self.groups.values().any(HostedGroup::is_recovering);
-            self.environment.disk_clock.advance(is_recovering, &mut self.environment.store);
-            if let Some(map_owner) = self.map_owner.find_owner() {
-                self.map_follower.request_version(map_owner, &mut self.environment);
-            }
+        if now.is_multiple_of(HEARTBEAT_TICKS) {
+            replicas.advance_disk_clock();
+            map_service.request_version(environment);
             self.remove_unneeded_data();
-            (self.is_heartbeat_due, self.is_flush_due) = (true, true);
+            self.is_heartbeat_due = true;
         }
     }
 
@@ -262,258 +201,180 @@ impl LogServer {
                     self.handle_message(recipient, message);
                 } else {
                     if let Message::Log(message) = &mut message {
-                        self.tail_throttle.throttle_message(
-                            recipient,
-                            message,
-                            self.environment.now,
-                        );
+                        let now = self.environment.now;
+                        self.replicas.tail_throttle.throttle_message(recipient, message, now);
                     }
                     output.messages.push((recipient, message));
                 }
             }
             if !has_local_message {
-                return output.page_commands.append(&mut self.environment.page_commands);
+                return output.page_commands.append(&mut self.pages.commands);
             }
         }
     }
 
     /// Returns whether a group commit is needed and none is running.
     pub fn needs_flush(&self) -> bool {
-        !self.environment.flush_timer.is_running()
-            && (self.is_flush_due
-                || self.groups.values().any(|group| group.replica.has_pending_replies()))
+        self.replicas.needs_flush()
     }
 
     /// Returns the next group commit, if [`Self::needs_flush`]. Call it after `poll`.
     pub fn start_flush(&mut self) -> Option<FlushJob> {
-        if !self.needs_flush() {
-            return None;
-        }
-        self.is_flush_due = false;
-        self.environment
-            .store
-            .start_flush()
-            .inspect(|_| self.environment.flush_timer.start(self.environment.now))
+        self.needs_flush().then(|| self.replicas.disk.start_flush(self.environment.now))?
     }
 
     pub fn finish_flush(&mut self, result: FlushResult) -> Result<(), LogServerError> {
-        self.environment.flush_timer.stop(self.environment.now);
-        Ok(self.environment.store.finish_flush(result)?)
+        Ok(self.replicas.disk.finish_flush(result, self.environment.now)?)
     }
 
     /// Returns background work on the log. Call it after each tick.
     pub fn start_maintenance(&mut self) -> Option<MaintenanceJob> {
-        self.environment.store.start_maintenance(TICK_INTERVAL.mul_f64(self.environment.now as f64))
+        let uptime = TICK_INTERVAL.mul_f64(self.environment.now as f64);
+        self.replicas.disk.store.start_maintenance(uptime)
     }
 
     pub fn finish_maintenance(&mut self, result: MaintenanceResult) -> Result<(), LogServerError> {
-        let damaged_records = self.environment.store.finish_maintenance(result)?;
-        self.environment.damaged_records.extend(damaged_records);
-        Ok(())
+        Ok(self.replicas.disk.finish_maintenance(result)?)
     }
 
     fn advance_state(&mut self) {
-        if let Some(map) = self.map_owner.poll(&mut self.environment.outbox) {
+        if let Some(map) = self.map_service.poll(&mut self.environment.outbox) {
             self.observe_map_placement(&map.groups[&GroupId::MAP]);
-            self.map_follower.store_map(map);
         }
-        if let Some(map) =
-            self.map_follower.get_map().filter(|map| map.version > self.get_map_version())
-        {
-            self.adopt_map(map.clone());
-        }
-        for damage in std::mem::take(&mut self.environment.damaged_records) {
-            tracing::warn!(%damage, "replacing damaged records");
-            if let Some(group) = self
-                .groups
-                .get_mut(&damage.group)
-                .filter(|group| damage.last_lsn > group.replica.get_commit_lsn())
-            {
-                group.replica.rewrite_tail(&mut self.environment.store);
-                self.is_flush_due = true;
+        if let Some((map, changed_groups)) = self.map_service.adopt_new_map() {
+            self.observe_map_placement(&map.groups[&GroupId::MAP]);
+            for group in changed_groups {
+                self.update_placement(group, &map, &map.groups[&group]);
             }
+            self.replicas.record_adopted_map();
+            self.is_heartbeat_due = true;
         }
-        let durable_position = self.environment.store.get_durable_position();
-        for hosted_group in self.groups.values_mut() {
-            hosted_group.replica.release_replies(durable_position, &mut self.environment.outbox);
-        }
+        self.replicas.poll(&mut self.environment.outbox);
         if std::mem::take(&mut self.is_heartbeat_due) {
             self.send_heartbeats();
         }
     }
 
+    fn handle_heartbeat(&mut self, sender: NodeId, heartbeat: Heartbeat) {
+        let now = self.environment.now;
+        match heartbeat {
+            Heartbeat::Owner(heartbeat) => {
+                self.peers.witness.record_heartbeat(sender, heartbeat, now)
+            }
+            Heartbeat::Log(heartbeat) => {
+                self.peers.record_log_heartbeat(sender, now);
+                self.replicas.disk.clock.record_peer_value(sender, heartbeat.disk_clock);
+                self.observe_map_placement(&heartbeat.map_placement);
+                self.map_service.handle_log_heartbeat(sender, heartbeat, &mut self.environment);
+            }
+            Heartbeat::Probe(sent_at) => {
+                self.environment.outbox.send_heartbeat(sender, Heartbeat::ProbeReply(sent_at))
+            }
+            Heartbeat::ProbeReply(sent_at) => self.peers.record_probe_reply(sender, sent_at, now),
+            Heartbeat::Gateway(_) => {}
+        }
+    }
+
     fn handle_log_message(&mut self, sender: NodeId, LogMessage { group, body }: LogMessage) {
-        let environment = &mut self.environment;
-        match &body {
+        let Self { environment, replicas, pages, .. } = self;
+        let (map_owner, now) = (&mut self.map_service.map_owner, environment.now);
+        match body {
             LogBody::Promise { .. }
             | LogBody::AppendReply(_)
             | LogBody::BarrierReply { .. }
             | LogBody::Refusal { .. }
             | LogBody::Handoff { .. } => {
-                return self.map_owner.handle_reply(sender, group, body, &mut environment.outbox);
+                map_owner.handle_reply(sender, group, body, &mut environment.outbox)
             }
             LogBody::ProbeReply { sent_at, .. } => {
-                self.tail_throttle.record_probe_reply(sender, *sent_at);
-                return self.map_owner.handle_reply(
-                    sender,
-                    GroupId::MAP,
-                    body,
-                    &mut environment.outbox,
-                );
+                replicas.tail_throttle.record_probe_reply(sender, sent_at);
+                map_owner.handle_reply(sender, GroupId::MAP, body, &mut environment.outbox);
             }
-            _ if environment.is_disk_stalled() => return,
-            &LogBody::Probe { sent_at } => {
-                let flush_ticks = environment.flush_timer.estimate_duration(environment.now);
-                let flush_ms = (TICK_INTERVAL * flush_ticks as u32).as_millis() as u32;
-                return environment.outbox.send_log(
-                    sender,
-                    group,
-                    LogBody::ProbeReply { sent_at, flush_ms },
-                );
+            _ if replicas.disk.is_stalled(now) => {}
+            LogBody::Probe { sent_at } => {
+                let flush_ms = replicas.disk.estimate_flush_ms(now);
+                let reply = LogBody::ProbeReply { sent_at, flush_ms };
+                environment.outbox.send_log(sender, group, reply);
             }
-            LogBody::RecoverReply(reply) if environment.disk_clock.merge(&reply.disk_clocks) => {
-                tracing::warn!(peer = %sender, "this disk is older than what a peer has seen of it");
-                self.groups
-                    .values_mut()
-                    .for_each(|group| group.replica.mark_incomplete(&mut environment.store));
-                set_inventory_complete(self.map.is_some(), &mut environment.store);
+            _ => {
+                let promised = replicas.handle_message(sender, group, body, pages, environment);
+                if let Some(epoch) = promised {
+                    self.peers.witness.record_claim(group, epoch, Progress::Stalled, now);
+                }
             }
-            _ => {}
         }
-        let Some(hosted_group) = self.groups.get_mut(&group) else { return };
-        let previous_epoch = hosted_group.replica.get_metadata().promised;
-        hosted_group.drive_replica(environment, |replica, context| {
-            replica.handle_message(sender, body, context)
-        });
-        let promised = hosted_group.replica.get_metadata().promised;
-        if promised > previous_epoch && promised.node == sender {
-            self.witness.record_claim(group, promised, Progress::Stalled, environment.now);
+    }
+
+    fn handle_transfer(&mut self, sender: NodeId, message: TransferMessage) {
+        let Self { environment: Environment { outbox, .. }, replicas, pages, .. } = self;
+        match message {
+            TransferMessage::Fetch(fetch) => pages.start_fetch(sender, fetch, replicas, outbox),
+            TransferMessage::ReadRecords { group, first_lsn, last_lsn, history } => {
+                let committed_lsn =
+                    replicas.get_replica(group).map(|hosted| hosted.find_committed_lsn(&history));
+                let last_lsn = last_lsn.min(committed_lsn.unwrap_or_default());
+                let records =
+                    replicas.disk.read_records(group, first_lsn, last_lsn, BACKFILL_BYTES);
+                outbox
+                    .send_transfer(sender, TransferMessage::Records { group, first_lsn, records });
+            }
+            TransferMessage::Records { group, first_lsn, records } => {
+                self.catch_up.handle_records(sender, group, first_lsn, records, replicas, pages)
+            }
+            TransferMessage::PageService(message) if !pages.has_backlog => {
+                pages.commands.push(PageCommand::Peer { from: sender, message })
+            }
+            TransferMessage::PageService(_) | TransferMessage::FetchReply { .. } => {}
         }
     }
 
     fn handle_map_message(&mut self, sender: NodeId, message: MapMessage) {
         match message {
-            MapMessage::GetMap { known_version } => {
-                if let Some(map) = self.map.as_ref().filter(|map| map.version > known_version) {
-                    self.environment.outbox.send_map(sender, MapMessage::Map(map.clone()));
-                }
-            }
-            MapMessage::Map(map) => self.map_follower.store_map(map),
-            MapMessage::Change { request_id, change } => self.map_owner.handle_change(
-                sender,
-                request_id,
-                &change,
-                &mut self.environment.outbox,
-            ),
-            MapMessage::ChangeReply { request_id, outcome } => {
-                self.map_follower.handle_change_reply(request_id, &outcome, &self.environment)
-            }
             MapMessage::GetStatus => {
                 let status = self.build_status();
                 self.environment.outbox.send_map(sender, MapMessage::Status(status));
             }
-            MapMessage::Status(_) => {}
             MapMessage::Archived(positions) => {
                 for (group, lsn) in positions {
-                    self.groups.entry(group).and_modify(|group| group.archived_lsn = lsn);
+                    self.replicas.set_archived_lsn(group, lsn);
                 }
             }
+            _ => self.map_service.handle_message(sender, message, &mut self.environment),
         }
     }
 
-    fn adopt_map(&mut self, map: Arc<CellMap>) {
-        self.observe_map_placement(&map.groups[&GroupId::MAP]);
-        for (group, placement) in map.groups.iter().filter(|(group, _)| **group != GroupId::MAP) {
-            if self
-                .map
-                .as_ref()
-                .is_none_or(|previous| previous.groups.get(group) != Some(placement))
-            {
-                self.update_placement(*group, &map, placement);
-            }
+    /// Adopts the committed `placement` of the map group if it is newer.
+    fn observe_map_placement(&mut self, placement: &GroupPlacement) {
+        if placement.generation > self.map_service.map_owner.get_placement().generation {
+            store_map_placement(placement, &mut self.replicas.disk.store);
+            self.set_map_placement(placement);
         }
-        if self.map.replace(map).is_none() {
-            set_inventory_complete(true, &mut self.environment.store);
-        }
+    }
+
+    fn set_map_placement(&mut self, placement: &GroupPlacement) {
+        let map = self.map_service.map_owner.set_placement(placement.clone());
+        self.update_placement(GroupId::MAP, &map, placement);
         self.is_heartbeat_due = true;
     }
 
-    /// A member that finds no replica on its disk at a restart may have lost it, and has to recover.
     fn update_placement(&mut self, group: GroupId, map: &CellMap, placement: &GroupPlacement) {
-        let LogServerOptions { node, boot, .. } = self.environment.options;
-        if placement.list_participants().any(|member| member.node == node)
-            && !self.groups.contains_key(&group)
-        {
-            let replica = match self.map {
-                None => {
-                    let is_complete = is_inventory_complete(&self.environment.store);
-                    let metadata = ReplicaMetadata { is_complete, ..ReplicaMetadata::default() };
-                    ReplicaLog::put_metadata(&mut self.environment.store, group, &metadata);
-                    Replica::open(node, boot, group, metadata, Lsn::ZERO, Vec::new())
-                }
-                Some(_) => Replica::create(node, boot, group),
-            };
-            self.groups.insert(group, HostedGroup::new(group, replica, self.environment.now));
-        }
-        if let Some(hosted_group) = self.groups.get_mut(&group) {
-            hosted_group.update_placement(map, placement, &mut self.environment);
+        let Self { environment, replicas, pages, .. } = self;
+        if let Some(hosted) = replicas.update_placement(group, placement, pages, environment) {
+            let sources = list_sources(map, placement, environment.options.node);
+            if hosted.replica.get_metadata().has_pages {
+                pages.add_group(group, sources.clone());
+            }
+            self.catch_up.set_sources(group, sources);
         }
     }
 
-    /// Once a group has truncated its log in the current generation, its current page replicas
-    /// protect everything that earlier ones held (I1).
     fn remove_unneeded_data(&mut self) {
-        let Some(map) = &self.map else { return };
-        let health = self.map_owner.owner.get_health();
-        self.groups.retain(|group, hosted_group| {
-            let placement = match *group {
-                GroupId::MAP => Some(self.map_owner.get_placement()),
-                _ => map.groups.get(group),
-            };
-            let Some(placement) = placement.filter(|placement| placement.target.is_none()) else {
-                return true;
-            };
-            let is_redundant = health
-                .list_reports(*group, placement)
-                .any(|report| report.truncated_generation == placement.generation);
-            !(is_redundant && hosted_group.remove_unneeded_data(placement, &mut self.environment))
-        });
-    }
-
-    fn send_probes(&mut self) {
-        let Some(map) = &self.map else { return };
-        self.latency.update_scores(map);
-        for node in map.list_nodes(Role::Log).chain(map.list_nodes(Role::Compute)) {
-            self.environment.outbox.send_heartbeat(node, Heartbeat::Probe(self.environment.now));
+        let groups: Vec<_> = self.replicas.list_replicas().map(|hosted| hosted.group).collect();
+        for group in groups {
+            if let Some(placement) = self.map_service.find_settled_placement(group) {
+                let node = self.environment.options.node;
+                self.replicas.remove_unneeded_data(group, placement, node, &mut self.pages);
+            }
         }
-    }
-
-    fn send_heartbeats(&mut self) {
-        let is_disk_stalled = self.environment.is_disk_stalled();
-        let voting_groups =
-            self.groups.values().filter(|group| group.is_voting() && !is_disk_stalled);
-        let log_heartbeat = Heartbeat::Log(LogHeartbeat {
-            map_version: self.get_map_version(),
-            map_placement: self.map_owner.get_placement().clone(),
-            disk_clock: self.environment.disk_clock.get_durable_value(),
-            is_healthy: self.map.is_some() && !is_disk_stalled,
-            log_space: self.environment.get_log_space(),
-            healthy_owners: self.witness.list_healthy_owners(),
-            impeded_owners: self.witness.list_impeded_owners(self.environment.options.node),
-            slow_nodes: self.latency.list_slow_nodes(),
-            replicas: voting_groups.map(|group| group.build_report(&self.witness)).collect(),
-        });
-        let owner_heartbeat = Heartbeat::Owner(self.map_owner.owner.build_heartbeat());
-        let map = self.map.as_ref().unwrap_or(self.map_owner.owner.get_map());
-        for node in map.list_nodes(Role::Log) {
-            self.environment.outbox.send_heartbeat(node, owner_heartbeat.clone());
-        }
-        for node in map.list_nodes(Role::Log).chain(map.list_nodes(Role::Compute)) {
-            self.environment.outbox.send_heartbeat(node, log_heartbeat.clone());
-        }
-    }
-
-    fn get_map_version(&self) -> u64 {
-        self.map.as_ref().map_or(0, |map| map.version)
     }
 }

@@ -3,25 +3,28 @@
 use celldb_protocol::map::Role;
 
 use super::LogServer;
-use super::page_feed::PageFeed;
+use super::page_feed::GroupFeed;
 use crate::quorum::has_write_quorum;
 
 impl LogServer {
     /// Returns each kind of problem, with a description if the node has it at the moment.
     pub fn list_problems(&self) -> [(&'static str, Option<String>); 5] {
-        let (owner, node) = (&self.map_owner.owner, self.environment.options.node);
-        let is_isolated = !has_write_quorum(&self.map_owner.get_placement().members, |peer| {
+        let (map_owner, witness) = (&self.map_service.map_owner, &self.peers.witness);
+        let (owner, node) = (&map_owner.owner, self.environment.options.node);
+        let is_isolated = !has_write_quorum(&map_owner.get_placement().members, |peer| {
             owner.get_health().get_heartbeat(peer).is_some()
         });
-        let recovering_count = self.groups.values().filter(|group| group.is_recovering()).count();
+        let recovering_count =
+            self.replicas.list_replicas().filter(|hosted| hosted.is_recovering()).count();
         // A compute node that most log nodes hear, but not this one, cannot report it here.
         let (heard_owners, impeded_owners) =
-            (self.witness.list_healthy_owners(), self.witness.list_impeded_owners(node));
+            (witness.list_healthy_owners(), witness.list_impeded_owners(node));
         let impeded_count = (owner.get_map().list_nodes(Role::Compute))
             .filter(|peer| owner.get_health().get_healthy_since(*peer).is_some())
             .filter(|peer| impeded_owners.contains(peer) || !heard_owners.contains(peer))
             .count();
-        let deferred_bytes: u64 = self.list_page_feeds().map(PageFeed::get_deferred_bytes).sum();
+        let deferred_bytes: u64 = self.pages.list_feeds().map(GroupFeed::get_deferred_bytes).sum();
+        let is_disk_stalled = self.replicas.disk.is_stalled(self.environment.now);
         let deferred_mib = deferred_bytes.div_ceil(1 << 20);
         [
             (
@@ -29,10 +32,7 @@ impl LogServer {
                 (deferred_mib > 0)
                     .then(|| format!("has no space to copy {deferred_mib} MiB of pages")),
             ),
-            (
-                "disk_stalled",
-                self.environment.is_disk_stalled().then(|| "its disk is stalled".to_owned()),
-            ),
+            ("disk_stalled", is_disk_stalled.then(|| "its disk is stalled".to_owned())),
             (
                 "no_majority",
                 is_isolated.then(|| "hears no majority of the cell map's replicas".to_owned()),

@@ -8,7 +8,7 @@ use celldb_protocol::map::MAP_FORMAT_VERSION;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, stamp_page};
 use celldb_protocol::{CellMap, DatabaseId, Lsn, PAGE_SIZE, Page};
 
-use super::LogServerError;
+use crate::log_server::LogServerError;
 
 #[derive(Debug, Default)]
 pub(super) struct MapPages(Vec<Page>);

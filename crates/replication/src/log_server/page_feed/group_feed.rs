@@ -1,9 +1,10 @@
-//! Passing a page replica's committed records to its page service.
+//! How far the pages of one group have followed its log.
 
-use celldb_protocol::{GroupId, Lsn, NodeId, PAGE_SIZE, Record};
-use celldb_storage::{PageCommand, PageProgress};
+use celldb_protocol::{GroupId, Lsn, PAGE_SIZE, Record};
+use celldb_storage::PageProgress;
 
-use super::environment::Environment;
+use crate::log_server::disk_space::DiskSpace;
+use crate::log_server::replica_host::LogDisk;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
 /// Pages that are this many records behind the commit LSN are not offered for fetches.
@@ -12,7 +13,7 @@ const MAX_CURRENT_LAG: u64 = 10_000;
 const MAX_FEED_DELAY: Tick = TICKS_PER_SECOND / 20;
 
 #[derive(Debug, Default)]
-pub(super) struct PageFeed {
+pub struct GroupFeed {
     /// `None` until the page service has loaded the group.
     progress: Option<PageProgress>,
     /// The last record passed to the page service.
@@ -29,7 +30,7 @@ pub(super) struct PageFeed {
     is_copy_deferred: bool,
 }
 
-impl PageFeed {
+impl GroupFeed {
     pub fn get_progress(&self) -> PageProgress {
         self.progress.unwrap_or_default()
     }
@@ -97,52 +98,36 @@ impl PageFeed {
         if self.is_copy_deferred && self.is_blocked { self.copy_bytes } else { 0 }
     }
 
-    /// Starts to copy pages whose size is `page_bytes`, if they fit on the disk.
-    pub fn start_copy(
-        &mut self,
-        group: GroupId,
-        source: NodeId,
-        page_bytes: u64,
-        environment: &mut Environment,
-    ) {
+    /// Reserves the space for a copy of pages whose size is `page_bytes`. Returns whether it fits.
+    pub fn try_start_copy(&mut self, page_bytes: u64, space: &mut DiskSpace) -> bool {
         self.copy_bytes = page_bytes.saturating_sub(self.get_page_bytes());
-        self.is_copy_deferred = !environment.try_reserve_copy_space(self.copy_bytes);
-        if self.is_copy_deferred {
-            return;
+        self.is_copy_deferred = !space.try_reserve_copy_space(self.copy_bytes);
+        if !self.is_copy_deferred {
+            self.progress.get_or_insert_default().copy = Some(Default::default());
         }
-        tracing::info!(%group, %source, applied_lsn = %self.fed_lsn, "copying pages");
-        environment.page_commands.push(PageCommand::StartCopy { group, source });
-        self.progress.get_or_insert_default().copy = Some(Default::default());
+        !self.is_copy_deferred
     }
 
-    /// Passes on records up to `commit_lsn`, about `max_bytes` at most. Returns their size.
-    pub fn feed_records(
+    /// Returns the records that the pages need next: up to `commit_lsn`, about `max_bytes` at most.
+    pub fn read_records(
         &mut self,
         group: GroupId,
         commit_lsn: Lsn,
         max_bytes: usize,
-        environment: &mut Environment,
-    ) -> usize {
-        let Some(first_lsn) = self.get_next_lsn().filter(|lsn| *lsn <= commit_lsn) else {
-            self.is_blocked = false;
-            return 0;
-        };
-        let records = environment.read_records(group, first_lsn, commit_lsn, max_bytes);
-        self.is_blocked = records.is_empty();
-        self.apply_records(group, records, environment)
+        disk: &mut LogDisk,
+    ) -> Vec<Record> {
+        let first_lsn = self.get_next_lsn().filter(|lsn| *lsn <= commit_lsn);
+        let records = first_lsn.map(|lsn| disk.read_records(group, lsn, commit_lsn, max_bytes));
+        self.is_blocked = records.as_ref().is_some_and(Vec::is_empty);
+        records.unwrap_or_default()
     }
 
-    /// Passes on committed `records` that start at the next LSN. Returns their size.
-    pub fn apply_records(
-        &mut self,
-        group: GroupId,
-        records: Vec<Record>,
-        environment: &mut Environment,
-    ) -> usize {
-        let Some(last_record) = records.last() else { return 0 };
-        self.fed_lsn = last_record.lsn;
-        let byte_count = records.iter().map(|record| record.payload.len()).sum();
-        environment.page_commands.push(PageCommand::Apply { group, records });
-        byte_count
+    /// Counts `records` as passed on if they start at the next LSN, and returns whether they do.
+    pub fn accept_records(&mut self, records: &[Record]) -> bool {
+        let is_next = records.first().is_some_and(|record| Some(record.lsn) == self.get_next_lsn());
+        if is_next {
+            self.fed_lsn = Lsn(self.fed_lsn.0 + records.len() as u64);
+        }
+        is_next
     }
 }

@@ -6,8 +6,8 @@ use celldb_placement::apply_change;
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapChangeError, MapMessage};
 use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, Round};
 
-use super::LogServerError;
-use super::map_pages::MapPages;
+use super::pages::MapPages;
+use crate::log_server::LogServerError;
 use crate::{Outbox, Writer};
 
 /// Requests past this bound are dropped. Their clients send them again.

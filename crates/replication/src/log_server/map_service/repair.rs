@@ -9,7 +9,7 @@ use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{BootId, CellMap, Epoch, GroupId, NodeId};
 
-use super::map_editor::MapEditor;
+use super::editor::MapEditor;
 use crate::{Outbox, Writer};
 
 /// The writers that copy the tails of closed groups to their target members.

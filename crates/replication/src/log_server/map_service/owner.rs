@@ -9,23 +9,24 @@ use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
 use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, NodeId};
 use celldb_storage::PageCommand;
 
-use super::LogServerError;
 use super::demands::Connectivity;
-use super::environment::{Environment, LogServerOptions};
-use super::hosted_group::HostedGroup;
-use super::map_editor::MapEditor;
-use super::map_membership::MapMembership;
-use super::map_pages::MapPages;
+use super::editor::MapEditor;
+use super::membership::MapMembership;
+use super::pages::MapPages;
 use super::repair::RepairWriters;
 use super::repair_planner::RepairPlanner;
-use super::witness::OwnerWitness;
+use crate::log_server::LogServerError;
+use crate::log_server::environment::{Environment, LogServerOptions};
+use crate::log_server::page_feed::{GroupFeed, PageFeed};
+use crate::log_server::peer_health::OwnerWitness;
+use crate::log_server::replica_host::HostedReplica;
 use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 use crate::{Message, Outbox, Owner, OwnerEvent};
 
 /// A node whose pages take longer to reach its marker leaves the map to others until they have.
 const PAGE_TIMEOUT_TICKS: Tick = 3 * TICKS_PER_SECOND;
 
-pub(super) struct MapOwner {
+pub struct MapOwner {
     /// Its map has the configured nodes and the map group only.
     pub owner: Owner,
     initial_map: Arc<CellMap>,
@@ -130,13 +131,17 @@ impl MapOwner {
     pub fn tick(
         &mut self,
         map: Option<&Arc<CellMap>>,
-        map_group: Option<&HostedGroup>,
+        map_group: Option<&HostedReplica>,
+        is_disk_stalled: bool,
+        pages: &mut PageFeed,
         witness: &OwnerWitness,
         environment: &mut Environment,
     ) {
-        let has_usable_replica = map_group
-            .is_some_and(|group| group.is_voting() && group.get_page_progress().is_readable);
-        let applied_lsn = map_group.map(|group| group.get_page_progress().applied_lsn);
+        let progress =
+            pages.get_feed(GroupId::MAP).map(GroupFeed::get_progress).unwrap_or_default();
+        let has_usable_replica =
+            map_group.is_some_and(HostedReplica::is_voting) && progress.is_readable;
+        let applied_lsn = map_group.map(|_| progress.applied_lsn);
         let marker = self
             .owner
             .get_writer(GroupId::MAP)
@@ -146,8 +151,7 @@ impl MapOwner {
         let has_late_pages = self
             .awaited_marker
             .is_some_and(|(_, since)| environment.now - since > PAGE_TIMEOUT_TICKS);
-        self.owner
-            .set_available(has_usable_replica && !has_late_pages && !environment.is_disk_stalled());
+        self.owner.set_available(has_usable_replica && !has_late_pages && !is_disk_stalled);
         self.owner.tick(&mut environment.outbox);
         self.discard_stale_editor();
 
@@ -157,8 +161,8 @@ impl MapOwner {
                 .get_writer(GroupId::MAP)
                 .is_some_and(|writer| Some(writer.get_marker_lsn()) == applied_lsn)
         {
-            environment
-                .page_commands
+            pages
+                .commands
                 .push(PageCommand::ReadDatabase { group: GroupId::MAP, database: DatabaseId::MAP });
         }
         let Some(map) = map else { return };

@@ -10,8 +10,8 @@ use celldb_protocol::heartbeat::{OwnerHeartbeat, Progress};
 use celldb_protocol::map::{Member, Role};
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
-use super::witness::OwnerWitness;
 use crate::Owner;
+use crate::log_server::peer_health::OwnerWitness;
 use crate::owner::HealthView;
 use crate::quorum::{has_read_quorum, has_write_quorum};
 

@@ -9,7 +9,7 @@ use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{CellMap, Epoch, GroupId, NodeId};
 
 use super::demands::{Connectivity, LinkQuality};
-use super::map_editor::MapEditor;
+use super::editor::MapEditor;
 use super::page_copies::{has_space_for_pages, plan_demotion, plan_promotion};
 use crate::backoff::Backoff;
 use crate::time::{TICKS_PER_SECOND, Tick};

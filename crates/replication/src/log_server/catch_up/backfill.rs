@@ -6,7 +6,7 @@ use celldb_protocol::history::EpochHistory;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_protocol::{GroupId, Lsn, NodeId};
 
-use super::environment::Environment;
+use crate::log_server::environment::Environment;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
 const REQUEST_TIMEOUT_TICKS: Tick = TICKS_PER_SECOND;

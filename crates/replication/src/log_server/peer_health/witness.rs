@@ -15,7 +15,7 @@ struct Claim {
 }
 
 #[derive(Debug)]
-pub(super) struct OwnerWitness {
+pub struct OwnerWitness {
     failure_timeout: Tick,
     /// The last heartbeat in which each owner reported itself healthy, and when it arrived.
     healthy_owners: BTreeMap<NodeId, (OwnerHeartbeat, Tick)>,

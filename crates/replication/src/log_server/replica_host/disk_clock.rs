@@ -14,7 +14,7 @@ use crate::replica::{decode_metadata, encode_metadata};
 pub(super) const DISK_CLOCK_KEY: GroupId = GroupId(u16::MAX);
 
 #[derive(Debug)]
-pub(super) struct DiskClock {
+pub struct DiskClock {
     node: NodeId,
     clocks: DiskClocks,
     /// This node's counter as far as it is durable. Only that value may be published.

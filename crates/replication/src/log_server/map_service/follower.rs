@@ -10,7 +10,7 @@ use std::sync::Arc;
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
 use celldb_protocol::{CellMap, NodeId};
 
-use super::environment::Environment;
+use crate::log_server::environment::Environment;
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 
 /// A peer that has not answered may not hear this node, so the others are asked for this long.

@@ -30,7 +30,7 @@ struct SentTail {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct TailThrottle {
+pub struct TailThrottle {
     sent_tails: BTreeMap<NodeId, BTreeMap<GroupId, SentTail>>,
 }
 
