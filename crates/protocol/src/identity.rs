@@ -50,6 +50,8 @@ pub struct LegacyFingerprint {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSample {
     pub checkpoint_lsn: Lsn,
+    /// Whether the log beside the page files reaches the checkpoint.
+    pub is_in_log: bool,
     pub versions: Vec<PageVersion>,
 }
 

@@ -216,7 +216,7 @@ async fn adopts_directories_of_release_with_zone_absent_but_no_foreign_one() {
     let (own_pages, foreign_pages) = (own.join("pages"), foreign.join("pages"));
     assert_swap_refusal(&region, &own_pages, &foreign_pages, "databases of another cell").await;
     // A log node that is no founder has no cell map.
-    let tenant_pages = other_cell.path().join(NEIGHBOR).join("pages");
+    let tenant_pages = other_cell.path().join("cell1-log-b1/pages");
     fs::remove_file(tenant_pages.join("00000.pages")).unwrap();
     assert_swap_refusal(&region, &own_pages, &tenant_pages, "databases of another cell").await;
 

@@ -147,7 +147,8 @@ impl Survey {
         if different.len() > similar.len() && (different.len() > 1 || self.is_complete()) {
             return Err(Refusal::UnrelatedPages);
         }
-        Ok(!similar.is_empty() || fingerprint.page_sample.is_empty() || self.is_complete())
+        let is_empty = fingerprint.page_sample.values().all(|group| group.versions.is_empty());
+        Ok(!similar.is_empty() || is_empty || self.is_complete())
     }
 
     /// Returns the directories that share a writer with `fingerprint`, directly or through others.

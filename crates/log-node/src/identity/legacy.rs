@@ -44,7 +44,7 @@ pub(super) fn read_origin(
         writers: [].into(),
         salts: log.salts,
         map_sample: [].into(),
-        page_sample: sample_pages(page_directory)?,
+        page_sample: sample_pages(page_directory, &log.lsn_bounds)?,
     };
     let mut proposal = fingerprint.salts.first().copied().unwrap_or_default();
     for (&group, bytes) in log.metadata.range(..FIRST_RESERVED_GROUP) {

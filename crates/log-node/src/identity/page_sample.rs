@@ -8,7 +8,7 @@ use std::path::Path;
 
 use celldb_protocol::identity::{GroupSample, PageVersion};
 use celldb_protocol::page::{get_page_lsn, verify_page};
-use celldb_protocol::{GroupId, PageNumber};
+use celldb_protocol::{GroupId, Lsn, PageNumber};
 use celldb_storage::{FileDisk, PageInspection};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,8 +19,12 @@ const FIRST_PAGE_COUNT: PageNumber = 16;
 
 pub(super) type PageSample = BTreeMap<GroupId, GroupSample>;
 
-/// Samples the intact pages of every group in `page_directory` that has some, except the cell map.
-pub(super) fn sample_pages(page_directory: &Path) -> anyhow::Result<PageSample> {
+/// Samples the intact pages of every group in `page_directory`, except the cell map.
+/// `lsn_bounds` has the first and the last LSN of each group in the log.
+pub(super) fn sample_pages(
+    page_directory: &Path,
+    lsn_bounds: &BTreeMap<GroupId, (Lsn, Lsn)>,
+) -> anyhow::Result<PageSample> {
     let (disk, mut sample) = (FileDisk::open(page_directory)?, PageSample::new());
     for group in PageInspection::list_groups(&disk)? {
         let Some(checkpoint) = PageInspection::open(&disk, group)? else { continue };
@@ -35,19 +39,27 @@ pub(super) fn sample_pages(page_directory: &Path) -> anyhow::Result<PageSample> 
                 }
             }
         }
-        if group != GroupId::MAP && !versions.is_empty() {
-            sample.insert(group, GroupSample { checkpoint_lsn: checkpoint.get_lsn(), versions });
+        if group != GroupId::MAP {
+            let checkpoint_lsn = checkpoint.get_lsn();
+            let is_in_log = lsn_bounds.get(&group).is_some_and(|(_, last)| *last >= checkpoint_lsn);
+            sample.insert(group, GroupSample { checkpoint_lsn, is_in_log, versions });
         }
     }
     Ok(sample)
 }
 
-/// Returns whether the samples have a page version in common and no contradiction, or `None` if
-/// they share no group.
+/// Returns whether `second` has a page version of `first` and contradicts none, or `None` if it
+/// says nothing about them.
 pub(super) fn compare_samples(first: &PageSample, second: &PageSample) -> Option<bool> {
     let mut has_common_version = None;
     for (group, first) in first {
-        let Some(second) = second.get(group) else { continue };
+        let Some(second) = second.get(group).filter(|_| !first.versions.is_empty()) else {
+            continue;
+        };
+        // The log is kept until every replica has checkpointed the group's first database.
+        if second.versions.is_empty() && first.is_in_log {
+            continue;
+        }
         let has_common_version = has_common_version.get_or_insert(false);
         for left in &first.versions {
             let right = second.versions.iter().find(|right| {
@@ -66,7 +78,7 @@ pub(super) fn compare_samples(first: &PageSample, second: &PageSample) -> Option
 
 #[cfg(test)]
 mod tests {
-    use celldb_protocol::{DatabaseId, Lsn};
+    use celldb_protocol::DatabaseId;
 
     use super::*;
 
@@ -78,7 +90,11 @@ mod tests {
             hash,
         });
         let checkpoint_lsn = Lsn(checkpoint_lsn);
-        [(GroupId(group), GroupSample { checkpoint_lsn, versions: versions.collect() })].into()
+        [(
+            GroupId(group),
+            GroupSample { checkpoint_lsn, is_in_log: false, versions: versions.collect() },
+        )]
+        .into()
     }
 
     #[test]
