@@ -1,7 +1,9 @@
 //! Measures the engine alone, on one thread and an in-memory log.
 //!
-//! `cargo bench -p celldb-engine -- [cost] [takeover] [contention] [pauses]`
+//! `cargo bench -p celldb-engine -- [cost] [cold] [takeover] [contention] [pauses]`
 
+mod cold;
+mod delayed_log;
 mod workload;
 
 use std::cell::{Cell, RefCell};
@@ -19,7 +21,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::{JoinSet, LocalSet, yield_now};
 
-use workload::{Payment, Tenant, Workload};
+use workload::{Lookup, Payment, Tenant, Workload};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -82,7 +84,10 @@ fn measure_cost(mut node: Node) -> SqlResult<()> {
             workload.run_payment(&tenant.session, &payment, TransactionOptions::default(), None)?;
             tenant.payment_count += 1;
             let middle = Instant::now();
-            (0..4).try_for_each(|_| workload.run_lookup(&tenants[random.sample(&zipf)], random))?;
+            for _ in 0..4 {
+                let tenant = &tenants[random.sample(&zipf)];
+                workload.run_lookup(&tenant.session, Lookup::generate(tenant, random))?;
+            }
             payment_time += middle - start;
             lookup_time += middle.elapsed();
         }
@@ -234,6 +239,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     for (name, measure) in [
         ("cost", measure_cost as fn(Node) -> SqlResult<()>),
+        ("cold", cold::measure_cold_reads),
         ("takeover", measure_takeover),
         ("contention", measure_contention),
         ("pauses", measure_pauses),

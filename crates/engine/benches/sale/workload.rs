@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 
 pub const ACCOUNT_COUNT: i64 = 1000;
 const PRELOADED_PAYMENT_COUNT: u64 = 200;
-const SCHEMA: [&str; 6] = [
+const SCHEMA: [&str; 5] = [
     "CREATE TABLE accounts (id bigint PRIMARY KEY, balance numeric(18,2) NOT NULL CHECK (balance >= 0))",
     "CREATE TABLE payments (idempotency_key text PRIMARY KEY, payer_id bigint NOT NULL,
          merchant_id bigint NOT NULL, amount numeric(18,2) NOT NULL,
@@ -24,7 +24,6 @@ const SCHEMA: [&str; 6] = [
     "CREATE TABLE ledger (id bigint GENERATED ALWAYS AS IDENTITY, account_id bigint NOT NULL,
          payment_key text NOT NULL, amount numeric(18,2) NOT NULL)",
     "CREATE INDEX ON ledger (account_id, id)",
-    "INSERT INTO accounts SELECT n, 1000000 FROM generate_series(0, 999) AS n",
 ];
 
 pub struct Tenant {
@@ -57,6 +56,7 @@ struct Statements {
     lookups: [Rc<Plan>; 3],
 }
 
+#[derive(Clone, Copy)]
 pub struct Payment {
     pub number: u64,
     pub payer: i64,
@@ -71,9 +71,25 @@ impl Payment {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum Lookup {
+    Balance { account: i64 },
+    Payment { number: u64 },
+    Ledger { account: i64 },
+}
+
+impl Lookup {
+    pub fn generate(tenant: &Tenant, random: &mut StdRng) -> Self {
+        match random.random_range(0..3) {
+            0 => Self::Balance { account: Payment::generate(0, random).merchant },
+            1 => Self::Payment { number: random.random_range(0..tenant.payment_count) },
+            _ => Self::Ledger { account: Payment::generate(0, random).merchant },
+        }
+    }
+}
+
 fn create_key(payment_number: u64) -> Value {
-    let hash =
-        u128::from(payment_number + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15_F39C_C060_5CED_C835);
+    let hash = xxhash_rust::xxh3::xxh3_128(&payment_number.to_le_bytes());
     Value::Text(format!("{hash:032x}"))
 }
 
@@ -136,6 +152,44 @@ impl Workload {
         run_script(&self.plans, session, statements)
     }
 
+    pub fn create_tables(&self, session: &Session, account_count: i64) -> SqlResult<()> {
+        self.run_script(session, &SCHEMA)?;
+        let accounts = format!(
+            "INSERT INTO accounts SELECT n - 1, 1e10 FROM generate_series(1, {account_count}) AS n"
+        );
+        self.run_script(session, &[&accounts])
+    }
+
+    /// Inserts the rows of `payments` in one transaction, and changes no balance.
+    pub fn load_payments(&self, session: &Session, payments: &[Payment]) -> SqlResult<()> {
+        let mut transaction = session.begin(TransactionOptions::default());
+        for payment in payments {
+            let [_, inserts @ .., _, _] = self.list_statements(payment);
+            for (plan, parameters) in inserts {
+                run(&mut transaction, plan, &parameters)?;
+            }
+        }
+        transaction.commit(None)
+    }
+
+    /// Returns the statements of an interactive payment, with their parameters.
+    fn list_statements(&self, payment: &Payment) -> [(&Rc<Plan>, Vec<Value>); 5] {
+        let Statements { lock_payer, insert_payment, insert_ledger, debit, credit, .. } =
+            &self.statements;
+        let (payer, merchant) = (Value::Int(payment.payer), Value::Int(payment.merchant));
+        let (key, [amount, negated]) = (create_key(payment.number), self.amounts.clone());
+        [
+            (lock_payer, vec![payer.clone()]),
+            (insert_payment, vec![key.clone(), payer.clone(), merchant.clone(), amount.clone()]),
+            (
+                insert_ledger,
+                vec![payer.clone(), key.clone(), negated, merchant.clone(), key, amount.clone()],
+            ),
+            (debit, vec![payer, amount.clone()]),
+            (credit, vec![merchant, amount]),
+        ]
+    }
+
     pub fn create_tenant(
         &self,
         engine: &Engine,
@@ -143,7 +197,7 @@ impl Workload {
         random: &mut StdRng,
     ) -> SqlResult<Tenant> {
         let tenant = Tenant::open(engine, id, MemoryLog::new(), PRELOADED_PAYMENT_COUNT);
-        self.run_script(&tenant.session, &SCHEMA)?;
+        self.create_tables(&tenant.session, ACCOUNT_COUNT)?;
         for number in 0..PRELOADED_PAYMENT_COUNT {
             self.run_payment(
                 &tenant.session,
@@ -164,22 +218,9 @@ impl Workload {
         options: TransactionOptions,
         round_trip: Option<Duration>,
     ) -> SqlResult<()> {
-        let Statements { lock_payer, insert_payment, insert_ledger, debit, credit, .. } =
-            &self.statements;
-        let (payer, merchant) = (Value::Int(payment.payer), Value::Int(payment.merchant));
-        let (key, [amount, negated]) = (create_key(payment.number), self.amounts.clone());
-        let statements: [(_, &[Value]); 5] = [
-            (lock_payer, std::slice::from_ref(&payer)),
-            (insert_payment, &[key.clone(), payer.clone(), merchant.clone(), amount.clone()]),
-            (
-                insert_ledger,
-                &[payer.clone(), key.clone(), negated, merchant.clone(), key, amount.clone()],
-            ),
-            (debit, &[payer.clone(), amount.clone()]),
-            (credit, &[merchant, amount]),
-        ];
+        let statements = self.list_statements(payment);
         let mut transaction = session.begin(options);
-        for (plan, parameters) in statements.into_iter().skip(round_trip.is_none().into()) {
+        for (plan, parameters) in &statements[round_trip.is_none().into()..] {
             assert_ne!(run(&mut transaction, plan, parameters)?, 0);
             if let Some(round_trip) = round_trip {
                 block_on(tokio::time::sleep(round_trip));
@@ -194,15 +235,16 @@ impl Workload {
         }))
     }
 
-    pub fn run_lookup(&self, tenant: &Tenant, random: &mut StdRng) -> SqlResult<()> {
-        let kind = random.random_range(0..3);
-        let parameter = match kind {
-            1 => create_key(random.random_range(0..tenant.payment_count)),
-            _ => Value::Int(Payment::generate(0, random).merchant),
+    pub fn run_lookup(&self, session: &Session, lookup: Lookup) -> SqlResult<()> {
+        let [read_balance, read_payment, read_ledger] = &self.statements.lookups;
+        let (plan, parameter) = match lookup {
+            Lookup::Balance { account } => (read_balance, Value::Int(account)),
+            Lookup::Payment { number } => (read_payment, create_key(number)),
+            Lookup::Ledger { account } => (read_ledger, Value::Int(account)),
         };
-        let mut transaction = tenant.session.begin(TransactionOptions::default());
-        let row_count = run(&mut transaction, &self.statements.lookups[kind], &[parameter])?;
-        assert!(kind == 2 || row_count == 1);
+        let mut transaction = session.begin(TransactionOptions::default());
+        let row_count = run(&mut transaction, plan, &[parameter])?;
+        assert!(matches!(lookup, Lookup::Ledger { .. }) || row_count == 1);
         transaction.commit(None)
     }
 }
