@@ -184,6 +184,15 @@ def raise_timeout(_signal_number: int, _frame: object) -> None:
     raise TimeoutError(f"the recording took more than {RECORDING_TIMEOUT_SECONDS} s")
 
 
+def remove_node_data(directory: Path) -> None:
+    """Removes every subdirectory but the logs: data directories, their copies and archives."""
+    for path in directory.iterdir():
+        if path.is_mount():
+            subprocess.run(["umount", path], check=True)
+        if path.is_dir() and path.name != "logs":
+            shutil.rmtree(path)
+
+
 def run_suite(suite: Suite, binary: Path, seed: int, pattern: str, keep_files: bool) -> bool:
     """Returns whether the suite passed."""
     directory = Path(tempfile.mkdtemp(prefix="celldb-independent-"))
@@ -197,6 +206,8 @@ def run_suite(suite: Suite, binary: Path, seed: int, pattern: str, keep_files: b
     finally:
         signal.alarm(0)
         recording.region.stop()
+        if not keep_files:
+            remove_node_data(directory)
     recording.print_summary()
     for violation in violations[:10]:
         print("VIOLATION", violation[:1500])
@@ -205,9 +216,6 @@ def run_suite(suite: Suite, binary: Path, seed: int, pattern: str, keep_files: b
         (directory / "violations.txt").write_text("\n".join(violations))
         print(f"node logs, history.jsonl and violations.txt are in {directory}")
     else:
-        for node in recording.region.nodes:
-            if node.data_directory.is_mount():
-                subprocess.run(["umount", node.data_directory], check=True)
         shutil.rmtree(directory)
     print(f"{len(recording.get_transactions())} transactions, {len(violations)} violations")
     return not violations

@@ -57,7 +57,7 @@ def main() -> int:
     parser.add_argument("--suite", action="append", choices=SUITES, help="default: all")
     parser.add_argument("--scenario", default="", help="run only scenarios with this substring")
     parser.add_argument("--jobs", type=int, default=5, help="suites at a time; default: 5")
-    parser.add_argument("--keep", action="store_true", help="keep the files of passed suites too")
+    parser.add_argument("--keep", action="store_true", help="keep all files, node data included")
     parser.add_argument("--outer-namespace", action="append", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.outer_namespace:
