@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Stdio;
 
-use celldb_config::PortReservation;
+use celldb_config::{LocalLayout, PortReservation};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -77,7 +77,8 @@ async fn serves_stops_and_reopens_same_data() {
         run_command(build_command(arguments.split(' ')).current_dir(&directory)).await
     };
     // The reservation keeps other tests off the ports while the region is stopped.
-    let ports = PortReservation::reserve(50).unwrap();
+    let layout = LocalLayout { has_routers: true, ..LocalLayout::default() };
+    let ports = PortReservation::reserve(layout.get_port_count()).unwrap();
     let dev =
         DevProcess::start(directory.path(), &["--base-port", &ports.get_base_port().to_string()])
             .await;
