@@ -76,6 +76,8 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     raise_descriptor_limit();
     run_command(arguments.command).unwrap_or_else(|error| {
+        // The error must be the last line, although other threads may log until the process ends.
+        std::mem::forget(io::stderr().lock());
         // A reader such as `head` may close standard output early.
         if error
             .downcast_ref::<io::Error>()
