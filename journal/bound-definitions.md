@@ -27,10 +27,14 @@ schema change has to know about views. That removed the refusals to rename what 
 where a mistake cannot change the result of a view.
 
 A prepared statement takes the second option. Plans are shared between sessions and databases, and the gateway restores a statement from its text after a
-takeover. Writing the literals' values and the arguments' casts into that text needed no new message and no new cache key. It leaves one hole, which is
-documented: a later function with the name of a built-in one can capture a call. Closing it would mean rewriting nearly every prepared statement.
+takeover. Writing the literals' values and the arguments' casts into that text needed no new message and no new cache key. A later function with the name of a built-in one could
+still capture a call. Closing that seemed to mean rewriting nearly every prepared statement, but a built-in function wins whenever its parameters match exactly. So only a
+statement with a converted argument gets `pg_catalog.` before its calls, and `count(*)`, `sum(amount)` and `now()` cause no rewrite.
 
 Old catalogs are bound when they are loaded. Binding them at the first schema change would be enough for queries, but an export needs the dependencies too.
+
+Their time literals are bound when the database first gets a default time zone. Binding them at the upgrade was rejected: 130ce47 has no such setting, so the zone would
+always be UTC. An application that creates and reads a view in one other zone, as a JDBC client does with its JVM's, has right answers and would silently get wrong ones.
 
 ## The plan cache
 
@@ -42,6 +46,9 @@ set-returning sort or group key was computed twice. Such a statement now keeps i
 The export wrote object kinds in a fixed order, but a view can use a function that returns the rows of a view. It now sorts by `pg_depend`, and breaks the cycles
 that `CREATE OR REPLACE` can make with stubs. `tests/migration/generated_schemas.py` applies random schema changes to both servers and reloads the export into
 both. Seeds 0 to 44, of 120 changes each, pass. Its first run showed that a function's stub must be `IMMUTABLE`, or a view that groups by the function is refused.
+
+A check whose function reads a table made a dump that did not load, as it does with `pg_dump`. A domain's check ran during `COPY`, before that table had rows, and a table's
+check could reject rows that it had once accepted. Domain checks now follow the rows too, and the export tests each check that calls a function on its own snapshot.
 
 ## Wrong guesses
 

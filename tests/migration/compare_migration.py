@@ -43,6 +43,15 @@ class Servers:
         psql = self.postgres_bin / "psql"
         return run_command(psql, "-X", "-v", "ON_ERROR_STOP=1", url, input_text=script)
 
+    def is_postgres(self, url: str) -> bool:
+        return urlsplit(url).netloc == urlsplit(self.postgres_url).netloc
+
+    def export_database(self, url: str) -> str:
+        if self.is_postgres(url):
+            return run_command(self.postgres_bin / "pg_dump", url)
+        name = urlsplit(url).path.removeprefix("/")
+        return run_command(self.celldb, "db", "export", "--config", self.config, name)
+
     @contextmanager
     def create_postgres_database(self, locale: str = "LOCALE 'C'") -> Iterator[str]:
         name = f"migration_{uuid.uuid4().hex}"
@@ -74,17 +83,28 @@ def export_database(servers: Servers, url: str) -> str:
     """Copies the database into PostgreSQL with its server's own tool, and describes the copy."""
     for file_name in ("payments_schema.sql", "export_cases.sql"):
         servers.run_psql(url, (DIRECTORY / file_name).read_text())
-    parts = urlsplit(url)
-    if parts.netloc == urlsplit(servers.postgres_url).netloc:
-        dump = run_command(servers.postgres_bin / "pg_dump", url)
-    else:
-        name = parts.path.removeprefix("/")
-        dump = run_command(servers.celldb, "db", "export", "--config", servers.config, name)
+    dump = servers.export_database(url)
     with servers.create_postgres_database() as copy_url:
         servers.run_psql(copy_url, dump)
         description = run_command(servers.postgres_bin / "pg_dump", copy_url)
     # pg_dump puts a random key on these lines.
     return re.sub(r"^\\(un)?restrict .*$", "", description, flags=re.MULTILINE)
+
+
+def export_stateful_checks(servers: Servers, url: str) -> str:
+    """Describes two copies of an export, or the original on PostgreSQL, whose dump cannot load."""
+    servers.run_psql(url, (DIRECTORY / "stateful_checks.sql").read_text())
+    inspection = """TABLE branches; TABLE closed_branches;
+        SELECT conname, convalidated OR conname LIKE 'closed%' FROM pg_constraint
+        WHERE connamespace = 'public'::regnamespace ORDER BY 1"""
+    if servers.is_postgres(url):
+        return 2 * servers.run_psql(url, inspection)
+    dump, description = servers.export_database(url), ""
+    for create_database in (servers.create_postgres_database, servers.create_celldb_database):
+        with create_database() as copy_url:
+            servers.run_psql(copy_url, dump)
+            description += servers.run_psql(copy_url, inspection)
+    return description
 
 
 def run_sqlalchemy(_: Servers, url: str) -> str:
@@ -118,7 +138,7 @@ def create_argument_parser(description: str) -> argparse.ArgumentParser:
 
 def main() -> int:
     servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
-    scenarios = (restore_dump, run_sqlalchemy, run_django, export_database)
+    scenarios = (restore_dump, run_sqlalchemy, run_django, export_database, export_stateful_checks)
     results = [compare_outputs(servers, scenario) for scenario in scenarios]
     return 0 if all(results) else 1
 

@@ -25,6 +25,11 @@ impl SequenceValues {
         self.values.iter().find(|(id, _)| *id == sequence_id).map(|&(_, value)| value)
     }
 
+    pub fn remove_value(&mut self, sequence_id: u32) {
+        self.values.retain(|(id, _)| *id != sequence_id);
+        self.last_sequence_id.take_if(|id| *id == sequence_id);
+    }
+
     pub fn set_value(&mut self, sequence_id: u32, value: i64) {
         match self.values.iter_mut().find(|(id, _)| *id == sequence_id) {
             Some((_, old_value)) => *old_value = value,

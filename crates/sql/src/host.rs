@@ -137,9 +137,12 @@ pub trait Host {
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64>;
     /// Implements `setval`.
     fn set_sequence(&self, sequence: &Sequence, value: i64, is_called: bool) -> SqlResult<()>;
-    /// Implements `currval`, or `lastval` if `sequence` is `None`. Returns `None` if the session
-    /// has not obtained a value yet.
-    fn get_session_sequence_value(&self, sequence: Option<&Sequence>) -> Option<i64>;
+    /// Implements `currval`. Returns `None` if the session has not obtained a value yet.
+    fn get_session_sequence_value(&self, sequence: &Sequence) -> Option<i64>;
+    /// Returns the sequence of the session's last `nextval`, which may have been dropped since.
+    fn get_last_sequence_id(&self) -> Option<u32>;
+    /// Called for a new sequence, which may have the id of one whose creation was rolled back.
+    fn clear_session_sequence_value(&self, _sequence_id: u32) {}
     /// Returns the last value of `sequence` in any session, and whether that value has been used.
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)>;
 

@@ -128,7 +128,7 @@ pub(crate) fn create_stored_expression(
         let recording = record_expression(&stored.expr, table, catalog)?;
         let bindings = match context {
             Some(context) => recording.finish(context)?,
-            None => Rc::new(recording.bindings),
+            None => Rc::new(recording.finish_legacy()),
         };
         Ok(StoredExpr { bindings, ..stored })
     };

@@ -122,3 +122,15 @@ INSERT INTO quota VALUES (1), (1) ON CONFLICT ((amount::bigint + 1)) DO NOTHING;
 SELECT CASE WHEN true THEN find_payment(1) END;
 -- error: 42804
 WITH RECURSIVE steps (step) AS (SELECT amount FROM quota UNION ALL SELECT step + 1 FROM steps WHERE step < 3) SELECT * FROM steps;
+
+-- kind: added_domain_checks
+CREATE DOMAIN quantity AS int;
+CREATE TABLE order_lines (value text, ordered quantity);
+INSERT INTO order_lines VALUES ('a', 0), ('b', NULL), ('c', 5);
+-- error: 23514
+ALTER DOMAIN quantity ADD CHECK (VALUE > 0);
+ALTER DOMAIN quantity ADD CHECK (VALUE > 0) NOT VALID;
+ALTER DOMAIN quantity ADD CONSTRAINT small CHECK (VALUE < 10);
+-- error: 23514
+INSERT INTO order_lines VALUES ('d', 0);
+SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE contypid = 'quantity'::regtype ORDER BY 1;

@@ -50,6 +50,9 @@ CREATE VIEW fees AS SELECT get_fee(5), lower('A'::varchar), length(digest('a'::v
 CREATE FUNCTION add_fee(fee int DEFAULT get_fee(5)) RETURNS int RETURN fee * 10 + get_fee(5);
 CREATE TRIGGER reject_change BEFORE INSERT ON charges FOR EACH ROW WHEN (get_fee(NEW.cents) <> 1) EXECUTE FUNCTION reject_change();
 PREPARE read_fee AS SELECT get_fee(5);
+PREPARE read_built_in (varchar) AS SELECT lower($1), length(digest($1, 'md5')), round(1), text(1);
+CREATE FUNCTION round(int) RETURNS float8 RETURN 7;
+CREATE FUNCTION text(int) RETURNS text RETURN 'user';
 CREATE FUNCTION get_fee(int) RETURNS int LANGUAGE sql AS 'SELECT 2';
 CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS $$ SELECT 'user' $$;
 CREATE FUNCTION digest(varchar, text) RETURNS bytea LANGUAGE sql AS $$ SELECT ''::bytea $$;
@@ -60,6 +63,7 @@ INSERT INTO charges (cents, code) VALUES (1, 'A'), (2, 'B') RETURNING *;
 -- error: 23505
 INSERT INTO charges (cents, code) VALUES (1, 'a');
 EXECUTE read_fee;
+EXECUTE read_built_in ('A');
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'charges'::regclass ORDER BY conname;
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'charges'::regclass ORDER BY adnum;
 CREATE TABLE copied_charges (LIKE charges INCLUDING ALL);

@@ -29,7 +29,8 @@ pub async fn read_schema(client: &Client) -> anyhow::Result<Schema> {
     let get_dependencies =
         |row: &Row| Ok(dependencies.get(&row.try_get(1)?).cloned().unwrap_or_default());
     let mut objects = read_definitions(client, queries::OBJECTS, get_dependencies).await?;
-    let members = read_definitions(client, queries::TABLE_MEMBERS, get_dependencies).await?;
+    let mut members = read_definitions(client, queries::TABLE_MEMBERS, get_dependencies).await?;
+    mark_violated_checks(client, &mut members).await?;
     let stubs = read_definitions(client, queries::STUBS, |row| Ok(row.try_get(2)?)).await?;
 
     let required_oids: HashSet<_> =
@@ -41,6 +42,28 @@ pub async fn read_schema(client: &Client) -> anyhow::Result<Schema> {
         before_data: sort_definitions(objects, &stubs)?,
         after_data: other_members.into_iter().map(|member| member.statement).collect(),
     })
+}
+
+/// A row can stop passing a check whose function reads a table or has been replaced. The dump adds
+/// such a check as `NOT VALID`, so that it loads and still checks new rows.
+async fn mark_violated_checks(client: &Client, members: &mut [Definition]) -> anyhow::Result<()> {
+    let mut violated_oids = HashSet::<Oid>::new();
+    client.batch_execute("SAVEPOINT search").await?;
+    for row in client.query(queries::VIOLATION_SEARCHES, &[]).await? {
+        let (query, name): (&str, &str) = (row.try_get(0)?, row.try_get(2)?);
+        // A function may reject a row by raising an error.
+        let is_valid = client.query(query, &[]).await.is_ok_and(|rows| rows.is_empty());
+        client.batch_execute("ROLLBACK TO search").await?;
+        if !is_valid && violated_oids.insert(row.try_get(1)?) {
+            eprintln!(
+                "warning: the check {name} fails on existing rows, so the dump has it as NOT VALID"
+            );
+        }
+    }
+    for member in members.iter_mut().filter(|member| violated_oids.contains(&member.oid)) {
+        member.statement += " NOT VALID";
+    }
+    Ok(())
 }
 
 async fn read_definitions(

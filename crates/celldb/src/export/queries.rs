@@ -5,7 +5,7 @@ pub const OBJECTS: &[&str] =
     &[EXTENSIONS, ENUMS, SEQUENCES, DOMAINS, TABLES, IDENTITIES, FUNCTIONS, VIEWS];
 
 /// Like [`OBJECTS`]. They follow the data if they can, which a `NOT VALID` check may reject.
-pub const TABLE_MEMBERS: &[&str] = &[KEYS_AND_CHECKS, INDEXES];
+pub const TABLE_MEMBERS: &[&str] = &[KEYS_AND_CHECKS, DOMAIN_CHECKS, INDEXES];
 
 /// Like [`OBJECTS`], without bodies. They also return the OIDs of the objects that each one needs.
 pub const STUBS: &[&str] = &[FUNCTION_STUBS, VIEW_STUBS];
@@ -23,10 +23,9 @@ const EXTENSIONS: &str = "
     FROM pg_catalog.pg_extension WHERE extname <> 'plpgsql' ORDER BY extname";
 
 /// Pairs the OID of each statement with those of the objects that it needs. The rule of a view has
-/// the view's OID, and the checks of a domain are part of its statement.
+/// the view's OID.
 pub const DEPENDENCIES: &str = "
-    SELECT coalesce(nullif(contypid, 0::oid), objid), refobjid FROM pg_catalog.pg_depend
-    LEFT JOIN pg_catalog.pg_constraint k ON k.oid = objid
+    SELECT objid, refobjid FROM pg_catalog.pg_depend
     WHERE deptype <> 'a' AND (objid <> refobjid OR classid = 'pg_catalog.pg_proc'::regclass)
     UNION ALL
     SELECT indexrelid, indrelid FROM pg_catalog.pg_index";
@@ -69,12 +68,9 @@ const FUNCTION_STUBS: &str = concat!(
 );
 
 const DOMAINS: &str = "
-    SELECT format('CREATE DOMAIN public.%I AS %s%s%s%s', typname,
+    SELECT format('CREATE DOMAIN public.%I AS %s%s%s', typname,
         format_type(typbasetype, typtypmod), ' DEFAULT ' || typdefault,
-        CASE WHEN typnotnull THEN ' NOT NULL' END, (
-            SELECT string_agg(format(' CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)), ''
-                ORDER BY conname)
-            FROM pg_catalog.pg_constraint k WHERE contypid = t.oid)), t.oid
+        CASE WHEN typnotnull THEN ' NOT NULL' END), t.oid
     FROM pg_catalog.pg_type t WHERE typtype = 'd' ORDER BY typname";
 
 const TRIGGERS: &str = r"
@@ -175,6 +171,26 @@ const KEYS_AND_CHECKS: &str = "
         relname, conname, pg_get_constraintdef(k.oid)), coalesce(nullif(conindid, 0::oid), k.oid)
     FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = conrelid
     WHERE contype <> 'f' ORDER BY relname, conname";
+
+const DOMAIN_CHECKS: &str = "
+    SELECT format('ALTER DOMAIN public.%I ADD CONSTRAINT %I %s',
+        typname, conname, pg_get_constraintdef(k.oid)), k.oid
+    FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_type t ON t.oid = contypid
+    ORDER BY typname, conname";
+
+/// Returns queries that find the rows which violate a valid check that calls a user's function,
+/// with the OID and the name of that check.
+pub const VIOLATION_SEARCHES: &str = "
+    SELECT format('SELECT FROM (SELECT %s FROM public.%I) AS checked WHERE NOT (%s) LIMIT 1',
+        outputs, relname, pg_get_expr(conbin, conrelid)), k.oid, conname
+    FROM pg_catalog.pg_constraint k JOIN (
+        SELECT oid, oid, '*' FROM pg_catalog.pg_class
+        UNION ALL
+        SELECT atttypid, attrelid, format('%I AS value', attname) FROM pg_catalog.pg_attribute
+    ) AS input (owner_oid, table_oid, outputs) ON owner_oid = greatest(conrelid, contypid)
+    JOIN pg_catalog.pg_class c ON c.oid = table_oid AND relkind = 'r'
+    WHERE contype = 'c' AND convalidated AND k.oid IN (
+        SELECT objid FROM pg_catalog.pg_depend WHERE refclassid = 'pg_catalog.pg_proc'::regclass)";
 
 const INDEXES: &str = "
     SELECT pg_get_indexdef(indexrelid), indexrelid FROM pg_catalog.pg_index

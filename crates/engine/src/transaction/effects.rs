@@ -238,6 +238,10 @@ impl Effects {
         }
     }
 
+    pub fn clear_sequence_value(&mut self, session: &SessionState, sequence_id: u32) {
+        self.session_changes.update_values(session, |values| values.remove_value(sequence_id));
+    }
+
     /// Takes a session-level advisory lock. Returns whether it is held.
     pub fn acquire_session_lock(
         &mut self,

@@ -220,18 +220,18 @@ impl Host for Run<'_> {
         Ok((position.value, position.is_called))
     }
 
-    fn get_session_sequence_value(&self, sequence: Option<&Sequence>) -> Option<i64> {
-        let id = sequence.map(|sequence| sequence.id);
-        let connection = &self.workspace.connection;
-        // After a change of schema, the catalog may lack a sequence that this run has created.
-        let may_exist = |&id: &u32| {
-            connection.schema.is_none() || connection.catalog.find_sequence(id).is_some()
-        };
-        let read_value = || {
-            let values = self.transaction.session.sequence_values.borrow();
-            Ok(id.or(values.last_sequence_id.filter(may_exist)).and_then(|id| values.get_value(id)))
-        };
+    fn get_session_sequence_value(&self, &Sequence { id, .. }: &Sequence) -> Option<i64> {
+        let read_value = || Ok(self.transaction.session.sequence_values.borrow().get_value(id));
         self.make_call(Call::GetSessionSequenceValue { id }, read_value).ok()?
+    }
+
+    fn clear_session_sequence_value(&self, sequence_id: u32) {
+        self.effects.borrow_mut().clear_sequence_value(&self.transaction.session, sequence_id);
+    }
+
+    fn get_last_sequence_id(&self) -> Option<u32> {
+        let read_id = || Ok(self.transaction.session.sequence_values.borrow().last_sequence_id);
+        self.make_call(Call::GetLastSequenceId, read_id).ok()?
     }
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {

@@ -24,7 +24,8 @@ pub(super) enum Call {
     AdvanceSequence { id: u32 },
     SetSequence { id: u32, value: i64, is_called: bool },
     GetSequenceState { id: u32 },
-    GetSessionSequenceValue { id: Option<u32> },
+    GetSessionSequenceValue { id: u32 },
+    GetLastSequenceId,
     Advisory(AdvisoryRequest),
 }
 
@@ -39,6 +40,7 @@ impl Reply for () {}
 impl Reply for bool {}
 impl Reply for i64 {}
 impl Reply for Option<i64> {}
+impl Reply for Option<u32> {}
 impl Reply for Position {}
 
 impl Reply for Vec<u8> {

@@ -31,6 +31,10 @@ pub enum Definition {
         column: ColumnDefinition,
         constraints: Vec<ConstraintDefinition>,
     },
+    AddDomainCheck {
+        name: QualifiedName,
+        constraint: ConstraintDefinition,
+    },
     /// `REINDEX`, which has no effect because indexes do not bloat.
     Reindex {
         name: QualifiedName,
@@ -100,6 +104,7 @@ impl Definition {
             | Self::CreateView(CreateView { name, .. })
             | Self::CreateEnum { name, .. }
             | Self::CreateDomain { name, .. }
+            | Self::AddDomainCheck { name, .. }
             | Self::Reindex { name }
             | Self::CreateFunction(CreateFunction { name, .. })
             | Self::CreateTrigger(CreateTrigger { table: name, .. })

@@ -205,9 +205,15 @@ impl Parser<'_> {
     pub(super) fn parse_alter_code(&mut self) -> SqlResult<Definition> {
         let kind = self.parse_label()?;
         let object = self.parse_code_object(&kind)?;
+        if let CodeObject::Domain(name) = &object
+            && self.accept("add")
+        {
+            let constraint = self.parse_table_constraint()?;
+            return Ok(Definition::AddDomainCheck { name: name.clone(), constraint });
+        }
         if !self.accept_sequence(&["owner", "to"]) {
             return Err(self.create_unsupported_error(format!(
-                "ALTER {} other than OWNER TO",
+                "this form of ALTER {}",
                 kind.to_ascii_uppercase()
             )));
         }

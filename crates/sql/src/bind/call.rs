@@ -117,6 +117,9 @@ impl Binder<'_> {
         check_schema_exists(&call.name)?;
         if call.name.schema.is_none() {
             self.record_call(call.name.position, BoundCall::BuiltIn);
+            let types = get_types(&arguments);
+            self.findings.usage.has_converted_arguments |=
+                !call.is_star && find_built_in_signature(name, &types) != Some(types);
         }
         if name == "pg_typeof" && arguments.len() == 1 {
             return self.bind_type_of(arguments);

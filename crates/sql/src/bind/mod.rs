@@ -143,7 +143,7 @@ pub(crate) struct Usage {
     pub search_path: SearchPathUsage,
     /// The value of a literal depends on the time or the time zone.
     pub has_time_literals: bool,
-    /// An argument of a user's function does not have the type of its parameter.
+    /// An argument does not have the type of its parameter, so a new overload could match better.
     pub has_converted_arguments: bool,
     /// By character position. Recorded only if it is not `None`.
     pub names: Option<BTreeMap<u32, NameUse>>,

@@ -54,6 +54,16 @@ impl Recording {
         self.has_ambiguous_literal = literals.len() < literal_count;
     }
 
+    /// Returns the bindings of a definition that was created in an unknown session.
+    pub fn finish_legacy(mut self) -> Bindings {
+        for (position, text) in self.time_literals {
+            if let [data_type] = self.literal_types[&position][..] {
+                self.bindings.literals.insert(position, BoundLiteral::LegacyTime(text, data_type));
+            }
+        }
+        self.bindings
+    }
+
     /// Returns the bindings of a definition that is created in the session `context`.
     pub fn finish(&self, context: &dyn TimeContext) -> SqlResult<Rc<Bindings>> {
         if self.has_ambiguous_literal {

@@ -9,7 +9,8 @@ use super::call::{check_plain_call, create_undefined_error, find_built_in_signat
 use super::expression::get_declared_columns;
 use super::{Binder, Clause};
 use crate::catalog::{
-    BoundCall, Function, FunctionResult, Object, Oid, TypeDescriptor, ValueType, is_in_user_schema,
+    ArgumentCasts, BoundCall, Function, FunctionResult, Object, Oid, TypeDescriptor, ValueType,
+    is_in_user_schema,
 };
 use crate::routine::{Callee, extension, internal, is_advisory_function};
 use crate::tree::Expr;
@@ -42,24 +43,29 @@ impl<'a> Candidate<'a> {
     }
 
     fn describe_call(&self, argument_types: &[Type]) -> BoundCall {
-        let casts = self.types.iter().zip(argument_types).map(|(&target, &source)| {
-            (source != target && target != Type::Record).then_some(ValueType::Scalar(target))
-        });
-        BoundCall::User { function_id: self.function.id, argument_casts: casts.collect() }
+        let argument_casts = list_casts(argument_types, &self.types);
+        BoundCall::User { function_id: self.function.id, argument_casts }
     }
+}
+
+fn list_casts(argument_types: &[Type], parameter_types: &[Type]) -> ArgumentCasts {
+    let casts = argument_types.iter().zip(parameter_types).map(|(&source, &target)| {
+        (source != target && target != Type::Record).then_some(ValueType::Scalar(target))
+    });
+    casts.collect()
 }
 
 impl<'a> Binder<'a> {
     /// Returns `None` if neither the user nor an extension has a function with the name of `call`.
     pub(super) fn bind_user_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
         let name = &call.name.name;
-        if !is_in_user_schema(&call.name) {
+        if !is_in_user_schema(&call.name) || (name == "count" && call.is_star) {
             return Ok(None);
         }
         let (functions, is_bound): (Vec<_>, _) =
             match self.bindings.calls.get(&call.name.position.0) {
                 Some(BoundCall::BuiltIn) => return Ok(None),
-                Some(BoundCall::Extension) => (Vec::new(), true),
+                Some(BoundCall::Extension { .. }) => (Vec::new(), true),
                 Some(BoundCall::User { function_id, .. }) => {
                     (vec![self.catalog.get_function(*function_id)?], true)
                 }
@@ -87,11 +93,22 @@ impl<'a> Binder<'a> {
         let built_in = find_built_in_signature(name, &types).filter(|_| may_be_built_in);
         self.findings.usage.search_path.hides_user_function |=
             built_in.as_ref().is_some_and(|built_in| signatures.contains(&&built_in[..]));
+        let extension_signature = self
+            .find_extension_with(call)
+            .filter(|_| !is_bound && call.named_arguments.is_empty())
+            .and_then(|(_, extension)| {
+                let signatures = extension
+                    .functions
+                    .iter()
+                    .find(|function| function.builtin.name == name)?
+                    .signatures;
+                Some(signatures[select_overload(signatures, &types)?])
+            });
         // A built-in function comes first in the search path, so only a closer match beats it.
         let is_closer = |index: &usize| {
-            built_in.as_ref().is_none_or(|built_in| {
-                select_overload(&[built_in, signatures[*index]], &types) == Some(1)
-                    && built_in != signatures[*index]
+            built_in.as_deref().into_iter().chain(extension_signature).all(|other| {
+                select_overload(&[other, signatures[*index]], &types) == Some(1)
+                    && other != signatures[*index]
             })
         };
         match index.filter(is_closer) {
@@ -105,9 +122,10 @@ impl<'a> Binder<'a> {
                 self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
             }
             None if built_in.is_some() => self.bind_built_in_call(call, arguments).map(Some),
-            _ if signatures
-                .iter()
-                .any(|signature| select_overload(&[signature], &types).is_some()) =>
+            _ if extension_signature.is_none()
+                && signatures
+                    .iter()
+                    .any(|signature| select_overload(&[signature], &types).is_some()) =>
             {
                 Err(sql_error!(AMBIGUOUS_FUNCTION, "function {name} is not unique"))
             }
@@ -251,7 +269,6 @@ impl<'a> Binder<'a> {
     ) -> SqlResult<Expr> {
         let name = &call.name.name;
         check_plain_call(call)?;
-        self.record_call(call.name.position, BoundCall::Extension);
         let function = extension.functions.iter().find(|function| function.builtin.name == name);
         let function = function.ok_or_else(|| {
             SqlError::unsupported(format!("the function {name} of {}", extension.name))
@@ -259,6 +276,9 @@ impl<'a> Binder<'a> {
         let types = get_types(&arguments);
         let index = select_overload(function.signatures, &types)
             .ok_or_else(|| create_undefined_error(name, &types))?;
+        let argument_casts = list_casts(&types, function.signatures[index]);
+        self.record_call(call.name.position, BoundCall::Extension { argument_casts });
+        self.findings.usage.has_converted_arguments |= function.signatures[index] != types;
         self.findings.usage.object_ids.insert(id);
         self.findings.usage.search_path.finds_user_object |= call.name.schema.is_none();
         let arguments = self.coerce_all(arguments, function.signatures[index])?;

@@ -75,13 +75,12 @@ pub(crate) struct BoundFields {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum BoundCall {
     BuiltIn,
-    Extension,
-    User {
-        function_id: Oid,
-        /// For each argument, the type of its parameter if the argument has another.
-        argument_casts: Vec<Option<ValueType>>,
-    },
+    Extension { argument_casts: ArgumentCasts },
+    User { function_id: Oid, argument_casts: ArgumentCasts },
 }
+
+/// For each argument, the type of its parameter if the argument has another.
+pub(crate) type ArgumentCasts = Vec<Option<ValueType>>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum BoundLiteral {
@@ -94,13 +93,16 @@ pub(crate) enum BoundLiteral {
         data_type: Type,
         ids: Vec<Option<i64>>,
     },
+    /// A time literal from a catalog of version 1 or 2, which is still read in the time zone of
+    /// each session. See [`Catalog::bind_legacy_time_literals`].
+    LegacyTime(String, #[serde(with = "super::storage::type_as_oid")] Type),
 }
 
 impl BoundLiteral {
     /// Returns the content of a string literal that has the bound value in `catalog`.
     pub fn format(&self, catalog: &Catalog, format_oid: impl Fn(Oid, Type) -> String) -> String {
         let (data_type, ids) = match self {
-            Self::Time(text) => return text.clone(),
+            Self::Time(text) | Self::LegacyTime(text, _) => return text.clone(),
             Self::Names { data_type, ids } => (*data_type, ids),
         };
         let element_type = data_type.get_element_type().unwrap_or(data_type);

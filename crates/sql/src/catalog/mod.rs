@@ -22,7 +22,9 @@ use celldb_sql_parser::ast::{QualifiedName, TypeName};
 use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
-pub(crate) use bindings::{Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange};
+pub(crate) use bindings::{
+    ArgumentCasts, Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange,
+};
 pub(crate) use dependency::{Dependency, Item};
 pub use domain::Domain;
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};

@@ -2,15 +2,23 @@
 //!
 //! Each definition keeps the meaning that its names have when the catalog is loaded, which is the
 //! meaning that the previous release gave it. The next schema change saves the result. The session
-//! that created a definition is unknown, so its time literals still follow the session that uses it.
+//! that created a definition is unknown, so its time literals follow the session that uses it
+//! until the database gets a default time zone.
 
 use std::mem::take;
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlResult, check_interrupt};
+use celldb_sql_types::{
+    FixedTimeContext, SqlResult, TimeZone, Timestamp, Type, check_interrupt, format_text,
+    parse_text,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Bindings, Catalog, ColumnId, Item, Object, Oid, Table, Trigger, View};
+use super::{
+    Bindings, BoundLiteral, Catalog, ColumnId, Item, Object, Oid, StoredExpr, Table, Trigger, View,
+};
+use crate::bind::Recording;
+use crate::deparse::update_names;
 use crate::schema_support::{create_stored_expression, record_query, record_trigger_condition};
 
 /// What a view used in versions 1 and 2. It is empty after the upgrade.
@@ -65,6 +73,30 @@ impl Catalog {
         Ok(())
     }
 
+    /// Gives each [`BoundLiteral::LegacyTime`] the value that it has in `time_zone`.
+    pub(crate) fn bind_legacy_time_literals(&mut self, time_zone: &TimeZone) -> SqlResult<()> {
+        for mut object in self.get_objects().cloned().collect::<Vec<_>>() {
+            let bindings = object.get_bindings_mut().into_iter().map(Rc::make_mut);
+            for literal in bindings.flat_map(|bindings| bindings.literals.values_mut()) {
+                if let BoundLiteral::LegacyTime(text, data_type) = literal
+                    && let Some(value) = evaluate_time_literal(text, *data_type, time_zone)
+                {
+                    *literal = BoundLiteral::Time(value);
+                }
+            }
+            if self.get_object(object.get_id()) == Some(&object) {
+                continue;
+            }
+            for stored in object.get_expressions_mut() {
+                let text = update_names(&stored.text, &stored.bindings, self)?;
+                let bindings = Rc::new(stored.bindings.relocate(&stored.text, &text));
+                *stored = StoredExpr { bindings, ..text.try_into()? };
+            }
+            self.put_object(object);
+        }
+        Ok(())
+    }
+
     fn bind_legacy_view(&self, view: &mut View) -> SqlResult<()> {
         let usage = take(&mut view.legacy_usage);
         let mut visible_catalog = std::borrow::Cow::Borrowed(self);
@@ -81,7 +113,7 @@ impl Catalog {
             .or_else(|_| record_query(&view.query.query, self));
         let bindings = skip_invalid(recording)?.map_or_else(
             || create_unbound(usage.object_ids, usage.table_columns),
-            |recording| recording.bindings,
+            Recording::finish_legacy,
         );
         view.query.bindings = Rc::new(bindings);
         Ok(())
@@ -93,11 +125,21 @@ impl Catalog {
         let columns = usage.column_ids.into_iter().map(|id| (table_id, id)).collect();
         let recording = skip_invalid(record_trigger_condition(trigger, &condition, self))?;
         let bindings = recording
-            .map_or_else(|| create_unbound(usage.object_ids, columns), |found| found.bindings);
+            .map_or_else(|| create_unbound(usage.object_ids, columns), Recording::finish_legacy);
         condition.bindings = Some(Rc::new(bindings));
         trigger.condition = Some(condition);
         Ok(())
     }
+}
+
+/// Returns `None` for a literal such as `'now'`, because the time of its definition is unknown.
+fn evaluate_time_literal(text: &str, data_type: Type, time_zone: &TimeZone) -> Option<String> {
+    let evaluate = |transaction_time| {
+        let context = FixedTimeContext { time_zone: time_zone.clone(), transaction_time };
+        Some(format_text(&parse_text(text, data_type, &context).ok()?, &TimeZone::default()))
+    };
+    let value = evaluate(Timestamp(0))?;
+    (evaluate(Timestamp::from_unix_micros(0))? == value).then_some(value)
 }
 
 /// Returns `None` for a definition that a schema change has broken. It must not keep the rest of

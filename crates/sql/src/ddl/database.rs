@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::{
     AlterAction, Collation, ColumnChange, Definition, SettingChange, TableElement,
     join_setting_values,
 };
-use celldb_sql_types::{CaseMapping, SqlError, SqlResult, sql_error};
+use celldb_sql_types::{CaseMapping, SqlError, SqlResult, TimeZone, sql_error};
 
 use super::SchemaEditor;
 use crate::catalog::{CASE_MAPPING_SETTING, Catalog, ColumnDefault, IndexKeyValue, Object, Table};
@@ -60,6 +60,9 @@ impl SchemaEditor<'_> {
             ));
         }
         if settings != *self.catalog.get_settings() {
+            if let Some(name) = settings.values.get("timezone") {
+                self.catalog.bind_legacy_time_literals(&TimeZone::parse_setting(name)?)?;
+            }
             self.catalog.put_object(Object::Settings(settings));
         }
         Ok(())

@@ -1,9 +1,9 @@
-//! `CREATE DOMAIN`.
+//! `CREATE DOMAIN` and `ALTER DOMAIN ... ADD`.
 
 use celldb_sql_parser::ast::{
-    self, ColumnDefinition, ConstraintDefinition, ConstraintKind, QualifiedName,
+    self, CodeObject, ColumnDefinition, ConstraintDefinition, ConstraintKind, QualifiedName,
 };
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
 use super::column::check_column_type;
@@ -33,33 +33,62 @@ impl SchemaEditor<'_> {
             comment: None,
         };
         let scope = domain.create_scope();
-        let create_error =
-            || sql_error!(SYNTAX_ERROR, "a domain can have only a default, NOT NULL and checks");
+
         domain.default = match &column.default {
             Some(ast::ColumnDefault::Expression(value)) => {
                 Some(self.store_column_value(value, &Table::default(), &scope.columns[0])?)
             }
-            Some(_) => return Err(create_error()),
+            Some(_) => return Err(create_constraint_error()),
             None => None,
         };
         for constraint in constraints {
-            let ConstraintKind::Check(condition) = &constraint.kind else {
-                return Err(create_error());
-            };
-            let name = choose_check_name(&domain, constraint.name.as_deref())?;
-            let condition = self.store_condition(condition, &scope)?;
-            domain.checks.push(Check {
-                id: self.catalog.allocate_id()?,
-                name,
-                condition,
-                is_validated: true,
-                comment: None,
-            });
+            self.add_domain_check(&mut domain, constraint)?;
         }
-        domain.checks.sort_by(|left, right| left.name.cmp(&right.name));
         self.catalog.put_object(Object::Domain(domain));
         Ok(())
     }
+
+    pub(super) fn alter_domain(
+        &mut self,
+        name: &QualifiedName,
+        constraint: &ConstraintDefinition,
+    ) -> SqlResult<()> {
+        let id = self.resolve_code_object(&CodeObject::Domain(name.clone()))?;
+        let Some(mut domain) = self.catalog.get_object(id).and_then(Object::as_domain).cloned()
+        else {
+            return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain"));
+        };
+        let check = self.add_domain_check(&mut domain, constraint)?;
+        if check.is_validated {
+            self.validate_domain_check(&domain, &check)?;
+        }
+        self.catalog.put_object(Object::Domain(domain));
+        Ok(())
+    }
+
+    fn add_domain_check(
+        &mut self,
+        domain: &mut Domain,
+        constraint: &ConstraintDefinition,
+    ) -> SqlResult<Check> {
+        let ConstraintKind::Check(condition) = &constraint.kind else {
+            return Err(create_constraint_error());
+        };
+        let check = Check {
+            name: choose_check_name(domain, constraint.name.as_deref())?,
+            condition: self.store_condition(condition, &domain.create_scope())?,
+            id: self.catalog.allocate_id()?,
+            is_validated: !constraint.is_not_valid,
+            comment: None,
+        };
+        domain.checks.push(check.clone());
+        domain.checks.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(check)
+    }
+}
+
+fn create_constraint_error() -> SqlError {
+    sql_error!(SYNTAX_ERROR, "a domain can have only a default, NOT NULL and checks")
 }
 
 fn choose_check_name(domain: &Domain, name: Option<&str>) -> SqlResult<String> {

@@ -66,7 +66,9 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::CreateExtension { .. } => "CREATE EXTENSION",
         Definition::CreateDomain { .. } => "CREATE DOMAIN",
         Definition::Reindex { .. } => "REINDEX",
-        Definition::SetCodeOwner(CodeObject::Domain(_)) => "ALTER DOMAIN",
+        Definition::AddDomainCheck { .. } | Definition::SetCodeOwner(CodeObject::Domain(_)) => {
+            "ALTER DOMAIN"
+        }
         Definition::SetCodeOwner(_) => "ALTER FUNCTION",
         Definition::DropCode { objects, .. } => match objects.first() {
             Some(CodeObject::Trigger { .. }) => "DROP TRIGGER",
@@ -139,6 +141,7 @@ pub(crate) fn execute(
         Definition::CreateDomain { name, column, constraints } => {
             editor.create_domain(name, column, constraints)?
         }
+        Definition::AddDomainCheck { name, constraint } => editor.alter_domain(name, constraint)?,
         Definition::Reindex { name } => editor.resolve_relation(name).map(drop)?,
         Definition::SetCodeOwner(object) => editor.resolve_code_object(object).map(drop)?,
         Definition::DropCode { objects, if_exists, is_cascade } => {

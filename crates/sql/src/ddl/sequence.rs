@@ -61,6 +61,7 @@ impl SchemaEditor<'_> {
         options: &[SequenceOption],
     ) -> SqlResult<Oid> {
         let id = self.catalog.allocate_id()?;
+        self.host.clear_session_sequence_value(id);
         let mut sequence = Sequence {
             id,
             name,

@@ -5,7 +5,7 @@ use celldb_sql_parser::{parse_query, quote_identifier};
 use celldb_sql_types::{SqlResult, Value, format_text, sql_error};
 
 use super::SchemaEditor;
-use crate::catalog::{Check, Column, ForeignKey, Table, USER_SCHEMA};
+use crate::catalog::{Check, Column, Domain, ForeignKey, Table, USER_SCHEMA};
 
 impl SchemaEditor<'_> {
     /// Returns `outputs` for the first row of `table`, aliased `checked`, that meets `condition`.
@@ -46,6 +46,29 @@ impl SchemaEditor<'_> {
             quote_identifier(&domain.name)
         );
         self.find_row(table, &outputs, "true").map(drop)
+    }
+
+    pub(super) fn validate_domain_check(&self, domain: &Domain, check: &Check) -> SqlResult<()> {
+        for table in self.catalog.get_tables() {
+            for column in table.columns.iter().filter(|column| column.domain_id == Some(domain.id))
+            {
+                let (table_name, name) = (&table.name, &column.name);
+                let condition = format!(
+                    "(SELECT NOT ({}) FROM (SELECT checked.{} AS {}) AS input)",
+                    check.condition.text,
+                    quote_identifier(name),
+                    Domain::VALUE_NAME
+                );
+                if self.find_row(table, "1", &condition)?.is_some() {
+                    let error = sql_error!(
+                        CHECK_VIOLATION,
+                        "column \"{name}\" of table \"{table_name}\" violates the new constraint"
+                    );
+                    return Err(error.with_table(table_name).with_column(name));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn validate_check(&self, table: &Table, check: &Check) -> SqlResult<()> {

@@ -33,9 +33,20 @@ pub(crate) fn add_conversions(
     catalog: &Catalog,
 ) -> SqlResult<String> {
     let mut text = BoundText::new(text, bindings, catalog)?;
-    text.write_literals(|literal| matches!(literal, BoundLiteral::Time(_)))?;
-    for (&position, call) in &bindings.calls {
-        text.write_argument_casts(text.editor.find_token(position)?, call);
+    text.write_conversions()?;
+    Ok(text.editor.apply_edits())
+}
+
+/// Like [`add_conversions`], and also qualifies the calls of built-in functions.
+pub(crate) fn make_explicit(
+    text: &str,
+    bindings: &Bindings,
+    catalog: &Catalog,
+) -> SqlResult<String> {
+    let mut text = BoundText::new(text, bindings, catalog)?;
+    text.write_conversions()?;
+    for (&position, _) in bindings.calls.iter().filter(|(_, call)| **call == BoundCall::BuiltIn) {
+        text.editor.insert_before(text.editor.find_token(position)?, "pg_catalog.");
     }
     Ok(text.editor.apply_edits())
 }
@@ -72,6 +83,14 @@ impl<'a> BoundText<'a> {
         self.write_literals(|_| true)
     }
 
+    fn write_conversions(&mut self) -> SqlResult<()> {
+        self.write_literals(|literal| matches!(literal, BoundLiteral::Time(_)))?;
+        for (&position, call) in &self.bindings.calls {
+            self.write_argument_casts(self.editor.find_token(position)?, call);
+        }
+        Ok(())
+    }
+
     fn write_literals(&mut self, is_selected: fn(&BoundLiteral) -> bool) -> SqlResult<()> {
         let Self { editor, bindings, catalog } = self;
         for (&position, literal) in bindings.literals.iter().filter(|entry| is_selected(entry.1)) {
@@ -102,7 +121,11 @@ impl<'a> BoundText<'a> {
 
     /// `start` is the first token of `call`.
     fn write_argument_casts(&mut self, start: usize, call: &BoundCall) {
-        let BoundCall::User { argument_casts, .. } = call else { return };
+        let (BoundCall::User { argument_casts, .. } | BoundCall::Extension { argument_casts }) =
+            call
+        else {
+            return;
+        };
         let Self { editor, catalog, .. } = self;
         let arguments = editor.split_list(editor.find_name_end(start) + 1);
         for (tokens, cast) in arguments.into_iter().zip(argument_casts) {

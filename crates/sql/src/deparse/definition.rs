@@ -129,7 +129,7 @@ pub(crate) fn format_domain_check(check: &Check, style: Style) -> SqlResult<Stri
         .map(|token| token.start..token.end)
         .collect();
     keywords.into_iter().for_each(|range| text[range].make_ascii_uppercase());
-    Ok(format!("CHECK ({text})"))
+    Ok(format!("CHECK ({text}){}", if check.is_validated { "" } else { " NOT VALID" }))
 }
 
 fn format_key_options(key: &IndexKey) -> String {

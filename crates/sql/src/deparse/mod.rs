@@ -8,7 +8,7 @@ mod routine;
 mod token_editor;
 mod view;
 
-pub(crate) use bound_text::{add_conversions, update_names};
+pub(crate) use bound_text::{add_conversions, make_explicit, update_names};
 pub(crate) use canonical::Canonicalizer;
 pub(crate) use definition::{
     format_constraint, format_domain_check, format_index, format_index_key, get_key_name,

@@ -4,7 +4,7 @@ use celldb_sql_types::{SqlResult, TimeContext};
 
 use super::{Plan, PlanSource};
 use crate::bind::{Parameters, Recording};
-use crate::deparse::add_conversions;
+use crate::deparse::make_explicit;
 
 impl Plan {
     /// Returns whether a literal gets its value from the time or the time zone of each execution.
@@ -35,6 +35,6 @@ impl Plan {
                 self.recording.get_or_init(|| Box::new(recording))
             }
         };
-        add_conversions(text, &recording.evaluate_time_literals(context)?, &self.catalog)
+        make_explicit(text, &recording.evaluate_time_literals(context)?, &self.catalog)
     }
 }

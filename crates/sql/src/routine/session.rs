@@ -137,7 +137,7 @@ fn get_current_value(
     environment: &Environment,
 ) -> SqlResult<Value> {
     let sequence = find_sequence(callee, arguments, environment)?;
-    environment.host.get_session_sequence_value(Some(sequence)).map(Value::Int).ok_or_else(|| {
+    environment.host.get_session_sequence_value(sequence).map(Value::Int).ok_or_else(|| {
         sql_error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
             "currval of sequence \"{}\" is not yet defined in this session",
@@ -147,9 +147,17 @@ fn get_current_value(
 }
 
 fn get_last_value(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
-    environment.host.get_session_sequence_value(None).map(Value::Int).ok_or_else(|| {
-        sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session")
-    })
+    let Environment { host, catalog, .. } = environment;
+    let sequence = host.get_last_sequence_id().and_then(|id| catalog.find_sequence(id));
+    sequence
+        .and_then(|sequence| host.get_session_sequence_value(sequence))
+        .map(Value::Int)
+        .ok_or_else(|| {
+            sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "lastval is not yet defined in this session"
+            )
+        })
 }
 
 fn set_sequence(

@@ -161,7 +161,11 @@ impl Host for TestHost {
         Ok(())
     }
 
-    fn get_session_sequence_value(&self, _sequence: Option<&Sequence>) -> Option<i64> {
+    fn get_session_sequence_value(&self, _sequence: &Sequence) -> Option<i64> {
+        None
+    }
+
+    fn get_last_sequence_id(&self) -> Option<u32> {
         None
     }
 

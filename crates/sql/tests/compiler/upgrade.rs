@@ -68,10 +68,19 @@ fn binds_the_definitions_of_version_1() {
 
 /// The time zone of the session that created the view is not stored.
 #[test]
-fn gives_no_value_to_an_old_time_literal() {
+fn binds_an_old_time_literal_in_the_first_default_time_zone() {
     let (mut database, _file) = open_fixture(VERSION_1);
-    let definition = database.run("SELECT pg_get_viewdef('due_invoices')").unwrap().concat();
-    assert!(definition.ends_with(">= '2025-01-01';"), "{definition}");
+    let name = database.run("SELECT current_database()").unwrap().concat();
+    for (setting, expected_literal) in [
+        ("lock_timeout = 5", "'2025-01-01';"),
+        ("timezone = 'Asia/Tokyo'", "'2024-12-31 15:00:00+00';"),
+        ("timezone = 'Europe/Paris'", "'2024-12-31 15:00:00+00';"),
+    ] {
+        database.run(&format!("ALTER DATABASE {name} SET {setting}")).unwrap();
+        let definition = database.run("SELECT pg_get_viewdef('due_invoices')").unwrap().concat();
+        assert!(definition.ends_with(expected_literal), "{definition}");
+    }
+    assert_eq!(database.run("TABLE due_invoices").unwrap(), ["1"]);
 }
 
 #[test]
