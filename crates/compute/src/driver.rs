@@ -51,6 +51,7 @@ impl Driver {
                 biased;
                 due_tick = schedule.wait_for_deadline() => if let Some(tick_count) = due_tick? {
                     self.tick(tick_count).context("the heartbeat thread has stopped")?;
+                    self.disconnect_dark_gateways();
                 },
                 event = self.log_channel.1.recv() => self.handle_event(event, Message::Log),
                 event = self.page_channel.1.recv() => self.handle_event(event, Message::Transfer),
@@ -108,6 +109,11 @@ impl Driver {
         }
         self.heartbeats.publish(owner.build_heartbeat());
         Some(())
+    }
+
+    fn disconnect_dark_gateways(&self) {
+        let gateways: Vec<_> = self.client.borrow_owner().list_dark_gateways().collect();
+        gateways.into_iter().for_each(|gateway| self.sessions.disconnect_gateway(gateway));
     }
 
     fn publish_problems(&self) {

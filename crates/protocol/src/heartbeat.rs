@@ -9,9 +9,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::map::GroupPlacement;
-use crate::{BootId, Epoch, GroupId, LogSpace, NodeId};
+use crate::{BootId, Epoch, GroupId, LogSpace, NodeId, ZoneId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the silence after which a whole zone counts as failed. Each of its nodes has then missed
+/// a heartbeat by at least half an interval.
+pub fn get_zone_timeout(failure_timeout: Duration) -> Duration {
+    (failure_timeout / 4).max(HEARTBEAT_INTERVAL * 3 / 2)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Heartbeat {
@@ -81,6 +87,10 @@ pub struct LogHeartbeat {
     pub impeded_owners: Vec<NodeId>,
     /// The nodes that keep answering the sender's probes much later than others of their role.
     pub slow_nodes: Vec<NodeId>,
+    /// The zone whose nodes fell silent together, while the sender went on hearing both others.
+    pub silent_zone: Option<ZoneId>,
+    /// The log nodes for which the sender's cold start would not wait.
+    pub absent_nodes: BTreeSet<NodeId>,
     /// One entry per voting replica, in ascending group order.
     pub replicas: Vec<ReplicaReport>,
 }

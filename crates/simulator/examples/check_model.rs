@@ -32,6 +32,9 @@ struct Arguments {
     disk_losses: u8,
     #[arg(long, default_value_t = 0)]
     grace_expiries: u8,
+    /// Replicas that a writer takes for dark.
+    #[arg(long, default_value_t = 0)]
+    suspicions: u8,
     #[arg(long, default_value_t = 0)]
     delayed_replies: u8,
 }
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         disk_losses,
         grace_expiries,
         member_changes,
+        suspicions,
         delayed_replies,
     } = Arguments::parse();
     let bounds = Bounds {
@@ -59,6 +63,7 @@ fn main() -> ExitCode {
         disk_losses,
         grace_expiries,
         member_changes,
+        suspicions,
         delayed_replies,
     };
     let start_time = Instant::now();

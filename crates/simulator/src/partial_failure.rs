@@ -19,7 +19,8 @@ const MAX_LINK_DELAY: Step = 2 * SECOND;
 /// between them, the heartbeats that trigger each, and the fetch of the first pages.
 const MAX_SEQUENTIAL_MESSAGE_COUNT: Step = 32;
 
-/// Runs one to three fault patterns in turn. After the last, survivors may restart or become slow.
+/// Runs one to three fault patterns in turn. After the last, survivors may restart or become slow,
+/// or the faulty zone may come and go.
 pub fn run_seed_with_partial_failures(seed: u64) -> Result<Statistics, Violation> {
     let mut run = PartialFailureRun::start(SmallRng::seed_from_u64(seed))?;
     for _ in 0..[1, 1, 1, 2, 2, 3][run.random.random_range(0..6)] {
@@ -31,7 +32,8 @@ pub fn run_seed_with_partial_failures(seed: u64) -> Result<Statistics, Violation
     }
     match run.random.random_range(0..8) {
         0 => run.restart_survivors()?,
-        1 => run.delay_survivor()?,
+        1 => run.delay_survivors()?,
+        2 => run.interrupt_zone()?,
         _ => {}
     }
     run.end_faults();
@@ -93,24 +95,50 @@ impl PartialFailureRun {
         self.verify_availability(0)
     }
 
-    /// Delays a log node that every quorum may need, and restarts a compute node. No timeout of the
-    /// protocol may keep the takeover from completing.
-    fn delay_survivor(&mut self) -> Result<(), Violation> {
+    /// Silences the faulty zone for moments that are around the zone timeout.
+    fn interrupt_zone(&mut self) -> Result<(), Violation> {
+        for _ in 0..self.random.random_range(1..8) {
+            self.end_faults();
+            self.cell.run_for(self.random.random_range(0..SECOND / 2))?;
+            let nodes = self.budget.zone_nodes.clone();
+            let is_paused = self.random.random();
+            self.start_fault(if is_paused {
+                Fault::Pause { nodes }
+            } else {
+                Fault::Isolate { nodes }
+            });
+            self.cell.run_for(self.random.random_range(0..SECOND / 2))?;
+        }
+        self.end_faults();
+        self.cell.environment.checker.count_event("interrupted zones");
+        self.verify_availability(0)
+    }
+
+    /// Delays a log node that every quorum may need, or all of its zone so that no repair helps, and
+    /// restarts a compute node. No timeout of the protocol may keep the takeover from completing.
+    fn delay_survivors(&mut self) -> Result<(), Violation> {
         let survivors = self.budget.list_survivors(&self.cell);
         let [log_node, compute_node] = [Role::Log, Role::Compute].map(|role| {
             let nodes =
                 self.cell.get_map().list_nodes(role).filter(|node| survivors.contains(node));
             nodes.choose(&mut self.random).expect("two zones survive")
         });
-        if self.random.random() {
+        let (map, is_whole_zone) = (self.cell.get_map(), self.random.random::<bool>());
+        let slow_nodes = Vec::from_iter(map.list_nodes(Role::Log).filter(|node| {
+            *node == log_node
+                || (is_whole_zone
+                    && survivors.contains(node)
+                    && map.nodes[node].zone == map.nodes[&log_node].zone)
+        }));
+        if is_whole_zone || self.random.random() {
             self.start_fault(Fault::Isolate { nodes: self.budget.list_nodes() });
         }
         let delay = self.random.random_range(0..=MAX_LINK_DELAY);
         let fault = if self.random.random() {
-            Fault::Delay { nodes: vec![log_node], delay }
+            Fault::Delay { nodes: slow_nodes, delay }
         } else {
             Fault::Impair {
-                senders: vec![log_node],
+                senders: slow_nodes,
                 recipients: survivors,
                 impairment: Impairment::Backlog(2 * delay),
             }

@@ -19,6 +19,11 @@ fn checks_competing_takeovers() {
 }
 
 #[test]
+fn checks_takeover_with_suspected_replica() {
+    check_model(3, Bounds { takeovers: 1, writes: 1, suspicions: 1, ..Bounds::default() });
+}
+
+#[test]
 fn checks_takeover_with_repair() {
     check_model(4, Bounds { takeovers: 1, repair_attempts: 1, ..Bounds::default() });
 }

@@ -52,8 +52,13 @@ fn passes_seeds_200_to_299_with_leases() {
 
 #[test]
 fn passes_seeds_0_to_199_with_partial_failures() {
-    let expected_events =
-        ["generations", "generations of the map", "restarts of survivors", "slow survivors"];
+    let expected_events = [
+        "generations",
+        "generations of the map",
+        "interrupted zones",
+        "restarts of survivors",
+        "slow survivors",
+    ];
     check_seeds(0..200, run_seed_with_partial_failures, &expected_events);
 }
 

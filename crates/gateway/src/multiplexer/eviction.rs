@@ -1,7 +1,8 @@
 //! The part of the multiplexer that ends sessions without waiting for their next request.
 
 use celldb_protocol::GroupId;
-use celldb_protocol::session::SessionId;
+use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, get_zone_timeout};
+use celldb_protocol::session::{SessionId, count_ticks};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Multiplexer;
@@ -51,11 +52,16 @@ impl Multiplexer {
     }
 
     /// A silent link does not count, because the owner releases its locks after the same timeout.
+    /// That is the zone timeout, if the other zones may take this one for dark.
     fn is_current(&self, group: GroupId, binding: Binding) -> bool {
+        let zone_tick_count =
+            count_ticks(get_zone_timeout(HEARTBEAT_INTERVAL * self.options.silence_tick_count));
+        let is_isolated = self.reachability.is_isolated_for(zone_tick_count);
         self.routes.get(&group).is_some_and(|route| route.owner.epoch == binding.epoch)
             && self
                 .links
                 .get(&binding.epoch.node)
+                .filter(|link| !(is_isolated && link.is_silent_for(zone_tick_count)))
                 .is_some_and(|link| link.is_live() && link.id.generation == binding.link_generation)
     }
 }

@@ -49,6 +49,10 @@ impl Link {
         self.received_count > 0 && self.silent_tick_count < self.silence_limit
     }
 
+    pub fn is_silent_for(&self, tick_count: u32) -> bool {
+        self.silent_tick_count >= tick_count
+    }
+
     pub fn is_relayed(&self) -> bool {
         self.next_hop != self.id.compute
     }

@@ -61,6 +61,11 @@ impl Reachability {
         self.coverage_ticks.extend(groups.into_iter().map(|group| (group, self.now)));
     }
 
+    /// Returns whether no other zone has been in contact for `tick_count` ticks.
+    pub fn is_isolated_for(&self, tick_count: u32) -> bool {
+        self.contact_ticks.values().max().is_some_and(|tick| self.now - tick >= tick_count.into())
+    }
+
     pub fn is_cut_off(&self, group: GroupId) -> bool {
         let is_silent = |tick: &&u64| self.now - **tick > self.silence_tick_count;
         let exceeds_timeout = |tick_count: u64, factor: f64| {

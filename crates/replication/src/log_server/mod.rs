@@ -90,12 +90,13 @@ impl LogServer {
     ) -> Result<Self, LogServerError> {
         let map_placement = load_map_placement(&store, &initial_map)?;
         let environment = Environment::new(options, store.get_used_bytes());
+        let peers = PeerHealth::load(environment.options.failure_timeout, &store)?;
         let mut server = Self {
             replicas: ReplicaHost::open(store, report, &environment)?,
             pages: PageFeed::default(),
             catch_up: CatchUp::default(),
             map_service: MapService::new(&environment.options, initial_map),
-            peers: PeerHealth::new(environment.options.failure_timeout),
+            peers,
             environment,
             is_heartbeat_due: true,
         };
@@ -162,7 +163,6 @@ impl LogServer {
         let reserved_copy_bytes = pages.list_feeds().map(GroupFeed::get_reserved_bytes).sum();
         let log_bytes = replicas.disk.store.get_used_bytes();
         environment.space.record_usage(log_bytes, reserved_copy_bytes, now);
-        self.is_heartbeat_due |= peers.witness.expire_entries(now);
         map_service.map_owner.tick(
             map.as_ref(),
             replicas.get_replica(GroupId::MAP),
@@ -170,6 +170,13 @@ impl LogServer {
             pages,
             &peers.witness,
             environment,
+        );
+        let owner = &map_service.map_owner.owner;
+        self.is_heartbeat_due |= peers.detect_failures(
+            owner.get_map(),
+            owner.get_health(),
+            &mut replicas.disk.store,
+            now,
         );
         replicas.tick(peers, pages, environment);
         if replicas.get_replica(GroupId::MAP).is_some_and(HostedReplica::is_recovering)
@@ -257,12 +264,13 @@ impl LogServer {
 
     fn handle_heartbeat(&mut self, sender: NodeId, heartbeat: Heartbeat) {
         let now = self.environment.now;
+        self.peers.zones.record_message(sender, now);
         match heartbeat {
             Heartbeat::Owner(heartbeat) => {
                 self.peers.witness.record_heartbeat(sender, heartbeat, now)
             }
             Heartbeat::Log(heartbeat) => {
-                self.peers.record_log_heartbeat(sender, now);
+                self.peers.absences.record_heartbeat(sender, now);
                 self.replicas.disk.clock.record_peer_value(sender, heartbeat.disk_clock);
                 self.observe_map_placement(&heartbeat.map_placement);
                 self.map_service.handle_log_heartbeat(sender, heartbeat, &mut self.environment);

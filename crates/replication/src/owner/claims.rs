@@ -38,8 +38,8 @@ impl Owner {
     /// Returns whether clients reach this node well, and a write quorum of `group` answers it in time.
     pub(super) fn is_well_connected(&self, group: GroupId) -> bool {
         let impaired_nodes = self.links.get_impaired_nodes();
-
-        !self.gateways.is_poorly_connected()
+        !self.misses_clients
+            && !self.gateways.is_poorly_connected()
             && has_write_quorum(&self.map.groups[&group].members, |node| {
                 !impaired_nodes.contains(&node) && self.health.get_report(node, group).is_some()
             })

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use celldb_protocol::{CellMap, NodeId};
 
+use super::FailureDetector;
 use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 
 /// A longer gap between two heartbeats means that packets were lost.
@@ -49,6 +50,14 @@ impl GatewayContacts {
 
     pub fn has_contact_within(&self, timeout: Tick, now: Tick) -> bool {
         self.contacts.values().any(|contact| now - contact.heard_at <= timeout)
+    }
+
+    pub fn list_dark_nodes(&self, detector: &FailureDetector) -> impl Iterator<Item = NodeId> {
+        let contacts = self
+            .contacts
+            .iter()
+            .filter(|(node, contact)| detector.is_dark(**node, contact.heard_at));
+        contacts.map(|(node, _)| *node)
     }
 
     /// Returns whether gateways reach this node, but without loss from at most one zone.

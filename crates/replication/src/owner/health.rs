@@ -7,12 +7,13 @@ use celldb_protocol::heartbeat::{LogHeartbeat, Progress, ReplicaReport};
 use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{CellMap, Epoch, GroupId, LogSpace, NodeId};
 
+use super::FailureDetector;
 use crate::quorum::{find_quorum_value, get_write_quorum, has_write_quorum};
 use crate::time::Tick;
 
 #[derive(Debug)]
 pub(crate) struct HealthView {
-    failure_timeout: Tick,
+    pub detector: FailureDetector,
     /// The latest heartbeat of each log node that has not timed out, and when it arrived.
     heartbeats: BTreeMap<NodeId, (LogHeartbeat, Tick)>,
     /// The owners that most log nodes hear from and that are not slow, and since when.
@@ -24,7 +25,7 @@ pub(crate) struct HealthView {
 impl HealthView {
     pub fn new(failure_timeout: Tick) -> Self {
         Self {
-            failure_timeout,
+            detector: FailureDetector::new(failure_timeout),
             heartbeats: BTreeMap::new(),
             healthy_owners: BTreeMap::new(),
             slow_nodes: BTreeMap::new(),
@@ -36,8 +37,12 @@ impl HealthView {
     }
 
     /// Expires heartbeats and recounts the votes on each node's health.
-    pub fn update(&mut self, now: Tick) {
-        self.heartbeats.retain(|_, (_, received_at)| now - *received_at <= self.failure_timeout);
+    pub fn update(&mut self, map: &CellMap, now: Tick) {
+        let zone_reports = (self.heartbeats.iter())
+            .filter_map(|(node, (heartbeat, _))| Some((*node, heartbeat.silent_zone?)));
+        self.detector.update(zone_reports, map, now);
+        self.heartbeats
+            .retain(|node, (_, received_at)| !self.detector.has_timed_out(*node, *received_at));
         self.slow_nodes = self
             .list_majority_votes(|heartbeat| &heartbeat.slow_nodes)
             .map(|node| (node, self.get_slow_since(node).unwrap_or(now)))
@@ -72,6 +77,15 @@ impl HealthView {
 
     pub fn get_heartbeat(&self, log_node: NodeId) -> Option<&LogHeartbeat> {
         self.heartbeats.get(&log_node).map(|(heartbeat, _)| heartbeat)
+    }
+
+    /// Returns whether this node hears `log_node`, or hears another log node that does.
+    pub fn is_heard_by_any(&self, log_node: NodeId) -> bool {
+        self.heartbeats.contains_key(&log_node)
+            || self
+                .heartbeats
+                .values()
+                .any(|(heartbeat, _)| heartbeat.healthy_owners.contains(&log_node))
     }
 
     pub fn get_report(&self, log_node: NodeId, group: GroupId) -> Option<&ReplicaReport> {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_protocol::log::LogBody;
 use celldb_protocol::{GroupId, NodeId};
 
+use super::FailureDetector;
 use crate::Outbox;
 use crate::lateness::{LatenessScore, find_late_threshold};
 use crate::time::Tick;
@@ -85,6 +86,13 @@ impl LinkMonitor {
         &self.impaired_nodes
     }
 
+    /// Iterates over the log nodes that fell silent together with their zone.
+    pub fn list_dark_nodes(&self, detector: &FailureDetector) -> impl Iterator<Item = NodeId> {
+        let links =
+            self.links.iter().filter(|(node, link)| detector.is_dark(**node, link.replied_at));
+        links.map(|(node, _)| *node)
+    }
+
     /// Returns the log nodes that are silent or lose most probes.
     pub fn list_unreachable_nodes(&self) -> BTreeSet<NodeId> {
         self.links
@@ -95,7 +103,6 @@ impl LinkMonitor {
     }
 
     /// Returns the latency of `log_node` if its replies keep arriving, however late. It has no
-    /// bound if most are lost. It has no
     /// bound if most are lost.
     pub fn get_latency(&self, log_node: NodeId, now: Tick) -> Option<Tick> {
         let link = self.links.get(&log_node)?;

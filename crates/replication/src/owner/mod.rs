@@ -4,6 +4,7 @@
 //! map. First open, failover and handoff all end in the same [`Writer::start`].
 
 mod claims;
+mod detector;
 mod fetcher;
 mod gateways;
 mod health;
@@ -23,6 +24,7 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
 use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber};
 
+pub(crate) use self::detector::{FailureDetector, count_zone_timeout_ticks};
 use self::fetcher::Fetcher;
 use self::gateways::GatewayContacts;
 pub(crate) use self::health::HealthView;
@@ -50,6 +52,7 @@ pub struct Owner {
     /// The groups whose succession order contains this node.
     eligible_groups: Vec<GroupId>,
     is_available: bool,
+    misses_clients: bool,
     writers: BTreeMap<GroupId, Writer>,
     /// The highest epoch that this process has used or been fenced by, per group.
     highest_epochs: BTreeMap<GroupId, Epoch>,
@@ -75,6 +78,7 @@ impl Owner {
             map: Arc::default(),
             eligible_groups: Vec::new(),
             is_available: true,
+            misses_clients: false,
             writers: BTreeMap::new(),
             highest_epochs: BTreeMap::new(),
             health: HealthView::new(failure_timeout),
@@ -123,9 +127,19 @@ impl Owner {
         self.gateways.has_contact_within(2 * self.failure_timeout, self.now)
     }
 
+    /// Iterates over the gateways that fell silent together with their zone.
+    pub fn list_dark_gateways(&self) -> impl Iterator<Item = NodeId> {
+        self.gateways.list_dark_nodes(&self.health.detector)
+    }
+
     /// An unavailable node claims nothing and starts no takeover, so that its groups move.
     pub fn set_available(&mut self, is_available: bool) {
         self.is_available = is_available;
+    }
+
+    /// A node that misses its clients is not well connected, so it yields its groups to one that is.
+    pub(crate) fn set_misses_clients(&mut self, misses_clients: bool) {
+        self.misses_clients = misses_clients;
     }
 
     /// Returns the writer of `group` if it is serving.
@@ -184,7 +198,10 @@ impl Owner {
 
     pub fn tick(&mut self, outbox: &mut Outbox) {
         self.now += 1;
-        self.health.update(self.now);
+        self.health.update(&self.map, self.now);
+        for log_node in self.links.list_dark_nodes(&self.health.detector) {
+            self.writers.values_mut().for_each(|writer| writer.suspect_replica(log_node));
+        }
         self.gateways.update(&self.map, self.now);
         self.writers.values_mut().for_each(|writer| writer.tick(outbox));
         if self.now.is_multiple_of(RETRY_TICKS) {

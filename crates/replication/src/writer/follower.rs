@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use celldb_protocol::map::Member;
-use celldb_protocol::{Lsn, Round};
+use celldb_protocol::{Lsn, NodeId, Round};
 
 use super::Writer;
 use crate::time::{TICKS_PER_SECOND, Tick};
@@ -23,6 +23,8 @@ pub(super) struct Follower {
     pub confirmed_round: Round,
     /// The oldest unanswered round and when it was sent.
     pub unanswered: Option<(Round, Tick)>,
+    /// Set when its zone goes dark, until its next reply.
+    is_suspected: bool,
     pub checkpoint_lsn: Lsn,
     pub has_current_pages: bool,
     pub is_disk_full: bool,
@@ -39,6 +41,7 @@ impl Follower {
             durable_lsn: None,
             confirmed_round: Round(0),
             unanswered: None,
+            is_suspected: false,
             checkpoint_lsn: Lsn::ZERO,
             has_current_pages: false,
             is_disk_full: false,
@@ -49,6 +52,7 @@ impl Follower {
 
     pub fn confirm_round(&mut self, round: Round) {
         self.confirmed_round = self.confirmed_round.max(round);
+        self.is_suspected = false;
         self.unanswered.take_if(|(unanswered_round, _)| *unanswered_round <= round);
     }
 
@@ -58,7 +62,8 @@ impl Follower {
     }
 
     pub fn is_responsive(&self, now: Tick) -> bool {
-        self.unanswered.is_none_or(|(_, sent_at)| now - sent_at < RESPONSE_TIMEOUT_TICKS)
+        !self.is_suspected
+            && self.unanswered.is_none_or(|(_, sent_at)| now - sent_at < RESPONSE_TIMEOUT_TICKS)
     }
 
     /// Discards what an earlier incarnation reported, since the replica may have lost its disk.
@@ -70,6 +75,14 @@ impl Follower {
 }
 
 impl Writer {
+    /// Stops sending records to `replica`, and makes it the last page source, until it answers.
+    pub fn suspect_replica(&mut self, replica: NodeId) {
+        if let Some(index) = self.find_follower(replica) {
+            let follower = &mut self.followers[index];
+            (follower.is_suspected, follower.has_current_pages) = (true, false);
+        }
+    }
+
     /// Returns whether the loss of a zone could leave only page replicas whose pages lag, so that
     /// the next owner would have to wait for them. One lagging replica delays nobody.
     pub fn has_lagging_pages(&self) -> bool {

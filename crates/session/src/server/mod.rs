@@ -192,6 +192,12 @@ impl SessionServer {
         })
     }
 
+    /// Closes the links to and through `gateway`, which releases the locks of their sessions.
+    pub fn disconnect_gateway(&self, gateway: NodeId) {
+        self.links.borrow_mut().handle_disconnect(gateway);
+        self.detach_closed_links();
+    }
+
     /// Detaches every session of `group`, which the node no longer serves, and ends any hold.
     pub fn drop_group(&self, group: GroupId) {
         self.detach_sessions(|attachment| attachment.group == group);
@@ -224,10 +230,7 @@ impl SessionServer {
                 sender.send(peer, &SessionMessage::ProbeReply)
             }
             Event::Message(..) => {}
-            Event::Disconnected(peer) => {
-                self.links.borrow_mut().handle_disconnect(peer);
-                self.detach_closed_links();
-            }
+            Event::Disconnected(peer) => self.disconnect_gateway(peer),
         }
     }
 

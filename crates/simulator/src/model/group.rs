@@ -119,6 +119,10 @@ impl Group {
         lsn
     }
 
+    pub fn suspect_replica(&mut self, writer: usize, node: u32) {
+        self.drive_writer(writer, |state, _| state.suspect_replica(NodeId(node)));
+    }
+
     pub fn is_superseded(&self, writer: usize) -> bool {
         self.writers[writer + 1..].iter().any(|later| later.is_serving())
     }

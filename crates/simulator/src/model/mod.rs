@@ -37,6 +37,8 @@ pub struct Bounds {
     /// Restarts with an empty or rolled-back disk.
     pub disk_losses: u8,
     pub grace_expiries: u8,
+    /// Replicas that a serving writer takes for dark, rightly or not.
+    pub suspicions: u8,
     /// All other replies arrive before the next event.
     pub delayed_replies: u8,
 }
@@ -69,6 +71,7 @@ pub enum Action {
     LearnPlacement { node: u32, generation: u32 },
     Restart { node: u32, content: DiskContent },
     EndGracePeriod { node: u32 },
+    Suspect { writer: usize, node: u32 },
 }
 
 impl GroupModel {
@@ -141,6 +144,11 @@ impl GroupModel {
         if remaining.disk_losses > 0 {
             let contents = [DiskContent::Empty, DiskContent::RolledBack];
             actions.extend(contents.map(|content| Action::Restart { node, content }));
+        }
+        if remaining.suspicions > 0 {
+            let writers =
+                (0..group.writers.len()).filter(|index| group.writers[*index].is_serving());
+            actions.extend(writers.map(|writer| Action::Suspect { writer, node }));
         }
         let is_recovering =
             matches!(replica_state, ReplicaState::Recovering | ReplicaState::Incomplete);
@@ -262,6 +270,11 @@ impl Model for GroupModel {
             Action::EndGracePeriod { node } => {
                 remaining.grace_expiries -= 1;
                 group.end_grace_period(node);
+            }
+            Action::Suspect { writer, node } => {
+                remaining.suspicions -= 1;
+                used_node = Some(node);
+                group.suspect_replica(writer, node);
             }
         }
         if used_node == Some(*first_unused_node)

@@ -1,5 +1,6 @@
 //! Named fault scenarios. Besides their own assertions, all run under the simulator's safety checks.
 
+mod dark_zones;
 mod harness;
 mod incidents;
 mod known_mistakes;

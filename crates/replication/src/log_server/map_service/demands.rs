@@ -59,6 +59,19 @@ impl<'a> Connectivity<'a> {
         }
     }
 
+    /// Returns whether most log nodes hear compute nodes of several zones, and this one does not. As
+    /// the owner of the map it would miss their demands.
+    pub fn misses_compute_nodes(&self, map: &CellMap) -> bool {
+        let spans_zones = |is_heard: &dyn Fn(&NodeId) -> bool| {
+            let nodes = map.list_nodes(Role::Compute).filter(is_heard);
+            BTreeSet::from_iter(nodes.map(|node| map.nodes[&node].zone)).len() > 1
+        };
+        spans_zones(&|node| self.health.get_healthy_since(*node).is_some())
+            && !spans_zones(&|node| {
+                self.compute_heartbeats.iter().any(|(sender, _)| sender == node)
+            })
+    }
+
     pub fn build_views(&self, group: GroupId, quality: LinkQuality) -> GroupViews {
         let build_view = |heartbeat: &OwnerHeartbeat| {
             let disconnected_nodes = match quality {

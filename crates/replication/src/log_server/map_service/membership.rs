@@ -13,7 +13,9 @@ use crate::quorum::has_write_quorum;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
 /// A change interrupts the owner of the map, so it comes after the urgent repairs of other groups.
-const ABSENCE_TICKS: Tick = 2 * TICKS_PER_SECOND;
+const ABSENCE_TICKS: Tick = TICKS_PER_SECOND;
+/// The pause between two additions of one node, which doubles.
+const ADDITION_INTERVAL_TICKS: Tick = 2 * TICKS_PER_SECOND;
 
 #[derive(Debug)]
 pub(super) struct MapMembership {
@@ -62,7 +64,9 @@ impl MapMembership {
             health.get_heartbeat(*node).is_some_and(|heartbeat| heartbeat.is_healthy)
         });
         candidates.retain(|node| {
-            self.additions.get(node).is_none_or(|backoff| backoff.has_elapsed(ABSENCE_TICKS, now))
+            self.additions
+                .get(node)
+                .is_none_or(|backoff| backoff.has_elapsed(ADDITION_INTERVAL_TICKS, now))
         });
         let list_absent_members = |delay| {
             let absences = self.absent_since.iter().filter(|(_, since)| now - **since >= delay);

@@ -46,7 +46,7 @@ impl MapOwner {
             initial_map,
             editor: None,
             awaited_marker: None,
-            planner: RepairPlanner::new(options.replace_delay),
+            planner: RepairPlanner::new(options.node, options.replace_delay),
             membership: MapMembership::new(options.replace_delay),
             repairs: RepairWriters::new(options.node, options.boot),
         }
@@ -170,6 +170,7 @@ impl MapOwner {
         self.repairs.drive_writers(map, self.editor.as_mut(), outbox);
         if now.is_multiple_of(HEARTBEAT_TICKS) {
             let connectivity = Connectivity::collect(map, &self.owner, witness);
+            let misses_compute_nodes = connectivity.misses_compute_nodes(map);
             self.planner.observe_cell(map, &connectivity, *now);
             self.membership.observe_cell(map, connectivity.health, *now);
             if let Some(editor) = &mut self.editor {
@@ -190,6 +191,7 @@ impl MapOwner {
                 );
                 self.planner.record_preemption(*now);
             }
+            self.owner.set_misses_clients(misses_compute_nodes);
         }
     }
 

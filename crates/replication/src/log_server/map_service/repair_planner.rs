@@ -12,10 +12,14 @@ use super::demands::{Connectivity, LinkQuality};
 use super::editor::MapEditor;
 use super::page_copies::{has_space_for_pages, plan_demotion, plan_promotion};
 use crate::backoff::Backoff;
-use crate::time::{TICKS_PER_SECOND, Tick};
+use crate::quorum::has_write_quorum;
+use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 
 /// A group that does not commit is repaired once that has been demanded for this long.
 const URGENT_REPAIR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
+/// The same if no log node hears a write quorum of its members. No other owner could serve it, so
+/// this only gives a crashed process the time to restart.
+const LOST_QUORUM_DELAY_TICKS: Tick = TICKS_PER_SECOND / 2;
 /// The same for a group that commits. It doubles with each repair, because a new member is busy
 /// catching up and may be the next one that is slow.
 const SLOW_REPAIR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND;
@@ -24,6 +28,8 @@ const SLOW_REPAIR_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND;
 const REPAIR_INTERVAL_TICKS: Tick = TICKS_PER_SECOND / 4;
 /// How long the owner of the map has for a repair that another log node could do.
 const OVERDUE_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
+/// Nodes that take the map over together know after this long which of them has won.
+const PREEMPTION_RESULT_TICKS: Tick = 3 * HEARTBEAT_TICKS;
 /// Repairs that can wait interrupt their group's owner, so they start one at a time.
 const VOLUNTARY_CHANGE_INTERVAL_TICKS: Tick = TICKS_PER_SECOND;
 
@@ -39,24 +45,29 @@ struct GroupTimers {
 
 #[derive(Debug)]
 pub(super) struct RepairPlanner {
+    node: NodeId,
     replace_delay: Tick,
     unhealthy_since: BTreeMap<NodeId, Tick>,
     timers: BTreeMap<GroupId, GroupTimers>,
     /// The highest known epoch of the map group, and since when it is known.
     map_epoch: (Epoch, Tick),
-    /// Grows each time that this node takes the map over for an overdue repair.
+    /// Grows each time that this node wins the map for an overdue repair. The nodes that lost to it
+    /// then come first, in case it fails.
     preemptions: Backoff,
+    preempted_at: Option<Tick>,
     voluntary_change_at: Tick,
 }
 
 impl RepairPlanner {
-    pub fn new(replace_delay: Tick) -> Self {
+    pub fn new(node: NodeId, replace_delay: Tick) -> Self {
         Self {
+            node,
             replace_delay,
             unhealthy_since: BTreeMap::new(),
             timers: BTreeMap::new(),
             map_epoch: Default::default(),
             preemptions: Backoff::default(),
+            preempted_at: None,
             voluntary_change_at: 0,
         }
     }
@@ -75,6 +86,11 @@ impl RepairPlanner {
             if report.promised > self.map_epoch.0 {
                 self.map_epoch = (report.promised, now);
             }
+        }
+        if self.preempted_at.take_if(|time| now - *time >= PREEMPTION_RESULT_TICKS).is_some()
+            && self.map_epoch.0.node == self.node
+        {
+            self.preemptions.record_attempt(now);
         }
         for group in list_data_groups(map) {
             self.timers.entry(group).or_default().update(group, map, connectivity, now);
@@ -95,7 +111,7 @@ impl RepairPlanner {
     }
 
     pub fn record_preemption(&mut self, now: Tick) {
-        self.preemptions.record_attempt(now);
+        self.preempted_at = Some(now);
     }
 
     pub fn apply_due_changes(
@@ -202,7 +218,10 @@ impl GroupTimers {
         }
         let is_demanded = connectivity.find_demanded_target(group, map).is_some();
         self.demanded_since = is_demanded.then(|| self.demanded_since.unwrap_or(now));
+        let is_quorum_lost =
+            !has_write_quorum(&placement.members, |node| connectivity.health.is_heard_by_any(node));
         let delay = match connectivity.health.find_claim(group, placement) {
+            _ if is_quorum_lost => LOST_QUORUM_DELAY_TICKS,
             Some((Progress::Timely | Progress::Slow, _)) => {
                 SLOW_REPAIR_DELAY_TICKS * self.backoff.get_factor(now)
             }

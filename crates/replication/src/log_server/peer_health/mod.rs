@@ -1,46 +1,59 @@
 //! Peer health: what a log node observes of the other nodes, and repeats in its heartbeats.
 
+mod absence;
 mod latency;
-mod seen_peers;
 mod witness;
+mod zones;
 
+use celldb_protocol::encoding::DecodeError;
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::map::Role;
 use celldb_protocol::{CellMap, NodeId};
+use celldb_storage::LogStore;
 
+pub use self::absence::ABSENT_NODES_KEY;
+use self::absence::AbsenceTracker;
 use self::latency::{LatencyMonitor, PROBE_TICKS};
-use self::seen_peers::SeenPeers;
 pub use self::witness::OwnerWitness;
+use self::zones::ZoneMonitor;
 use super::environment::Environment;
-use crate::time::Tick;
+use crate::owner::HealthView;
+use crate::time::{HEARTBEAT_TICKS, Tick};
 
 #[derive(Debug)]
 pub struct PeerHealth {
     pub witness: OwnerWitness,
     latency: LatencyMonitor,
-    seen_peers: SeenPeers,
+    pub absences: AbsenceTracker,
+    pub zones: ZoneMonitor,
 }
 
 impl PeerHealth {
-    pub fn new(failure_timeout: Tick) -> Self {
-        Self {
-            witness: OwnerWitness::new(failure_timeout),
+    pub fn load(failure_timeout: Tick, store: &LogStore) -> Result<Self, DecodeError> {
+        Ok(Self {
+            witness: OwnerWitness::default(),
             latency: LatencyMonitor::default(),
-            seen_peers: SeenPeers::default(),
-        }
+            absences: AbsenceTracker::load(store)?,
+            zones: ZoneMonitor::new(failure_timeout),
+        })
     }
 
-    pub fn record_log_heartbeat(&mut self, peer: NodeId, now: Tick) {
-        self.seen_peers.record_heartbeat(peer, now);
+    /// Call it once per tick. Returns whether there is news that the next heartbeat must not wait with.
+    pub fn detect_failures(
+        &mut self,
+        map: &CellMap,
+        health: &HealthView,
+        store: &mut LogStore,
+        now: Tick,
+    ) -> bool {
+        if now.is_multiple_of(HEARTBEAT_TICKS) {
+            self.absences.update(map, health, store, now);
+        }
+        self.zones.update(map) | self.witness.expire_entries(&health.detector)
     }
 
     pub fn record_probe_reply(&mut self, peer: NodeId, sent_at: Tick, now: Tick) {
         self.latency.record_reply(peer, sent_at, now);
-    }
-
-    /// Returns whether recoveries should stop waiting for `peer`, which has never been heard.
-    pub fn is_absent(&self, peer: NodeId, now: Tick) -> bool {
-        self.seen_peers.is_absent(peer, now)
     }
 
     pub fn list_slow_nodes(&self) -> Vec<NodeId> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use celldb_protocol::heartbeat::{OwnerHeartbeat, Progress};
 use celldb_protocol::{Epoch, GroupId, NodeId};
 
+use crate::owner::FailureDetector;
 use crate::time::Tick;
 
 #[derive(Debug)]
@@ -14,9 +15,8 @@ struct Claim {
     seen_at: Tick,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct OwnerWitness {
-    failure_timeout: Tick,
     /// The last heartbeat in which each owner reported itself healthy, and when it arrived.
     healthy_owners: BTreeMap<NodeId, (OwnerHeartbeat, Tick)>,
     /// The highest epoch of each group that was promised or claimed.
@@ -24,10 +24,6 @@ pub struct OwnerWitness {
 }
 
 impl OwnerWitness {
-    pub fn new(failure_timeout: Tick) -> Self {
-        Self { failure_timeout, healthy_owners: BTreeMap::new(), claims: BTreeMap::new() }
-    }
-
     pub fn record_heartbeat(&mut self, owner: NodeId, heartbeat: OwnerHeartbeat, now: Tick) {
         for claim in &heartbeat.claims {
             self.record_claim(claim.group, claim.epoch, claim.progress, now);
@@ -51,10 +47,10 @@ impl OwnerWitness {
     }
 
     /// Removes the entries that have timed out, and returns whether there were any.
-    pub fn expire_entries(&mut self, now: Tick) -> bool {
+    pub fn expire_entries(&mut self, detector: &FailureDetector) -> bool {
         let entry_count = self.healthy_owners.len() + self.claims.len();
-        self.healthy_owners.retain(|_, (_, seen_at)| now - *seen_at <= self.failure_timeout);
-        self.claims.retain(|_, claim| now - claim.seen_at <= self.failure_timeout);
+        self.healthy_owners.retain(|owner, (_, seen_at)| !detector.has_timed_out(*owner, *seen_at));
+        self.claims.retain(|_, claim| !detector.has_timed_out(claim.epoch.node, claim.seen_at));
         self.healthy_owners.len() + self.claims.len() < entry_count
     }
 

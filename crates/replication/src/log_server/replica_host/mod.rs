@@ -23,7 +23,7 @@ use self::tail_throttle::TailThrottle;
 use super::environment::{Environment, LogServerOptions};
 use super::map_service::MAP_PLACEMENT_KEY;
 use super::page_feed::PageFeed;
-use super::peer_health::PeerHealth;
+use super::peer_health::{ABSENT_NODES_KEY, PeerHealth};
 use crate::replica::decode_metadata;
 use crate::{Outbox, Replica, ReplicaLog, ReplicaMetadata};
 
@@ -44,7 +44,9 @@ impl ReplicaHost {
         let mut disk = LogDisk::new(environment.options.node, store)?;
         let mut replicas = BTreeMap::new();
         let mut groups = disk.store.list_groups();
-        groups.retain(|group| ![DISK_CLOCK_KEY, INVENTORY_KEY, MAP_PLACEMENT_KEY].contains(group));
+        groups.retain(|group| {
+            ![ABSENT_NODES_KEY, DISK_CLOCK_KEY, INVENTORY_KEY, MAP_PLACEMENT_KEY].contains(group)
+        });
         for group in groups {
             let Some(bytes) = disk.store.get_metadata(group) else {
                 disk.store.remove_group(group);
@@ -80,7 +82,7 @@ impl ReplicaHost {
 
     pub fn tick(&mut self, peers: &PeerHealth, pages: &PageFeed, environment: &mut Environment) {
         for hosted in self.replicas.values_mut() {
-            hosted.replica.end_grace_period(|peer| peers.is_absent(peer, environment.now));
+            hosted.replica.end_grace_period(|peer| peers.absences.is_absent(peer, environment.now));
             hosted.drive_replica(&mut self.disk, pages, environment, Replica::tick);
             hosted.truncate_log(pages.get_feed(hosted.group), &mut self.disk, environment);
         }
