@@ -160,24 +160,27 @@ def check_pgbench(cell: Cell, url: str) -> None:
         )
 
 
-def build_clients(jdbc_jar: Path) -> dict[str, Command]:
+def install_node_packages() -> None:
     run_command("npm", "ci", "--silent", "--prefix", DIRECTORY)
     run_command("npm", "run", "--silent", "--prefix", DIRECTORY, "check")
+
+
+def build_example(name: str) -> Command:
+    """Returns the command that runs the example `name` of the gateway crate."""
     manifest = DIRECTORY.parents[1] / "crates/gateway/Cargo.toml"
-    example: Command = [
-        "--quiet",
-        "--manifest-path",
-        manifest,
-        "--example",
-        "tokio_postgres_client",
-    ]
-    run_command("cargo", "build", *example)
+    options: Command = ["--quiet", "--manifest-path", manifest, "--example", name]
+    run_command("cargo", "build", *options)
+    return ["cargo", "run", *options, "--"]
+
+
+def build_clients(jdbc_jar: Path) -> dict[str, Command]:
+    install_node_packages()
     return {
         "psycopg": [sys.executable, DIRECTORY / "psycopg_client.py"],
         "asyncpg": [sys.executable, DIRECTORY / "asyncpg_client.py"],
         "node-postgres": ["node", DIRECTORY / "node_client.mjs"],
         "jdbc": ["java", "-cp", jdbc_jar, DIRECTORY / "JdbcClient.java"],
-        "tokio-postgres": ["cargo", "run", *example, "--"],
+        "tokio-postgres": build_example("tokio_postgres_client"),
     }
 
 

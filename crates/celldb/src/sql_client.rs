@@ -1,5 +1,7 @@
 //! SQL connections of commands to the region's databases.
 
+use std::time::Duration;
+
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_transport::load_gateway_client_tls;
@@ -13,6 +15,8 @@ pub async fn connect_to_database(config: &RegionConfig, url: &str) -> anyhow::Re
 
 async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
     let mut options: Config = url.parse()?;
+    // An import or export cannot continue on another gateway, so it gains nothing by giving up early.
+    options.tcp_user_timeout(Duration::ZERO);
     let Some(files) = config.security.get_tls_files(&config.control.name) else {
         let (client, connection) = options.connect(NoTls).await?;
         tokio::spawn(connection);

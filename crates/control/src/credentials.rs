@@ -15,8 +15,9 @@ use ring::{digest, hmac, pbkdf2};
 /// A 128-bit password needs no stretching, but some drivers refuse fewer iterations.
 const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 const PASSWORD_BYTES: usize = 16;
-/// Without it, libpq waits forever for a dark gateway. 2 is the lowest value that it accepts.
-const URL_PARAMETERS: &str = "connect_timeout=2";
+/// Without them, libpq waits for many minutes for a dark gateway. See `journal/client-timeouts.md`.
+const URL_PARAMETERS: &str =
+    "connect_timeout=2&tcp_user_timeout=1000&keepalives_idle=1&keepalives_interval=1";
 /// The strictest mode that needs no file on the client. The default falls back to plaintext.
 const TLS_URL_PARAMETER: &str = "&sslmode=require";
 
@@ -120,7 +121,7 @@ mod tests {
             let hosts = ports.map(|port| format!("127.0.0.1:{port}")).join(",");
             assert_eq!(
                 build_url(&config, &config.cells[0], DatabaseId(database), &entry),
-                format!("postgresql://shop:{password}@{hosts}/shop?connect_timeout=2")
+                format!("postgresql://shop:{password}@{hosts}/shop?{URL_PARAMETERS}")
             );
         }
     }

@@ -95,7 +95,7 @@ impl Connection<'_> {
         stream: &mut ClientStream,
         mut is_busy: bool,
     ) -> Result<Bytes, ConnectionEnd> {
-        let Registration { id, ref mailbox, ref throttle, .. } = self.registration;
+        let Registration { id, ref mailbox, ref throttle, mut keepalive, .. } = self.registration;
         let mut scanner = RequestScanner::default();
         let mut state_memory = WorkingMemory::new(&self.registration.accounts.session_state);
         loop {
@@ -112,9 +112,19 @@ impl Connection<'_> {
                     result?;
                     continue;
                 }
+                () = self.gateway.ticks.notified(), if is_busy => {
+                    if !should_read {
+                        stream.read_ahead()?;
+                    }
+                    if let Some(message) = keepalive.handle_tick() {
+                        stream.write_output(&message).await?;
+                    }
+                    continue;
+                }
             };
             match delivery {
                 Delivery::Partial(data) => {
+                    keepalive.record_output(&data);
                     stream.write_output(&data).await?;
                     if mailbox.is_empty() {
                         self.gateway
@@ -122,6 +132,7 @@ impl Connection<'_> {
                     }
                 }
                 Delivery::Last(data) => {
+                    keepalive.record_output(&data);
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
                     stream.write_output(&data).await?;

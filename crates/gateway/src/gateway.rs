@@ -17,7 +17,7 @@ use celldb_quota::Account;
 use celldb_sql_types::{SqlResult, SqlState};
 use celldb_transport::{Event, Sender, set_problem};
 use rand::Rng;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_rustls::TlsAcceptor;
 
 use crate::cancellation::PendingLookups;
@@ -25,6 +25,7 @@ use crate::clients::{Client, ClientTable};
 use crate::databases::{DatabaseIndex, check_quarantine, create_deletion_error, find_entry};
 use crate::forwarding::Forwarder;
 use crate::handshake::AuthenticatedClient;
+use crate::keepalive::Keepalive;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, ExportedSession, Multiplexer, MultiplexerOptions};
 use crate::quotas::Quotas;
@@ -41,6 +42,7 @@ pub struct Registration {
     pub mailbox: Rc<Mailbox>,
     pub throttle: Rc<RequestThrottle>,
     pub accounts: Quotas<Account>,
+    pub keepalive: Keepalive,
 }
 
 pub struct Gateway {
@@ -52,6 +54,8 @@ pub struct Gateway {
     pub pending_lookups: PendingLookups,
     /// Whether the gateway is cut off from every group.
     pub is_isolated: watch::Sender<bool>,
+    /// Wakes the connections that wait for a reply, once per heartbeat interval.
+    pub ticks: Notify,
     multiplexer: RefCell<Multiplexer>,
     clients: RefCell<ClientTable>,
     active_sessions: ConcurrencyMeter,
@@ -73,6 +77,7 @@ impl Gateway {
             peer_gateways: options.peer_gateways.keys().copied().collect(),
             pending_lookups: PendingLookups::default(),
             is_isolated: watch::Sender::new(false),
+            ticks: Notify::new(),
             multiplexer: RefCell::new(Multiplexer::new(options)),
             clients: RefCell::new(ClientTable::new(settings)),
             sender,
@@ -131,6 +136,7 @@ impl Gateway {
         self.clients.borrow().publish_usage();
         self.pending_lookups.borrow_mut().retain(|_, lookup| !lookup.is_closed());
         self.publish_health();
+        self.ticks.notify_waiters();
     }
 
     fn publish_health(&self) {
@@ -188,7 +194,8 @@ impl Gateway {
         &self,
         AuthenticatedClient { startup, database, .. }: AuthenticatedClient,
     ) -> SqlResult<Registration> {
-        self.register_session(database, |multiplexer, group, lsn_offset, cancel_key| {
+        let keepalive = Keepalive::from_settings(&startup.settings)?;
+        self.register_session(database, keepalive, |multiplexer, group, lsn_offset, cancel_key| {
             let state = SessionState {
                 user: startup.user,
                 database_name: startup.database,
@@ -206,7 +213,8 @@ impl Gateway {
         database: DatabaseId,
         mut session: ExportedSession,
     ) -> SqlResult<Registration> {
-        self.register_session(database, |multiplexer, group, lsn_offset, _| {
+        let keepalive = Keepalive::from_settings(&session.state.startup_settings)?;
+        self.register_session(database, keepalive, |multiplexer, group, lsn_offset, _| {
             session.state.lsn_offset = lsn_offset;
             multiplexer.import_session(group, database, session)
         })
@@ -215,6 +223,7 @@ impl Gateway {
     fn register_session(
         &self,
         database: DatabaseId,
+        keepalive: Keepalive,
         open_session: impl FnOnce(&mut Multiplexer, GroupId, u64, CancelKey) -> SessionId,
     ) -> SqlResult<Registration> {
         self.check_admission(database)?;
@@ -236,7 +245,7 @@ impl Gateway {
         if !map.databases.contains_key(&database) {
             self.update_multiplexer(|multiplexer| multiplexer.suspend_session(id));
         }
-        Ok(Registration { id, database, cancel_key, mailbox, throttle, accounts })
+        Ok(Registration { id, database, cancel_key, mailbox, throttle, accounts, keepalive })
     }
 
     pub fn unregister_client(&self, id: SessionId) {

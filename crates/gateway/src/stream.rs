@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::task::{Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +12,8 @@ use celldb_quota::{Account, Charge};
 use celldb_sql_types::{SqlError, SqlResult};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_rustls::TlsAcceptor;
+
+use crate::read_ahead::{READ_AHEAD_BYTES_PER_TICK, ReadAheadQueue};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -58,15 +60,26 @@ pub struct ClientStream {
     input: Vec<u8>,
     /// For `input` and the request in flight, once the client's database is known.
     charge: Option<Charge>,
+    /// Follows `input`. Present once the client's database is known.
+    read_ahead: Option<ReadAheadQueue>,
+    /// The bytes that have left the socket since the last call of `read_ahead`.
+    recent_byte_count: usize,
 }
 
 impl ClientStream {
     pub fn new(socket: impl Socket + 'static) -> Self {
-        Self { socket: Box::new(socket), input: Vec::new(), charge: None }
+        Self {
+            socket: Box::new(socket),
+            input: Vec::new(),
+            charge: None,
+            read_ahead: None,
+            recent_byte_count: 0,
+        }
     }
 
     pub fn set_account(&mut self, account: &Account) {
         self.charge = Some(account.create_charge());
+        self.read_ahead = Some(ReadAheadQueue::new(account));
     }
 
     pub fn get_socket(&mut self) -> &mut impl Socket {
@@ -84,6 +97,12 @@ impl ClientStream {
         std::mem::replace(&mut self.input, rest).into()
     }
 
+    /// Removes all that has been read from the socket.
+    pub fn take_all_input(&mut self) -> Bytes {
+        while self.pop_read_ahead() {}
+        self.take_input(self.input.len())
+    }
+
     pub fn release_taken_input(&mut self) {
         if let Some(charge) = &mut self.charge {
             charge.shrink_to(self.input.len().saturating_sub(SMALL_INPUT_BYTES));
@@ -92,16 +111,38 @@ impl ClientStream {
 
     /// Appends at least one byte to the input. It is cancel safe.
     pub async fn read_input(&mut self) -> Result<(), ConnectionEnd> {
+        if self.pop_read_ahead() {
+            return Ok(());
+        }
         let length = poll_fn(|context| {
-            READ_BUFFER.with_borrow_mut(|buffer| {
-                let mut buffer = ReadBuf::new(buffer);
-                ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
-                self.input.extend_from_slice(buffer.filled());
-                Poll::Ready(io::Result::Ok(buffer.filled().len()))
-            })
+            poll_append(&mut self.socket, &mut self.input, READ_BUFFER_BYTES, context)
         })
         .await?;
+        self.recent_byte_count += length;
         if length == 0 { Err(ConnectionEnd::Closed) } else { Ok(()) }
+    }
+
+    /// Reads what the socket has, up to the minimum rate. Call it once per tick while the input is full.
+    pub fn read_ahead(&mut self) -> io::Result<()> {
+        let max_length =
+            READ_AHEAD_BYTES_PER_TICK.saturating_sub(std::mem::take(&mut self.recent_byte_count));
+        if let Some(queue) = &mut self.read_ahead
+            && queue.reserve_chunk()
+        {
+            let (mut chunk, context) = (Vec::new(), &mut Context::from_waker(Waker::noop()));
+            while let remaining_length @ 1.. = max_length - chunk.len()
+                && let Poll::Ready(1..) =
+                    poll_append(&mut self.socket, &mut chunk, remaining_length, context)?
+            {
+            }
+            queue.push(chunk);
+        }
+        Ok(())
+    }
+
+    fn pop_read_ahead(&mut self) -> bool {
+        let chunk = self.read_ahead.as_mut().and_then(ReadAheadQueue::pop);
+        chunk.inspect(|chunk| self.input.extend_from_slice(chunk)).is_some()
     }
 
     /// Charges the input to the database. Call this before reading more than [`SMALL_INPUT_BYTES`].
@@ -135,4 +176,19 @@ impl ClientStream {
         };
         let _ = tokio::time::timeout(LINGER_TIMEOUT, linger).await;
     }
+}
+
+/// Appends at most `max_length` bytes of `socket` to `target`, and returns their number.
+fn poll_append(
+    socket: &mut impl Socket,
+    target: &mut Vec<u8>,
+    max_length: usize,
+    context: &mut Context,
+) -> Poll<io::Result<usize>> {
+    READ_BUFFER.with_borrow_mut(|buffer| {
+        let mut buffer = ReadBuf::new(&mut buffer[..max_length]);
+        ready!(Pin::new(socket).poll_read(context, &mut buffer))?;
+        target.extend_from_slice(buffer.filled());
+        Poll::Ready(Ok(buffer.filled().len()))
+    })
 }

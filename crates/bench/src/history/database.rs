@@ -85,6 +85,7 @@ impl Database {
             client_options: ClientOptions {
                 connect_timeout: Duration::from_secs(1),
                 response_timeout: options.response_timeout,
+                uses_keepalive: false,
                 statements: STATEMENTS,
                 settings: options.isolation.get_settings(),
             },

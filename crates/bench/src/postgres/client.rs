@@ -17,10 +17,19 @@ pub struct ClientOptions {
     pub connect_timeout: Duration,
     /// Limits how long the server may be silent while a response is outstanding.
     pub response_timeout: Duration,
+    /// Whether a gateway is asked to end each silence before `response_timeout`.
+    pub uses_keepalive: bool,
     /// Statements that every connection prepares.
     pub statements: &'static [Statement],
     /// Session settings for the start-up message.
     pub settings: &'static [(&'static str, &'static str)],
+}
+
+impl ClientOptions {
+    /// The interval leaves time for two retransmissions of a message.
+    pub(super) fn get_keepalive_interval(&self) -> Duration {
+        if self.uses_keepalive { self.response_timeout / 5 } else { Duration::ZERO }
+    }
 }
 
 impl Default for ClientOptions {
@@ -29,6 +38,7 @@ impl Default for ClientOptions {
         Self {
             connect_timeout: Duration::from_secs(2),
             response_timeout: Duration::from_secs(40),
+            uses_keepalive: false,
             statements: &[],
             settings: &[],
         }

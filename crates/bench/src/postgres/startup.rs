@@ -28,7 +28,12 @@ pub(super) async fn open_connection(
         };
         let mut connection = Connection::new(stream, options.response_timeout);
         let identity = [("user", url.user.as_str()), ("database", url.database.as_str())];
-        let parameters = identity.into_iter().chain(options.settings.iter().copied());
+        let keepalive_ms = options.get_keepalive_interval().as_millis().to_string();
+        // A URL without the parameter may name a pooler, which refuses settings that it does not know.
+        let keepalive =
+            url.tcp_user_timeout.map(|_| ("celldb.keepalive_ms", keepalive_ms.as_str()));
+        let parameters =
+            identity.into_iter().chain(keepalive).chain(options.settings.iter().copied());
         frontend::startup_message(parameters, &mut connection.output)?;
         let request = connection.receive().await?;
         Ok::<_, QueryError>((connection, request))

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tokio_postgres::config::{Host, SslMode};
@@ -21,6 +22,7 @@ pub struct DatabaseUrl {
     pub password: Vec<u8>,
     /// Present if `sslmode` is `require` or stricter.
     pub tls_connector: Option<TlsConnector>,
+    pub tcp_user_timeout: Option<Duration>,
 }
 
 impl FromStr for DatabaseUrl {
@@ -50,6 +52,7 @@ impl FromStr for DatabaseUrl {
             user: user.to_owned(),
             password: config.get_password().unwrap_or_default().to_vec(),
             tls_connector: requires_tls.then(|| load_connector(root_path)).transpose()?,
+            tcp_user_timeout: config.get_tcp_user_timeout().copied(),
         })
     }
 }

@@ -62,10 +62,11 @@ pub struct SaleOptions {
     #[arg(long, default_value = "1", value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]
     pub connect_timeout: Duration,
-    /// Seconds without a response before the request is retried on the next host
-    #[arg(long, default_value = "3", value_parser = parse_seconds)]
-    #[serde(serialize_with = "serialize_seconds")]
-    pub response_timeout: Duration,
+    /// Seconds without a response before the request is retried on the next host [default: the
+    /// URL's `tcp_user_timeout`, with keepalive messages, or else 3]
+    #[arg(long, value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_optional_seconds")]
+    pub response_timeout: Option<Duration>,
     /// Seconds after its scheduled time at which a request is no longer retried and fails
     #[arg(long, default_value = "40", value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]
@@ -98,6 +99,11 @@ impl SaleOptions {
     /// Returns the request rate for `database_count` databases.
     pub fn get_rate(&self, database_count: usize) -> f64 {
         self.rate.unwrap_or(10.0 * database_count as f64)
+    }
+
+    /// Returns the response timeout for a URL with `tcp_user_timeout`.
+    pub fn get_response_timeout(&self, tcp_user_timeout: Option<Duration>) -> Duration {
+        self.response_timeout.or(tcp_user_timeout).unwrap_or(Duration::from_secs(3))
     }
 
     /// Returns the time from the first scheduled request to the last.
@@ -135,7 +141,7 @@ impl SaleOptions {
             ("hot-spot-period", self.hot_spot_period, 2000),
             ("probe-period", self.probe_period, 100),
             ("connect-timeout", self.connect_timeout, 10),
-            ("response-timeout", self.response_timeout, 10),
+            ("response-timeout", self.get_response_timeout(None), 10),
             ("request-timeout", self.request_timeout, 10),
             ("interval", self.interval, 10),
         ] {
@@ -144,6 +150,13 @@ impl SaleOptions {
         }
         Ok(())
     }
+}
+
+fn serialize_optional_seconds<S: Serializer>(
+    duration: &Option<Duration>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    duration.map(|duration| duration.as_secs_f64()).serialize(serializer)
 }
 
 fn serialize_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {

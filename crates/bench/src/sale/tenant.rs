@@ -44,7 +44,8 @@ impl Tenant {
         let host_index = (dataset.seed % url.addresses.len() as u64) as usize;
         let client_options = ClientOptions {
             connect_timeout: options.connect_timeout,
-            response_timeout: options.response_timeout,
+            response_timeout: options.get_response_timeout(url.tcp_user_timeout),
+            uses_keepalive: options.response_timeout.is_none(),
             statements: sql::STATEMENTS,
             settings: &[],
         };

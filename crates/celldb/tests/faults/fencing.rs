@@ -16,7 +16,7 @@ fn sale_continues_without_reconnects_when_owner_is_killed() -> TestResult {
     run_with_cell(create_layout(), 60, async |cell| {
         let owner = cell.find_owner(0).await?;
         let mut options = create_sale_options(2 * SALE_PHASE);
-        options.response_timeout = options.request_timeout;
+        options.response_timeout = Some(options.request_timeout);
         let (sale, load) = run_sale(cell, options, async { cell.destroy_nodes(&[owner]) }).await?;
         // The gateways resolve every commit, so clients see no unknown outcome.
         assert_eq!(load.retries.keys().find(|label| *label != "40001"), None);

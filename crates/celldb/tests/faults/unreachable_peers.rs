@@ -51,7 +51,7 @@ fn isolated_zone_turns_its_clients_away_and_says_so() -> TestResult {
         // Like libpq, these clients wait for as long as the gateway's kernel answers.
         let mut options = create_sale_options(3 * SALE_PHASE);
         (options.connect_timeout, options.response_timeout) =
-            (options.request_timeout, options.request_timeout);
+            (options.request_timeout, Some(options.request_timeout));
         let (sale, load) = run_sale(cell, options, isolate_zone).await?;
         check_sale(sale, load).await?;
 

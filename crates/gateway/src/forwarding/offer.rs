@@ -103,7 +103,7 @@ impl Forwarder {
             };
         metrics::counter!("celldb_gateway_forwarded_sessions_total").increment(1);
 
-        let input = Bytes::from([request, client.take_input(client.get_input().len())].concat());
+        let input = Bytes::from([request, client.take_all_input()].concat());
         client.release_taken_input();
         let (client_reader, client_writer) = tokio::io::split(client.get_socket());
         let (server_reader, server_writer) = tokio::io::split(stream);

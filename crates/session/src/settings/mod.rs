@@ -73,6 +73,10 @@ impl Values {
     }
 }
 
+/// The parameters of a printed URL that some drivers do not know, and forward to the server.
+const CLIENT_PARAMETERS: [&str; 4] =
+    ["connect_timeout", "keepalives_idle", "keepalives_interval", "tcp_user_timeout"];
+
 fn find_in_maps<'a>(maps: [&'a ValueMap; 3], name: &str) -> Option<&'a str> {
     let value = maps.into_iter().find_map(|map| map.get(name)).map(String::as_str);
     value.or_else(|| find_definition(name).map(|definition| definition.default))
@@ -81,8 +85,9 @@ fn find_in_maps<'a>(maps: [&'a ValueMap; 3], name: &str) -> Option<&'a str> {
 impl Settings {
     pub fn new(user: &str, startup_settings: &[(String, String)]) -> SqlResult<Self> {
         let mut startup = ValueMap::new();
-        // Some drivers forward this parameter of a connection URL to the server.
-        for (name, value) in startup_settings.iter().filter(|(name, _)| name != "connect_timeout") {
+        for (name, value) in
+            startup_settings.iter().filter(|(name, _)| !CLIENT_PARAMETERS.contains(&name.as_str()))
+        {
             startup.insert(name.clone(), normalize_value(name, value, user)?);
         }
         startup.insert("session_authorization".to_owned(), user.to_owned());

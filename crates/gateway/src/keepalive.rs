@@ -1,0 +1,79 @@
+//! Messages that show a waiting client that its gateway is alive.
+//!
+//! A client that gives up after a second of silence can then run statements of any duration. The
+//! message repeats a `ParameterStatus`, which the protocol allows at any time. See
+//! `journal/client-timeouts.md`.
+
+use celldb_postgres_wire::backend::write_parameter_status;
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use celldb_sql_types::{SqlResult, sql_error};
+
+const INTERVAL_SETTING: &str = "celldb.keepalive_ms";
+/// With the printed URL, a client's kernel gives up after 2 s of silence if its one probe is lost.
+const DEFAULT_INTERVAL_MS: u32 = 1200;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Keepalive {
+    /// 0 means that no messages are sent.
+    interval_tick_count: u32,
+    silent_tick_count: u32,
+}
+
+impl Keepalive {
+    pub fn from_settings(startup_settings: &[(String, String)]) -> SqlResult<Self> {
+        let interval_ms = match startup_settings.iter().rfind(|(name, _)| name == INTERVAL_SETTING)
+        {
+            Some((name, value)) => value.parse().map_err(|_| {
+                sql_error!(
+                    INVALID_PARAMETER_VALUE,
+                    "invalid value for parameter \"{name}\": \"{value}\""
+                )
+            })?,
+            None => DEFAULT_INTERVAL_MS,
+        };
+        let interval_tick_count = interval_ms.div_ceil(HEARTBEAT_INTERVAL.as_millis() as u32);
+        Ok(Self { interval_tick_count, silent_tick_count: 0 })
+    }
+
+    pub fn record_output(&mut self, data: &[u8]) {
+        if !data.is_empty() {
+            self.silent_tick_count = 0;
+        }
+    }
+
+    /// Counts a tick during a request, and returns the message if one is due.
+    pub fn handle_tick(&mut self) -> Option<Vec<u8>> {
+        self.silent_tick_count =
+            (self.silent_tick_count + 1).checked_rem(self.interval_tick_count)?;
+        (self.silent_tick_count == 0).then(|| {
+            let mut message = Vec::new();
+            write_parameter_status(&mut message, "server_encoding", "UTF8");
+            message
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_sql_types::SqlState;
+
+    use super::*;
+
+    /// Returns the ticks with a message, among 12. There is other output before the fifth.
+    fn list_message_ticks(value: &str) -> Result<Vec<u32>, SqlState> {
+        let settings = [(INTERVAL_SETTING.to_owned(), value.to_owned())];
+        let mut keepalive = Keepalive::from_settings(&settings).map_err(|error| error.state)?;
+        let has_message = |tick: &u32| {
+            keepalive.record_output(if *tick == 5 { b"row" } else { b"" });
+            keepalive.handle_tick().is_some()
+        };
+        Ok((1..=12).filter(has_message).collect())
+    }
+
+    #[test]
+    fn sends_a_message_after_each_interval_of_silence() {
+        assert_eq!(list_message_ticks("250"), Ok(vec![3, 7, 10]));
+        assert_eq!(list_message_ticks("0"), Ok(vec![]));
+        assert_eq!(list_message_ticks("-1"), Err(SqlState::INVALID_PARAMETER_VALUE));
+    }
+}

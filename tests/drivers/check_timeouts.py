@@ -1,0 +1,198 @@
+#!/usr/bin/env python3
+"""Tests each driver's documented timeouts against a gateway that is cut off, dark or frozen.
+
+A client program runs each line of its input as a statement, reconnects until that succeeds, and
+prints how many connections it has opened. The test runs in its own network namespace.
+"""
+
+import argparse
+import json
+import os
+import select
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from pathlib import Path
+
+import psycopg
+from run import (
+    DIRECTORY,
+    TIMEOUT_SECONDS,
+    Cell,
+    Command,
+    build_example,
+    check_equal,
+    install_node_packages,
+    run_command,
+    start_process,
+    wait_until,
+)
+
+# Without its timeouts a driver waits for 30 s or more. The test prints the actual times.
+MAX_FAILOVER_SECONDS = 10
+# The first host of the first database's URL is in zone a.
+FAULTY_ZONE = "127.0.1.0/24"
+OTHER_ZONES = "127.0.2.0/23"
+CLIENT_HOST = "127.0.0.1"
+Clients = dict[str, "subprocess.Popen[bytes]"]
+
+
+def build_commands(jdbc_jar: Path, url: str) -> dict[str, Command]:
+    script = DIRECTORY / "reconnecting_client.py"
+    return {
+        "psycopg": [sys.executable, script, "psycopg", url],
+        "asyncpg": [sys.executable, script, "asyncpg", url],
+        "node-postgres": ["node", DIRECTORY / "reconnecting_client.mjs", url],
+        "jdbc": ["java", "-cp", jdbc_jar, DIRECTORY / "ReconnectingClient.java", url],
+        "tokio-postgres": [*build_example("reconnecting_client"), url],
+    }
+
+
+def run_statement(clients: Clients, sql: str) -> dict[str, tuple[int, float]]:
+    """Returns each client's connection count, and the seconds that it needed."""
+
+    def exchange(process: "subprocess.Popen[bytes]") -> tuple[int, float]:
+        assert process.stdin is not None
+        assert process.stdout is not None
+        start_time = time.monotonic()
+        process.stdin.write(f"{sql}\n".encode())
+        if not select.select([process.stdout], [], [], TIMEOUT_SECONDS)[0]:
+            raise TimeoutError(f"{process.args!r} has not finished {sql!r}")
+        return int(process.stdout.readline()), time.monotonic() - start_time
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        return dict(zip(clients, executor.map(exchange, clients.values()), strict=True))
+
+
+@contextmanager
+def start_clients(commands: dict[str, Command]) -> Iterator[Clients]:
+    with ExitStack() as stack:
+        clients = {}
+        for name, command in commands.items():
+            clients[name] = stack.enter_context(
+                subprocess.Popen(command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            )
+            stack.callback(clients[name].terminate)
+        run_statement(clients, "SELECT 1")
+        yield clients
+
+
+@contextmanager
+def drop_packets(*conditions: str) -> Iterator[None]:
+    rules = "".join(f"{condition} drop\n" for condition in conditions)
+    chain = f"chain input {{\ntype filter hook input priority 0;\n{rules}}}"
+    run_command("nft", "--file", "-", input_text=f"table ip faults {{\n{chain}\n}}\n")
+    try:
+        yield
+    finally:
+        run_command("nft", "delete", "table", "ip", "faults")
+
+
+def cut_zone_from(hosts: str) -> AbstractContextManager[None]:
+    return drop_packets(
+        f"ip saddr {FAULTY_ZONE} ip daddr {{ {hosts} }}",
+        f"ip daddr {FAULTY_ZONE} ip saddr {{ {hosts} }}",
+    )
+
+
+@contextmanager
+def freeze_zone(cell: Cell) -> Iterator[None]:
+    with ExitStack() as stack:
+        for node in json.loads((cell.directory / "nodes.json").read_text()):
+            if node["zone"] == "a":
+                os.kill(node["pid"], signal.SIGSTOP)
+                stack.callback(os.kill, node["pid"], signal.SIGCONT)
+        yield
+
+
+def wait_for_first_host(url: str) -> None:
+    def is_serving() -> bool:
+        try:
+            with psycopg.connect(url) as connection:
+                return f"@{connection.info.host}:" in url
+        except psycopg.OperationalError:
+            return False
+
+    wait_until(is_serving, "connection to the first host")
+
+
+def check_long_statement(commands: dict[str, Command]) -> None:
+    """The first TCP keepalive probe of each client is lost. Such a packet has 52 bytes."""
+    with start_clients(commands) as clients, ThreadPoolExecutor() as executor:
+        results = executor.submit(run_statement, clients, "SELECT pg_sleep(5)")
+        time.sleep(0.5)
+        with drop_packets(f"ip saddr {CLIENT_HOST} ip length 52"):
+            time.sleep(0.6)
+        for name, (connection_count, _) in results.result().items():
+            check_equal(connection_count, 1, f"{name} keeps its connection in a long statement")
+
+
+def check_blocked_upload(url: str) -> None:
+    """The upload exceeds the socket buffers while the statement before it runs for 5 s."""
+    text = "x" * (1 << 20)
+    with psycopg.connect(url, autocommit=True) as connection:
+        with connection.pipeline():
+            connection.execute("SELECT pg_sleep(5), length(%s)", [16 * text])
+            cursors = [connection.execute("SELECT length(%s)", [text[n:]]) for n in range(48)]
+        rows = [cursor.fetchone() for cursor in cursors]
+        check_equal(rows, [(len(text) - n,) for n in range(48)], "a blocked upload continues")
+
+
+def check_failover(
+    commands: dict[str, Command],
+    situation: str,
+    inject_fault: Callable[[], AbstractContextManager[None]],
+) -> None:
+    with start_clients(commands) as clients:
+        run_statement(clients, "SELECT 1")
+        with inject_fault():
+            results = run_statement(clients, "INSERT INTO payments VALUES (1)")
+    for name, (connection_count, seconds) in results.items():
+        has_moved = connection_count > 1 and seconds <= MAX_FAILOVER_SECONDS
+        check_equal(has_moved, True, f"{name} leaves a {situation} gateway in {seconds:.2f} s")
+
+
+def check_cell(cell: Cell, jdbc_jar: Path) -> None:
+    url = cell.run_celldb("db", "create", "timeouts")
+    cell.run_psql(url, "CREATE TABLE payments (amount int)")
+    commands = build_commands(jdbc_jar, url)
+    check_long_statement(commands)
+    check_blocked_upload(url)
+    check_failover(commands, "cut-off", lambda: cut_zone_from(OTHER_ZONES))
+    wait_for_first_host(url)
+    check_failover(commands, "dark", lambda: cut_zone_from(f"{OTHER_ZONES}, {CLIENT_HOST}"))
+    wait_for_first_host(url)
+    # The other drivers rely on TCP, and the kernel of a frozen process still answers.
+    commands = {name: commands[name] for name in ("jdbc", "node-postgres")}
+    check_failover(commands, "frozen", lambda: freeze_zone(cell))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--celldb", type=Path, required=True, help="the celldb executable")
+    parser.add_argument("--postgres-bin", type=Path, required=True, help="holds psql")
+    parser.add_argument("--jdbc-jar", type=Path, default=Path("/usr/share/java/postgresql.jar"))
+    parser.add_argument("--outer-namespace", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    namespace = str(Path("/proc/self/ns/net").readlink())
+    if arguments.outer_namespace in (None, namespace):
+        install_node_packages()
+        build_example("reconnecting_client")
+        unshare = ["unshare", "--net", *([] if os.geteuid() == 0 else ["--map-root-user"])]
+        os.execvp("unshare", [*unshare, sys.executable, *sys.argv, "--outer-namespace", namespace])
+    run_command("ip", "link", "set", "lo", "up")
+    with tempfile.TemporaryDirectory() as directory:
+        cell = Cell(arguments.celldb, Path(directory, "region"), arguments.postgres_bin)
+        command: Command = [cell.executable, "dev", "--data-dir", cell.directory]
+        with start_process([*command, "--distinct-addresses"], Path(directory, "dev")):
+            wait_until((cell.directory / "nodes.json").exists, "nodes.json from celldb dev")
+            check_cell(cell, arguments.jdbc_jar)
+
+
+if __name__ == "__main__":
+    main()
