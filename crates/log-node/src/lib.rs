@@ -1,7 +1,7 @@
 //! A log node: it stores log replicas, page files and the cell map.
 //!
-//! This crate connects [`LogServer`] to sockets, timers and four threads that wait for the disk:
-//! one for group commits, one for log maintenance, one for pages and one for checkpoints. It also
+//! This crate connects [`LogServer`] to sockets, timers and three threads that wait for the disk:
+//! one for group commits, one for log maintenance and one for pages. It also
 //! starts the archiver, which reaches the server only through sockets.
 
 mod driver;
@@ -16,14 +16,14 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use celldb_config::{DiskPlan, RegionConfig, make_directory_private};
-use celldb_protocol::{BootId, PAGE_SIZE};
+use celldb_protocol::BootId;
 use celldb_replication::{LogServer, LogServerOptions, count_ticks};
-use celldb_storage::{LogOptions, LogStore, PageOptions, PageService};
+use celldb_storage::{LogOptions, LogStore, PageOptions};
 
 use crate::driver::Driver;
 use crate::emergency_space::EmergencySpace;
 use crate::free_space::FreeSpaceMonitor;
-use crate::page_thread::PageThread;
+pub use crate::page_thread::PageThread;
 use crate::waiting_disk::WaitingDisk;
 
 const LOG_DIRECTORY: &str = "log";
@@ -51,11 +51,9 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let page_disk = WaitingDisk::open(&node.data_dir.join(PAGE_DIRECTORY), None)?;
     let (store, report) = LogStore::open(log_disk, LogOptions::from_limit(log_limit_bytes))
         .context("cannot open the log")?;
-    let page_options = PageOptions {
-        cache_page_count: settings.get_log_cache_bytes() as usize / PAGE_SIZE,
-        ..PageOptions::from_log_limit(log_limit_bytes)
-    };
-    let pages = PageService::open(page_disk, page_options).context("cannot open the page files")?;
+    let page_options =
+        PageOptions::from_limits(settings.get_log_cache_bytes() as usize, log_limit_bytes);
+    let pages = PageThread::start(page_disk, page_options)?;
     tracing::info!(is_empty = report.is_empty, is_damaged = report.is_damaged, "opened the log");
 
     let options = LogServerOptions {
@@ -74,5 +72,5 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.check_disk_size(required_disk_bytes)?;
     free_space.update_server(&mut server)?;
-    Driver::new(&network, server, PageThread::start(pages)?, free_space)?.run().await
+    Driver::new(&network, server, pages, free_space)?.run().await
 }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
@@ -122,6 +123,14 @@ impl DiskFile for WaitingFile {
 
     fn write_back_range(&self, range: Range<u64>) -> io::Result<()> {
         self.file.write_back_range(range)
+    }
+
+    fn enable_direct_io(&self) {
+        self.file.enable_direct_io();
+    }
+
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.file.get_descriptor()
     }
 
     fn sync_data(&self) -> io::Result<()> {

@@ -112,21 +112,13 @@ impl CommitEncoder {
             {
                 let offset = block_index * BLOCK_SIZE + word_index * WORD_SIZE;
                 if offset != range.end {
-                    self.add_range(range.start, &after[range]);
+                    encode_range(&mut self.output, range.start, &after[range]);
                     range = offset..offset;
                 }
                 range.end += WORD_SIZE;
             }
         }
-        self.add_range(range.start, &after[range]);
-    }
-
-    fn add_range(&mut self, offset: usize, bytes: &[u8]) {
-        if !bytes.is_empty() {
-            self.output.put_u16_le(offset as u16);
-            self.output.put_u16_le(bytes.len() as u16);
-            self.output.put_slice(bytes);
-        }
+        encode_range(&mut self.output, range.start, &after[range]);
     }
 }
 
@@ -170,7 +162,8 @@ pub struct PageDelta<'a> {
     pub page_number: PageNumber,
     /// Whether the delta defines the whole page, so that its previous content is not needed.
     pub is_reset: bool,
-    ranges: &'a [u8],
+    /// The encoded ranges. Those of two deltas, concatenated, have the effect of both.
+    pub ranges: &'a [u8],
 }
 
 impl PageDelta<'_> {
@@ -178,16 +171,36 @@ impl PageDelta<'_> {
         if self.is_reset {
             page.fill(0);
         }
-        let mut ranges = self.ranges;
-        while !ranges.is_empty() {
-            let offset = usize::from(ranges.try_get_u16_le()?);
-            let bytes = take_prefixed_bytes(&mut ranges)?;
-            page.get_mut(offset..offset + bytes.len())
-                .ok_or(CommitError::Malformed)?
-                .copy_from_slice(bytes);
-        }
-        Ok(())
+        apply_ranges(self.ranges, page)
     }
+}
+
+pub fn encode_range(output: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    if !bytes.is_empty() {
+        output.put_u16_le(offset as u16);
+        output.put_u16_le(bytes.len() as u16);
+        output.put_slice(bytes);
+    }
+}
+
+pub fn apply_ranges(ranges: &[u8], page: &mut Page) -> Result<(), CommitError> {
+    visit_ranges(ranges, |offset, bytes| page[offset..][..bytes.len()].copy_from_slice(bytes))
+}
+
+/// Passes the offset and the bytes of each of the encoded `ranges` to `visit`.
+pub fn visit_ranges(
+    mut ranges: &[u8],
+    mut visit: impl FnMut(usize, &[u8]),
+) -> Result<(), CommitError> {
+    while !ranges.is_empty() {
+        let offset = usize::from(ranges.try_get_u16_le()?);
+        let bytes = take_prefixed_bytes(&mut ranges)?;
+        if offset + bytes.len() > PAGE_SIZE {
+            return Err(CommitError::Malformed);
+        }
+        visit(offset, bytes);
+    }
+    Ok(())
 }
 
 fn take_prefixed_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], CommitError> {

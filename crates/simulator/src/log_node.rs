@@ -10,10 +10,11 @@ use celldb_replication::{
     LogServer, LogServerError, LogServerOptions, LogServerOutput, Message, Tick,
 };
 use celldb_storage::{
-    CheckpointJob, DiskSnapshot, FlushJob, FlushResult, LogOptions, LogStore, MaintenanceJob,
-    PageCommand, PageEvent, PageOptions, PageService, SimulatedDisk,
+    DiskSnapshot, FlushJob, FlushResult, LogOptions, LogStore, MaintenanceJob, PageCommand,
+    PageEvent, PageJob, PageOptions, PageService, SimulatedDisk,
 };
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use crate::cell::Environment;
 use crate::database::get_group;
@@ -50,7 +51,7 @@ pub(crate) struct LogProcess {
     flush_job: Option<FlushJob>,
     flush_result: Option<FlushResult>,
     maintenance_job: Option<MaintenanceJob>,
-    checkpoint_job: Option<CheckpointJob>,
+    page_jobs: Vec<PageJob>,
 }
 
 impl LogProcess {
@@ -72,13 +73,11 @@ impl LogProcess {
             ..LogOptions::from_limit(environment.options.log_limit_bytes)
         };
         let page_options = PageOptions {
-            cache_page_count: 6,
             checkpoint_interval_ticks: environment.options.checkpoint_interval_ticks,
-            checkpoint_pages_per_tick: 2,
             copy_pages_per_tick: 2,
             scrub_pages_per_tick: 4,
             scrub_pause_ticks: 100,
-            ..PageOptions::from_log_limit(environment.options.log_limit_bytes)
+            ..PageOptions::from_limits(128 << 10, environment.options.log_limit_bytes)
         };
         let options = LogServerOptions {
             node,
@@ -102,7 +101,7 @@ impl LogProcess {
             flush_job: None,
             flush_result: None,
             maintenance_job: None,
-            checkpoint_job: None,
+            page_jobs: Vec::new(),
         })
     }
 
@@ -122,7 +121,7 @@ impl LogProcess {
         if !is_disk_stalled {
             self.run_jobs(environment)?;
         }
-        self.server.set_page_backlog(is_disk_stalled);
+        self.server.set_page_backlog(is_disk_stalled || self.pages.has_backlog());
         for _ in 0..tick_count {
             self.server.tick();
             self.maintenance_job =
@@ -146,10 +145,19 @@ impl LogProcess {
             pages: (0..page_count).collect(),
             min_lsn: Lsn::ZERO,
         };
-        let mut events = Vec::new();
-        self.pages.handle(command, &mut events).ok()?;
-        let Some(PageEvent::Fetched { pages, .. }) = events.pop() else { return None };
-        pages
+        self.pages.handle(command).ok()?;
+        let is_reply = |event: &mut PageEvent| {
+            matches!(event, PageEvent::Fetched { token: (INSPECTOR, _), .. })
+        };
+        loop {
+            self.pages.poll(&mut self.page_events, &mut self.page_jobs).ok()?;
+            if let Some(PageEvent::Fetched { pages, .. }) =
+                self.page_events.extract_if(.., is_reply).next()
+            {
+                return pages;
+            }
+            self.page_jobs.pop()?.run();
+        }
     }
 
     /// A flush reaches the disk before the server learns of it, so a crash can fall in between.
@@ -163,9 +171,6 @@ impl LogProcess {
         if let Some(job) = self.maintenance_job.take_if(|_| environment.complete_job()) {
             self.server.finish_maintenance(job.run())?;
         }
-        if let Some(job) = self.checkpoint_job.take_if(|_| environment.complete_job()) {
-            self.output.page_commands.push(PageCommand::CheckpointDone(job.run()));
-        }
         Ok(())
     }
 
@@ -176,13 +181,22 @@ impl LogProcess {
                 PageCommand::RemoveGroup { .. } => environment.checker.count_event("page removals"),
                 _ => {}
             }
-            self.pages.handle(command, &mut self.page_events)?;
+            self.pages.handle(command)?;
         }
-        let is_job = |event: &mut PageEvent| matches!(event, PageEvent::RunCheckpoint(_));
-        if let Some(PageEvent::RunCheckpoint(job)) = self.page_events.extract_if(.., is_job).next()
-        {
-            self.checkpoint_job = Some(job);
+        self.run_page_jobs(environment)
+    }
+
+    /// Jobs end in any order. One that starts in this step may end in it, or in any later one.
+    fn run_page_jobs(&mut self, environment: &mut Environment) -> Result<(), LogServerError> {
+        let mut jobs = std::mem::take(&mut self.page_jobs);
+        loop {
+            self.pages.poll(&mut self.page_events, &mut jobs)?;
+            jobs.shuffle(&mut environment.random);
+            match jobs.pop() {
+                Some(job) if environment.complete_job() => job.run(),
+                Some(job) => self.page_jobs.push(job),
+                None => return Ok(()),
+            }
         }
-        Ok(())
     }
 }

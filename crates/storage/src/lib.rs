@@ -10,13 +10,13 @@ mod header;
 mod log;
 mod pages;
 
-pub use disk::{Disk, DiskFailure, DiskFile, DiskSnapshot, FileDisk, SimulatedDisk};
+pub use disk::{AlignedBuffer, Disk, DiskFailure, DiskFile, DiskSnapshot, FileDisk, SimulatedDisk};
 pub use error::{DamagedRecords, StorageError};
 pub use log::{
     FlushJob, FlushResult, LogInspection, LogOptions, LogPosition, LogStore, MaintenanceJob,
     MaintenanceResult, OpenReport, inspect_log,
 };
 pub use pages::{
-    CheckpointJob, CheckpointResult, CopyProgress, FetchToken, PageCommand, PageEvent,
-    PageInspection, PageOptions, PageProgress, PageService,
+    CopyProgress, Direction, FetchToken, PageCommand, PageEvent, PageInspection, PageJob,
+    PageOptions, PageProgress, PageService, Transfer,
 };

@@ -19,7 +19,7 @@ use super::{LocalCell, PacketFilter, disk};
 /// How much a rolled-back disk forgets.
 const ROLLBACK_TIME: Duration = Duration::from_secs(2);
 /// The threads of a log node that wait for its disk.
-const DISK_THREADS: [&str; 4] = ["flush", "maintenance", "pages", "checkpoint"];
+const DISK_THREADS: [&str; 3] = ["flush", "maintenance", "pages"];
 const SLOW_PERIOD_COUNT: usize = 20;
 /// A slow zone alternates between this pause, which is under the failure timeout, and running for
 /// a tenth of it.

@@ -89,7 +89,7 @@ fn get_group(command: &PageCommand) -> Option<GroupId> {
         | PageCommand::StartCopy { group, .. }
         | PageCommand::Fetch { group, .. }
         | PageCommand::ReadDatabase { group, .. } => Some(*group),
-        PageCommand::Peer { .. } | PageCommand::Tick | PageCommand::CheckpointDone(_) => None,
+        PageCommand::Peer { .. } | PageCommand::Tick => None,
     }
 }
 

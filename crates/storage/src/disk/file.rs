@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -117,6 +118,15 @@ impl DiskFile for File {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn enable_direct_io(&self) {
+        let _ = rustix::fs::fcntl_setfl(self, rustix::fs::OFlags::DIRECT);
+    }
+
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
     }
 
     fn sync_data(&self) -> io::Result<()> {

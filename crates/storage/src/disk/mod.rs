@@ -1,12 +1,15 @@
 //! The file operations that storage needs, with a real and a simulated implementation.
 
+mod buffer;
 mod file;
 mod simulated;
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
+pub use buffer::AlignedBuffer;
 pub use file::FileDisk;
 pub use simulated::{DiskFailure, DiskSnapshot, SimulatedDisk};
 
@@ -70,6 +73,15 @@ pub trait DiskFile: Send + Sync {
 
     /// Returns the space of a byte range to the file system. Its content becomes unspecified.
     fn discard_range(&self, offset: u64, length: u64) -> io::Result<()>;
+
+    /// Bypasses the kernel's cache from now on, where the file system allows that. Every later read
+    /// and write must use an [`AlignedBuffer`], at an offset that is a multiple of 4 KiB.
+    fn enable_direct_io(&self) {}
+
+    /// Returns the descriptor for asynchronous I/O, if this is a real file.
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 }
 
 /// The kernel caches a write in units as large as the write, and a later write of one block would

@@ -5,21 +5,17 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{DatabaseId, GroupId, Lsn, NodeId, PageNumber, Record};
 
-use super::checkpoint::{CheckpointJob, CheckpointResult};
-
-/// Times are counts of [`PageCommand::Tick`]. `from_log_limit` assumes a tick every 10 ms.
+/// Times are counts of [`PageCommand::Tick`]. `from_limits` assumes a tick every 10 ms.
 #[derive(Clone, Debug)]
 pub struct PageOptions {
-    /// Size of the cache of changed pages, which all groups share.
-    pub cache_page_count: usize,
+    /// The memory for buffered changes and cached pages, which all groups share.
+    pub memory_bytes: usize,
     /// Time between two checkpoints of one group.
     pub checkpoint_interval_ticks: u64,
     /// Once the records applied since the groups' checkpoints reach this size in total, the group
     /// with the most is checkpointed early.
     pub checkpoint_bytes: u64,
-    /// How many pages a checkpoint writes between two opportunities to serve a fetch.
-    pub checkpoint_pages_per_tick: usize,
-    /// How long a request may wait for its `min_lsn`.
+    /// How long a request may wait for its `min_lsn` and for the disk.
     pub request_timeout_ticks: u64,
     /// How long to wait for a peer before asking the next one.
     pub peer_timeout_ticks: u64,
@@ -32,12 +28,11 @@ pub struct PageOptions {
 
 impl PageOptions {
     /// Returns options under which checkpoints keep the log well below `log_limit_bytes`.
-    pub fn from_log_limit(log_limit_bytes: u64) -> PageOptions {
+    pub fn from_limits(memory_bytes: usize, log_limit_bytes: u64) -> PageOptions {
         PageOptions {
-            cache_page_count: 8192,
+            memory_bytes,
             checkpoint_interval_ticks: 2000,
-            checkpoint_bytes: log_limit_bytes / 16,
-            checkpoint_pages_per_tick: 256,
+            checkpoint_bytes: (log_limit_bytes / 16).min(128 << 20),
             request_timeout_ticks: 100,
             peer_timeout_ticks: 30,
             copy_pages_per_tick: 128,
@@ -93,11 +88,12 @@ pub enum PageCommand {
         message: Bytes,
     },
     Tick,
-    CheckpointDone(CheckpointResult),
 }
 
 #[derive(Debug)]
 pub enum PageEvent {
+    /// Never occurs: checkpoints are jobs.
+    RunCheckpoint(std::convert::Infallible),
     /// Follows every `AddGroup` and `StartCopy`, and every change of the values.
     Progress {
         group: GroupId,
@@ -119,8 +115,6 @@ pub enum PageEvent {
         to: NodeId,
         message: Bytes,
     },
-    /// The caller runs the job on another thread and answers with `CheckpointDone`.
-    RunCheckpoint(CheckpointJob),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -6,15 +6,15 @@
 //! the copied pages are merely newer content.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io;
 
 use bytes::Bytes;
 use celldb_protocol::{DatabaseId, Lsn, NodeId, PageNumber};
 
+use super::CopyProgress;
+use super::change::Change;
 use super::group::GroupPages;
 use super::message::{DatabaseListing, MAX_RANGE_PAGE_COUNT, PageBody, RangeRequest};
 use super::read::find_page_version;
-use super::{Context, CopyProgress};
 
 /// Per group.
 const MAX_OUTSTANDING_REQUEST_COUNT: usize = 8;
@@ -68,23 +68,26 @@ impl GroupPages {
     }
 
     /// Sends requests, and subtracts the newly requested pages from `page_budget`.
-    pub fn advance_copy(&mut self, context: &mut Context, page_budget: &mut u32) {
+    pub fn advance_copy(&mut self, page_budget: &mut u32) {
         let Some(mut copy) = self.copy.take() else { return };
         let is_waiting = copy.target_lsn.is_none() || !copy.outstanding_requests.is_empty();
-        let deadline_tick = context.tick + context.options.peer_timeout_ticks;
+        let deadline_tick = self.context.tick.get() + self.context.options.peer_timeout_ticks;
         if !is_waiting {
             copy.deadline_tick = Some(deadline_tick);
-        } else if copy.deadline_tick.is_none_or(|deadline_tick| deadline_tick <= context.tick) {
+        } else if copy
+            .deadline_tick
+            .is_none_or(|deadline_tick| deadline_tick <= self.context.tick.get())
+        {
             if copy.deadline_tick.is_some() {
                 self.switch_source(&mut copy);
             }
             copy.deadline_tick = Some(deadline_tick);
             if copy.target_lsn.is_none() {
                 let min_lsn = self.state.applied_lsn.next();
-                self.send_message(context, copy.source, PageBody::ListDatabases { min_lsn });
+                self.send_message(copy.source, PageBody::ListDatabases { min_lsn });
             }
             for request in &copy.outstanding_requests {
-                self.send_message(context, copy.source, PageBody::ReadRange(*request));
+                self.send_message(copy.source, PageBody::ReadRange(*request));
             }
         }
         while *page_budget > 0
@@ -92,7 +95,7 @@ impl GroupPages {
             && let Some(request) = copy.cut_request(*page_budget)
         {
             *page_budget -= request.page_count;
-            self.send_message(context, copy.source, PageBody::ReadRange(request));
+            self.send_message(copy.source, PageBody::ReadRange(request));
         }
         self.copy = Some(copy);
     }
@@ -131,25 +134,20 @@ impl GroupPages {
 
     pub fn handle_copy_reply(
         &mut self,
-        context: &mut Context,
         request: RangeRequest,
         lsn: Lsn,
         pages: &[(PageNumber, Bytes)],
-    ) -> io::Result<()> {
+    ) {
         let database = request.database;
-        let Some(copy) = &mut self.copy else { return Ok(()) };
+        let Some(copy) = &mut self.copy else { return };
         let Some(index) =
             copy.outstanding_requests.iter().position(|outstanding| *outstanding == request)
         else {
-            return Ok(());
+            return;
         };
-        if pages.iter().any(|(number, page)| find_page_version(page, database, *number).is_none()) {
-            return Ok(());
-        }
-        for (page_number, page) in pages {
-            if let Some(slot) = self.state.layout.find_slot(database, *page_number) {
-                context.cache.get_page_mut(self.state.group, slot, true)?.copy_from_slice(page);
-            }
+        if pages.iter().any(|(number, page)| find_page_version(page, (database, *number)).is_none())
+        {
+            return;
         }
         // The peer omits the pages that it has truncated since the list's LSN.
         self.state.complete_lsn = self.state.complete_lsn.max(lsn);
@@ -157,9 +155,12 @@ impl GroupPages {
         copy.outstanding_requests.remove(index);
         copy.timeout_count = 0;
         copy.progress.copied_page_count += u64::from(request.page_count);
-        copy.deadline_tick = Some(context.tick + context.options.peer_timeout_ticks);
+        copy.deadline_tick =
+            Some(self.context.tick.get() + self.context.options.peer_timeout_ticks);
+        for (page_number, page) in pages {
+            self.replace_page((database, *page_number), Change::from_page(page));
+        }
         self.finish_copy_if_complete();
-        Ok(())
     }
 
     /// Once every peer has failed to supply a range, accepts it at an older LSN: the only intact

@@ -1,24 +1,40 @@
 //! One group's pages, and how committed records change them.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use celldb_protocol::commit::{Commit, CommitError};
 use celldb_protocol::encoding::encode;
 use celldb_protocol::moves::MovedTo;
-use celldb_protocol::{DatabaseId, Lsn, NodeId, PageNumber, Record, RecordKind};
+use celldb_protocol::{DatabaseId, Lsn, NodeId, Record, RecordKind};
 
+use super::buffer::WriteBuffer;
+use super::change::{Change, PageKey};
+use super::checkpoint::CheckpointStage;
 use super::copy::PageCopy;
 use super::files::Manifest;
 use super::layout::Extent;
 use super::message::{PageBody, PageMessage};
-use super::read::WaitingRequest;
 use super::repair::PageRepair;
+use super::request::WaitingRequest;
 use super::scrub::ScrubState;
 use super::{Context, PageEvent, PageProgress};
+use crate::DiskFile;
+
+/// A task borrows the group only between two waits.
+pub type SharedGroup = Rc<RefCell<GroupPages>>;
 
 pub struct GroupPages {
+    shared: Weak<RefCell<GroupPages>>,
+    pub context: Rc<Context>,
+    pub file: Arc<dyn DiskFile>,
+    pub buffer: WriteBuffer,
+    pub checkpoint_stage: CheckpointStage,
+    pub is_removed: bool,
     /// The manifest that a checkpoint would write now.
     pub state: Manifest,
     /// The sum over the databases of `state`.
@@ -34,8 +50,8 @@ pub struct GroupPages {
     /// The payloads of the `Partial` records after `state.applied_lsn`.
     pub partial_payloads: Vec<Bytes>,
     pub waiting_requests: Vec<WaitingRequest>,
-    pub waiting_databases: Vec<DatabaseId>,
-    pub repairs: BTreeMap<(DatabaseId, PageNumber), PageRepair>,
+    pub waiting_databases: BTreeSet<DatabaseId>,
+    pub repairs: BTreeMap<PageKey, PageRepair>,
     pub copy: Option<PageCopy>,
     pub scrub: ScrubState,
     /// Set by a commit that cannot be decoded. It stops this group only.
@@ -43,36 +59,69 @@ pub struct GroupPages {
     pub reported_progress: Option<PageProgress>,
 }
 
-enum ApplyError {
-    Commit(CommitError),
-    Io(io::Error),
-}
-
 impl GroupPages {
-    pub fn new(manifest: Manifest) -> GroupPages {
+    pub fn create_shared(
+        context: Rc<Context>,
+        manifest: Manifest,
+        file: Arc<dyn DiskFile>,
+    ) -> SharedGroup {
         let databases = manifest.layout.databases.values();
-        GroupPages {
-            page_count: databases.map(|layout| u64::from(layout.page_count)).sum(),
-            checkpoint_lsn: manifest.get_checkpoint_lsn(),
-            state: manifest,
-            peers: Vec::new(),
-            next_checkpoint_tick: 0,
-            has_unsynced_changes: false,
-            applied_bytes: 0,
-            removed_extents: Vec::new(),
-            partial_payloads: Vec::new(),
-            waiting_requests: Vec::new(),
-            waiting_databases: Vec::new(),
-            repairs: BTreeMap::new(),
-            copy: None,
-            scrub: ScrubState::default(),
-            is_halted: false,
-            reported_progress: None,
-        }
+        let page_count = databases.map(|layout| u64::from(layout.page_count)).sum();
+        Rc::new_cyclic(|shared| {
+            RefCell::new(GroupPages {
+                shared: shared.clone(),
+                context,
+                file,
+                buffer: WriteBuffer::default(),
+                checkpoint_stage: CheckpointStage::Idle,
+                is_removed: false,
+                page_count,
+                checkpoint_lsn: manifest.get_checkpoint_lsn(),
+                state: manifest,
+                peers: Vec::new(),
+                next_checkpoint_tick: 0,
+                has_unsynced_changes: false,
+                applied_bytes: 0,
+                removed_extents: Vec::new(),
+                partial_payloads: Vec::new(),
+                waiting_requests: Vec::new(),
+                waiting_databases: BTreeSet::new(),
+                repairs: BTreeMap::new(),
+                copy: None,
+                scrub: ScrubState::default(),
+                is_halted: false,
+                reported_progress: None,
+            })
+        })
+    }
+
+    pub fn share(&self) -> SharedGroup {
+        self.shared.upgrade().expect("a borrowed group has an owner")
+    }
+
+    /// Runs `task`, and then reports the group's progress. An error stops the page service.
+    pub fn spawn_task(&self, task: impl AsyncFnOnce(&SharedGroup) -> io::Result<()> + 'static) {
+        let group = self.share();
+        self.context.spawn_task(async move {
+            let result = task(&group).await;
+            let mut group = group.borrow_mut();
+            match result {
+                Ok(()) => group.report_progress(),
+                Err(error) => drop(group.context.failure.borrow_mut().get_or_insert(error)),
+            }
+        });
+    }
+
+    /// Like [`Self::spawn_task`], for a task that cannot fail.
+    pub fn spawn_read(&self, task: impl AsyncFnOnce(&SharedGroup) + 'static) {
+        self.spawn_task(async |group| {
+            task(group).await;
+            Ok(())
+        });
     }
 
     pub fn is_readable(&self) -> bool {
-        self.copy.is_none() && !self.is_halted && self.state.is_complete()
+        self.copy.is_none() && !self.is_halted && !self.is_removed && self.state.is_complete()
     }
 
     /// During a copy and after a halt, the layout is not that of `applied_lsn`.
@@ -80,7 +129,7 @@ impl GroupPages {
         self.has_unsynced_changes && self.copy.is_none() && !self.is_halted
     }
 
-    pub fn report_progress(&mut self, context: &mut Context) {
+    pub fn report_progress(&mut self) {
         let progress = PageProgress {
             applied_lsn: self.state.applied_lsn,
             checkpoint_lsn: self.checkpoint_lsn,
@@ -90,14 +139,14 @@ impl GroupPages {
             damaged_page_count: self.repairs.len(),
             is_scrubbed: self.scrub.has_finished_first_pass(),
         };
-        if self.reported_progress.replace(progress) != Some(progress) {
-            context.events.push(PageEvent::Progress { group: self.state.group, progress });
+        if self.reported_progress.replace(progress) != Some(progress) && !self.is_removed {
+            self.context.emit_event(PageEvent::Progress { group: self.state.group, progress });
         }
     }
 
-    pub fn send_message(&self, context: &mut Context, to: NodeId, body: PageBody) {
+    pub fn send_message(&self, to: NodeId, body: PageBody) {
         let message = encode(&PageMessage { group: self.state.group, body }).into();
-        context.events.push(PageEvent::Send { to, message });
+        self.context.emit_event(PageEvent::Send { to, message });
     }
 
     /// Returns the peer to ask after `previous` has not answered.
@@ -106,7 +155,7 @@ impl GroupPages {
         peers.clone().filter(|peer| Some(*peer) > previous).min().or(peers.min()).or(previous)
     }
 
-    pub fn apply_records(&mut self, context: &mut Context, records: Vec<Record>) -> io::Result<()> {
+    pub fn apply_records(&mut self, records: Vec<Record>) {
         for record in records {
             let first_lsn = self.state.applied_lsn.next();
             let expected_lsn = Lsn(first_lsn.0 + self.partial_payloads.len() as u64);
@@ -121,26 +170,31 @@ impl GroupPages {
                 }
                 RecordKind::Marker => Ok(()),
                 RecordKind::Final if self.partial_payloads.is_empty() => {
-                    self.apply_commit(context, record.lsn, &record.payload)
+                    self.apply_commit(record.lsn, &record.payload)
                 }
                 RecordKind::Final => {
                     self.partial_payloads.push(record.payload);
                     let payload = std::mem::take(&mut self.partial_payloads).concat();
-                    self.apply_commit(context, record.lsn, &payload)
+                    self.apply_commit(record.lsn, &payload)
                 }
             };
             self.partial_payloads.clear();
             match result {
                 Ok(()) => (self.state.applied_lsn, self.has_unsynced_changes) = (record.lsn, true),
-                Err(ApplyError::Io(error)) => return Err(error),
-                Err(ApplyError::Commit(error)) => {
+                Err(error) => {
                     let group = self.state.group;
                     tracing::error!(%group, lsn = %record.lsn, %error, "cannot apply a commit");
                     self.is_halted = true;
                 }
             }
         }
-        Ok(())
+    }
+
+    /// Stores a page that came from a peer.
+    pub fn replace_page(&mut self, key: PageKey, image: Change) {
+        self.context.cache.borrow_mut().remove_page(self.state.group, key);
+        self.buffer.update_change(key, |change| *change = image);
+        self.has_unsynced_changes = true;
     }
 
     pub fn resize_database(&mut self, database: DatabaseId, page_count: u32, changed_lsn: Lsn) {
@@ -154,13 +208,8 @@ impl GroupPages {
         self.removed_extents.extend(self.state.layout.remove_database(database));
     }
 
-    fn apply_commit(
-        &mut self,
-        context: &mut Context,
-        lsn: Lsn,
-        payload: &[u8],
-    ) -> Result<(), ApplyError> {
-        let commit = Commit::decode(payload).map_err(ApplyError::Commit)?;
+    fn apply_commit(&mut self, lsn: Lsn, payload: &[u8]) -> Result<(), CommitError> {
+        let commit = Commit::decode(payload)?;
         let (group, database) = (self.state.group, commit.database);
         if commit.page_count == 0 {
             self.remove_database(database);
@@ -171,15 +220,18 @@ impl GroupPages {
             self.remove_database(database);
         }
         self.resize_database(database, commit.page_count, lsn);
-        let layout = &self.state.layout.databases[&database];
+        let mut cache = self.context.cache.borrow_mut();
         for delta in commit {
-            let delta = delta.map_err(ApplyError::Commit)?;
-            let Some(slot) = layout.find_slot(delta.page_number) else { continue };
-            let page =
-                context.cache.get_page_mut(group, slot, delta.is_reset).map_err(ApplyError::Io)?;
-            delta.apply(page).map_err(ApplyError::Commit)?;
-            if let Some(repair) = self.repairs.get_mut(&(database, delta.page_number)) {
-                repair.record_delta(&delta).map_err(ApplyError::Commit)?;
+            let delta = delta?;
+            let key = (database, delta.page_number);
+            self.buffer.update_change(key, |change| {
+                if let Some(page) = cache.remove_page(group, key) {
+                    *change = Change::from_page(&page);
+                }
+                change.add_delta(&delta)
+            })?;
+            if let Some(repair) = self.repairs.get_mut(&key) {
+                repair.change.add_delta(&delta)?;
             }
         }
         Ok(())

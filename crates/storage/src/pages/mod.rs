@@ -1,5 +1,8 @@
 //! The page files of a page replica: applying commits, serving fetches, copying and repairing.
 //!
+//! Commands never wait for the disk. Whatever does is a task on a single-threaded executor, and
+//! awaits [`PageJob`]s. The order of commands and of job completions determines everything.
+//!
 //! - **PAGE-1** Every byte of a page either has its value at `applied_lsn`, or is overwritten by a
 //!   later committed record. Pages may thus be written in place, torn, and ahead of the checkpoint:
 //!   replaying every record after the checkpoint mends them.
@@ -7,53 +10,52 @@
 //!   `applied_lsn`. By PAGE-1 it is then the version at `applied_lsn`.
 //! - **PAGE-3** An extent is reused only after a checkpoint that does not refer to it.
 
+mod buffer;
 mod cache;
+mod change;
 mod checkpoint;
 mod command;
+mod context;
 mod copy;
+mod device;
 mod files;
+mod flush;
 mod group;
 mod layout;
 mod message;
 mod read;
 mod repair;
+mod request;
 mod scrub;
 
+use std::cell::Ref;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_protocol::encoding::decode;
 use celldb_protocol::{GroupId, NodeId};
+use futures_executor::LocalPool;
 
-use self::cache::PageCache;
-use self::checkpoint::CheckpointSchedule;
-pub use self::checkpoint::{CheckpointJob, CheckpointResult};
 pub use self::command::{
     CopyProgress, FetchToken, PageCommand, PageEvent, PageOptions, PageProgress,
 };
+use self::context::Context;
+pub use self::device::{Direction, PageJob, Transfer};
 pub use self::files::PageInspection;
-use self::group::GroupPages;
+use self::group::{GroupPages, SharedGroup};
 use self::message::{PageBody, PageMessage};
-use self::read::Request;
-
+use self::request::Request;
 use crate::{Disk, StorageError};
-
-/// What all groups share.
-struct Context {
-    options: PageOptions,
-    cache: PageCache,
-    tick: u64,
-    events: Vec<PageEvent>,
-}
 
 pub struct PageService {
     disk: Arc<dyn Disk>,
-    groups: BTreeMap<GroupId, GroupPages>,
-    context: Context,
-    checkpoints: CheckpointSchedule,
-
+    groups: BTreeMap<GroupId, SharedGroup>,
+    context: Rc<Context>,
+    executor: LocalPool,
+    next_checkpoint_tick: u64,
     has_failed: bool,
 }
 
@@ -62,29 +64,57 @@ impl PageService {
     pub fn open(disk: Arc<dyn Disk>, options: PageOptions) -> Result<PageService, StorageError> {
         // The previous process may have stopped before it synced its new files.
         disk.sync_directory()?;
-        let cache = PageCache::new(options.cache_page_count);
+        let executor = LocalPool::new();
         Ok(PageService {
             disk,
             groups: BTreeMap::new(),
-            context: Context { options, cache, tick: 0, events: Vec::new() },
-            checkpoints: CheckpointSchedule::default(),
-
+            context: Rc::new(Context::new(options, executor.spawner())),
+            executor,
+            next_checkpoint_tick: 0,
             has_failed: false,
         })
     }
 
-    /// Executes `command` and appends its results to `events`. After an error, every call fails.
-    pub fn handle(
+    /// Executes `command`, whose results come from [`Self::poll`]. After an error, every call fails.
+    pub fn handle(&mut self, command: PageCommand) -> Result<(), StorageError> {
+        self.run_unless_failed(|service| service.execute_command(command))
+    }
+
+    /// Runs tasks until all wait, and appends the results to `events` and the new work to `jobs`.
+    /// Call it after commands and after jobs have ended.
+    pub fn poll(
         &mut self,
-        command: PageCommand,
         events: &mut Vec<PageEvent>,
+        jobs: &mut Vec<PageJob>,
+    ) -> Result<(), StorageError> {
+        self.run_unless_failed(|service| {
+            service.run_tasks()?;
+            service.start_requested_checkpoint()?;
+            service.balance_memory();
+            Ok(service.run_tasks()?)
+        })?;
+        events.append(&mut self.context.events.borrow_mut());
+        jobs.extend(self.context.device.take_jobs());
+        Ok(())
+    }
+
+    fn run_unless_failed(
+        &mut self,
+        operation: impl FnOnce(&mut Self) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         if self.has_failed {
             return Err(io::Error::other("an earlier page file operation failed").into());
         }
-        self.execute_command(command).inspect_err(|_| self.has_failed = true)?;
-        events.append(&mut self.context.events);
-        Ok(())
+        operation(self).inspect_err(|_| self.has_failed = true)
+    }
+
+    fn run_tasks(&mut self) -> io::Result<()> {
+        self.executor.run_until_stalled();
+        self.context.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn list_groups(&self) -> impl Iterator<Item = Ref<'_, GroupPages>> + Clone {
+        self.groups.values().map(|group| group.borrow())
     }
 
     fn execute_command(&mut self, command: PageCommand) -> Result<(), StorageError> {
@@ -92,33 +122,27 @@ impl PageService {
             PageCommand::AddGroup { group, peers } => self.add_group(group, peers)?,
             PageCommand::RemoveGroup { group } => self.remove_group(group)?,
             PageCommand::Apply { group, records } => {
-                self.update_group(group, |pages, context| pages.apply_records(context, records))?;
+                self.update_group(group, |pages| pages.apply_records(records));
             }
-            PageCommand::StartCopy { group, source } => self.update_group(group, |pages, _| {
+            PageCommand::StartCopy { group, source } => self.update_group(group, |pages| {
                 pages.reported_progress = None;
                 pages.start_copy(source);
-                Ok(())
-            })?,
+            }),
             PageCommand::Fetch { token, group, database, pages, min_lsn } => {
                 let request = Request::Fetch { token, database, pages };
-                match self.groups.get_mut(&group) {
-                    Some(pages) => pages.submit_request(&mut self.context, request, min_lsn),
-                    None => request.refuse(&mut self.context),
+                match self.groups.get(&group) {
+                    Some(pages) => pages.borrow_mut().submit_request(request, min_lsn),
+                    None => request.refuse(&self.context),
                 }
             }
-            PageCommand::ReadDatabase { group, database } => {
-                self.update_group(group, |pages, _| {
-                    pages.waiting_databases.retain(|waiting| *waiting != database);
-                    pages.waiting_databases.push(database);
-                    Ok(())
-                })?
-            }
+            PageCommand::ReadDatabase { group, database } => self.update_group(group, |pages| {
+                pages.waiting_databases.insert(database);
+            }),
             PageCommand::Peer { from, message } => match decode(&message) {
-                Ok(message) => self.handle_peer_message(from, message)?,
+                Ok(message) => self.handle_peer_message(from, message),
                 Err(error) => tracing::warn!(%from, %error, "ignored a page service message"),
             },
-            PageCommand::Tick => self.handle_tick()?,
-            PageCommand::CheckpointDone(result) => self.finish_checkpoint(result)?,
+            PageCommand::Tick => self.handle_tick(),
         }
         Ok(())
     }
@@ -126,69 +150,64 @@ impl PageService {
     fn add_group(&mut self, group: GroupId, peers: Vec<NodeId>) -> Result<(), StorageError> {
         if let Entry::Vacant(entry) = self.groups.entry(group) {
             let (manifest, file) = files::load_group_files(&*self.disk, group)?;
-            self.context.cache.add_file(group, file);
-            entry.insert(GroupPages::new(manifest));
+            file.enable_direct_io();
+            entry.insert(GroupPages::create_shared(self.context.clone(), manifest, file));
         }
-        Ok(self.update_group(group, |pages, _| {
-            (pages.peers, pages.reported_progress) = (peers, None);
-            Ok(())
-        })?)
+        self.update_group(group, |pages| (pages.peers, pages.reported_progress) = (peers, None));
+        Ok(())
     }
 
+    /// The group's tasks run to their end. They hold open files, not names, so they cannot affect
+    /// the group if it is added again.
     fn remove_group(&mut self, group: GroupId) -> io::Result<()> {
-        for waiting in
-            self.groups.remove(&group).into_iter().flat_map(|state| state.waiting_requests)
-        {
-            waiting.request.refuse(&mut self.context);
+        if let Some(pages) = self.groups.remove(&group) {
+            let mut pages = pages.borrow_mut();
+            pages.is_removed = true;
+            for waiting in pages.waiting_requests.drain(..) {
+                waiting.request.refuse(&self.context);
+            }
         }
-        self.checkpoints.cancel_checkpoint(group);
-        self.context.cache.remove_file(group);
+        self.context.cache.borrow_mut().remove_group(group);
         files::remove_group_files(&*self.disk, group)
     }
 
     /// Runs `update` if `group` exists, then serves what it made possible and reports the result.
-    fn update_group(
-        &mut self,
-        group: GroupId,
-        update: impl FnOnce(&mut GroupPages, &mut Context) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let Some(pages) = self.groups.get_mut(&group) else { return Ok(()) };
-        update(pages, &mut self.context)?;
-        pages.resume_requests(&mut self.context);
-        pages.report_progress(&mut self.context);
-        Ok(())
+    fn update_group(&self, group: GroupId, update: impl FnOnce(&mut GroupPages)) {
+        if let Some(pages) = self.groups.get(&group) {
+            let mut pages = pages.borrow_mut();
+            update(&mut pages);
+            pages.resume_requests();
+            pages.report_progress();
+        }
     }
 
-    fn handle_peer_message(&mut self, from: NodeId, message: PageMessage) -> io::Result<()> {
-        self.update_group(message.group, |pages, context| {
-            match message.body {
-                PageBody::ListDatabases { min_lsn } => {
-                    pages.submit_request(context, Request::ListDatabases { from }, min_lsn);
-                }
-                PageBody::ReadRange(request) => {
-                    let min_lsn = request.min_lsn;
-                    pages.submit_request(context, Request::ReadRange { from, request }, min_lsn);
-                }
-                PageBody::Databases { lsn, databases } => pages.handle_databases(lsn, &databases),
-                PageBody::Range { request, lsn, pages: range } => {
-                    pages.handle_repair_reply(request, &range);
-                    pages.handle_copy_reply(context, request, lsn, &range)?;
-                }
+    fn handle_peer_message(&mut self, from: NodeId, message: PageMessage) {
+        self.update_group(message.group, |pages| match message.body {
+            PageBody::ListDatabases { min_lsn } => {
+                pages.submit_request(Request::ListDatabases { from }, min_lsn);
             }
-            Ok(())
-        })
+            PageBody::ReadRange(request) => {
+                pages.submit_request(Request::ReadRange { from, request }, request.min_lsn);
+            }
+            PageBody::Databases { lsn, databases } => pages.handle_databases(lsn, &databases),
+            PageBody::Range { request, lsn, pages: range } => {
+                pages.handle_repair_reply(request, &range);
+                pages.handle_copy_reply(request, lsn, &range);
+            }
+        });
     }
 
-    fn handle_tick(&mut self) -> io::Result<()> {
-        self.context.tick += 1;
+    fn handle_tick(&mut self) {
+        self.context.tick.update(|tick| tick + 1);
+        self.context.device.remove_expired_transfers(self.context.tick.get());
         self.advance_scrub();
         let mut copy_page_budget = self.context.options.copy_pages_per_tick;
-        for pages in self.groups.values_mut() {
-            pages.advance_repairs(&mut self.context)?;
-            pages.advance_copy(&mut self.context, &mut copy_page_budget);
-            pages.resume_requests(&mut self.context);
-            pages.report_progress(&mut self.context);
+        for &group in self.groups.keys() {
+            self.update_group(group, |pages| {
+                pages.advance_repairs();
+                pages.advance_copy(&mut copy_page_budget);
+            });
         }
-        self.advance_checkpoint()
+        self.request_checkpoint();
     }
 }

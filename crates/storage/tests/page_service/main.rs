@@ -5,10 +5,7 @@ mod replica;
 
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, RecordKind};
-use celldb_storage::{
-    Disk, DiskFailure, PageCommand, PageEvent, PageOptions, PageService, SimulatedDisk,
-    StorageError,
-};
+use celldb_storage::{Disk, DiskFailure, PageCommand, PageOptions, SimulatedDisk, StorageError};
 use history::{GROUP, History};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -299,7 +296,10 @@ fn reads_database_at_one_lsn_during_replay() {
     let mut replica = Replica::open(0, &replica.disk).unwrap();
     replica.handle(PageCommand::ReadDatabase { group: GROUP, database: DATABASE }).unwrap();
     assert_eq!(replica.databases, []);
-    (0..20).for_each(|_| replica.apply(&history, 4).unwrap());
+    for _ in 0..20 {
+        replica.apply(&history, 4).unwrap();
+        replica.run_jobs(4).unwrap();
+    }
     let [(lsn, pages)] = &replica.databases[..] else { panic!("expected one result") };
     assert!(*pages == history.states[lsn][&DATABASE]);
 }
@@ -325,7 +325,7 @@ fn checkpoint_of_removed_group_does_not_restore_it() {
     let mut replica = Replica::open(0, &SimulatedDisk::new()).unwrap();
     replica.apply(&build_one_database(2), usize::MAX).unwrap();
     replica.run_tick().unwrap();
-    assert!(replica.checkpoint_job.is_some());
+    assert!(!replica.jobs.is_empty());
     replica.handle(PageCommand::RemoveGroup { group: GROUP }).unwrap();
     assert_eq!(replica.disk.list_files().unwrap(), [""; 0]);
     assert_eq!(replica.fetch_page(DATABASE, 0), None);
@@ -372,7 +372,8 @@ fn checkpoints_early_after_many_applied_bytes() {
         (0..commit_count).for_each(|_| history.add_commit(DATABASE, 1, &[0]));
         replica.apply(&history, usize::MAX).unwrap();
         replica.run_tick().unwrap();
-        assert_eq!(replica.checkpoint_job.is_some(), is_checkpoint_due);
+        replica.run_jobs(usize::MAX).unwrap();
+        assert_eq!(replica.progress.checkpoint_lsn == history.get_last_lsn(), is_checkpoint_due);
     }
 }
 
@@ -381,18 +382,9 @@ fn scrubs_group_as_soon_as_it_is_added() {
     let history = build_one_database(100);
     let disk = Replica::from_history(0, &history).disk;
     disk.flip_bit(PAGE_FILE, 100 * PAGE_SIZE, 0);
-    let options = PageOptions::from_log_limit(1 << 30);
-    let mut service = PageService::open(std::sync::Arc::new(disk), options).unwrap();
-    let add_group = PageCommand::AddGroup { group: GROUP, peers: Vec::new() };
-    let mut events = Vec::new();
-    for command in [PageCommand::Tick, add_group, PageCommand::Tick, PageCommand::Tick] {
-        service.handle(command, &mut events).unwrap();
-    }
-    let reports = events.iter().filter_map(|event| match event {
-        PageEvent::Progress { progress, .. } => {
-            Some((progress.is_scrubbed, progress.damaged_page_count))
-        }
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(reports), [(false, 0), (true, 1)]);
+    let options = PageOptions::from_limits(32 << 20, 1 << 30);
+    let mut replica = Replica::open_with_options(0, &disk, options).unwrap();
+    assert!(!replica.progress.is_scrubbed);
+    (0..3).for_each(|_| replica.run_tick().unwrap());
+    assert_eq!((replica.progress.is_scrubbed, replica.progress.damaged_page_count), (true, 1));
 }

@@ -7,19 +7,22 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
 use celldb_storage::{
-    CheckpointJob, PageCommand, PageEvent, PageOptions, PageProgress, PageService, SimulatedDisk,
+    PageCommand, PageEvent, PageJob, PageOptions, PageProgress, PageService, SimulatedDisk,
     StorageError,
 };
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::history::{GROUP, History};
+
+const JOBS_PER_TICK: usize = 24;
 
 /// Limits so small that evictions, checkpoints and copies overlap with applying.
 pub fn build_small_options() -> PageOptions {
     PageOptions {
-        cache_page_count: 8,
+        memory_bytes: 128 << 10,
         checkpoint_interval_ticks: 6,
         checkpoint_bytes: 20_000,
-        checkpoint_pages_per_tick: 3,
         request_timeout_ticks: 5,
         peer_timeout_ticks: 3,
         copy_pages_per_tick: 5,
@@ -35,13 +38,23 @@ pub struct Replica {
     pub fetch_results: Vec<Option<FetchedPages>>,
     pub databases: Vec<(Lsn, Vec<Bytes>)>,
     pub outbox: Vec<(NodeId, Bytes)>,
-    pub checkpoint_job: Option<CheckpointJob>,
+    /// Jobs end in random order, and only when a test waits for a result or a tick passes.
+    pub jobs: Vec<PageJob>,
+    random: SmallRng,
     service: PageService,
 }
 
 impl Replica {
     /// Opens node 0 or 1, which are each other's peers.
     pub fn open(node: u32, disk: &SimulatedDisk) -> Result<Replica, StorageError> {
+        Replica::open_with_options(node, disk, build_small_options())
+    }
+
+    pub fn open_with_options(
+        node: u32,
+        disk: &SimulatedDisk,
+        options: PageOptions,
+    ) -> Result<Replica, StorageError> {
         let mut replica = Replica {
             node: NodeId(node),
             disk: disk.clone(),
@@ -49,9 +62,12 @@ impl Replica {
             fetch_results: Vec::new(),
             databases: Vec::new(),
             outbox: Vec::new(),
-            checkpoint_job: None,
-            service: PageService::open(Arc::new(disk.clone()), build_small_options())?,
+            jobs: Vec::new(),
+            random: SmallRng::seed_from_u64(node.into()),
+            service: PageService::open(Arc::new(disk.clone()), options)?,
         };
+        // A log node ticks before it has read the cell map.
+        replica.handle(PageCommand::Tick)?;
         replica.handle(PageCommand::AddGroup { group: GROUP, peers: vec![NodeId(1 - node)] })?;
         Ok(replica)
     }
@@ -65,15 +81,31 @@ impl Replica {
     }
 
     pub fn handle(&mut self, command: PageCommand) -> Result<(), StorageError> {
+        self.service.handle(command)?;
+        self.poll_service()
+    }
+
+    /// Runs up to `job_count` jobs, including those that they cause.
+    pub fn run_jobs(&mut self, job_count: usize) -> Result<(), StorageError> {
+        for _ in 0..job_count {
+            if self.jobs.is_empty() {
+                break;
+            }
+            self.jobs.swap_remove(self.random.random_range(0..self.jobs.len())).run();
+            self.poll_service()?;
+        }
+        Ok(())
+    }
+
+    fn poll_service(&mut self) -> Result<(), StorageError> {
         let mut events = Vec::new();
-        self.service.handle(command, &mut events)?;
+        self.service.poll(&mut events, &mut self.jobs)?;
         for event in events {
             match event {
                 PageEvent::Progress { progress, .. } => self.progress = progress,
                 PageEvent::Fetched { pages, .. } => self.fetch_results.push(pages),
                 PageEvent::Database { lsn, pages, .. } => self.databases.push((lsn, pages)),
                 PageEvent::Send { to, message } => self.outbox.push((to, message)),
-                PageEvent::RunCheckpoint(job) => self.checkpoint_job = Some(job),
             }
         }
         Ok(())
@@ -86,11 +118,9 @@ impl Replica {
         self.handle(PageCommand::Apply { group: GROUP, records })
     }
 
-    /// Finishes the checkpoint job of the previous tick, and starts the next tick.
+    /// Runs some jobs, and starts the next tick.
     pub fn run_tick(&mut self) -> Result<(), StorageError> {
-        if let Some(job) = self.checkpoint_job.take() {
-            self.handle(PageCommand::CheckpointDone(job.run()))?;
-        }
+        self.run_jobs(JOBS_PER_TICK)?;
         self.handle(PageCommand::Tick)
     }
 
@@ -101,6 +131,7 @@ impl Replica {
 
     /// Delivers this replica's messages to `peer`, and returns their total size.
     pub fn deliver_messages(&mut self, peer: &mut Replica) -> Result<usize, StorageError> {
+        self.run_jobs(JOBS_PER_TICK)?;
         let mut byte_count = 0;
         for (_, message) in self.outbox.drain(..) {
             byte_count += message.len();
@@ -116,6 +147,9 @@ impl Replica {
 
     pub fn fetch_page(&mut self, database: DatabaseId, page_number: u32) -> Option<FetchedPages> {
         self.start_fetch(database, vec![page_number], Lsn::ZERO);
+        while self.fetch_results.is_empty() && !self.jobs.is_empty() {
+            self.run_jobs(1).unwrap();
+        }
         self.fetch_results.pop().unwrap()
     }
 

@@ -1,0 +1,102 @@
+//! Three page threads, driven as their log nodes would drive them.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use celldb_log_node::PageThread;
+use celldb_protocol::page::FetchedPages;
+use celldb_protocol::{GroupId, Lsn, Record};
+use celldb_replication::TICK_INTERVAL;
+use celldb_storage::{FetchToken, FileDisk, PageCommand, PageEvent, PageOptions};
+use futures_util::FutureExt;
+
+use crate::workload::GROUP_COUNT;
+
+const POLL_INTERVAL: Duration = Duration::from_micros(250);
+
+struct Replica {
+    thread: PageThread,
+    commands: Vec<PageCommand>,
+    /// For each group, the records that the thread has not received.
+    logs: Vec<VecDeque<Record>>,
+}
+
+impl Replica {
+    fn feed_group(&mut self, group: GroupId) {
+        let records = Vec::from_iter(self.logs[usize::from(group.0)].drain(..));
+        self.commands
+            .extend((!records.is_empty()).then_some(PageCommand::Apply { group, records }));
+    }
+}
+
+pub struct Replicas {
+    replicas: Vec<Replica>,
+    next_tick_time: Instant,
+}
+
+impl Replicas {
+    pub fn start(directory: &Path, options: &PageOptions) -> anyhow::Result<Replicas> {
+        let start_replica = |index: usize| {
+            let disk = Arc::new(FileDisk::open(&directory.join(index.to_string()))?);
+            let add_group = |id| PageCommand::AddGroup { group: GroupId(id), peers: Vec::new() };
+            anyhow::Ok(Replica {
+                thread: PageThread::start(disk, options.clone())?,
+                commands: (0..GROUP_COUNT).map(add_group).collect(),
+                logs: vec![VecDeque::new(); GROUP_COUNT.into()],
+            })
+        };
+        let replicas = (0..3).map(start_replica).collect::<Result<_, _>>()?;
+        Ok(Replicas { replicas, next_tick_time: Instant::now() })
+    }
+
+    pub fn append_record(&mut self, group: GroupId, record: &Record) {
+        for replica in &mut self.replicas {
+            replica.logs[usize::from(group.0)].push_back(record.clone());
+        }
+    }
+
+    pub fn count_waiting_records(&self) -> usize {
+        self.replicas.iter().flat_map(|replica| &replica.logs).map(VecDeque::len).sum()
+    }
+
+    pub fn submit_fetch(
+        &mut self,
+        replica_index: usize,
+        group: GroupId,
+        min_lsn: Lsn,
+        fetch: PageCommand,
+    ) {
+        let replica = &mut self.replicas[replica_index];
+        if replica.logs[usize::from(group.0)].front().is_some_and(|record| record.lsn <= min_lsn) {
+            replica.feed_group(group);
+        }
+        replica.commands.push(fetch);
+    }
+
+    /// Submits what is due, waits briefly, and returns the replies to fetches.
+    pub fn poll_replies(&mut self) -> anyhow::Result<Vec<(FetchToken, Option<FetchedPages>)>> {
+        let is_tick = self.next_tick_time <= Instant::now();
+        if is_tick {
+            self.next_tick_time += TICK_INTERVAL;
+        }
+        for replica in &mut self.replicas {
+            if is_tick && !replica.thread.has_backlog() {
+                (0..GROUP_COUNT).for_each(|id| replica.feed_group(GroupId(id)));
+            }
+            replica.thread.submit_commands(std::mem::take(&mut replica.commands), is_tick);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        let mut replies = Vec::new();
+        for replica in &mut self.replicas {
+            while let Some(events) = replica.thread.receive_events().now_or_never() {
+                replies.extend(events?.into_iter().filter_map(|event| match event {
+                    PageEvent::Fetched { token, pages } => Some((token, pages)),
+                    _ => None,
+                }));
+            }
+        }
+        Ok(replies)
+    }
+}

@@ -1,0 +1,219 @@
+//! The page service's access to its disk: each operation becomes a [`PageJob`] that a task awaits.
+
+mod job;
+mod queue;
+
+use std::cell::RefCell;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use celldb_protocol::DatabaseId;
+use futures_channel::oneshot;
+use futures_util::future::join_all;
+use metrics::{Counter, Gauge};
+
+pub use self::job::{Direction, PageJob, Transfer};
+use self::queue::FairQueue;
+use crate::disk::BLOCK_SIZE;
+use crate::{AlignedBuffer, DiskFile};
+
+/// A fetch or a flush of the log waits behind a transfer of this size only briefly.
+const MAX_TRANSFER_BYTES: u64 = 256 << 10;
+/// Reading this many unneeded bytes is cheaper than another operation.
+const MAX_GAP_BYTES: u64 = 16 << 10;
+
+/// Why the disk is accessed. Each cause has its own queue, so a fetch never waits for a slot behind
+/// background work, and little of that work is ever in the device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Fetch,
+    Flush,
+    Scrub,
+    Copy,
+}
+
+/// The metric label and the slot count of each [`Cause`].
+const CAUSES: [(&str, usize); 4] = [("fetch", 64), ("flush", 32), ("scrub", 8), ("copy", 16)];
+
+/// On whose behalf a transfer runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Requester {
+    pub cause: Cause,
+    pub database: DatabaseId,
+    /// A transfer that has not started by then fails with [`ReadError::Expired`].
+    pub deadline_tick: u64,
+}
+
+impl From<Cause> for Requester {
+    fn from(cause: Cause) -> Requester {
+        Requester { cause, database: DatabaseId::default(), deadline_tick: u64::MAX }
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("the read did not start before its deadline")]
+    Expired,
+    #[error("cannot read from a page file: {0}")]
+    Io(Arc<io::Error>),
+}
+
+impl From<ReadError> for io::Error {
+    fn from(error: ReadError) -> io::Error {
+        io::Error::other(error)
+    }
+}
+
+struct CauseState {
+    queue: FairQueue,
+    queue_length: Gauge,
+    /// Operations and bytes, for each [`Direction`].
+    counters: [(Counter, Counter); 2],
+}
+
+pub struct Device {
+    causes: [CauseState; CAUSES.len()],
+    jobs: RefCell<Vec<PageJob>>,
+}
+
+impl Device {
+    pub fn new() -> Device {
+        let causes = CAUSES.map(|(cause, slot_count)| CauseState {
+            queue: FairQueue::new(slot_count),
+            queue_length: metrics::gauge!("celldb_log_page_queue_length", "cause" => cause),
+            counters: ["read", "write"].map(|direction| {
+                let labels = [("cause", cause), ("direction", direction)];
+                (
+                    metrics::counter!("celldb_log_page_operations_total", &labels),
+                    metrics::counter!("celldb_log_page_bytes_total", &labels),
+                )
+            }),
+        });
+        Device { causes, jobs: RefCell::default() }
+    }
+
+    pub fn take_jobs(&self) -> Vec<PageJob> {
+        self.jobs.take()
+    }
+
+    pub fn remove_expired_transfers(&self, tick: u64) {
+        for cause in &self.causes {
+            cause.queue_length.set(cause.queue.remove_expired_waiters(tick) as f64);
+        }
+    }
+
+    /// Runs `function` as a job.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        function: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, result) = oneshot::channel();
+        let job = PageJob::Blocking(Box::new(move || drop(sender.send(function()))));
+        self.run_job(job, result).await
+    }
+
+    /// Writes `bytes` at the aligned `offset`, and pads the last block with zeros.
+    pub async fn write_bytes(
+        &self,
+        file: &Arc<dyn DiskFile>,
+        offset: u64,
+        bytes: &[u8],
+        cause: Cause,
+    ) -> io::Result<()> {
+        let offsets = (offset..).step_by(MAX_TRANSFER_BYTES as usize);
+        for (offset, part) in offsets.zip(bytes.chunks(MAX_TRANSFER_BYTES as usize)) {
+            let _permit = self.acquire_permit(cause.into(), part.len()).await?;
+            let buffer = AlignedBuffer::from_slice(part);
+            self.run_transfer(file, Direction::Write, offset, buffer, cause).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes of `range`.
+    pub async fn read_range(
+        &self,
+        file: &Arc<dyn DiskFile>,
+        range: Range<u64>,
+        requester: Requester,
+    ) -> Result<Bytes, ReadError> {
+        let offset = range.start - range.start % BLOCK_SIZE as u64;
+        let length = (range.end - offset) as usize;
+        let _permit = self.acquire_permit(requester, length).await?;
+        let buffer = AlignedBuffer::new(length);
+        match self.run_transfer(file, Direction::Read, offset, buffer, requester.cause).await {
+            Ok(buffer) => Ok(buffer.into_bytes().slice((range.start - offset) as usize..length)),
+            Err(error) => Err(ReadError::Io(error.into())),
+        }
+    }
+
+    /// Returns the bytes of each of `ranges`. It reads concurrently, and nearby ranges together.
+    pub async fn read_ranges(
+        &self,
+        file: &Arc<dyn DiskFile>,
+        ranges: &[Range<u64>],
+        requester: Requester,
+    ) -> Vec<Result<Bytes, ReadError>> {
+        let spans = coalesce_ranges(ranges);
+        let reads = spans.iter().map(|span| self.read_range(file, span.clone(), requester));
+        let results = join_all(reads).await;
+        let extract_range = |range: &Range<u64>| {
+            let index = spans.partition_point(|span| span.start <= range.start) - 1;
+            let [start, end] = [range.start, range.end].map(|offset| offset - spans[index].start);
+            Ok(results[index].clone()?.slice(start as usize..end as usize))
+        };
+        ranges.iter().map(extract_range).collect()
+    }
+
+    async fn acquire_permit(
+        &self,
+        requester: Requester,
+        byte_count: usize,
+    ) -> Result<queue::Permit<'_>, ReadError> {
+        let Requester { cause, database, deadline_tick } = requester;
+        let queue = &self.causes[cause as usize].queue;
+        queue.acquire_permit(database, byte_count, deadline_tick).await.ok_or(ReadError::Expired)
+    }
+
+    async fn run_transfer(
+        &self,
+        file: &Arc<dyn DiskFile>,
+        direction: Direction,
+        offset: u64,
+        buffer: AlignedBuffer,
+        cause: Cause,
+    ) -> io::Result<AlignedBuffer> {
+        let (operations, bytes) = &self.causes[cause as usize].counters[direction as usize];
+        operations.increment(1);
+        bytes.increment(buffer.len() as u64);
+        let (result_sender, result) = oneshot::channel();
+        let transfer = Transfer { file: file.clone(), direction, offset, buffer, result_sender };
+        self.run_job(PageJob::Transfer(transfer), result).await
+    }
+
+    async fn run_job<T>(
+        &self,
+        job: PageJob,
+        result: oneshot::Receiver<io::Result<T>>,
+    ) -> io::Result<T> {
+        self.jobs.borrow_mut().push(job);
+        result.await.map_err(|_| io::Error::other("a page job ended without a result"))?
+    }
+}
+
+/// Returns ascending ranges, such that each of `ranges` lies in one. No two of `ranges` may overlap
+/// unless they are equal.
+fn coalesce_ranges(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+    let mut spans = ranges.to_vec();
+    spans.sort_unstable_by_key(|range| range.start);
+    spans.dedup_by(|range, span| {
+        let is_joined =
+            range.start <= span.end + MAX_GAP_BYTES && range.end - span.start <= MAX_TRANSFER_BYTES;
+        if is_joined {
+            span.end = range.end;
+        }
+        is_joined
+    });
+    spans
+}
