@@ -277,6 +277,11 @@ impl Cell {
         self.map_client.submit_change(change, &mut self.environment);
     }
 
+    /// Stops sending the changes that have no outcome yet.
+    pub fn abandon_map_changes(&mut self) {
+        self.map_client.pending_changes.clear();
+    }
+
     pub fn set_network_conditions(&mut self, conditions: NetworkConditions) {
         self.environment.network.conditions = conditions;
     }

@@ -13,7 +13,7 @@ use crate::time::SECOND;
 
 #[derive(Default)]
 pub(crate) struct MapClient {
-    pending_changes: BTreeMap<u64, MapChange>,
+    pub pending_changes: BTreeMap<u64, MapChange>,
     pub applied_changes: Vec<MapChange>,
     outbox: Vec<(NodeId, Message)>,
 }

@@ -139,11 +139,15 @@ fn owner_of_the_map_changes_one_member_per_generation() -> TestResult {
         cell.submit_map_change(MapChange::SetMapMembers { generation, members: members.clone() });
         cell.run_for(SECOND / 10)?;
     }
+    // The owner of the next generation would rightly accept a repetition of the second.
+    cell.abandon_map_changes();
     stalls.iter().for_each(|stall| cell.end_fault(stall));
+    let mut min_member_count = usize::MAX;
     for _ in 0..SECOND {
         cell.run_step()?;
-        assert!(list_map_members(&cell).len() >= 8);
+        min_member_count = min_member_count.min(list_map_members(&cell).len());
     }
+    assert_eq!(min_member_count, 8);
     Ok(())
 }
 
