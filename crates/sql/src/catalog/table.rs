@@ -184,7 +184,7 @@ pub struct Index {
     pub is_unique: bool,
     pub constraint: Option<KeyConstraint>,
     pub keys: Vec<IndexKey>,
-    /// `INCLUDE` columns, which are reported in the system catalogs but not stored in the index.
+    /// `INCLUDE` columns. A unique index does not store them.
     pub included_column_ids: Vec<ColumnId>,
     pub predicate: Option<StoredExpr>,
     #[serde(skip)]

@@ -8,6 +8,7 @@ use rusqlite::types::Value;
 
 use super::SchemaEditor;
 use crate::catalog::{Column, ColumnId, Index, IndexKeyValue, Oid, StoredExpr, Table};
+use crate::lower::index_layout::{format_short_value, list_carried_columns, may_be_long};
 use crate::schema_support::{
     TableExpr, bind_column_value, bind_table_condition, bind_table_expression,
     lower_table_condition, lower_table_expression,
@@ -71,6 +72,7 @@ impl SchemaEditor<'_> {
                 data_type.get_collation().get_name()
             ));
         }
+        keys.extend(list_carried_columns(table, index).into_iter().map(format_carried_value));
         let kind = if index.is_unique { "UNIQUE INDEX" } else { "INDEX" };
         let mut filter = String::new();
         if let Some(predicate) = &index.predicate {
@@ -181,6 +183,12 @@ impl SchemaEditor<'_> {
         ))?;
         table.indexes.iter().try_for_each(|index| self.create_sqlite_index(table, index))
     }
+}
+
+/// SQLite does not take an expression from an index that declares it with `COLLATE`.
+fn format_carried_value(column: &Column) -> String {
+    let value = format!("c{}", column.id);
+    if may_be_long(column) { format_short_value(&value) } else { value }
 }
 
 fn declare_columns(table: &Table) -> String {

@@ -1,13 +1,43 @@
 //! Analysis of conditions, for the rewrites that are useful only where SQLite has no index.
 
 use super::Writer;
+use super::index_layout::{list_carried_columns, may_be_long};
 use crate::catalog::{Index, IndexKey, Table};
-use crate::tree::{ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, SourceId};
+use crate::tree::{ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, Select, SourceId};
 
 impl Writer<'_> {
     /// Returns whether `expr` reads a column that satisfies `predicate` and is not a parameter.
     pub(super) fn uses_source(&self, expr: &Expr, predicate: &dyn Fn(ColumnRef) -> bool) -> bool {
         expr.references(|column| predicate(column) && !(self.is_input)(column))
+    }
+
+    /// Returns the SQLite name of `output`, if that is a column whose short values are carried by an
+    /// index that `select` may search. A column that is sorted or grouped must stay a plain column.
+    pub(super) fn find_carried_column(&self, output: &Expr, select: &Select) -> Option<String> {
+        let column = output.as_column().filter(|&column| !(self.is_input)(column))?;
+        let ColumnRef { source, field: Field::Table { id, .. }, .. } = column else { return None };
+        let table = self.tables.get(&source)?;
+        let carries_column = |index: &&Index| {
+            let columns = list_carried_columns(table, index);
+            columns.iter().any(|column| column.id == id && may_be_long(column))
+        };
+        let may_search = |index: &Index| {
+            let is_first_key = |column: ColumnRef| {
+                column.source == source
+                    && matches!(column.field, Field::Table { id, .. } if index.keys[0].get_column_id() == Some(id))
+            };
+            let sources = list_sources(&select.from);
+            sources.contains(&source)
+                && (sources.len() > 1
+                    || select.filter.iter().any(|filter| filter.references(is_first_key)))
+        };
+        let is_plain = || {
+            !select.is_distinct
+                && select.grouping.is_none()
+                && select.order_by.iter().all(|key| key.expr != *output)
+        };
+        (table.indexes.iter().filter(carries_column).any(may_search) && is_plain())
+            .then(|| format!("s{}.c{id}", source.0))
     }
 
     /// Returns whether an index may narrow the search by `exprs`. A single inequality would leave

@@ -12,6 +12,7 @@ mod extremes;
 mod flattening;
 mod from;
 mod hash_join;
+pub(crate) mod index_layout;
 mod index_use;
 mod nested_call;
 mod optional_filter;

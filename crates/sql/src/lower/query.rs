@@ -5,6 +5,7 @@ use celldb_sql_types::SqlResult;
 
 use super::Writer;
 use super::flattening::as_view;
+use super::index_layout::format_short_value;
 use crate::tree::{
     CommonTable, Expr, ExprKind, FromItem, Grouping, Query, QueryBody, Select, SortKey,
 };
@@ -143,6 +144,9 @@ impl Writer<'_> {
                 writer.write_wrapped("(CASE WHEN count(*) >= 0 THEN ", output, " END)")?;
             } else if role == Role::Joined {
                 writer.write_joined_value(output)?;
+            } else if let Some(column) = writer.find_carried_column(output, select) {
+                // SQLite takes the first operand from the index, and reads the table only for the second.
+                write!(writer, "coalesce({}, {column})", format_short_value(&column))?;
             } else {
                 writer.write_expr(output)?;
             }

@@ -5,6 +5,7 @@ mod database;
 mod functions;
 mod grouping;
 mod hash_joins;
+mod index_layout;
 mod index_use;
 mod limits;
 mod locks;

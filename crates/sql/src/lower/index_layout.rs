@@ -1,0 +1,104 @@
+//! The columns that an index carries after its keys, so that a range needs no read of the table.
+//!
+//! No answer depends on this choice, so the catalog does not record it. An index that was built for
+//! another definition of its table, or by an earlier release, lacks values that SQLite then reads
+//! from the table. See `journal/cold-reads.md`.
+
+use celldb_sql_types::Type;
+
+use crate::catalog::{Column, ColumnDefault, Index, IndexKey, Table};
+
+/// A longer value stays only in the table. This fits a UUID as text, with a prefix.
+const MAX_VALUE_BYTES: usize = 48;
+/// The assumed size of a value whose type does not limit it to [`MAX_VALUE_BYTES`].
+const TYPICAL_VALUE_BYTES: usize = MAX_VALUE_BYTES / 2;
+/// A leaf holds about 20 rows of this size.
+const MAX_ROW_BYTES: usize = 176;
+/// Bounds the copies of a row, and the leaves that an update of it changes.
+const MAX_COVERING_INDEX_COUNT: usize = 2;
+
+/// Returns the columns that follow the keys of `index`, which need not be in `table` yet.
+pub(crate) fn list_carried_columns<'a>(table: &'a Table, index: &Index) -> Vec<&'a Column> {
+    // SQLite would make the carried columns part of the unique key.
+    if index.is_unique {
+        return Vec::new();
+    }
+    let is_covering = should_cover_table(table, index);
+    if !is_covering && index.included_column_ids.is_empty() {
+        return Vec::new();
+    }
+    let is_rowid = |column: &Column| table.rowid_column_id == Some(column.id);
+    let is_carried = |column: &&Column| {
+        (is_covering || is_rowid(column) || index.included_column_ids.contains(&column.id))
+            && index.keys.iter().all(|key| key.get_column_id() != Some(column.id))
+    };
+    let mut columns: Vec<_> = table.columns.iter().filter(is_carried).collect();
+    // Entries with equal keys stay in the order of their rowids.
+    columns.sort_by_key(|column| !is_rowid(column));
+    columns
+}
+
+/// Returns whether an index carries [`format_short_value`] instead of `column` itself.
+pub(crate) fn may_be_long(column: &Column) -> bool {
+    estimate_bounded_size(column).is_none()
+}
+
+/// Returns the SQLite expression that is `value` if that is short, and otherwise null.
+pub(crate) fn format_short_value(value: &str) -> String {
+    format!("(CASE WHEN octet_length({value}) <= {MAX_VALUE_BYTES} THEN {value} END)")
+}
+
+fn should_cover_table(table: &Table, index: &Index) -> bool {
+    let earlier_indexes = table.indexes.iter().take_while(|other| other.id != index.id);
+    let estimate_size = |column| estimate_bounded_size(column).unwrap_or(TYPICAL_VALUE_BYTES);
+    is_history_index(table, index)
+        && earlier_indexes.filter(|other| is_history_index(table, other)).count()
+            < MAX_COVERING_INDEX_COUNT
+        && table.columns.iter().map(estimate_size).sum::<usize>() <= MAX_ROW_BYTES
+}
+
+/// Returns whether `index` lists the rows of each owner in chronological order, as `(account_id, id)`
+/// does. Such an index is read in ranges, and each row of a range is on another page of the table.
+///
+/// Carried values must not reorder its entries. Timestamps have ties, which only a rowid can break.
+fn is_history_index(table: &Table, index: &Index) -> bool {
+    let find_column = |key: &IndexKey| table.get_column(key.get_column_id()?).ok();
+    let is_serial =
+        |column: &Column| table.rowid_column_id == Some(column.id) || has_sequence(column);
+    let is_time = |column: &Column| {
+        matches!(column.data_type, Type::Timestamptz | Type::Timestamp | Type::Date)
+    };
+    let [first, .., last] = &index.keys[..] else { return false };
+    !index.is_unique
+        && index.predicate.is_none()
+        && find_column(first).is_some_and(|first| !is_serial(first) && !is_time(first))
+        && find_column(last).is_some_and(|last| {
+            is_serial(last) || (is_time(last) && table.rowid_column_id.is_some())
+        })
+}
+
+fn has_sequence(column: &Column) -> bool {
+    match &column.default {
+        Some(ColumnDefault::Identity { .. }) => true,
+        Some(ColumnDefault::Expression(default)) => default.text.starts_with("nextval("),
+        Some(ColumnDefault::Generated(_)) | None => false,
+    }
+}
+
+/// Returns the approximate limit of the stored size, or `None` if it exceeds [`MAX_VALUE_BYTES`].
+fn estimate_bounded_size(column: &Column) -> Option<usize> {
+    use Type::*;
+    const TYPE_MODIFIER_OFFSET: i32 = 4;
+    let modifier = usize::try_from(column.type_modifier - TYPE_MODIFIER_OFFSET).ok();
+    let size = match column.data_type {
+        Bool | Enum(_) => 1,
+        Int2 | Int4 | Date => 4,
+        Int8 | Float4 | Float8 | Time | Timestamp | Timestamptz => 8,
+        Uuid => 16,
+        // The high 16 bits hold the precision.
+        Numeric => modifier? >> 16,
+        Varchar | Bpchar => modifier?,
+        _ => return None,
+    };
+    (size <= MAX_VALUE_BYTES).then_some(size)
+}
