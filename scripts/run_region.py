@@ -95,7 +95,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def configure_region(arguments: argparse.Namespace) -> None:
     database_count, rate = arguments.databases_per_cell, arguments.rate_per_cell
-    planned_counts, settings = plan_cell(arguments.celldb, database_count, rate)
+    planned_counts, settings = plan_cell(arguments.celldb, database_count, rate, arguments.cold)
     counts = {role: vars(arguments)[f"{role}_nodes"] or planned_counts[role] for role in ROLES}
     zones, nodes, clients = place_region(
         arguments.hosts, arguments.cells, counts, arguments.base_port

@@ -11,9 +11,13 @@ BENCH_OPTIONS = ["--cold", "--reuse"]
 LOAD_OPTIONS = ["--rate=1", "--warm-up=0", "--duration=0.1"]
 
 
+def compute_nominal_mib(payment_count: int) -> int:
+    """18 million payments count as 8 GB."""
+    return payment_count * 444 >> 20
+
+
 def compute_limit_mib(payment_count: int) -> int:
-    """Returns a sixteenth of the nominal size, at which 18 million payments are 8 GB."""
-    return payment_count * 444 // 16 >> 20
+    return compute_nominal_mib(payment_count) // 16
 
 
 def divide_limit(limit_mib: int, compute_count: int, log_count: int) -> dict[str, int]:

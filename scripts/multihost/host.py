@@ -73,26 +73,26 @@ class Host:
         new_path.write_text(str(process.pid))
         new_path.replace(self.get_node_file(node, ".pid"))
 
-    def kill_nodes(self) -> None:
-        pids = [pid for pid in map(self.find_pid, self.nodes) if pid]
+    def kill_nodes(self, nodes: list[Node]) -> None:
+        pids = [pid for pid in map(self.find_pid, nodes) if pid]
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: all(map(has_exited, pids)), "exit of the nodes")
 
     def restart_nodes(self, config_paths: list[Path]) -> None:
-        self.kill_nodes()
+        self.kill_nodes(self.nodes)
         for node, config_path in zip(self.nodes, config_paths, strict=True):
             self.start_node(node, config_path)
 
     def restart_for_cold_data(self) -> None:
-        """Control's host waits until the log nodes have verified their pages."""
+        """Control's host then waits for the whole region."""
         self.restart_nodes([self.config_path] * len(self.nodes))
         if self.runs_control:
             self.run_celldb("status", "--wait=1800")
 
     def remove_nodes(self) -> None:
         """Kills the nodes and deletes their data. Their log files stay."""
-        self.kill_nodes()
+        self.kill_nodes(self.nodes)
         for node in self.nodes:
             self.delete_data(node)
 
@@ -124,5 +124,8 @@ class Host:
     def get_status(self) -> Any:
         return json.loads(self.run_celldb("status", "--json"))
 
+    def list_healthy_cells(self) -> list[str]:
+        return [cell["name"] for cell in self.get_status()["cells"] if cell["health"] == "healthy"]
+
     def is_region_healthy(self) -> bool:
-        return all(cell["health"] == "healthy" for cell in self.get_status()["cells"])
+        return len(self.list_healthy_cells()) == len(self.layout.cells)

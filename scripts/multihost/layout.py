@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import re
 import secrets
 import subprocess
@@ -127,14 +128,21 @@ class Layout:
         return [tenants for tenants in tenant_sets if tenants.cell == cell]
 
 
-def plan_cell(executable: Path, database_count: int, rate: int) -> tuple[dict[str, int], str]:
+def plan_cell(
+    executable: Path, database_count: int, rate: int, is_cold: bool
+) -> tuple[dict[str, int], str]:
     """Returns `celldb plan`'s nodes per zone for each role, and its settings as TOML."""
     database_count += 2 * ISOLATION_DATABASE_COUNT
     options = [f"--databases={database_count}", f"--databases-per-cell={database_count}"]
-    options += [f"--requests-per-second={rate}", "--data-gib=1"]
+    options += [f"--requests-per-second={rate}"]
+    cold_gib = math.ceil(
+        cold_data.compute_nominal_mib(database_count * cold_data.MEAN_HISTORY) / 1024
+    )
+    options += [f"--data-gib={cold_gib}", "--compute-cache-mib=1"] if is_cold else ["--data-gib=1"]
     plan = subprocess.check_output([executable, "plan", *options], text=True)
     rows = re.findall(rf"^({'|'.join(ROLES)}) +(\d+)", plan, re.MULTILINE)
     settings = plan[plan.index("[cells.settings]") :] + "allow_no_archive = true\n"
+    settings = re.sub(r"compute_cache_mib = .*\n", "", settings)
     return {role: int(count) for role, count in rows}, settings
 
 

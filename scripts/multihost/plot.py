@@ -4,7 +4,7 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
-from .results import LATENCY_OBJECTIVE_MS, PAYMENT_KINDS, Results
+from .results import PAYMENT_KINDS, Results
 
 
 def save_timeline(results: Results, path: Path) -> None:
@@ -23,7 +23,7 @@ def save_timeline(results: Results, path: Path) -> None:
     for timeline in timelines:
         p99_axes.stairs([second.get_p99_ms() for second in timeline], baseline=None)
         stall_axes.stairs([second.get_stall_seconds() for second in timeline], baseline=None)
-    p99_axes.axhline(LATENCY_OBJECTIVE_MS, color="gray", linestyle=":", label="objective")
+    p99_axes.axhline(results.latency_objective_ms, color="gray", linestyle=":", label="objective")
     rate_axes.set_ylim(bottom=0)
     stall_axes.set_ylim(bottom=0)
     p99_axes.set_ylim(bottom=1)

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from .isolation import describe_faults, describe_ratios
 from .layout import ROLES
-from .results import LATENCY_OBJECTIVE_MS, Completions, Results, get_quantile_ms
+from .results import Completions, Results, get_quantile_ms
 from .scenarios import ISOLATION, Faults, Phase, get_dark_zone, list_victims
 
 # Longer than the clients' response timeout, after which the dark gateways' clients arrive.
@@ -26,12 +26,27 @@ def format_table(rows: Iterable[Row]) -> str:
 def find_recovery_seconds(results: Results, cell: str, offsets: range) -> int | None:
     """Returns the seconds into `offsets` from which p99 stays within the objective for a while."""
     seconds = results.timelines[cell][offsets.start : offsets.stop]
-    is_met = [second.get_p99_ms() <= LATENCY_OBJECTIVE_MS for second in seconds]
+    is_met = [second.get_p99_ms() <= results.latency_objective_ms for second in seconds]
     stall_seconds = int(results.merge_period(cell, offsets).get_stall_seconds())
     starts = range(stall_seconds, len(seconds) - RECOVERY_HOLD_SECONDS + 1)
     return next(
         (start for start in starts if all(is_met[start : start + RECOVERY_HOLD_SECONDS])), None
     )
+
+
+def find_healthy_seconds(results: Results, cell: str, offsets: range) -> int | None:
+    """Returns the seconds into `offsets` from which `celldb status` calls `cell` healthy."""
+    seconds = None
+    for offset, cells in reversed(results.get_control_result("healthy_cells")):
+        if offset in offsets:
+            if cell not in cells:
+                break
+            seconds = offset - offsets.start
+    return seconds
+
+
+def format_seconds(seconds: int | None) -> str:
+    return "never" if seconds is None else str(seconds)
 
 
 def count_orphans(results: Results, cell: str, phase: Phase) -> int:
@@ -41,17 +56,15 @@ def count_orphans(results: Results, cell: str, phase: Phase) -> int:
         owners = layout.find_nodes(zone=get_dark_zone(layout))
     elif Faults.pause_owners in phase.faults:
         owners = list_victims(layout, "compute")
-    [control] = layout.find_nodes(role="control")
-    counts = results.hosts[control.host]["owned_database_counts"]
+    counts = results.get_control_result("owned_database_counts")
     return sum(counts.get(node.name, 0) for node in owners if node.cell == cell)
 
 
 def describe_cell(results: Results, cell: str, phase: Phase, offsets: range) -> Row:
     period = results.merge_period(cell, offsets)
     histograms = period.histograms
-    recovery_seconds = find_recovery_seconds(results, cell, offsets)
     takeover_count = sum(
-        results.get_increase(node.host, node.name, "takeover_count", offsets)
+        results.get_increase(node.host, node.name, "takeovers", offsets)
         for node in results.layout.find_nodes(cell=cell, role="compute")
     )
     return {
@@ -63,7 +76,8 @@ def describe_cell(results: Results, cell: str, phase: Phase, offsets: range) -> 
         "Look-up p99": f"{get_quantile_ms(histograms['lookup'], 0.99):.1f}",
         "Stall, s": f"{period.get_stall_seconds():.2f}",
         "Dark gateways, s": f"{period.get_stall_seconds(at_dark_gateway=True):.2f}",
-        "Objective from, s": "never" if recovery_seconds is None else str(recovery_seconds),
+        "Objective from, s": format_seconds(find_recovery_seconds(results, cell, offsets)),
+        "Healthy from, s": format_seconds(find_healthy_seconds(results, cell, offsets)),
         "Orphans": str(count_orphans(results, cell, phase)),
         "Takeovers": f"{takeover_count:.0f}",
         "Failed": str(period.failure_count),
@@ -93,9 +107,15 @@ def describe_usage(results: Results, phase: Phase, offsets: range) -> Row:
     add_cpu("Server hosts", list_increases(servers, "busy_seconds"))
     add_cpu("Client hosts", list_increases(clients, "busy_seconds"))
     add_cpu("Stolen", list_increases(layout.list_hosts(), "stolen_seconds"))
+    miss_count = sum(
+        results.get_increase(node.host, node.name, "compute_page_misses", offsets)
+        for node in layout.find_nodes(role="compute")
+    )
+    row["Page misses"] = f"{miss_count / request_count:.2f}"
     for label, key in [
         ("Device reads", "device_reads"),
         ("Device writes", "device_writes"),
+        ("Device KiB", "device_kib"),
         ("Packets sent", "sent_packets"),
     ]:
         row[label] = f"{sum(list_increases(servers, key)) / request_count:.2f}"

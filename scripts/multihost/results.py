@@ -15,7 +15,7 @@ from .scenarios import Run
 KINDS = ["pipelined", "interactive", "lookup"]
 PAYMENT_KINDS = ["pipelined", "interactive"]
 OBJECTIVE_KINDS = ["pipelined", "lookup"]
-# The p99 of each of OBJECTIVE_KINDS, on separate machines.
+# The p99 of each of OBJECTIVE_KINDS, on separate machines with cached data.
 LATENCY_OBJECTIVE_MS = 30
 
 Histogram = Counter[int]
@@ -90,6 +90,7 @@ class Results:
         if any(run != runs[0] for run in runs):
             raise ValueError(f"{directory} holds the results of different runs")
         self.run = runs[0]
+        self.latency_objective_ms = LATENCY_OBJECTIVE_MS * (2 if layout.is_cold else 1)
         self.timelines = {cell: self.merge_timelines(cell, "sale") for cell in layout.cells}
         """The completions of each second, by cell."""
 
@@ -120,6 +121,10 @@ class Results:
     def get_increase(self, host: str, source: str, key: str, offsets: range) -> float:
         values = self.list_counter_values(host, source, key, offsets)
         return values[-1] - values[0] if values else 0.0
+
+    def get_control_result(self, key: str) -> Any:
+        [control] = self.layout.find_nodes(role="control")
+        return self.hosts[control.host][key]
 
     def list_bench_reports(self, cells: list[str]) -> list[Any]:
         clients = [self.hosts[host] for cell in cells for host in self.layout.clients[cell]]

@@ -26,6 +26,7 @@ from .usage import describe_machine, take_sample
 
 # `celldb status` reads every cell's map, so it runs before the load.
 STATUS_OFFSET = -3
+HEALTH_INTERVAL_SECONDS = 5
 # That of the busiest tenant. All abusive tenants together have about five times as many.
 ABUSIVE_POOL_SIZE = 200
 
@@ -131,6 +132,17 @@ def count_owned_databases(host: Host, run: Run) -> Counter[str]:
     )
 
 
+def list_healthy_cells(host: Host, run: Run) -> list[tuple[int, list[str]]]:
+    """Returns offsets with the healthy cells, for the phases in which replicas catch up."""
+    samples = []
+    for phase, offsets in run.phases:
+        for offset in offsets[2::HEALTH_INTERVAL_SECONDS] if phase.is_recovery else []:
+            sleep_until(run, offset)
+            cells = host.list_healthy_cells()
+            samples.append((int(time.time()) - run.start_time, cells))
+    return samples
+
+
 def run_phases(run: Run, faults: Faults) -> None:
     for phase, offsets in run.phases:
         sleep_until(run, offsets.start)
@@ -159,6 +171,7 @@ def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
         }
         if host.runs_control:
             tasks["owned_database_counts"] = pool.submit(count_owned_databases, host, run)
+            tasks["healthy_cells"] = pool.submit(list_healthy_cells, host, run)
         benches = start_benches(host, run, cell) if cell else {}
         tasks |= {key: pool.submit(wait_for_report, host, bench) for key, bench in benches.items()}
         faults = Faults(host, network, benches.get("abuse"), cleanup.enter_context(ExitStack()))

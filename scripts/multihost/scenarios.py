@@ -71,6 +71,12 @@ class Faults:
             self.cleanup.callback(self.host.send_signal, node, signal.SIGKILL)
             self.host.delete_data(node)
 
+    def replace_log_disks(self) -> None:
+        for node in self.list_own_victims("log"):
+            self.host.kill_nodes([node])
+            self.host.delete_data(node)
+            self.host.start_node(node, self.host.config_path)
+
     def pause_owners(self) -> None:
         self.cleanup.callback(self.resume_owners)
         for node in self.list_own_victims("compute"):
@@ -127,6 +133,10 @@ class Phase:
     length: int = 1
     """In units of --phase-seconds."""
 
+    @property
+    def is_recovery(self) -> bool:
+        return not {Faults.reconnect_zone, Faults.replace_log_disks}.isdisjoint(self.faults)
+
 
 SCENARIOS = {
     "steady": [Phase(NO_FAULT)],
@@ -140,6 +150,16 @@ SCENARIOS = {
         Phase(NO_FAULT),
         Phase("zone dark", (Faults.stop_control, Faults.cut_off_zone), length=2),
         Phase("zone back", (Faults.reconnect_zone,)),
+    ],
+    "long-outage": [
+        Phase(NO_FAULT),
+        Phase("zone dark", (Faults.stop_control, Faults.cut_off_zone), length=5),
+        *[Phase("zone still dark", length=5)] * 5,
+        Phase("zone back", (Faults.reconnect_zone,), length=6),
+    ],
+    "replace-disk": [
+        Phase(NO_FAULT),
+        Phase("disk replaced", (Faults.replace_log_disks,), length=2),
     ],
     "pause-owner": [
         Phase(NO_FAULT),

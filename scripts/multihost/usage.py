@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections import defaultdict
 from contextlib import suppress
 from http.client import HTTPConnection
 from pathlib import Path
@@ -39,18 +40,26 @@ def read_device_counters(directory: str) -> dict[str, float]:
     with suppress(FileNotFoundError):
         path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
         fields = path.read_text().split()
-        return {"device_reads": int(fields[0]), "device_writes": int(fields[4])}
+        return {
+            "device_reads": int(fields[0]),
+            "device_writes": int(fields[4]),
+            "device_kib": (int(fields[2]) + int(fields[6])) / 2,
+        }
     return {}
 
 
-def count_takeovers(node: Node) -> int:
+def read_metric_counters(node: Node) -> dict[str, float]:
+    """Returns the sum of each `celldb_NAME_total` over its labels, by NAME."""
     connection = HTTPConnection(node.host, node.port, timeout=METRICS_TIMEOUT_SECONDS)
     try:
         connection.request("GET", "/metrics")
         metrics = connection.getresponse().read().decode()
     finally:
         connection.close()
-    return sum(map(int, re.findall(r"^celldb_takeovers_total\S* (\d+)", metrics, re.MULTILINE)))
+    counters: dict[str, float] = defaultdict(float)
+    for name, value in re.findall(r"^celldb_(\w+)_total\S* (\d+)", metrics, re.MULTILINE):
+        counters[name] += int(value)
+    return counters
 
 
 def read_node_counters(host: Host, node: Node) -> dict[str, float]:
@@ -62,8 +71,8 @@ def read_node_counters(host: Host, node: Node) -> dict[str, float]:
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
             counters["cpu_seconds"] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
             counters["resident_bytes"] = int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
-            if node.role == "compute":
-                counters["takeover_count"] = count_takeovers(node)
+            if node.role in ["compute", "log"]:
+                counters |= read_metric_counters(node)
     return counters
 
 
