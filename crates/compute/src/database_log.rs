@@ -10,6 +10,7 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
 use celldb_replication::Writer;
 
+use crate::fetch_backlog::FetchBacklog;
 use crate::group_log::GroupLog;
 use crate::lease_clock::read_lease_clock;
 use crate::moves::ChangeTracker;
@@ -19,6 +20,7 @@ pub(crate) struct DatabaseLogHandle {
     pub group_log: Rc<GroupLog>,
     pub database: DatabaseId,
     admission: WriteAdmission,
+    fetch_backlog: FetchBacklog,
     /// The round that the newest request will wait for at the output gate.
     arrival_round: Cell<Round>,
 }
@@ -26,7 +28,13 @@ pub(crate) struct DatabaseLogHandle {
 impl DatabaseLogHandle {
     pub fn new(group_log: Rc<GroupLog>, database: DatabaseId) -> Self {
         let admission = WriteAdmission::new(database, None);
-        Self { group_log, database, admission, arrival_round: Cell::default() }
+        Self {
+            group_log,
+            database,
+            admission,
+            fetch_backlog: FetchBacklog::default(),
+            arrival_round: Cell::default(),
+        }
     }
 
     pub fn with_quota(self, quota: LogQuota) -> Self {
@@ -86,7 +94,13 @@ impl DatabaseLog for DatabaseLogHandle {
         // The request's read barrier overlaps with the fetch, unless it shares a round with others.
         let round = if client.pacer.is_batching() { Round(0) } else { self.arrival_round.get() };
         self.group_log.use_writer(|writer| writer.request_round(round))?;
-        client.fetch_pages(group, self.database, pages, min_lsn).await
+        self.fetch_backlog
+            .measure_fetch(client.fetch_pages(group, self.database, pages, min_lsn))
+            .await
+    }
+
+    fn has_fetch_backlog(&self) -> bool {
+        self.fetch_backlog.is_long()
     }
 
     /// After the epoch has ended the value does not matter, because no wait succeeds.

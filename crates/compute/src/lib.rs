@@ -7,6 +7,7 @@ mod database_log;
 mod deletion;
 mod directory;
 mod driver;
+mod fetch_backlog;
 mod group_log;
 mod handoff;
 mod heartbeat;

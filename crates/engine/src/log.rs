@@ -50,6 +50,11 @@ pub trait DatabaseLog {
         min_lsn: Lsn,
     ) -> Result<FetchedPages, LogError>;
 
+    /// Returns whether so many fetches wait for the disks that no transaction should begin.
+    fn has_fetch_backlog(&self) -> bool {
+        false
+    }
+
     /// Returns the first quorum round that has not been sent yet.
     fn get_round(&self) -> Round;
 

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::panic::Location;
 use std::path::Path;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use celldb_config::CellSettings;
 use celldb_engine::Database;
@@ -36,6 +36,9 @@ use crate::link::{Link, LinkTable, MessageSender};
 use crate::receipt::ReceiptKey;
 use crate::running::run_attributed_request;
 use crate::session::{Job, Restoration, Session, SharedState};
+
+/// How often requests that wait for a backlog of fetches are considered again.
+const DISK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The databases that a compute node serves.
 pub trait DatabaseDirectory {
@@ -87,7 +90,11 @@ struct QueuedJob {
 
 impl QueuedJob {
     fn can_start(&self) -> bool {
-        !self.slot.attachment.database.is_run_queue_full()
+        !self.slot.attachment.database.is_run_queue_full() && !self.waits_for_disks()
+    }
+
+    fn waits_for_disks(&self) -> bool {
+        self.slot.attachment.database.get_log().has_fetch_backlog()
     }
 }
 
@@ -146,6 +153,11 @@ impl SessionServer {
             self.queue.borrow_mut().reset_budget();
             if self.queue.borrow().is_empty() {
                 self.handle_event(&sender, events.receive().await);
+            } else if self.queue.borrow().list_first_jobs().all(QueuedJob::waits_for_disks) {
+                if let Ok(event) = tokio::time::timeout(DISK_POLL_INTERVAL, events.receive()).await
+                {
+                    self.handle_event(&sender, event);
+                }
             } else {
                 tokio::task::yield_now().await;
             }
