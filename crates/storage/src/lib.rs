@@ -14,7 +14,7 @@ pub use disk::{AlignedBuffer, Disk, DiskFailure, DiskFile, DiskSnapshot, FileDis
 pub use error::{DamagedRecords, StorageError};
 pub use log::{
     FlushJob, FlushResult, LogInspection, LogOptions, LogPosition, LogStore, MaintenanceJob,
-    MaintenanceResult, OpenReport, inspect_log,
+    MaintenanceResult, OpenReport, ReadJob, ReadResult, RecordRead, inspect_log,
 };
 pub use pages::{
     CopyProgress, Direction, FetchToken, PageCommand, PageEvent, PageInspection, PageJob,

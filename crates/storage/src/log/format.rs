@@ -28,7 +28,7 @@ pub type SegmentNumber = u32;
 /// new revision whenever it loses a record, so (group, LSN, revision) names one record.
 pub type Revision = u64;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentHeader {
     pub number: SegmentNumber,
     /// The pre-written length. Frames may extend the file, but a shorter file is damaged.
@@ -78,7 +78,7 @@ pub struct GroupSummary {
 }
 
 /// Where an encoded [`Entry`] is stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     pub segment: SegmentNumber,
     pub length: u32,

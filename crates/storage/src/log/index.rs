@@ -4,9 +4,30 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use celldb_protocol::{GroupId, Lsn};
+use serde::{Deserialize, Serialize};
 
 use super::format::{Entry, GroupSummary, Location, Revision, SegmentNumber};
 use super::range_map::{LsnRange, RangeMap};
+
+/// Where consecutive records of one group are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    Chunk(Location),
+    /// Chunks of `byte_count` in total, which `table` in their segment's index file lists.
+    Span {
+        table: Location,
+        byte_count: u32,
+    },
+}
+
+/// An extent that a segment has, whether or not the group still holds its records.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoredRecords {
+    pub group: GroupId,
+    pub revision: Revision,
+    pub range: LsnRange,
+    pub extent: Extent,
+}
 
 #[derive(Default)]
 pub struct GroupLog {
@@ -16,76 +37,85 @@ pub struct GroupLog {
     pub revision: Option<Revision>,
     /// The records that the group holds. It has few entries, whatever the length of the log.
     pub revisions: RangeMap<Revision>,
-    /// The same LSNs as `revisions`, with one entry per chunk.
-    pub chunks: RangeMap<Location>,
+    /// The same LSNs as `revisions`.
+    pub extents: RangeMap<Extent>,
 }
 
-/// The live chunks of one segment.
+/// The live extents of one segment.
 #[derive(Default)]
 pub struct SegmentUsage {
+    /// An extent counts in full while any of its records is live.
     pub live_bytes: u64,
-    pub small_chunk_count: usize,
-    /// For each group, a range that includes all of its chunks in this segment.
+    /// For each group, a range that includes all of its extents in this segment.
     pub lsn_bounds: BTreeMap<GroupId, LsnRange>,
 }
 
-/// Segments without a live chunk have no entry.
+/// Segments without a live extent have no entry.
+#[derive(Default)]
 pub struct UsageTable {
     pub segments: BTreeMap<SegmentNumber, SegmentUsage>,
-    pub small_chunk_count: usize,
-    small_chunk_bytes: usize,
+    pub extent_count: usize,
 }
 
+#[derive(Default)]
 pub struct LogIndex {
     pub groups: BTreeMap<GroupId, GroupLog>,
     pub usage: UsageTable,
 }
 
-impl UsageTable {
-    pub fn is_small(&self, chunk: Location) -> bool {
-        (chunk.length as usize) < self.small_chunk_bytes
+impl Extent {
+    pub fn get_segment(self) -> SegmentNumber {
+        let (Extent::Chunk(location) | Extent::Span { table: location, .. }) = self;
+        location.segment
     }
 
-    fn add_chunk(&mut self, chunk: Location) -> &mut SegmentUsage {
-        let small_chunk_count = usize::from(self.is_small(chunk));
-        self.small_chunk_count += small_chunk_count;
-        let usage = self.segments.entry(chunk.segment).or_default();
-        usage.live_bytes += u64::from(chunk.length);
-        usage.small_chunk_count += small_chunk_count;
+    pub fn get_byte_count(self) -> usize {
+        match self {
+            Extent::Chunk(location) => location.length as usize,
+            Extent::Span { byte_count, .. } => byte_count as usize,
+        }
+    }
+}
+
+impl StoredRecords {
+    pub fn from_entry(entry: &Entry<'_>, location: Location) -> Option<StoredRecords> {
+        let Entry::Records { group, revision, ref records } = *entry else { return None };
+        let range = LsnRange::from_records(records)?;
+        Some(StoredRecords { group, revision, range, extent: Extent::Chunk(location) })
+    }
+}
+
+impl UsageTable {
+    fn add_extent(&mut self, extent: Extent) -> &mut SegmentUsage {
+        self.extent_count += 1;
+        let usage = self.segments.entry(extent.get_segment()).or_default();
+        usage.live_bytes += extent.get_byte_count() as u64;
         usage
     }
 
-    /// Accounts for the index entry of `chunk` being replaced by `remaining_count` parts of it.
-    fn split_chunk(&mut self, chunk: Location, remaining_count: usize) {
+    /// Accounts for the index entry of `extent` being replaced by `remaining_count` parts of it.
+    fn split_extent(&mut self, extent: Extent, remaining_count: usize) {
         for _ in 0..remaining_count {
-            self.add_chunk(chunk);
+            self.add_extent(extent);
         }
-        let small_chunk_count = usize::from(self.is_small(chunk));
-        self.small_chunk_count -= small_chunk_count;
-        let usage = self.segments.get_mut(&chunk.segment).expect("an indexed chunk has a usage");
-        usage.live_bytes -= u64::from(chunk.length);
-        usage.small_chunk_count -= small_chunk_count;
+        self.extent_count -= 1;
+        let segment = extent.get_segment();
+        let usage = self.segments.get_mut(&segment).expect("an indexed extent has a usage");
+        usage.live_bytes -= extent.get_byte_count() as u64;
         if usage.live_bytes == 0 {
-            self.segments.remove(&chunk.segment);
+            self.segments.remove(&segment);
         }
     }
 }
 
 impl LogIndex {
-    pub fn new(max_chunk_bytes: usize) -> LogIndex {
-        let small_chunk_bytes = max_chunk_bytes / 4;
-        let usage =
-            UsageTable { segments: BTreeMap::new(), small_chunk_count: 0, small_chunk_bytes };
-        LogIndex { groups: BTreeMap::new(), usage }
-    }
-
     /// Applies `entry`, both when it is first written and when it is replayed.
     pub fn apply(&mut self, entry: &Entry<'_>, location: Location) {
         match *entry {
             Entry::Records { group, revision, ref records } => {
                 if let Some(range) = LsnRange::from_records(records) {
                     self.get_or_add_group(group).revisions.assign(range, revision);
-                    self.insert_chunk(group, range, location);
+                    self.insert_extent(group, range, Extent::Chunk(location));
                 }
             }
             Entry::Metadata { group, ref metadata } => {
@@ -111,12 +141,36 @@ impl LogIndex {
         self.groups.get(&group).is_some_and(|log| log.revisions.iter(range).next().is_some())
     }
 
-    /// Points `range` to the chunk at `location`.
-    pub fn insert_chunk(&mut self, group: GroupId, range: LsnRange, location: Location) {
-        let chunks = &mut self.groups.entry(group).or_default().chunks;
-        chunks.remove(range, |chunk, count| self.usage.split_chunk(chunk, count));
-        chunks.insert(range, location);
-        let bounds = self.usage.add_chunk(location).lsn_bounds.entry(group).or_insert(range);
+    pub fn has_record(&self, group: GroupId, lsn: Lsn, revision: Revision) -> bool {
+        self.groups.get(&group).is_some_and(|log| log.revisions.get(lsn) == Some(revision))
+    }
+
+    /// Points those of `stored` that the group holds with the same revision to their extent, unless
+    /// a later segment has a copy of them.
+    pub fn insert_live_records(&mut self, stored: StoredRecords) {
+        let StoredRecords { group, revision, range, extent } = stored;
+        let Some(log) = self.groups.get(&group) else { return };
+        let mut live_ranges = RangeMap::default();
+        for (live_range, live_revision) in log.revisions.iter(range) {
+            if live_revision == revision {
+                live_ranges.insert(live_range, ());
+            }
+        }
+        for (copied_range, copy) in log.extents.iter(range) {
+            if copy.get_segment() > extent.get_segment() {
+                live_ranges.remove(copied_range, |_, _| {});
+            }
+        }
+        for (live_range, ()) in live_ranges.iter(range) {
+            self.insert_extent(group, live_range, extent);
+        }
+    }
+
+    fn insert_extent(&mut self, group: GroupId, range: LsnRange, extent: Extent) {
+        let extents = &mut self.groups.entry(group).or_default().extents;
+        extents.remove(range, |extent, count| self.usage.split_extent(extent, count));
+        extents.insert(range, extent);
+        let bounds = self.usage.add_extent(extent).lsn_bounds.entry(group).or_insert(range);
         *bounds =
             LsnRange { first: bounds.first.min(range.first), last: bounds.last.max(range.last) };
     }
@@ -125,7 +179,7 @@ impl LogIndex {
         if let Some(log) = self.groups.get_mut(&group) {
             log.revision = None;
             log.revisions.remove(range, |_, _| {});
-            log.chunks.remove(range, |chunk, count| self.usage.split_chunk(chunk, count));
+            log.extents.remove(range, |extent, count| self.usage.split_extent(extent, count));
         }
     }
 
@@ -139,7 +193,7 @@ impl LogIndex {
         self.groups.iter().map(summarize).collect()
     }
 
-    /// Restores everything but the chunks.
+    /// Restores everything but the extents.
     pub fn load_summary(&mut self, summary: &[GroupSummary]) {
         for group_summary in summary {
             let log = self.get_or_add_group(group_summary.group);

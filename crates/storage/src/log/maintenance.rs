@@ -1,30 +1,38 @@
-//! Background work: preparing, recycling and removing segments, copying forward, and scrubbing.
+//! Background work: preparing, recycling, removing and indexing segments, copying forward, and
+//! scrubbing.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_protocol::{GroupId, Lsn, Record};
+use celldb_protocol::{GroupId, Lsn};
 
-use super::copy_forward::{ChunkRun, CopyCursor};
+use super::copy_forward::CopyCursor;
 use super::format::{Location, SegmentHeader, SegmentNumber};
+use super::index::StoredRecords;
 use super::range_map::LsnRange;
-use super::segment::{ChunkError, ChunkReader, WritableSegment, format_segment_name};
+use super::read::{ReadJob, ReadRecords};
+use super::segment::{WritableSegment, format_segment_name, ignore_missing_file};
+use super::segment_index::{format_index_name, write_index};
 use super::{FlushState, LogStore};
 use crate::disk::BLOCK_SIZE;
 use crate::{DamagedRecords, Disk, StorageError};
 
 /// A new segment is sized to hold this many seconds of writes at the recent peak rate.
 const SEGMENT_SECONDS: u64 = 4;
+/// It is also sized so that a long log has at most this many, until they have their maximum size.
+const TARGET_SEGMENT_COUNT: u64 = 256;
+/// The pause after an index file has found the disk full.
+const INDEX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Truncation releases segments in bursts. This many are kept to be recycled.
 const MAX_RELEASED_SEGMENT_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct MaintenanceState {
     pub now: Duration,
-    pub copy_cursor: Option<CopyCursor>,
+    pub copy_cursor: CopyCursor,
     is_running: bool,
-
+    next_index_time: Duration,
     next_scrub_time: Duration,
     scrub_cursor: (GroupId, Lsn),
     write_rate: WriteRate,
@@ -70,64 +78,55 @@ pub struct MaintenanceJob {
 enum Task {
     PrepareSpare { header: SegmentHeader, released_segment: Option<SegmentNumber> },
     RemoveSegment(SegmentNumber),
-    ReportError(Arc<io::Error>),
-    ReadRuns { runs: Vec<ChunkRun>, is_copy: bool },
+    ReportError(Arc<StorageError>),
+    WriteIndex(SegmentNumber),
+    Copy(Vec<ReadJob>),
+    Scrub(ReadJob),
 }
 
 #[must_use]
-pub struct MaintenanceResult(io::Result<Outcome>);
+pub struct MaintenanceResult(Result<Outcome, StorageError>);
 
 enum Outcome {
     /// `None` if the released segment could not be recycled.
     Spare(Option<WritableSegment>),
     Removed,
-    Read {
-        runs: Vec<ReadRun>,
-        is_copy: bool,
-    },
-}
-
-struct ReadRun {
-    run: ChunkRun,
-    records: Vec<Record>,
-    damaged_chunks: Vec<(LsnRange, Location)>,
+    /// Without spans if the disk was full.
+    Indexed(SegmentNumber, Option<Vec<StoredRecords>>),
+    Copied(Vec<ReadRecords>),
+    Scrubbed(ReadRecords),
 }
 
 impl MaintenanceJob {
     pub fn run(self) -> MaintenanceResult {
-        let disk = &*self.disk;
-        MaintenanceResult(match self.task {
-            Task::PrepareSpare { header, released_segment: None } => {
-                WritableSegment::create(disk, header).map(Some).map(Outcome::Spare)
-            }
-            Task::PrepareSpare { header, released_segment: Some(number) } => {
-                WritableSegment::recycle(disk, number, header).map(Outcome::Spare)
-            }
-            Task::RemoveSegment(number) => match disk.remove_file(&format_segment_name(number)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-                _ => Ok(Outcome::Removed),
-            },
-            Task::ReadRuns { runs, is_copy } => {
-                let mut reader = ChunkReader::new(self.disk);
-                let runs: io::Result<_> =
-                    runs.into_iter().map(|run| read_run(&mut reader, run)).collect();
-                runs.map(|runs| Outcome::Read { runs, is_copy })
-            }
-            Task::ReportError(error) => Err(io::Error::other(error)),
-        })
+        MaintenanceResult(self.task.run(&*self.disk))
     }
 }
 
-fn read_run(reader: &mut ChunkReader, run: ChunkRun) -> io::Result<ReadRun> {
-    let (mut records, mut damaged_chunks) = (Vec::new(), Vec::new());
-    for &(range, location) in &run.chunks {
-        match reader.read_chunk(run.group, range, location) {
-            Ok(chunk) => records.extend(chunk),
-            Err(ChunkError::Damaged) => damaged_chunks.push((range, location)),
-            Err(ChunkError::Io(error)) => return Err(error),
-        }
+impl Task {
+    fn run(self, disk: &dyn Disk) -> Result<Outcome, StorageError> {
+        let remove_file = |name: String| ignore_missing_file(disk.remove_file(&name));
+        Ok(match self {
+            Task::PrepareSpare { header, released_segment: None } => {
+                Outcome::Spare(Some(WritableSegment::create(disk, header)?))
+            }
+            Task::PrepareSpare { header, released_segment: Some(number) } => {
+                remove_file(format_index_name(number))?;
+                Outcome::Spare(WritableSegment::recycle(disk, number, header)?)
+            }
+            Task::RemoveSegment(number) => {
+                remove_file(format_index_name(number))?;
+                remove_file(format_segment_name(number))?;
+                Outcome::Removed
+            }
+            Task::ReportError(error) => return Err(io::Error::other(error).into()),
+            Task::WriteIndex(number) => Outcome::Indexed(number, write_index(disk, number)?),
+            Task::Copy(jobs) => {
+                Outcome::Copied(jobs.into_iter().map(|job| job.run().0).collect::<Result<_, _>>()?)
+            }
+            Task::Scrub(job) => Outcome::Scrubbed(job.run().0?),
+        })
     }
-    Ok(ReadRun { run, records, damaged_chunks })
 }
 
 impl LogStore {
@@ -139,12 +138,14 @@ impl LogStore {
             return None;
         }
         let target_length = (self.maintenance.write_rate.peak_bytes * SEGMENT_SECONDS)
+            .max(self.sealed_bytes / TARGET_SEGMENT_COUNT)
             .next_power_of_two()
             .clamp(self.options.min_segment_bytes, self.options.max_segment_bytes);
         self.rotate_idle_segment(target_length);
         let task = (self.read_error.clone().map(Task::ReportError))
             .or_else(|| self.plan_spare(target_length))
             .or_else(|| self.plan_removal(target_length))
+            .or_else(|| self.plan_index())
             .or_else(|| self.plan_copy())
             .or_else(|| self.plan_scrub())?;
         self.maintenance.is_running = true;
@@ -157,16 +158,30 @@ impl LogStore {
         result: MaintenanceResult,
     ) -> Result<Vec<DamagedRecords>, StorageError> {
         let mut damaged_records = Vec::new();
-        match result.0 {
-            Ok(Outcome::Spare(spare)) => self.writer.spare = spare,
-            Ok(Outcome::Removed) => {}
-            Ok(Outcome::Read { runs, is_copy }) => {
-                for run in runs {
-                    self.finish_read(run, is_copy, &mut damaged_records);
+        match result.0? {
+            Outcome::Spare(spare) => self.writer.spare = spare,
+            Outcome::Removed => {}
+            Outcome::Indexed(_, None) => {
+                self.maintenance.next_index_time = self.maintenance.now + INDEX_RETRY_DELAY;
+            }
+            Outcome::Indexed(number, Some(spans)) => {
+                // The segment may have been released meanwhile.
+                if self.unindexed_segments.remove(&number) {
+                    spans.into_iter().for_each(|span| self.index.insert_live_records(span));
                 }
             }
-
-            Err(error) => return Err(error.into()),
+            Outcome::Copied(reads) => {
+                for read in reads {
+                    damaged_records.extend(self.remove_damaged_records(&read));
+                    self.write_copies(read);
+                }
+            }
+            Outcome::Scrubbed(read) => {
+                damaged_records.extend(self.remove_damaged_records(&read));
+                if let Some(record) = read.records.last() {
+                    self.maintenance.scrub_cursor = (read.group, record.lsn.next());
+                }
+            }
         }
         self.maintenance.is_running = false;
         Ok(damaged_records)
@@ -218,6 +233,14 @@ impl LogStore {
         self.released_segments.remove(&number)
     }
 
+    /// Only the newest sealed segment can have a frame that is still on its way to the disk.
+    fn plan_index(&self) -> Option<Task> {
+        let is_due = self.unindexed_segments.len()
+            > self.options.max_unindexed_segment_count.max(1)
+            && self.maintenance.now >= self.maintenance.next_index_time;
+        self.unindexed_segments.first().filter(|_| is_due).copied().map(Task::WriteIndex)
+    }
+
     fn plan_copy(&mut self) -> Option<Task> {
         // Copies yield to appends, and a segment's last frame may still be on its way to the disk.
         if self.get_unflushed_bytes() >= self.options.max_chunk_bytes
@@ -225,8 +248,8 @@ impl LogStore {
         {
             return None;
         }
-        let runs = self.select_runs_to_copy();
-        (!runs.is_empty()).then_some(Task::ReadRuns { runs, is_copy: true })
+        let jobs = self.plan_copy_reads();
+        (!jobs.is_empty()).then_some(Task::Copy(jobs))
     }
 
     fn plan_scrub(&mut self) -> Option<Task> {
@@ -234,42 +257,17 @@ impl LogStore {
             return None;
         }
         self.maintenance.next_scrub_time = self.maintenance.now + self.options.scrub_interval;
-        let (cursor_group, cursor_lsn) = std::mem::take(&mut self.maintenance.scrub_cursor);
-        let run = self.index.groups.range(cursor_group..).find_map(|(&group, log)| {
+        let (cursor_group, cursor_lsn) = self.maintenance.scrub_cursor;
+        let job = self.index.groups.range(cursor_group..).find_map(|(&group, _)| {
             let first = if group == cursor_group { cursor_lsn } else { Lsn::ZERO };
-            let mut revisions = log.revisions.iter(LsnRange { first, ..LsnRange::ALL });
-            revisions.find_map(|(range, revision)| {
-                let mut byte_count = 0;
-                let chunks: Vec<_> = (log.chunks.iter(range))
-                    .filter(|(_, location)| self.writer.get_recent_entry(*location).is_none())
-                    .take_while(|(_, location)| {
-                        let is_within_limit = byte_count < self.options.max_chunk_bytes;
-                        byte_count += location.length as usize;
-                        is_within_limit
-                    })
-                    .collect();
-                (!chunks.is_empty()).then_some(ChunkRun { group, revision, chunks })
+            let range = LsnRange { first, ..LsnRange::ALL };
+            self.plan_read(group, range, self.options.max_chunk_bytes, |extent| {
+                self.get_recent_chunk(extent).is_none()
             })
-        })?;
-        self.maintenance.scrub_cursor = (run.group, run.chunks.last()?.0.last.next());
-        Some(Task::ReadRuns { runs: vec![run], is_copy: false })
-    }
-
-    /// Acts on those records of a run that the group still holds.
-    fn finish_read(&mut self, read: ReadRun, is_copy: bool, damaged: &mut Vec<DamagedRecords>) {
-        let ReadRun { run: ChunkRun { group, revision, .. }, mut records, damaged_chunks } = read;
-        let Some(log) = self.index.groups.get(&group) else { return };
-        records.retain(|record| is_copy && log.revisions.get(record.lsn) == Some(revision));
-        let damaged_ranges: Vec<_> = (damaged_chunks.iter())
-            .flat_map(|(range, location)| {
-                log.chunks.iter(*range).filter(|chunk| chunk.1 == *location)
-            })
-            .collect();
-        for (range, _) in damaged_ranges {
-            damaged.push(self.remove_damaged_records(group, range));
+        });
+        if job.is_none() {
+            self.maintenance.scrub_cursor = Default::default();
         }
-        for records in records.chunk_by(|left, right| left.lsn.next() == right.lsn) {
-            self.write_chunks(group, revision, records);
-        }
+        job.map(Task::Scrub)
     }
 }

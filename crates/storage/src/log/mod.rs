@@ -5,7 +5,8 @@
 //! - **WAL-2** A removed or replaced record never returns, whatever is damaged, unless the
 //!   mutation that removed it is lost too.
 //! - **WAL-3** Damage that loses a durable mutation is reported, unless it is confined to the last
-//!   frame, where it is indistinguishable from a torn write.
+//!   frame, where it is indistinguishable from a torn write. In a segment with an index file, it
+//!   is reported when the records are read or scrubbed, not when the log is opened.
 //! - **WAL-4** A segment is reused only after a durable frame has superseded all of its content.
 
 mod copy_forward;
@@ -13,8 +14,10 @@ mod format;
 mod index;
 mod maintenance;
 mod range_map;
+mod read;
 mod recovery;
 mod segment;
+mod segment_index;
 mod writer;
 
 use std::borrow::Cow;
@@ -26,13 +29,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_protocol::{GroupId, Lsn, Record};
 
-use self::format::{Entry, Revision, SegmentHeader, SegmentNumber, decode_chunk};
+use self::format::{Entry, Revision, SegmentHeader, SegmentNumber};
 use self::index::LogIndex;
 use self::maintenance::MaintenanceState;
 pub use self::maintenance::{MaintenanceJob, MaintenanceResult};
 use self::range_map::LsnRange;
+pub use self::read::{ReadJob, ReadResult, RecordRead};
 pub use self::recovery::{LogInspection, inspect_log};
-use self::segment::{ChunkError, ChunkReader, WritableSegment};
+use self::segment::WritableSegment;
 use self::writer::FrameWriter;
 pub use self::writer::{FlushJob, FlushResult};
 use crate::{DamagedRecords, Disk, StorageError};
@@ -41,15 +45,15 @@ use crate::{DamagedRecords, Disk, StorageError};
 pub struct LogOptions {
     /// A value that clients cannot guess, which seeds the checksums of new segments.
     pub salt: u64,
-    /// Segments are sized by the write rate, from this power of two up to `max_segment_bytes`.
+    /// Segments grow with the write rate and the log, from this power of two to `max_segment_bytes`.
     pub min_segment_bytes: u64,
     pub max_segment_bytes: u64,
     /// The newest frames, up to this size, are read from memory.
     pub max_recent_bytes: usize,
     /// The most record bytes under one index entry, unless a single record is larger.
     pub max_chunk_bytes: usize,
-    /// Above this number of index entries for small chunks, old chunks are merged.
-    pub max_small_chunk_count: usize,
+    /// All but this many of the newest sealed segments get an index file.
+    pub max_unindexed_segment_count: usize,
     /// How long a mostly unused segment may wait for truncation before its records are copied.
     pub copy_forward_delay: Duration,
     /// From this size of the log on, `copy_forward_delay` does not apply.
@@ -67,7 +71,7 @@ impl LogOptions {
             max_segment_bytes: (limit_bytes / 64).next_power_of_two().clamp(1 << 20, 32 << 20),
             max_recent_bytes: 4 << 20,
             max_chunk_bytes: 256 << 10,
-            max_small_chunk_count: 400_000,
+            max_unindexed_segment_count: 12,
             copy_forward_delay: Duration::from_secs(60),
             target_bytes: limit_bytes / 4,
             scrub_interval: Duration::from_millis(250),
@@ -107,9 +111,12 @@ pub struct LogStore {
     options: LogOptions,
     index: LogIndex,
     writer: FrameWriter,
-    reader: ChunkReader,
     /// The segments before the active one that may still be needed.
     sealed_segments: BTreeMap<SegmentNumber, SealedSegment>,
+    /// The total length of `sealed_segments`.
+    sealed_bytes: u64,
+    /// Those of `sealed_segments` that have no index file.
+    unindexed_segments: BTreeSet<SegmentNumber>,
     /// The lengths of the segments that may be recycled or removed.
     released_segments: BTreeMap<SegmentNumber, u64>,
     next_revision: Revision,
@@ -118,7 +125,7 @@ pub struct LogStore {
     durable_position: LogPosition,
     flush: FlushState,
     /// Ends all flushing, so that nothing concluded from a short read becomes durable.
-    read_error: Option<Arc<std::io::Error>>,
+    read_error: Option<Arc<StorageError>>,
     maintenance: MaintenanceState,
 }
 
@@ -128,7 +135,7 @@ impl LogStore {
         disk: Arc<dyn Disk>,
         options: LogOptions,
     ) -> Result<(LogStore, OpenReport), StorageError> {
-        let mut index = LogIndex::new(options.max_chunk_bytes);
+        let mut index = LogIndex::default();
         let log = recovery::recover_log(&*disk, &mut index)?;
         // Writing always starts in a new segment, so no frame ever follows a torn one.
         let active = match log.unused_segment {
@@ -144,7 +151,10 @@ impl LogStore {
             index,
             next_revision: Revision::from(active.header.number) << 32,
             writer: FrameWriter::new(active, options.max_recent_bytes),
-            reader: ChunkReader::new(disk.clone()),
+            sealed_bytes: log.segment_lengths.values().sum(),
+            unindexed_segments: (log.segment_lengths.keys().copied())
+                .filter(|number| !log.indexed_segments.contains(number))
+                .collect(),
             sealed_segments: log.segment_lengths.into_iter().map(seal).collect(),
             released_segments: BTreeMap::new(),
             unwritten_commit_lsns: BTreeSet::new(),
@@ -223,47 +233,6 @@ impl LogStore {
         ranges
     }
 
-    /// Returns consecutive records from `first` up to `last`, a hole, or the record with which the
-    /// payloads reach `max_bytes`. Damaged records become a hole. An I/O error ends the read
-    /// early, and the next maintenance job reports it.
-    pub fn read_records(
-        &mut self,
-        group: GroupId,
-        first: Lsn,
-        last: Lsn,
-        max_bytes: usize,
-    ) -> Result<Vec<Record>, DamagedRecords> {
-        let mut records = Vec::new();
-        let (mut next_lsn, mut byte_count) = (first, 0);
-        while let Some(log) = self.index.groups.get(&group)
-            && let Some((range, location)) =
-                { log.chunks.iter(LsnRange { first: next_lsn, last }).next() }
-            && range.first == next_lsn
-        {
-            let result = match self.writer.get_recent_entry(location) {
-                Some(bytes) => decode_chunk(bytes, group, range).ok_or(ChunkError::Damaged),
-                None => self.reader.read_chunk(group, range, location),
-            };
-            let chunk = match result {
-                Ok(chunk) => chunk,
-                Err(ChunkError::Damaged) => return Err(self.remove_damaged_records(group, range)),
-                Err(ChunkError::Io(error)) => {
-                    self.read_error = Some(Arc::new(error));
-                    break;
-                }
-            };
-            for record in chunk {
-                byte_count += record.payload.len();
-                records.push(record);
-                if byte_count >= max_bytes {
-                    return Ok(records);
-                }
-            }
-            next_lsn = range.last.next();
-        }
-        Ok(records)
-    }
-
     /// Returns the position after the latest mutation.
     pub fn get_write_position(&self) -> LogPosition {
         self.write_position
@@ -278,11 +247,16 @@ impl LogStore {
         self.writer.get_open_frame_length()
     }
 
+    /// Returns the number of entries that the index has in memory.
+    pub fn get_extent_count(&self) -> usize {
+        self.index.usage.extent_count
+    }
+
     /// Returns the size of all segment files.
     pub fn get_used_bytes(&self) -> u64 {
         self.writer.get_active_length()
             + self.writer.spare.as_ref().map_or(0, |spare| spare.header.length)
-            + self.sealed_segments.values().map(|segment| segment.length).sum::<u64>()
+            + self.sealed_bytes
             + self.released_segments.values().sum::<u64>()
     }
 
@@ -326,9 +300,11 @@ impl LogStore {
         );
         self.durable_position = position;
         for number in superseded_segments {
-            self.reader.close_segment(number);
-            let segment = self.sealed_segments.remove(&number);
-            self.released_segments.extend(segment.map(|segment| (number, segment.length)));
+            if let Some(SealedSegment { length, .. }) = self.sealed_segments.remove(&number) {
+                self.sealed_bytes -= length;
+                self.unindexed_segments.remove(&number);
+                self.released_segments.insert(number, length);
+            }
         }
         Ok(())
     }
@@ -358,6 +334,8 @@ impl LogStore {
         let Some((number, length)) = self.writer.rotate_segment() else { return false };
         let sealed_at = self.maintenance.now;
         self.sealed_segments.insert(number, SealedSegment { length, sealed_at });
+        self.unindexed_segments.insert(number);
+        self.sealed_bytes += length;
         true
     }
 
@@ -378,12 +356,5 @@ impl LogStore {
         if self.index.has_records(group, range) {
             self.write_entry(&Entry::RemoveRecords { group, range });
         }
-    }
-
-    fn remove_damaged_records(&mut self, group: GroupId, range: LsnRange) -> DamagedRecords {
-        // Damage in the active segment would cost every later frame in the next recovery.
-        self.writer.is_rotation_requested = true;
-        self.remove_records(group, range);
-        DamagedRecords { group, first_lsn: range.first, last_lsn: range.last }
     }
 }

@@ -1,29 +1,29 @@
 //! Rebuilds the index from the segments, and tells damage from a torn tail.
 //!
-//! The newest summary says what each group holds. Older frames only supply the chunks for that,
-//! so damage there costs single records. The frames after the summary are replayed in order. Only
-//! the last frame can be torn, because a flush starts after the previous one is durable: an
-//! unreadable frame that has a successor is damaged.
+//! The newest summary says what each group holds. Older segments, or their index files, only
+//! say where that is, so damage there costs single records. The frames after the summary are
+//! replayed in order. Only the last frame can be torn, because a flush starts after the previous one
+//! is durable: an unreadable frame that has a successor is damaged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use celldb_protocol::{GroupId, Lsn};
 
 use super::OpenReport;
-use super::format::{Entry, FIRST_FRAME_OFFSET, Frame, SegmentHeader, SegmentNumber};
-use super::index::LogIndex;
+use super::format::{Entry, FIRST_FRAME_OFFSET, Frame, SegmentNumber};
+use super::index::{LogIndex, StoredRecords};
 use super::range_map::LsnRange;
-use super::segment::{WritableSegment, format_segment_name, parse_segment_name};
-use crate::header::Header;
-use crate::{DamagedRecords, Disk, DiskFile, StorageError};
+use super::segment::{SegmentContent, WritableSegment, parse_segment_name};
+use super::segment_index::{parse_index_name, read_spans};
+use crate::{DamagedRecords, Disk, StorageError};
 
 pub struct RecoveredLog {
     pub report: OpenReport,
     /// The length of every segment but `unused_segment`.
     pub segment_lengths: BTreeMap<SegmentNumber, u64>,
+    pub indexed_segments: BTreeSet<SegmentNumber>,
     /// The newest segment, if it has no frame.
     pub unused_segment: Option<WritableSegment>,
     salts: BTreeSet<u64>,
@@ -40,16 +40,9 @@ pub struct LogInspection {
     pub salts: BTreeSet<u64>,
 }
 
-struct SegmentContent {
-    file: Arc<dyn DiskFile>,
-    bytes: Vec<u8>,
-    /// `None` if the header is damaged.
-    header: Option<SegmentHeader>,
-}
-
 /// Reads the log on `disk` without writing to it.
 pub fn inspect_log(disk: &dyn Disk) -> Result<LogInspection, StorageError> {
-    let mut index = LogIndex::new(0);
+    let mut index = LogIndex::default();
     let salts = read_log(disk, &mut index)?.salts;
     let lsn_bounds = index.groups.iter().filter_map(|(&group, log)| {
         let mut ranges = log.revisions.iter(LsnRange::ALL).map(|(range, _)| range).peekable();
@@ -72,7 +65,20 @@ pub fn recover_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog
         file.write_at(start, &bytes[start as usize..bytes.len().min(end as usize)])?;
         file.sync_data()?;
     }
+    remove_stale_indexes(disk, &log)?;
     Ok(log)
+}
+
+/// Removes the index files that have outlived their segments, whose numbers may be used again.
+fn remove_stale_indexes(disk: &dyn Disk, log: &RecoveredLog) -> Result<(), StorageError> {
+    for name in disk.list_files()? {
+        if parse_index_name(&name).is_some_and(|number| !log.segment_lengths.contains_key(&number))
+        {
+            disk.remove_file(&name)?;
+            disk.sync_directory()?;
+        }
+    }
+    Ok(())
 }
 
 fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, StorageError> {
@@ -81,6 +87,7 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
     let mut log = RecoveredLog {
         report: OpenReport::default(),
         segment_lengths: BTreeMap::new(),
+        indexed_segments: BTreeSet::new(),
         unused_segment: None,
         salts: BTreeSet::new(),
         last_frame: None,
@@ -88,8 +95,8 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
 
     let mut newest = None;
     for &number in numbers.iter().rev() {
-        let segment = SegmentContent::read(disk, number)?;
-        log.segment_lengths.insert(number, segment.bytes.len() as u64);
+        let Some(segment) = SegmentContent::read(disk, number)? else { continue };
+        log.segment_lengths.insert(number, segment.file_length);
         log.salts.extend(segment.header.map(|header| header.salt));
         if let Some(frame) = segment.decode_frame(FIRST_FRAME_OFFSET) {
             newest = Some((number, segment, frame));
@@ -118,10 +125,12 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
         index.load_summary(summary);
     }
     for &number in older_numbers.iter().filter(|number| **number != newest_number) {
-        let segment = SegmentContent::read(disk, number)?;
-        log.segment_lengths.insert(number, segment.bytes.len() as u64);
+        let Some(segment) = SegmentContent::read_header(disk, number)? else { continue };
+        log.segment_lengths.insert(number, segment.file_length);
         log.salts.extend(segment.header.map(|header| header.salt));
-        segment.index_all_chunks(index);
+        if segment.index_sealed_records(disk, index)? {
+            log.indexed_segments.insert(number);
+        }
     }
     index_chunks(&first_frame, index);
     let last_frame = newest_segment.replay_frames(first_frame.end_offset, index);
@@ -133,37 +142,28 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
 }
 
 impl SegmentContent {
-    fn read(disk: &dyn Disk, number: SegmentNumber) -> Result<SegmentContent, StorageError> {
-        let name = format_segment_name(number);
-        let file = disk.open_file(&name)?;
-        let mut bytes = vec![0; file.get_length()? as usize];
-        file.read_at(0, &mut bytes)?;
-        let header = SegmentHeader::decode(&name, &bytes)?.filter(|header| header.number == number);
-        Ok(SegmentContent { file, bytes, header })
-    }
-
-    fn decode_frame(&self, offset: u64) -> Option<Frame> {
-        self.header?.decode_frame(&self.bytes, offset)
-    }
-
-    fn find_later_frame(&self, offset: u64) -> Option<u64> {
-        self.header?.find_later_frame(&self.bytes, offset)
-    }
-
     /// Returns whether nothing shows that the segment once had an intact frame at `end_offset`.
     fn is_complete_until(&self, end_offset: u64) -> bool {
         self.header.is_some_and(|header| header.length <= self.bytes.len() as u64)
             && self.find_later_frame(end_offset).is_none()
     }
 
-    /// Indexes the chunks of every intact frame.
-    fn index_all_chunks(&self, index: &mut LogIndex) {
-        let mut next_offset = Some(FIRST_FRAME_OFFSET);
-        while let Some(offset) = next_offset {
-            let frame = self.decode_frame(offset).inspect(|frame| index_chunks(frame, index));
-            next_offset =
-                frame.map(|frame| frame.end_offset).or_else(|| self.find_later_frame(offset));
+    /// Indexes the spans of the segment's index file, or else the chunks of every intact frame.
+    /// Returns whether it had an index file.
+    fn index_sealed_records(
+        mut self,
+        disk: &dyn Disk,
+        index: &mut LogIndex,
+    ) -> Result<bool, StorageError> {
+        if let Some(header) = self.header.filter(|header| header.length <= self.file_length)
+            && let Some(spans) = read_spans(disk, header)?
+        {
+            spans.into_iter().for_each(|span| index.insert_live_records(span));
+            return Ok(true);
         }
+        self.read_frames()?;
+        self.list_frames().for_each(|frame| index_chunks(&frame, index));
+        Ok(false)
     }
 
     /// Applies the frames from `offset` up to the first unreadable one. Returns the last one's offsets.
@@ -180,15 +180,8 @@ impl SegmentContent {
 /// Indexes those records of `frame` that the summary lists with the same revision.
 fn index_chunks(frame: &Frame, index: &mut LogIndex) {
     for (entry, location) in &frame.entries {
-        if let Entry::Records { group, revision, records } = entry
-            && let Some(range) = LsnRange::from_records(records)
-            && let Some(log) = index.groups.get(group)
-        {
-            let is_live = |(_, live_revision): &(_, _)| live_revision == revision;
-            let live_ranges: Vec<_> = log.revisions.iter(range).filter(is_live).collect();
-            for (live_range, _) in live_ranges {
-                index.insert_chunk(*group, live_range, *location);
-            }
+        if let Some(chunk) = StoredRecords::from_entry(entry, *location) {
+            index.insert_live_records(chunk);
         }
     }
 }
@@ -198,7 +191,7 @@ fn remove_missing_records(index: &mut LogIndex) -> Vec<DamagedRecords> {
     let mut damaged_records = Vec::new();
     for (&group, log) in &mut index.groups {
         let ranges = log.revisions.iter(LsnRange::ALL);
-        let gaps: Vec<_> = ranges.flat_map(|(range, _)| log.chunks.find_gaps(range)).collect();
+        let gaps: Vec<_> = ranges.flat_map(|(range, _)| log.extents.find_gaps(range)).collect();
         for gap in gaps {
             log.revisions.remove(gap, |_, _| {});
             damaged_records.push(DamagedRecords {

@@ -1,20 +1,17 @@
 //! Segment files: naming, pre-writing, recycling and reading.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use celldb_protocol::{GroupId, Record};
-
-use super::format::{Location, SegmentHeader, SegmentNumber, decode_chunk};
-use super::range_map::LsnRange;
+use super::format::{FIRST_FRAME_OFFSET, Frame, SegmentHeader, SegmentNumber};
 use crate::header::Header;
-use crate::{Disk, DiskFile};
+use crate::{Disk, DiskFile, StorageError};
 
 const TEMPORARY_NAME: &str = "segment.tmp";
 /// Pre-writing syncs this often, so that it never queues much I/O ahead of a flush.
 const PREWRITE_SYNC_BYTES: u64 = 1 << 20;
-const MAX_OPEN_FILE_COUNT: usize = 8;
+/// A whole segment is read in pieces of this size, for the same reason.
+const SCAN_BYTES: usize = 1 << 20;
 
 pub fn format_segment_name(number: SegmentNumber) -> String {
     format!("{number:010}.segment")
@@ -79,55 +76,72 @@ impl WritableSegment {
     }
 }
 
-pub enum ChunkError {
-    Damaged,
-    /// A failure that says nothing about the content, which may be the only copy.
-    Io(io::Error),
+/// Returns `None` if a file is absent or shorter than expected.
+pub fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Ok(None),
+        _ => Err(error),
+    })
 }
 
-impl From<io::Error> for ChunkError {
-    fn from(error: io::Error) -> ChunkError {
-        match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => ChunkError::Damaged,
-            _ => ChunkError::Io(error),
-        }
-    }
+/// A segment file, and its first bytes or all of them.
+pub struct SegmentContent {
+    pub file: Arc<dyn DiskFile>,
+    pub file_length: u64,
+    pub bytes: Vec<u8>,
+    /// `None` if the header is damaged.
+    pub header: Option<SegmentHeader>,
 }
 
-/// Reads chunks through a bounded number of open files.
-pub struct ChunkReader {
-    disk: Arc<dyn Disk>,
-    open_files: VecDeque<(SegmentNumber, Arc<dyn DiskFile>)>,
-}
-
-impl ChunkReader {
-    pub fn new(disk: Arc<dyn Disk>) -> ChunkReader {
-        ChunkReader { disk, open_files: VecDeque::new() }
+impl SegmentContent {
+    /// Reads the whole segment `number`, if its file exists.
+    pub fn read(disk: &dyn Disk, number: SegmentNumber) -> Result<Option<Self>, StorageError> {
+        let Some(mut content) = Self::read_header(disk, number)? else { return Ok(None) };
+        content.read_frames()?;
+        Ok(Some(content))
     }
 
-    pub fn read_chunk(
-        &mut self,
-        group: GroupId,
-        range: LsnRange,
-        location: Location,
-    ) -> Result<Vec<Record>, ChunkError> {
-        let file = self.open_segment(location.segment)?;
-        let mut bytes = vec![0; location.length as usize];
-        file.read_at(location.offset, &mut bytes)?;
-        decode_chunk(&bytes, group, range).ok_or(ChunkError::Damaged)
+    pub fn read_header(
+        disk: &dyn Disk,
+        number: SegmentNumber,
+    ) -> Result<Option<Self>, StorageError> {
+        let name = format_segment_name(number);
+        let Some(file) = ignore_missing_file(disk.open_file(&name))? else { return Ok(None) };
+        let file_length = file.get_length()?;
+        let mut bytes = vec![0; file_length.min(FIRST_FRAME_OFFSET) as usize];
+        file.read_at(0, &mut bytes)?;
+        let header = SegmentHeader::decode(&name, &bytes)?.filter(|header| header.number == number);
+        Ok(Some(SegmentContent { file, file_length, bytes, header }))
     }
 
-    pub fn close_segment(&mut self, number: SegmentNumber) {
-        self.open_files.retain(|(open_number, _)| *open_number != number);
+    pub fn read_frames(&mut self) -> io::Result<()> {
+        let start = self.bytes.len();
+        self.bytes.resize(self.file_length as usize, 0);
+        (self.bytes[start..].chunks_mut(SCAN_BYTES).zip((start as u64..).step_by(SCAN_BYTES)))
+            .try_for_each(|(piece, offset)| self.file.read_at(offset, piece))
     }
 
-    fn open_segment(&mut self, number: SegmentNumber) -> io::Result<Arc<dyn DiskFile>> {
-        if let Some((_, file)) = self.open_files.iter().find(|entry| entry.0 == number) {
-            return Ok(file.clone());
-        }
-        let file = self.disk.open_file(&format_segment_name(number))?;
-        self.open_files.push_front((number, file.clone()));
-        self.open_files.truncate(MAX_OPEN_FILE_COUNT);
-        Ok(file)
+    pub fn decode_frame(&self, offset: u64) -> Option<Frame> {
+        self.header?.decode_frame(&self.bytes, offset)
+    }
+
+    pub fn find_later_frame(&self, offset: u64) -> Option<u64> {
+        self.header?.find_later_frame(&self.bytes, offset)
+    }
+
+    /// Iterates over the intact frames.
+    pub fn list_frames(&self) -> impl Iterator<Item = Frame> {
+        let mut offset = FIRST_FRAME_OFFSET;
+        std::iter::from_fn(move || {
+            loop {
+                match self.decode_frame(offset) {
+                    Some(frame) => {
+                        offset = frame.end_offset;
+                        return Some(frame);
+                    }
+                    None => offset = self.find_later_frame(offset)?,
+                }
+            }
+        })
     }
 }

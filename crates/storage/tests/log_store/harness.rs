@@ -32,7 +32,7 @@ pub fn build_small_options() -> LogOptions {
         max_segment_bytes: 32 << 10,
         max_recent_bytes: 8 << 10,
         max_chunk_bytes: 4 << 10,
-        max_small_chunk_count: 20,
+        max_unindexed_segment_count: 1,
         copy_forward_delay: Duration::from_secs(1),
         target_bytes: u64::MAX,
         scrub_interval: Duration::from_millis(300),
@@ -90,6 +90,17 @@ impl Harness {
         harness.durable_model = harness.model.clone();
         harness.flushed_model = harness.model.clone();
         harness
+    }
+
+    /// Adds the damage in indexed segments, which only a read finds, to `report.damaged_records`.
+    pub fn verify_records(&mut self) {
+        for group in self.store.list_groups() {
+            while let Some(damage) = self.store.get_ranges(group).into_iter().find_map(|range| {
+                self.store.read_records(group, *range.start(), *range.end(), usize::MAX).err()
+            }) {
+                self.report.damaged_records.push(damage);
+            }
+        }
     }
 
     pub fn read_content(&mut self) -> Model {

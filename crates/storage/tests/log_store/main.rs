@@ -1,6 +1,7 @@
 //! The write-ahead log against a model, with a fault at every disk operation.
 
 mod harness;
+mod long_log;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -127,8 +128,10 @@ fn never_returns_wrong_record_after_bit_flip() {
             }
         }
         disk.flip_random_bit(&mut SmallRng::seed_from_u64(seed));
-        let Harness { report, model, .. } = Harness::reopen(&disk, 0);
-        damaged_count += usize::from(report.is_damaged);
+        let mut harness = Harness::open(&disk, 0).unwrap();
+        harness.verify_records();
+        let (model, report) = (harness.read_content(), harness.report);
+        damaged_count += usize::from(report.is_damaged || !report.damaged_records.is_empty());
         let is_reported = |group: GroupId, lsn: Lsn| {
             let mut ranges = report.damaged_records.iter();
             ranges.any(|range| {
@@ -290,22 +293,6 @@ fn check_lagging_group(options: LogOptions) {
         harness.store.get_used_bytes()
     );
     assert_eq!(Harness::reopen(&disk, 0).model[&lagging_group].records.len(), 1000);
-}
-
-#[test]
-fn merges_small_chunks_of_long_log() {
-    let disk = SimulatedDisk::new();
-    let options = LogOptions { copy_forward_delay: Duration::MAX / 2, ..build_small_options() };
-    let mut harness = Harness::open_with_options(&disk, 0, options).unwrap();
-    for lsn in 1..=2000 {
-        harness.store.append_records(GROUP, &[build_record(GROUP, lsn, vec![1; 20])], Lsn::ZERO);
-        harness.run_maintenance(Duration::from_millis(200));
-    }
-    // Reading takes one operation per index entry.
-    let operation_count = disk.get_operation_count();
-    assert_eq!(harness.read_content()[&GROUP].records.len(), 2000);
-    let read_count = disk.get_operation_count() - operation_count;
-    assert!(read_count < 200, "read_count={read_count}");
 }
 
 #[test]
