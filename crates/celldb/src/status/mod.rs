@@ -31,9 +31,12 @@ pub struct StatusArgs {
     /// Serve a web page per cell, without authentication, on an address such as 127.0.0.1:8080
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["json", "watch"])]
     listen: Option<Address>,
-    /// Wait until every cell is healthy and no node verifies pages; fail after this many seconds
+    /// Wait until every cell is healthy; fail after this many seconds
     #[arg(long, value_name = "SECONDS", conflicts_with_all = ["listen", "watch"])]
     wait: Option<u32>,
+    /// Also wait until every restarted log node has verified all of its pages
+    #[arg(long, requires = "wait")]
+    verified: bool,
 }
 
 pub async fn run(arguments: StatusArgs) -> anyhow::Result<()> {
@@ -42,7 +45,8 @@ pub async fn run(arguments: StatusArgs) -> anyhow::Result<()> {
         return server::serve_pages(&config, address).await;
     }
     if let Some(seconds) = arguments.wait {
-        wait_until_healthy(&config, Duration::from_secs(seconds.into())).await?;
+        wait_until_healthy(&config, Duration::from_secs(seconds.into()), arguments.verified)
+            .await?;
     }
     let prefix = if arguments.watch && !arguments.json && stdout().is_terminal() {
         CLEAR_SCREEN
@@ -61,9 +65,14 @@ pub async fn run(arguments: StatusArgs) -> anyhow::Result<()> {
     }
 }
 
-async fn wait_until_healthy(config: &RegionConfig, timeout: Duration) -> anyhow::Result<()> {
-    let is_pending =
-        |cell: &&CellStatus| cell.health != Health::Healthy || cell.verifying_node_count > 0;
+async fn wait_until_healthy(
+    config: &RegionConfig,
+    timeout: Duration,
+    requires_verification: bool,
+) -> anyhow::Result<()> {
+    let is_pending = |cell: &&CellStatus| {
+        cell.health != Health::Healthy || (requires_verification && cell.verifying_node_count > 0)
+    };
     let start_time = Instant::now();
     while let Some(cell) = get_status(config).await?.cells.iter().find(is_pending) {
         let (name, health, summary) = (&cell.name, cell.health, rows::format_summary(cell));
