@@ -3,40 +3,47 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use celldb_engine::{DatabaseLog, LogError};
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
+use celldb_protocol::map_service::MapChange;
 use celldb_protocol::page::stamp_page;
 use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, Page, Round};
-use celldb_transport::{Channel, Event, Network};
+use celldb_transport::{Channel, Event, MapClient, Network};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
+use tokio::time::sleep;
 
 use crate::database_log::DatabaseLogHandle;
 use crate::directory::Directory;
 
 /// Bounds the share of a group's log that imports take. A stalled group delays no other.
 const MAX_REQUESTS_PER_GROUP: usize = 2;
+const MAP_TIMEOUT: Duration = Duration::from_secs(5);
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The last request that was appended for a database.
 #[derive(Clone, Copy)]
 struct LastImport {
     group: GroupId,
     epoch: Epoch,
+    source_epoch: Option<Epoch>,
     sequence: u64,
     lsn: Lsn,
 }
 
 struct Importer {
+    network: Network,
     directory: Rc<Directory>,
     last_imports: RefCell<FxHashMap<DatabaseId, LastImport>>,
 }
 
 pub(crate) async fn run_imports(network: Network, directory: Rc<Directory>) {
     let (sender, mut receiver) = network.open_channel(Channel::Control);
-    let importer = Rc::new(Importer { directory, last_imports: RefCell::default() });
+    let importer = Rc::new(Importer { network, directory, last_imports: RefCell::default() });
     let mut permits = FxHashMap::<GroupId, Arc<Semaphore>>::default();
     loop {
         let Event::Message(peer, ImportMessage::Write(request)) = receiver.recv().await else {
@@ -65,17 +72,21 @@ pub(crate) async fn run_imports(network: Network, directory: Rc<Directory>) {
 
 impl Importer {
     async fn import_pages(&self, request: &ImportPages) -> Result<ImportOutcome, LogError> {
-        let &ImportPages { group, epoch, database, sequence, .. } = request;
+        let &ImportPages { group, epoch, database, source_epoch, sequence, .. } = request;
         let group_log = self.directory.find_log(group).filter(|log| log.get_epoch() == epoch);
         let log = DatabaseLogHandle::new(group_log.ok_or(LogError::Fenced)?, database);
+        if source_epoch.is_some() && self.find_last_import(request).is_none() {
+            self.wait_for_current_map(&log).await?;
+        }
         log.group_log.wait_for_replica_pages().await?;
         log.wait_for_capacity().await?;
         // The engine caches what it has read of an open database, and would not see these pages.
-        if !self.directory.is_unopened(group, database) {
+        if !self.directory.is_unopened(group, database) || self.is_source_fenced(request, &log) {
             return Ok(ImportOutcome::NotNew);
         }
-        let last_import = self.last_imports.borrow().get(&database).copied();
-        let lsn = match last_import.filter(|last| last.epoch == epoch && last.sequence >= sequence)
+        let last_import = self.find_last_import(request);
+        let lsn = match last_import
+            .filter(|last| last.source_epoch == source_epoch && last.sequence >= sequence)
         {
             Some(last) => last.lsn,
             None => match encode_pages(request, log.get_next_lsn()) {
@@ -93,14 +104,47 @@ impl Importer {
         Ok(ImportOutcome::Committed)
     }
 
+    fn find_last_import(&self, request: &ImportPages) -> Option<LastImport> {
+        self.last_imports
+            .borrow()
+            .get(&request.database)
+            .copied()
+            .filter(|last| last.epoch == request.epoch)
+    }
+
+    /// Waits for a map that names every source whose pages an earlier owner of the group has committed.
+    async fn wait_for_current_map(&self, log: &DatabaseLogHandle) -> Result<(), LogError> {
+        let result =
+            MapClient::new(&self.network).change_map(MapChange::ReadVersion, MAP_TIMEOUT).await;
+        let version = result.map_err(|_| LogError::Fenced)?;
+        while log.group_log.client.get_map().version < version {
+            sleep(MAP_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// A former owner of the source must not overwrite the pages of the one that resumed its copy.
+    fn is_source_fenced(&self, request: &ImportPages, log: &DatabaseLogHandle) -> bool {
+        request.source_epoch.is_some_and(|epoch| {
+            let map = log.group_log.client.get_map();
+            map.moves.incoming.get(&request.database).is_none_or(|copy| copy.attempt.epoch > epoch)
+                || self
+                    .find_last_import(request)
+                    .is_some_and(|last| last.source_epoch > Some(epoch))
+        })
+    }
+
     /// Also forgets the databases for which no request can apply any more.
     fn record_import(
         &self,
-        &ImportPages { group, epoch, database, sequence, .. }: &ImportPages,
+        &ImportPages { group, epoch, database, source_epoch, sequence, .. }: &ImportPages,
         lsn: Lsn,
     ) {
         let mut last_imports = self.last_imports.borrow_mut();
-        if last_imports.insert(database, LastImport { group, epoch, sequence, lsn }).is_none() {
+        if last_imports
+            .insert(database, LastImport { group, epoch, source_epoch, sequence, lsn })
+            .is_none()
+        {
             last_imports.retain(|database, last| {
                 self.directory.find_log(last.group).is_some_and(|log| log.get_epoch() == last.epoch)
                     && !self.directory.is_removed(*database)

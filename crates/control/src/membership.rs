@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
-use celldb_placement::{create_map, plan_evacuation, plan_rebalance, validate_removal};
-use celldb_protocol::map::Role;
-use celldb_protocol::map_service::{MapChange, MapMessage};
+use celldb_placement::{
+    count_unbalanced_groups, create_map, plan_evacuation, plan_rebalance, validate_removal,
+};
+use celldb_protocol::map::{Member, Role};
+use celldb_protocol::map_service::{MapChange, MapChangeError, MapMessage};
 use celldb_protocol::{CellMap, GroupId, NodeId};
-use celldb_transport::{Channel, MapClient, MapSubscription, Network};
+use celldb_transport::{Channel, MapClient, MapClientError, MapSubscription, Network};
 use tokio::time::{sleep, timeout};
 
 use crate::cell::MAP_TIMEOUT;
@@ -49,7 +51,7 @@ impl<'a> Membership<'a> {
     }
 
     /// Adds the configured nodes to the map of a healthy cell, and then spreads its replicas evenly.
-    /// Before each move, it passes the number of groups that are left to `report_progress`.
+    /// Before each round of moves, it passes the number of groups that are left to `report_progress`.
     pub async fn apply_config(&mut self, report_progress: impl FnMut(usize)) -> anyhow::Result<()> {
         let CellStatus { outdated_node_count, .. } = self.wait_until_healthy().await?;
         self.validate_config().await?;
@@ -60,7 +62,8 @@ impl<'a> Membership<'a> {
         self.change_map(MapChange::AddNodes(self.config.build_node_entries(self.cell))).await?;
         self.change_map(MapChange::SetCapacityPlan(self.cell.settings.build_capacity_plan()))
             .await?;
-        self.move_replicas(self.cell, plan_rebalance, report_progress).await
+        self.move_replicas(self.cell, plan_rebalance, count_unbalanced_groups, report_progress)
+            .await
     }
 
     /// Moves all groups and replicas off `node`, and removes it from the map. `node` may be down.
@@ -85,7 +88,11 @@ impl<'a> Membership<'a> {
             wait_for_handoff(self.config, self.cell, &[node], report_progress).await?;
         } else if node.role == Role::Log {
             let plan = |map: &CellMap| plan_evacuation(map, node.id);
-            self.move_replicas(&remaining, plan, &mut report_progress).await?;
+            let count_groups = |map: &CellMap| {
+                let members = map.groups.values().flat_map(|placement| &placement.members);
+                members.filter(|member| member.node == node.id).count()
+            };
+            self.move_replicas(&remaining, plan, count_groups, &mut report_progress).await?;
             self.wait_until_empty(node.id, report_progress).await?;
         }
         self.change_map(MapChange::RemoveNode(node.id)).await.map(drop)
@@ -98,19 +105,31 @@ impl<'a> Membership<'a> {
         result.ok().and(self.maps.get_map()).context("cannot read the cell map")
     }
 
-    /// Takes the steps of `plan` one at a time, each once the nodes of `required` have caught up.
+    /// Takes the steps of `plan` in rounds, each once the nodes of `required` have caught up.
     async fn move_replicas(
         &mut self,
         required: &CellConfig,
         plan: impl Fn(&CellMap) -> Vec<MapChange>,
+        count_groups: impl Fn(&CellMap) -> usize,
         mut report_progress: impl FnMut(usize),
     ) -> anyhow::Result<()> {
         loop {
-            let mut steps = plan(&*self.wait_until_settled(required).await?);
-            let group_count = steps.len();
-            let Some(step) = steps.pop() else { return Ok(()) };
-            report_progress(group_count);
-            self.change_map(step).await?;
+            let map = self.wait_until_settled(required).await?;
+            let steps = plan(&map);
+            if steps.is_empty() {
+                return Ok(());
+            }
+            report_progress(count_groups(&map));
+            for step in steps {
+                match self.client.change_map(step, MAP_TIMEOUT).await {
+                    // The cell has changed the group by itself, and the next round plans anew.
+                    Ok(_)
+                    | Err(MapClientError::Rejected(MapChangeError::GenerationMismatch {
+                        ..
+                    })) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
         }
     }
 
@@ -152,7 +171,10 @@ impl<'a> Membership<'a> {
                     "only {up_node_count} of {node_count} nodes of zone {name} are up; see `celldb status`"
                 );
             } else {
-                if status.map_version == Some(map.version) && status.groups.iter().all(is_settled) {
+                if status.map_version == Some(map.version)
+                    && status.groups.iter().all(is_settled)
+                    && !has_second_page_replica(&map, required)
+                {
                     return Ok(map);
                 }
                 last_complete_time = Instant::now();
@@ -196,6 +218,16 @@ impl<'a> Membership<'a> {
         }
         Ok(())
     }
+}
+
+/// Returns whether the cell has yet to demote a page replica that a node of `required` has replaced.
+fn has_second_page_replica(map: &CellMap, required: &CellConfig) -> bool {
+    let mut zones = (map.groups.range(GroupId(1)..)).flat_map(|(_, placement)| {
+        placement.members.chunk_by(|left, right| left.zone == right.zone)
+    });
+    let is_page_replica =
+        |member: &Member| member.keeps_pages && required.find_node(member.node).is_some();
+    zones.any(|members| members.iter().filter(|member| is_page_replica(member)).count() > 1)
 }
 
 fn validate_capacity(

@@ -11,7 +11,7 @@ use celldb_protocol::map::Role;
 use futures_util::future::join_all;
 use metrics::gauge;
 
-use crate::status::{CellStatus, Health, NodeStatus, observe_cell};
+use crate::status::{CellStatus, Health, LogStatus, NodeStatus, observe_cell};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -44,7 +44,7 @@ async fn monitor_cell(config: &RegionConfig, cell: &CellConfig, observer_name: &
         match observe_cell(config, cell, observer_name).await {
             Ok(status) => {
                 export_cell(&status.cells[0]);
-                export_log_space(&cell.name, &status.nodes);
+                export_log_nodes(&cell.name, &status.nodes);
             }
             Err(error) => tracing::warn!("cannot read the status of {}: {error:#}", cell.name),
         }
@@ -52,11 +52,16 @@ async fn monitor_cell(config: &RegionConfig, cell: &CellConfig, observer_name: &
     }
 }
 
-fn export_log_space(cell_name: &str, nodes: &[NodeStatus]) {
+fn export_log_nodes(cell_name: &str, nodes: &[NodeStatus]) {
     let labels = [("cell", cell_name.to_owned())];
     let logs = || nodes.iter().filter_map(|node| node.log.as_ref());
     let ratios = logs().map(|log| log.log_bytes as f64 / log.log_capacity_bytes as f64);
     gauge!("celldb_cell_log_usage_ratio", &labels).set(ratios.fold(0.0, f64::max));
+    let get_total = |get_count: fn(&LogStatus) -> u64| logs().map(get_count).sum::<u64>() as f64;
+    gauge!("celldb_cell_missing_records", &labels).set(get_total(|log| log.missing_record_count));
+    gauge!("celldb_cell_unapplied_records", &labels)
+        .set(get_total(|log| log.unapplied_record_count));
+    gauge!("celldb_cell_missing_pages", &labels).set(get_total(|log| log.missing_page_count));
     let seconds = logs().filter_map(|log| log.seconds_until_disk_full).min();
     gauge!("celldb_cell_seconds_until_disk_full", &labels)
         .set(seconds.map_or(f64::INFINITY, |seconds| seconds as f64));

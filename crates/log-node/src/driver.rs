@@ -9,7 +9,9 @@ use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::transfer::TransferMessage;
-use celldb_replication::{HEARTBEAT_TICKS, LogServer, LogServerOutput, Message, TICK_INTERVAL};
+use celldb_replication::{
+    HEARTBEAT_TICKS, LogRead, LogReadResult, LogServer, LogServerOutput, Message, TICK_INTERVAL,
+};
 use celldb_storage::{FlushJob, FlushResult, MaintenanceJob, MaintenanceResult};
 use celldb_transport::{Channel, Event, Network, Receiver, Sender, set_problem};
 use tokio::sync::mpsc;
@@ -28,10 +30,13 @@ const DEGRADED_FLUSH_PERIOD: Duration = Duration::from_micros(500);
 const MIN_ACTIVE_GROUP_COUNT: usize = 24;
 /// Every restart causes shorter problems.
 const MIN_PROBLEM_DURATION: Duration = Duration::from_secs(3);
+/// A group's old records are scattered, and each thread reads one at a time.
+const READ_THREAD_COUNT: usize = 4;
 
 enum JobResult {
     Flush(FlushResult),
     Maintenance(MaintenanceResult),
+    Read(LogReadResult),
 }
 
 pub(crate) struct Driver {
@@ -45,6 +50,7 @@ pub(crate) struct Driver {
     free_space: FreeSpaceMonitor,
     flush_worker: Worker<FlushJob>,
     maintenance_worker: Worker<MaintenanceJob>,
+    read_workers: Worker<LogRead>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
     active_groups: ConcurrencyMeter,
     flush_period: Option<Duration>,
@@ -59,7 +65,7 @@ impl Driver {
         free_space: FreeSpaceMonitor,
     ) -> io::Result<Self> {
         let (flush_results, job_results) = mpsc::unbounded_channel();
-        let maintenance_results = flush_results.clone();
+        let (maintenance_results, read_results) = (flush_results.clone(), flush_results.clone());
         Ok(Self {
             server,
             output: LogServerOutput::default(),
@@ -75,6 +81,13 @@ impl Driver {
             maintenance_worker: Worker::start("maintenance", move |job: MaintenanceJob| {
                 maintenance_results.send(JobResult::Maintenance(job.run())).ok();
             })?,
+            read_workers: Worker::start_pool(
+                "log-read",
+                READ_THREAD_COUNT,
+                move |read: LogRead| {
+                    read_results.send(JobResult::Read(read.run())).ok();
+                },
+            )?,
             job_results,
             active_groups: ConcurrencyMeter::default(),
             flush_period: None,
@@ -92,6 +105,7 @@ impl Driver {
                 Some(result) = self.job_results.recv() => match result {
                     JobResult::Flush(result) => self.server.finish_flush(result)?,
                     JobResult::Maintenance(result) => self.server.finish_maintenance(result)?,
+                    JobResult::Read(result) => self.server.finish_read(result),
                 },
                 event = self.heartbeat_channel.1.recv() => match event {
                     Event::Message(sender, heartbeat) => self.server.handle_message(sender, Message::Heartbeat(heartbeat)),
@@ -152,7 +166,7 @@ impl Driver {
 
     fn process_output(&mut self, is_tick: bool) {
         self.server.poll(&mut self.output);
-
+        self.output.log_reads.drain(..).for_each(|read| self.read_workers.submit_job(read));
         self.page_thread.submit_commands(std::mem::take(&mut self.output.page_commands), is_tick);
         for (recipient, message) in self.output.messages.drain(..) {
             match message {

@@ -146,7 +146,10 @@ pub fn find_database_limit(map: &CellMap) -> Option<DatabaseLimit> {
 /// is past its limit can thus still delete databases, add nodes and repair itself.
 pub(crate) fn check_capacity(map: &CellMap, next: &CellMap) -> ChangeResult {
     let Some(limit) = find_database_limit(next) else { return Ok(()) };
-    let count_databases = |map: &CellMap| map.databases.len() + map.moves.incoming.len();
+    let count_databases = |map: &CellMap| {
+        map.databases.len()
+            + map.moves.incoming.values().filter(|copy| !map.is_local_move(copy)).count()
+    };
     let previous_excess = find_database_limit(map)
         .map_or(0, |limit| count_databases(map).saturating_sub(limit.database_count));
     let database_count = count_databases(next);

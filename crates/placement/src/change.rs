@@ -13,6 +13,7 @@ use crate::layout::assign_successions;
 use crate::map_group::validate_map_members;
 use crate::moves::{apply_move_change, remove_move_state, require_no_arrival, require_no_move};
 use crate::quarantine::record_crash;
+use crate::regroup::is_group_oversized;
 use crate::removal::remove_node;
 
 /// PostgreSQL's limit on identifiers.
@@ -43,7 +44,9 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::BeginRepair { group, generation, target } => {
             validate_members(map, target)?;
             let placement = get_data_group(&mut next, *group, *generation)?;
-            placement.target = Some(target.clone());
+            // A member that is promoted later does not become the primary page replica of its zone.
+            (placement.target.insert(target.clone()))
+                .sort_by_key(|member| (member.zone, !member.keeps_pages));
             placement.generation += 1;
         }
         MapChange::FinishRepair { group, generation } => {
@@ -65,6 +68,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::RecordCrash { database, crash } => record_crash(&mut next, *database, *crash),
         MapChange::LiftQuarantine(database) => drop(next.crashes.remove(database)),
         MapChange::SetCapacityPlan(plan) => next.capacity_plan = Some(*plan),
+        MapChange::RecordUsage(usage) => next.group_usage.extend(usage),
         MapChange::NameHistory(id) => next.history_id = map.history_id.or(Some(*id)),
         MapChange::RenameHistory { previous_id, id } => {
             if map.history_id == Some(*previous_id) {
@@ -142,7 +146,7 @@ fn create_databases_in_term(
     create_databases(next, map, databases)
 }
 
-/// Puts each new database in the group that has the fewest.
+/// Puts each new database in the group that has the fewest, among those that are not oversized.
 pub(crate) fn create_databases(
     next: &mut CellMap,
     map: &CellMap,
@@ -150,13 +154,8 @@ pub(crate) fn create_databases(
 ) -> ChangeResult {
     let mut verifiers: BTreeMap<_, _> =
         map.databases.values().map(|entry| (&entry.name, &entry.verifier)).collect();
-    let mut counts: BTreeMap<_, _> =
-        map.groups.range(GroupId(1)..).map(|(&id, _)| (id, 0)).collect();
-    let copies = map.moves.incoming.values().map(|incoming| &incoming.entry);
-    map.databases
-        .values()
-        .chain(copies)
-        .for_each(|entry| *counts.entry(entry.group).or_default() += 1);
+    let mut counts = count_databases(map);
+    counts.retain(|group, _| !is_group_oversized(map, *group));
     let mut groups: BinaryHeap<_> =
         counts.into_iter().map(|(id, count)| Reverse((count, id))).collect();
 
@@ -181,6 +180,18 @@ pub(crate) fn create_databases(
         next.databases.insert(next.last_database_id, entry);
     }
     Ok(())
+}
+
+/// Returns the number of databases and incoming copies in each data group.
+pub(crate) fn count_databases(map: &CellMap) -> BTreeMap<GroupId, usize> {
+    let mut counts: BTreeMap<_, _> =
+        map.groups.range(GroupId(1)..).map(|(&id, _)| (id, 0)).collect();
+    let copies = map.moves.incoming.values().map(|incoming| &incoming.entry);
+    map.databases
+        .values()
+        .chain(copies)
+        .for_each(|entry| *counts.entry(entry.group).or_default() += 1);
+    counts
 }
 
 fn set_verifier(

@@ -10,14 +10,17 @@ mod map_group;
 mod moves;
 mod quarantine;
 mod rebalance;
+mod regroup;
 mod removal;
 mod repair;
 pub mod retention;
+pub mod utilization;
 
 pub use change::{apply_change, validate_database_name};
 pub use layout::{create_map, place_map_group};
 pub use map_group::{MapGroupHealth, plan_map_members};
-pub use rebalance::plan_rebalance;
+pub use rebalance::{count_unbalanced_groups, plan_automatic_rebalance, plan_rebalance};
+pub use regroup::{is_group_oversized, select_database_to_regroup};
 pub use removal::{plan_evacuation, validate_removal};
 pub use repair::plan_repair;
 

@@ -1,12 +1,12 @@
-//! Applies the steps of a move between cells to the map of the source or the destination.
+//! Applies the steps of a move to the map of the source or the destination.
 
 use celldb_protocol::map_service::{MapChangeError, NewDatabase};
 use celldb_protocol::moves::{
     Forward, IncomingMove, MoveAttempt, MoveChange, MoveState, OutgoingMove,
 };
-use celldb_protocol::{CellMap, DatabaseId, Epoch};
+use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId};
 
-use crate::change::{ChangeResult, create_databases, reject, require};
+use crate::change::{ChangeResult, count_databases, reject, require, validate_database_name};
 
 /// Bounds the size of the map. A forward lasts until it is dropped or its database is deleted.
 const MAX_FORWARD_COUNT: usize = 8192;
@@ -30,6 +30,20 @@ pub(crate) fn apply_move_change(
         MoveChange::Abort { attempt, reason } => {
             get_claimable_move(next, attempt)?.state =
                 MoveState::Aborted { reason: reason.clone() };
+        }
+        MoveChange::Checkpoint { attempt, checkpoint } => {
+            let outgoing = get_claimable_move(next, attempt)?;
+            if outgoing.state != MoveState::Cancelling {
+                outgoing.state = MoveState::Resumable(*checkpoint);
+            }
+        }
+        MoveChange::Resume { database, source_cell, attempt } => {
+            let copy = next.moves.incoming.get_mut(database).filter(|copy| {
+                copy.source_cell == *source_cell
+                    && copy.attempt.is_same_move(attempt)
+                    && copy.attempt.epoch <= attempt.epoch
+            });
+            copy.ok_or_else(|| reject_attempt(attempt))?.attempt = *attempt;
         }
         MoveChange::Prepare(incoming) => prepare_copy(next, map, incoming)?,
         MoveChange::Activate { database, source_cell, attempt, lsn_offset } => {
@@ -130,14 +144,27 @@ fn prepare_copy(next: &mut CellMap, map: &CellMap, incoming: &IncomingMove) -> C
         Some((&database, _)) => discard_copy(next, database),
         None => {}
     }
-    let (name, user, verifier) = (entry.name.clone(), entry.user.clone(), entry.verifier.clone());
-    create_databases(next, map, &[NewDatabase { name, user, verifier }])?;
-    let database = next.last_database_id;
-    let created = next.databases.remove(&database).filter(|_| database > map.last_database_id);
-    let entry =
-        created.ok_or_else(|| reject(format!("database {:?} has already arrived", entry.name)))?;
-    next.moves.incoming.insert(database, IncomingMove { entry, ..incoming.clone() });
+    validate_database_name(&entry.name)?;
+    if map.databases.values().any(|other| other.name == entry.name) && !map.is_local_move(incoming)
+    {
+        return Err(MapChangeError::DatabaseExists { name: entry.name.clone() });
+    }
+    let mut copy = incoming.clone();
+    copy.entry.group =
+        select_group_for_copy(map).ok_or_else(|| reject("the cell has no data group".into()))?;
+    next.last_database_id.0 += 1;
+    next.moves.incoming.insert(next.last_database_id, copy);
     Ok(())
+}
+
+/// A copy may be large, so it goes to the smallest of the groups that receive the fewest others.
+fn select_group_for_copy(map: &CellMap) -> Option<GroupId> {
+    let count_copies =
+        |group| map.moves.incoming.values().filter(|copy| copy.entry.group == group).count();
+    let groups = count_databases(map).into_iter();
+    groups
+        .min_by_key(|&(group, count)| (count_copies(group), map.get_usage(group).page_bytes, count))
+        .map(|(group, _)| group)
 }
 
 /// Succeeds without effect if the copy is already a database, or has been one.

@@ -1,21 +1,27 @@
 //! Takes a node out of a cell.
 
+use std::collections::BTreeSet;
+
 use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::{MapChange, MapChangeError};
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
 use crate::layout::{assign_successions, place_map_group};
-use crate::plan_repair;
+use crate::repair::replace_failed_members;
 
-/// Returns a repair for each group that has a replica on `node` and is not in repair already.
+/// Returns the next repairs of groups that have a replica on `node`, which can run at the same time.
 ///
-/// Each enlists one other log node of the same zone. The caller waits for that node to catch up
-/// before it takes another step.
+/// Each enlists a different log node of the same zone. The caller waits for those to catch up before
+/// it asks again.
 pub fn plan_evacuation(map: &CellMap, node: NodeId) -> Vec<MapChange> {
-    let groups = map.groups.iter().filter(|(_, placement)| placement.target.is_none());
-    let steps = groups.filter_map(|(&group, placement)| {
-        let target = plan_repair(map, group, &[node].into())?;
-        Some(MapChange::BeginRepair { group, generation: placement.generation, target })
+    let (mut evacuated_map, mut destinations) = (map.clone(), BTreeSet::new());
+    let groups = replace_failed_members(&mut evacuated_map, &[node].into());
+    let steps = groups.into_iter().filter_map(|group| {
+        let placement = Some(&map.groups[&group]).filter(|placement| placement.target.is_none())?;
+        let target = evacuated_map.groups[&group].get_next_members().to_vec();
+        let destination = target.iter().find(|member| !placement.members.contains(member))?.node;
+        let step = MapChange::BeginRepair { group, generation: placement.generation, target };
+        destinations.insert(destination).then_some(step)
     });
     steps.collect()
 }

@@ -1,9 +1,13 @@
 //! Chooses the replica set that replaces one with failed members.
 
+use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use celldb_protocol::map::{GroupPlacement, Member, Role};
+use celldb_protocol::map::{Member, Role};
 use celldb_protocol::{CellMap, GroupId, NodeId, ZoneId};
+
+use crate::utilization::CellUtilization;
 
 /// Returns a better replica set for `group`, or `None` if there is none.
 ///
@@ -23,7 +27,7 @@ pub fn plan_repair(
             let is_available = |node: &NodeId| {
                 !failed.contains(node) && planned.iter().all(|member| member.node != *node)
             };
-            let replacement = find_replacement(map, placement, member.zone, is_available);
+            let replacement = find_replacement(map, group, member, is_available);
             planned[index].node = replacement.unwrap_or(member.node);
         }
     }
@@ -33,23 +37,39 @@ pub fn plan_repair(
     (planned != *current).then_some(planned)
 }
 
-/// Prefers a node that still holds the group's log, and then the node with the fewest replicas.
+/// Sets the target of each group that [`plan_repair`] changes, and returns those groups. The largest
+/// come first, while there is most space for them.
+pub(crate) fn replace_failed_members(map: &mut CellMap, failed: &BTreeSet<NodeId>) -> Vec<GroupId> {
+    let mut groups: Vec<_> = map.groups.keys().copied().collect();
+    groups.sort_by_key(|group| Reverse(map.get_usage(*group).page_bytes));
+    groups.retain(|&group| {
+        let Some(target) = plan_repair(map, group, failed) else { return false };
+        map.groups.entry(group).and_modify(|placement| placement.target = Some(target));
+        true
+    });
+    groups
+}
+
+/// Prefers a node that still holds the group's log, and then the one whose cost rises least. The
+/// groups of a lost node thus go to many others, which copy them at the same time.
 fn find_replacement(
     map: &CellMap,
-    placement: &GroupPlacement,
-    zone: ZoneId,
+    group: GroupId,
+    failed_member: &Member,
     is_available: impl Fn(&NodeId) -> bool,
 ) -> Option<NodeId> {
-    let count_replicas = |node| {
-        let data_groups = map.groups.range(GroupId(1)..).map(|(_, placement)| placement);
-        data_groups
-            .filter(|other| other.get_next_members().iter().any(|member| member.node == node))
-            .count()
+    let cell = LazyCell::new(|| CellUtilization::new(map));
+    let get_added_cost = |node| {
+        let share = cell.get_replica_share(group, failed_member.keeps_pages);
+        cell.nodes[&node].add_scaled(share, 1.0).get_cost() - cell.nodes[&node].get_cost()
     };
-    let is_new = |node| placement.members.iter().all(|member| member.node != node);
+    let is_new = |node| map.groups[&group].members.iter().all(|member| member.node != node);
     map.list_nodes(Role::Log)
-        .filter(|node| map.nodes[node].zone == zone && is_available(node))
-        .min_by_key(|&node| (is_new(node), count_replicas(node)))
+        .filter(|node| map.nodes[node].zone == failed_member.zone && is_available(node))
+        .min_by(|&left, &right| {
+            (is_new(left).cmp(&is_new(right)))
+                .then_with(|| get_added_cost(left).total_cmp(&get_added_cost(right)))
+        })
 }
 
 fn move_page_role(members: &mut [Member], zone: ZoneId, failed: &BTreeSet<NodeId>) {

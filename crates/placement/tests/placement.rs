@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_placement::{apply_change, create_map, plan_rebalance, plan_repair};
+use celldb_placement::{apply_change, create_map, plan_repair};
 use celldb_protocol::map::{GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::moves::{DatabaseAddress, Forward, IncomingMove, MoveAttempt, MoveChange};
@@ -216,25 +216,6 @@ fn increments_generation_only_to_demote_page_replica() {
     let promoted = set_page_replicas(&build_map(3, 1, 3), &[0, 1, 10, 20]);
     let demoted = set_page_replicas(&promoted, &[1, 10, 20]);
     assert_eq!((promoted.groups[&GROUP].generation, demoted.groups[&GROUP].generation), (0, 1));
-}
-
-#[test]
-fn rebalances_onto_new_log_nodes_one_node_at_a_time() {
-    let mut map = build_map(3, 2, 64);
-    assert_eq!(plan_rebalance(&map), []);
-    let expected = build_map(7, 2, 64);
-    map = apply_change(&map, &MapChange::AddNodes(expected.nodes.clone())).unwrap();
-    while let Some(step) = plan_rebalance(&map).pop() {
-        let MapChange::BeginRepair { group, generation, target } = &step else { panic!() };
-        let is_new =
-            |new: &&Member| map.groups[group].members.iter().all(|old| old.node != new.node);
-        assert!(target.iter().filter(is_new).count() <= 1);
-        let finish = MapChange::FinishRepair { group: *group, generation: generation + 1 };
-        map = apply_change(&apply_change(&map, &step).unwrap(), &finish).unwrap();
-    }
-    let list_members =
-        |map: &CellMap| Vec::from_iter(map.groups.values().map(|group| group.members.clone()));
-    assert_eq!(list_members(&map), list_members(&expected));
 }
 
 #[test]

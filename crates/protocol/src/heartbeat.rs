@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::map::GroupPlacement;
+use crate::map::{GroupPlacement, GroupUsage};
 use crate::{BootId, Epoch, GroupId, LogSpace, NodeId, ZoneId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -80,6 +80,8 @@ pub struct LogHeartbeat {
     pub disk_clock: u64,
     /// Whether the sender has read the cell map by quorum and its disk completes writes.
     pub is_healthy: bool,
+    /// Whether the sender's group commits or fetches take longer than usual.
+    pub is_congested: bool,
     pub log_space: LogSpace,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,
@@ -106,8 +108,8 @@ pub struct ReplicaReport {
     pub truncated_generation: u32,
     /// Whether the replica's pages are complete and close to the end of its log.
     pub has_current_pages: bool,
-    /// The size of the replica's pages, including those that it is copying.
-    pub page_bytes: u64,
+    /// Zero for a tail replica. The size includes the pages that are being copied.
+    pub usage: GroupUsage,
 }
 
 /// Sent by a gateway to every compute node.

@@ -20,6 +20,8 @@ pub struct ImportPages {
     pub group: GroupId,
     pub epoch: Epoch,
     pub database: DatabaseId,
+    /// For a move, the epoch of the source's owner. A higher one counts as a higher `sequence`.
+    pub source_epoch: Option<Epoch>,
     pub sequence: u64,
     /// The size of the database after this commit.
     pub page_count: u32,
@@ -32,7 +34,7 @@ pub enum ImportOutcome {
     /// The node does not serve the group in that epoch, or has too many of its imports.
     Unavailable,
     DiskFull,
-    /// A client has used the database, or it is moving or was deleted.
+    /// A client has used the database, it is moving or was deleted, or a later source writes it.
     NotNew,
     InvalidPageSize {
         page_number: PageNumber,

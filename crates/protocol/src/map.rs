@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::moves::Moves;
+use crate::moves::{IncomingMove, Moves};
 use crate::quarantine::{CrashCause, CrashRecord};
 use crate::{DatabaseId, GroupId, NodeId, ZoneId};
 
@@ -40,6 +40,18 @@ pub struct CellMap {
     pub capacity_plan: Option<CapacityPlan>,
     /// Those of `databases` that a restore or an import is still loading.
     pub staged_databases: BTreeSet<DatabaseId>,
+    /// What the data groups used when that last changed noticeably.
+    pub group_usage: BTreeMap<GroupId, GroupUsage>,
+}
+
+/// What a group takes of each of its page replicas. The rates are averages of about the last hour.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GroupUsage {
+    pub page_bytes: u64,
+    /// The pages that are fetched or changed.
+    pub page_operations_per_second: u32,
+    /// Tail replicas receive these too.
+    pub log_bytes_per_second: u32,
 }
 
 /// The inputs of the capacity check, besides the nodes. The map holds no floating-point numbers, so
@@ -136,6 +148,20 @@ impl CellMap {
     pub fn find_quarantine(&self, database: DatabaseId) -> Option<CrashCause> {
         let record = self.crashes.get(&database).filter(|record| record.is_quarantined)?;
         Some(record.last_crash.cause)
+    }
+
+    /// Returns whether `incoming` comes from another group of this cell. Names are unique in a region.
+    pub fn is_local_move(&self, incoming: &IncomingMove) -> bool {
+        let database = incoming.attempt.database;
+        self.databases.get(&database).is_some_and(|entry| entry.name == incoming.entry.name)
+            && (self.moves.outgoing.get(&database)).is_some_and(|outgoing| {
+                outgoing.destination == incoming.source_cell
+                    && outgoing.attempt.is_same_move(&incoming.attempt)
+            })
+    }
+
+    pub fn get_usage(&self, group: GroupId) -> GroupUsage {
+        self.group_usage.get(&group).copied().unwrap_or_default()
     }
 
     pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {

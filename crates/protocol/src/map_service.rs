@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::heartbeat::Progress;
 use crate::history::EpochSpan;
 use crate::log::ReplicaState;
-use crate::map::{CapacityPlan, Member, NodeEntry, ScramVerifier};
+use crate::map::{CapacityPlan, GroupUsage, Member, NodeEntry, ScramVerifier};
 use crate::moves::MoveChange;
 use crate::quarantine::Crash;
 use crate::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
@@ -132,6 +132,8 @@ pub enum MapChange {
         generation: u32,
         members: Vec<Member>,
     },
+    /// Replaces entries of `CellMap::group_usage`.
+    RecordUsage(BTreeMap<GroupId, GroupUsage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -176,6 +178,7 @@ pub struct ReplicaStatus {
     /// What that owner says of its quorum.
     pub owner_progress: Option<Progress>,
     pub commit_lsn: Lsn,
+    pub last_lsn: Lsn,
     /// The span that ends at `commit_lsn`, if the replica knows it.
     pub committed_span: Option<EpochSpan>,
     pub truncate_lsn: Lsn,
@@ -183,6 +186,9 @@ pub struct ReplicaStatus {
     pub missing_record_count: u64,
     /// Position of the pages; `None` for a tail replica and while pages are being copied.
     pub applied_lsn: Option<Lsn>,
+    /// Whether the pages are complete and close to `commit_lsn`.
+    pub has_current_pages: bool,
+    pub page_bytes: u64,
     /// Copied and total page counts of a page copy in progress.
     pub copy_progress: Option<(u64, u64)>,
     /// Pages that failed verification and wait for a peer.

@@ -62,6 +62,17 @@ pub enum MoveState {
     Aborted {
         reason: String,
     },
+    /// Like `Running`, but the next attempt continues the copy.
+    Resumable(MoveCheckpoint),
+}
+
+/// The destination has committed the first `page_count` pages, as of `lsn` or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MoveCheckpoint {
+    /// The identifier of the copy in the destination.
+    pub copy: DatabaseId,
+    pub page_count: u32,
+    pub lsn: Lsn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,6 +111,10 @@ pub enum MoveChange {
     Discard { database: DatabaseId },
     /// By control: replaces an existing forward, or removes it with `None`.
     UpdateForward { database: DatabaseId, forward: Option<Forward> },
+    /// In the source, by the owner that copies.
+    Checkpoint { attempt: MoveAttempt, checkpoint: MoveCheckpoint },
+    /// In the destination: gives a copy to a later attempt, and fences off the pages of earlier ones.
+    Resume { database: DatabaseId, source_cell: String, attempt: MoveAttempt },
 }
 
 /// The record that decides a move. It replaces all pages of the database by one page with this

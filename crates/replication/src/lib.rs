@@ -19,7 +19,9 @@ mod replica;
 mod time;
 mod writer;
 
-pub use log_server::{FreeSpace, LogServer, LogServerError, LogServerOptions, LogServerOutput};
+pub use log_server::{
+    FreeSpace, LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions, LogServerOutput,
+};
 pub use outbox::{Message, Outbox};
 pub use owner::{Owner, OwnerEvent};
 pub use replica::{Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};

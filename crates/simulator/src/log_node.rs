@@ -7,7 +7,8 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
 use celldb_replication::{
-    LogServer, LogServerError, LogServerOptions, LogServerOutput, Message, Tick,
+    LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions, LogServerOutput, Message,
+    Tick,
 };
 use celldb_storage::{
     DiskSnapshot, FlushJob, FlushResult, LogOptions, LogStore, MaintenanceJob, PageCommand,
@@ -50,6 +51,7 @@ pub(crate) struct LogProcess {
     page_events: Vec<PageEvent>,
     flush_job: Option<FlushJob>,
     flush_result: Option<FlushResult>,
+    read_results: Vec<LogReadResult>,
     maintenance_job: Option<MaintenanceJob>,
     page_jobs: Vec<PageJob>,
 }
@@ -67,7 +69,7 @@ impl LogProcess {
             max_segment_bytes: 64 << 10,
             max_recent_bytes: 16 << 10,
             max_chunk_bytes: 4 << 10,
-            max_small_chunk_count: 100,
+            max_unindexed_segment_count: 1,
             copy_forward_delay: Duration::from_secs(1),
             scrub_interval: Duration::from_millis(500),
             ..LogOptions::from_limit(environment.options.log_limit_bytes)
@@ -100,6 +102,7 @@ impl LogProcess {
             page_events: Vec::new(),
             flush_job: None,
             flush_result: None,
+            read_results: Vec::new(),
             maintenance_job: None,
             page_jobs: Vec::new(),
         })
@@ -167,6 +170,11 @@ impl LogProcess {
         }
         if let Some(result) = self.flush_result.take_if(|_| environment.complete_job()) {
             self.server.finish_flush(result)?;
+        }
+        let reads = self.output.log_reads.extract_if(.., |_| environment.complete_job());
+        self.read_results.extend(reads.map(LogRead::run));
+        for result in self.read_results.extract_if(.., |_| environment.complete_job()) {
+            self.server.finish_read(result);
         }
         if let Some(job) = self.maintenance_job.take_if(|_| environment.complete_job()) {
             self.server.finish_maintenance(job.run())?;

@@ -338,7 +338,10 @@ impl FaultSchedule {
         for zone in (0..3).map(ZoneId) {
             let nodes: Vec<_> =
                 map.list_nodes(Role::Log).filter(|node| map.nodes[node].zone == zone).collect();
-            let chosen_nodes = nodes.choose_multiple(&mut self.random, 2).zip([true, false]);
+            // A rebalance gives a zone two page replicas.
+            let chosen_nodes = nodes
+                .choose_multiple(&mut self.random, 2)
+                .zip([true, self.random.random_bool(0.2)]);
             target.extend(chosen_nodes.map(|(&node, keeps_pages)| Member {
                 node,
                 zone,

@@ -35,6 +35,7 @@ pub struct PageImporter {
     channel: (Sender<ImportMessage>, Receiver<ImportMessage>),
     group: GroupId,
     database: DatabaseId,
+    source_epoch: Option<Epoch>,
     sequence: u64,
     /// The last known epoch of the group's owner.
     epoch: Epoch,
@@ -51,10 +52,16 @@ impl PageImporter {
             network,
             group,
             database,
+            source_epoch: None,
             sequence: 0,
             epoch: Epoch::default(),
             page_count: 0,
         }
+    }
+
+    /// Makes it the importer of a move by the owner of `source_epoch`, whose copy has `page_count` pages.
+    pub fn with_source(self, source_epoch: Epoch, page_count: u32) -> Self {
+        Self { source_epoch: Some(source_epoch), page_count, ..self }
     }
 
     /// Commits `pages`, which must leave no hole in the database. After an error or a cancellation
@@ -66,7 +73,7 @@ impl PageImporter {
         self.page_count =
             pages.iter().map(|(number, _)| number + 1).fold(self.page_count, u32::max);
         self.sequence += 1;
-        let Self { group, database, sequence, page_count, .. } = *self;
+        let Self { group, database, source_epoch, sequence, page_count, .. } = *self;
         let deadline = Instant::now() + COMMIT_TIMEOUT;
         while Instant::now() < deadline {
             let epoch = self.epoch;
@@ -75,6 +82,7 @@ impl PageImporter {
                     group,
                     epoch,
                     database,
+                    source_epoch,
                     sequence,
                     page_count,
                     pages: pages.clone(),

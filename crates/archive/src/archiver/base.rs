@@ -103,7 +103,7 @@ impl GroupWriter {
             // A deleted database has no pages either, and must not be archived as an empty one.
             let version = self.archiver.reader.read_map_version().await?;
             let map = self.archiver.observer.wait_for_map(version).await;
-            ensure!(map.databases.contains_key(&database), "it has been deleted");
+            ensure!(!map.is_removed(database), "it has been deleted");
         }
         Ok(page_count)
     }

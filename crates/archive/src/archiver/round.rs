@@ -59,6 +59,9 @@ impl GroupWriter {
         self.wait_for_compaction().await?;
         let (replicas, mut scan) = (view.get_replicas(self.group), LogScan::default());
         self.state.borrow_mut().update_databases(self.group, &view.map, view.time);
+        let last_lsn =
+            replicas.iter().map(|(_, replica)| replica.last_lsn).fold(commit_lsn, Lsn::max);
+        self.state.borrow_mut().advance_arrivals(&view.map, last_lsn, view.time);
         for observation in self.list_missed_observations(replicas, view.time).await {
             if !self.scan_log(&mut scan, replicas, observation).await? {
                 break;

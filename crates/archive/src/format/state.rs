@@ -94,6 +94,20 @@ pub(crate) struct DatabaseState {
     pub changed_bytes: u64,
     /// Whether expiry has deleted all its objects.
     pub is_tombstone: bool,
+    pub arrival: Arrival,
+}
+
+/// The copy of a move is archived while it is made, so that it needs no base after the cutover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Arrival {
+    /// The database was whole when the archiver noticed it.
+    #[default]
+    Whole,
+    Copying,
+    /// The next poll of the replicas follows the last page of the copy.
+    Activated,
+    /// The states before this LSN may lack pages.
+    WholeFrom(Lsn),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,13 +157,18 @@ impl GroupState {
     pub fn update_databases(&mut self, group: GroupId, map: &CellMap, now: Timestamp) {
         // A database's log must not start in the middle of one of its commits.
         let committing_database = self.cursor.open_commit.map(|commit| commit.database);
-        for (id, entry) in map.list_published_databases() {
+        let databases =
+            map.list_published_databases().map(|(id, entry)| (id, entry, Arrival::Whole));
+        let copies =
+            map.moves.incoming.iter().map(|(id, copy)| (*id, &copy.entry, Arrival::Copying));
+        for (id, entry, arrival) in databases.chain(copies) {
             if entry.group == group && Some(id) != committing_database {
                 self.databases.entry(id).or_insert_with(|| DatabaseState {
                     name: entry.name.clone(),
                     creation_time: now,
                     absence_time: self.time,
                     last_lsn: self.cursor.get_commit_boundary(),
+                    arrival,
                     ..DatabaseState::default()
                 });
             }
@@ -159,6 +178,23 @@ impl GroupState {
                 None if map.is_removed(id) => database.deletion_time = Some(now),
                 None => database.last_seen_time = now,
                 Some(_) => {}
+            }
+        }
+    }
+
+    /// Makes the copies that `map` has activated restorable. `last_lsn` is the last record that a
+    /// read quorum has reported, in a poll that began after the `map` of the previous call was read.
+    pub fn advance_arrivals(&mut self, map: &CellMap, last_lsn: Lsn, now: Timestamp) {
+        for (id, database) in &mut self.databases {
+            match database.arrival {
+                Arrival::Copying if map.databases.contains_key(id) => {
+                    (database.arrival, database.absence_time) = (Arrival::Activated, self.time);
+                }
+                Arrival::Activated => {
+                    (database.arrival, database.creation_time) =
+                        (Arrival::WholeFrom(last_lsn), now);
+                }
+                _ => {}
             }
         }
     }
@@ -233,6 +269,15 @@ impl SegmentName {
 }
 
 impl DatabaseState {
+    /// Returns the first LSN at which the database is whole, or `None` for an unfinished copy.
+    pub fn get_first_whole_lsn(&self) -> Option<Lsn> {
+        match self.arrival {
+            Arrival::Whole => Some(Lsn::ZERO),
+            Arrival::Copying | Arrival::Activated => None,
+            Arrival::WholeFrom(lsn) => Some(lsn),
+        }
+    }
+
     /// Returns where the last span ends that no pending batch precedes.
     pub fn get_stored_lsn(&self) -> Lsn {
         self.pending_batches.first().map_or(self.last_lsn, |batch| batch.header.span.previous_lsn)

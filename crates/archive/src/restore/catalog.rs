@@ -137,6 +137,7 @@ pub async fn list_archived_names(
         let states = groups.into_iter().flat_map(|group| group.state.databases.into_values());
         databases.extend(states.map(|database| (is_selected, database)));
     }
+    databases.retain(|(_, database)| database.get_first_whole_lsn().is_some());
     databases.sort_by_key(|(_, database)| database.creation_time);
     let mut newest_names = BTreeMap::new();
     for (is_selected, database) in databases {
@@ -159,7 +160,11 @@ pub async fn summarize_histories(cell: &CellConfig) -> anyhow::Result<Vec<Histor
             id,
             cell: identity.as_ref().map(|identity| identity.cell.clone()),
             adopted_histories: identity.map_or([].into(), |identity| identity.adopted_histories),
-            database_count: databases.filter(|database| database.deletion_time.is_none()).count(),
+            database_count: databases
+                .filter(|database| {
+                    database.deletion_time.is_none() && database.get_first_whole_lsn().is_some()
+                })
+                .count(),
             end_time: states.iter().map(|state| state.time).max(),
         });
     }

@@ -111,6 +111,12 @@ pub async fn rebuild_database(
          was not archived yet at that time",
         request.name
     );
+    let first_lsn = source.get_state().get_first_whole_lsn().unwrap_or_default();
+    ensure!(
+        replay.get_last_lsn() >= first_lsn,
+        "database {:?} was being moved until LSN {first_lsn}; an earlier --time restores a state before the move",
+        request.name
+    );
     replay.finish(database)
 }
 

@@ -77,6 +77,10 @@ impl Replay {
         Ok(())
     }
 
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.limit.lsn
+    }
+
     pub fn describe_gap(&self) -> String {
         let lsn = self.position;
         format!(

@@ -82,7 +82,9 @@ pub(super) async fn find_source<'a>(
 fn list_sources<'a>(groups: &[ArchivedGroup<'a>], name: &str) -> impl Iterator<Item = Source<'a>> {
     groups.iter().flat_map(move |group| {
         let databases = group.state.databases.iter();
-        let matches = databases.filter(move |(_, database)| database.name == name);
+        let matches = databases.filter(move |(_, database)| {
+            database.name == name && database.get_first_whole_lsn().is_some()
+        });
         matches.map(|(&id, _)| Source { group: group.clone(), id, may_have_successor: false })
     })
 }

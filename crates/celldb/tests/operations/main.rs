@@ -23,6 +23,7 @@ mod metrics;
 mod move_workload;
 mod moves;
 mod offline;
+mod placement;
 mod quarantine;
 mod restore;
 mod router;

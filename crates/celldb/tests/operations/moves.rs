@@ -62,7 +62,7 @@ impl TestRegion {
         (wait_for_step(), command)
     }
 
-    async fn read_map(&self, cell: &str) -> CellMap {
+    pub async fn read_map(&self, cell: &str) -> CellMap {
         let network = Network::connect(self.get_config(), cell).unwrap();
         CellMap::clone(&*MapSubscription::start(&network).unwrap().wait_for_new_map().await)
     }
@@ -231,6 +231,23 @@ async fn ignores_source_owner_that_resumes_after_another_has_moved_the_database(
         region.wait_until_healthy().await;
         cells.reverse();
     }
+    workload.verify(&url).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resumes_copy_from_checkpoint_after_takeover() {
+    let (region, url, workload) = start_loaded_region(40, |_, url| vec![url.to_owned(); 4]).await;
+    let (owner, command) = region.move_until_step(["cell1", "cell2"], "saved a checkpoint");
+    region.region.freeze_node(&owner).unwrap();
+    command.await.unwrap().unwrap();
+    workload.wait_for_commits().await;
+    region.region.resume_node(&owner).unwrap();
+    region.wait_until_healthy().await;
+    assert_eq!(
+        region.read_map("cell2").await.last_database_id,
+        DatabaseId(1),
+        "a second copy was made"
+    );
     workload.verify(&url).await;
 }
 
@@ -418,6 +435,7 @@ async fn commits_repeated_import_once_and_ignores_delayed_one() {
                 group,
                 epoch,
                 database,
+                source_epoch: None,
                 sequence,
                 page_count: 1,
                 pages,

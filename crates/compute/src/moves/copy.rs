@@ -7,14 +7,17 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use celldb_engine::DatabaseLog;
-use celldb_protocol::moves::MoveProgress;
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::moves::{MoveChange, MoveCheckpoint, MoveProgress};
+use celldb_protocol::page::get_page_lsn;
 use celldb_protocol::{Lsn, PageNumber};
 use celldb_session::HoldScope;
-use celldb_transport::PageImporter;
+use celldb_transport::{MapClient, PageImporter};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::{ChangeTracker, Move};
+use super::{ChangeTracker, MAP_TIMEOUT, Move};
 use crate::directory::Suspension;
 
 /// The cutover begins when at most 4 MiB remain to be copied.
@@ -29,17 +32,24 @@ const MAX_CUTOVER_COUNT: u32 = 8;
 const MAX_POSTPONEMENT_COUNT: u32 = 5;
 /// Throttled passes halve, so a copy that converges needs far fewer.
 const MAX_PASS_COUNT: u32 = 200;
+/// Each checkpoint changes the map, so the first pass has at most this many, at least 16 MiB apart.
+const MAX_CHECKPOINT_COUNT: u32 = 64;
+const MIN_CHECKPOINT_PAGE_COUNT: u32 = 4096;
+/// The fetches in flight while a resumed copy looks for changed pages.
+const SCAN_CONCURRENCY: usize = 8;
 
 pub(super) struct DatabaseCopy<'a> {
     task: &'a Move,
     importer: PageImporter,
     tracker: Rc<ChangeTracker>,
     pass_count: u32,
+    /// The last one that the source's map has.
+    checkpoint: MoveCheckpoint,
 }
 
 impl<'a> DatabaseCopy<'a> {
-    pub fn start(task: &'a Move, importer: PageImporter) -> Self {
-        Self { task, importer, tracker: task.log.start_tracking(), pass_count: 0 }
+    pub fn start(task: &'a Move, importer: PageImporter, checkpoint: MoveCheckpoint) -> Self {
+        Self { task, importer, tracker: task.log.start_tracking(), pass_count: 0, checkpoint }
     }
 
     /// Returns once the destination has committed the current version of every page. The database
@@ -47,7 +57,11 @@ impl<'a> DatabaseCopy<'a> {
     pub async fn copy_until_suspended(mut self) -> anyhow::Result<Suspension> {
         let log = &self.task.log;
         let page_count = log.fetch_pages(vec![0], log.get_last_lsn()).await?.page_count;
-        self.copy_pages(0..page_count).await?;
+        if self.checkpoint.page_count > 0 {
+            self.track_changes_since_checkpoint().await?;
+        }
+        let step = (page_count / MAX_CHECKPOINT_COUNT).max(MIN_CHECKPOINT_PAGE_COUNT);
+        self.copy_pages(self.checkpoint.page_count..page_count, Some(step)).await?;
         info!(page_count, "copied every page once");
         for cutover_index in 0..MAX_CUTOVER_COUNT {
             let max_page_count = MAX_CUTOVER_PAGE_COUNT >> cutover_index.min(4);
@@ -61,6 +75,40 @@ impl<'a> DatabaseCopy<'a> {
         bail!("the last pass took over {CUTOVER_TIMEOUT:?} in each of {MAX_CUTOVER_COUNT} attempts")
     }
 
+    /// Leaves the copied pages that have changed under earlier owners to the second pass.
+    async fn track_changes_since_checkpoint(&self) -> anyhow::Result<()> {
+        let (task, min_lsn) = (self.task, self.task.log.get_last_lsn());
+        let MoveCheckpoint { page_count, lsn, .. } = self.checkpoint;
+        // The destination's owner fences off earlier attempts once this one has sent a page.
+        self.tracker.record_pages([0].into_iter());
+        let mut batches = stream::iter((0..page_count).step_by(PageImporter::PAGES_PER_COMMIT))
+            .map(|first_page| async move {
+                fetch_batch(task, &mut (first_page..page_count), min_lsn).await
+            })
+            .buffer_unordered(SCAN_CONCURRENCY);
+        while let Some(pages) = batches.try_next().await? {
+            task.check_move_state()?;
+            let is_changed =
+                |page: &Bytes| page.first_chunk().is_none_or(|page| get_page_lsn(page) > lsn);
+            let changed_pages = pages.into_iter().filter(|(_, page)| is_changed(page));
+            self.tracker.record_pages(changed_pages.map(|(page_number, _)| page_number));
+        }
+        Ok(())
+    }
+
+    /// Records that the first `page_count` pages are copied, in a pass that reads as of `min_lsn`.
+    async fn save_checkpoint(&mut self, page_count: u32, min_lsn: Lsn) {
+        let lsn = if self.checkpoint.page_count == 0 { min_lsn } else { self.checkpoint.lsn };
+        self.checkpoint = MoveCheckpoint { page_count, lsn, ..self.checkpoint };
+        let step =
+            MoveChange::Checkpoint { attempt: self.task.attempt, checkpoint: self.checkpoint };
+        let mut map_client = MapClient::new(&self.task.mover.network);
+        match map_client.change_map(MapChange::Move(step), MAP_TIMEOUT).await {
+            Ok(_) => info!(page_count, "saved a checkpoint"),
+            Err(error) => warn!(page_count, "cannot save a checkpoint: {error}"),
+        }
+    }
+
     /// Slows the writers down if they change pages more than half as fast as those are copied.
     async fn copy_changes(&mut self, max_page_count: usize) -> anyhow::Result<()> {
         while self.tracker.count_pages() > max_page_count {
@@ -71,7 +119,7 @@ impl<'a> DatabaseCopy<'a> {
             }
             let pages = self.tracker.take_pages();
             let page_count = pages.len();
-            self.copy_pages(pages.into_iter()).await?;
+            self.copy_pages(pages.into_iter(), None).await?;
             if self.tracker.count_pages() > page_count / 2 {
                 self.tracker.start_throttling();
             }
@@ -105,7 +153,7 @@ impl<'a> DatabaseCopy<'a> {
     ) -> anyhow::Result<Option<Suspension>> {
         let pages = self.tracker.take_pages();
         info!(page_count = pages.len(), "suspended the database");
-        let mut last_pass = pin!(self.copy_pages(pages.into_iter()));
+        let mut last_pass = pin!(self.copy_pages(pages.into_iter(), None));
         match timeout(CUTOVER_TIMEOUT, &mut last_pass).await {
             Ok(result) => result.map(|()| Some(suspension)),
             Err(_) => {
@@ -117,9 +165,11 @@ impl<'a> DatabaseCopy<'a> {
     }
 
     /// Copies versions of `page_numbers`, which ascend, that are at least as new as the present ones.
+    /// The first pass saves a checkpoint every `checkpoint_step` pages.
     async fn copy_pages(
         &mut self,
         mut page_numbers: impl ExactSizeIterator<Item = PageNumber>,
+        checkpoint_step: Option<u32>,
     ) -> anyhow::Result<()> {
         let (task, min_lsn) = (self.task, self.task.log.get_last_lsn());
         let mut progress = MoveProgress {
@@ -130,8 +180,8 @@ impl<'a> DatabaseCopy<'a> {
         self.pass_count += 1;
         let mut pages = fetch_batch(task, &mut page_numbers, min_lsn).await?;
         while !pages.is_empty() {
-            task.check_move_state()?;
-            let page_count = pages.len();
+            task.wait_until_copy_allowed().await?;
+            let (page_count, end_page) = (pages.len(), pages[pages.len() - 1].0 + 1);
             let (commit, next_pages) = tokio::join!(
                 self.importer.commit_pages(pages),
                 fetch_batch(task, &mut page_numbers, min_lsn)
@@ -141,6 +191,9 @@ impl<'a> DatabaseCopy<'a> {
             self.tracker.record_copied_pages(page_count);
             progress.copied_page_count += page_count;
             task.mover.attempts.borrow_mut().insert(task.attempt, progress);
+            if checkpoint_step.is_some_and(|step| end_page - self.checkpoint.page_count >= step) {
+                self.save_checkpoint(end_page, min_lsn).await;
+            }
         }
         Ok(())
     }

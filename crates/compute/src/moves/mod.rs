@@ -1,7 +1,8 @@
-//! Moves databases to other cells. The owner of the source carries out every step, so a move needs
-//! control only to begin. After a takeover the next owner finishes the move or starts it again.
+//! Moves databases to other cells and groups. The owner of the source carries out every step, so a
+//! move needs control at most to begin. After a takeover the next owner continues it.
 
 mod copy;
+mod regroup;
 mod tracker;
 
 use std::cell::RefCell;
@@ -15,10 +16,10 @@ use celldb_config::RegionConfig;
 use celldb_engine::DatabaseLog;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::moves::{
-    DatabaseAddress, IncomingMove, MoveAttempt, MoveChange, MoveMessage, MoveProgress, MoveState,
-    MovedTo,
+    DatabaseAddress, IncomingMove, MoveAttempt, MoveChange, MoveCheckpoint, MoveMessage,
+    MoveProgress, MoveState, MovedTo,
 };
-use celldb_protocol::{DatabaseId, Round};
+use celldb_protocol::{Lsn, Round};
 use celldb_session::SessionServer;
 use celldb_transport::{
     Channel, Event, MapClient, MapClientError, MapSubscription, Network, PageImporter,
@@ -103,6 +104,7 @@ impl Mover {
 
     /// Starts an attempt for each move of a served group.
     pub async fn run_moves(self: Rc<Self>) {
+        spawn_local(Rc::clone(&self).run_regrouping());
         loop {
             sleep(POLL_INTERVAL).await;
             let map = self.client.get_map();
@@ -140,11 +142,7 @@ impl Move {
     async fn run_attempt(mut self, destination: String) {
         match self.run_steps(&destination).await {
             // An older map would start the attempt again.
-            Ok(version) => {
-                while self.mover.client.get_map().version < version {
-                    sleep(POLL_INTERVAL).await;
-                }
-            }
+            Ok(version) => self.wait_for_map(version).await,
             Err(error) => {
                 warn!("this attempt at the move has stopped: {error:#}");
                 sleep(ATTEMPT_RETRY_DELAY).await;
@@ -155,11 +153,14 @@ impl Move {
 
     /// Returns the version of the source's map that has finished or aborted the move.
     async fn run_steps(&mut self, cell: &str) -> anyhow::Result<u64> {
-        commit_step(&mut self.source_map, &self.log, MoveChange::Claim(self.attempt)).await?;
+        let version =
+            commit_step(&mut self.source_map, &self.log, MoveChange::Claim(self.attempt)).await?;
         let first_page = self.log.fetch_pages(vec![0], self.log.get_last_lsn()).await?.pages.pop();
         if let Some(record) = first_page.flatten().and_then(|page| MovedTo::from_page(&page)) {
             return self.finish_move(self.mover.connect_to_cell(cell)?, record?).await;
         }
+        // That map has the last checkpoint of the earlier attempts.
+        self.wait_for_map(version).await;
         // No earlier attempt can decide the move any more, and an error means that this one has not.
         match self.append_moved_to(cell).await {
             Ok((destination, record)) => {
@@ -167,7 +168,7 @@ impl Move {
                 info!("committed MovedTo");
                 self.finish_move(destination, record).await
             }
-            // The next owner starts again.
+            // The next owner continues.
             Err(error) if !self.log.is_owned() => Err(error),
             Err(error) => {
                 let reason = format!("{error:#}");
@@ -182,17 +183,18 @@ impl Move {
     async fn append_moved_to(&self, cell: &str) -> anyhow::Result<(Destination, MovedTo)> {
         let _permit = self.acquire_copy_permit().await?;
         let mut destination = self.mover.connect_to_cell(cell)?;
-        let (database, importer) = self
+        let (checkpoint, importer) = self
             .prepare_destination(&mut destination)
             .await
             .with_context(|| format!("{cell} has not accepted the database"))?;
-        info!("prepared the destination");
+        info!(copied_page_count = checkpoint.page_count, "prepared the destination");
 
-        let suspension = DatabaseCopy::start(self, importer).copy_until_suspended().await?;
+        let suspension =
+            DatabaseCopy::start(self, importer, checkpoint).copy_until_suspended().await?;
         self.check_move_state()?;
         let lsn = self.log.get_next_lsn();
         let record = MovedTo {
-            target: DatabaseAddress { cell: cell.to_owned(), database },
+            target: DatabaseAddress { cell: cell.to_owned(), database: checkpoint.copy },
             lsn_offset: self.mover.client.get_map().moves.get_lsn_offset(self.log.database) + lsn.0,
         };
         let payload = record.encode_commit(self.log.database, lsn);
@@ -202,18 +204,32 @@ impl Move {
         Ok((destination, record))
     }
 
-    /// Creates this attempt's own copy, so that no delayed page of another attempt can reach it.
+    /// Takes over the copy of the last checkpoint, or else creates an empty one.
     async fn prepare_destination(
         &self,
         destination: &mut Destination,
-    ) -> anyhow::Result<(DatabaseId, PageImporter)> {
+    ) -> anyhow::Result<(MoveCheckpoint, PageImporter)> {
         let (attempt, source_cell) = (self.attempt, self.mover.get_cell_name()?);
-        let entry = self.mover.client.get_map().databases.get(&attempt.database).cloned();
+        let map = self.mover.client.get_map();
+        let entry = map.databases.get(&attempt.database).cloned();
         let entry =
             entry.with_context(|| format!("database {} has left the cell", attempt.database))?;
-        let incoming = IncomingMove { source_cell: source_cell.clone(), attempt, entry };
-        let change = MapChange::Move(MoveChange::Prepare(incoming));
-        let version = destination.map_client.change_map(change, MAP_TIMEOUT).await?;
+        let (step, page_count, lsn) = match map
+            .moves
+            .find_active_move(attempt.database)
+            .map(|outgoing| &outgoing.state)
+        {
+            Some(&MoveState::Resumable(MoveCheckpoint { copy: database, page_count, lsn })) => (
+                MoveChange::Resume { database, source_cell: source_cell.clone(), attempt },
+                page_count,
+                lsn,
+            ),
+            _ => {
+                let incoming = IncomingMove { source_cell: source_cell.clone(), attempt, entry };
+                (MoveChange::Prepare(incoming), 0, Lsn::ZERO)
+            }
+        };
+        let version = destination.map_client.change_map(MapChange::Move(step), MAP_TIMEOUT).await?;
 
         let maps = MapSubscription::start(&destination.network)?;
         timeout(MAP_TIMEOUT, maps.wait_for_version(version)).await?;
@@ -222,8 +238,12 @@ impl Move {
         let (&database, incoming) = copies
             .find(|(_, copy)| copy.source_cell == source_cell && copy.attempt == attempt)
             .with_context(|| format!("an epoch above {} has replaced the copy", attempt.epoch))?;
-        let network = destination.network.clone();
-        Ok((database, PageImporter::new(network, incoming.entry.group, database)))
+        let importer =
+            PageImporter::new(destination.network.clone(), incoming.entry.group, database);
+        Ok((
+            MoveCheckpoint { copy: database, page_count, lsn },
+            importer.with_source(attempt.epoch, page_count),
+        ))
     }
 
     async fn finish_move(
@@ -248,18 +268,39 @@ impl Move {
         Ok(version)
     }
 
+    async fn wait_for_map(&self, version: u64) {
+        while self.mover.client.get_map().version < version {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Fails if the move must not be decided.
     fn check_move_state(&self) -> anyhow::Result<()> {
         let (map, database) = (self.mover.client.get_map(), self.log.database);
         let state = map.moves.find_active_move(database).map(|outgoing| &outgoing.state);
         ensure!(self.log.is_owned(), "epoch {} has ended", self.attempt.epoch);
         ensure!(
-            state == Some(&MoveState::Running),
+            matches!(state, Some(MoveState::Running | MoveState::Resumable(_))),
             "the move of database {database} was cancelled"
         );
         // The destination would not know of the quarantine.
         ensure!(map.find_quarantine(database).is_none(), "database {database} is quarantined");
         Ok(())
+    }
+
+    /// Fails like [`Self::check_move_state`]. A move within the cell pauses while the logs cannot be
+    /// truncated, because nobody has planned for its records.
+    async fn wait_until_copy_allowed(&self) -> anyhow::Result<()> {
+        loop {
+            self.check_move_state()?;
+            let map = self.mover.client.get_map();
+            let is_local =
+                map.moves.outgoing[&self.log.database].destination == self.mover.get_cell_name()?;
+            if !is_local || self.mover.client.borrow_owner().are_all_pages_current() {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn acquire_copy_permit(&self) -> anyhow::Result<SemaphorePermit<'_>> {

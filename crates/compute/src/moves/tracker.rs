@@ -25,9 +25,13 @@ pub(crate) struct ChangeTracker {
 impl ChangeTracker {
     pub fn record_commit(&self, payload: &[u8]) {
         let commit = Commit::decode(payload).expect("this process has encoded the commit");
+        self.record_pages(commit.flatten().map(|delta| delta.page_number));
+    }
+
+    pub(super) fn record_pages(&self, page_numbers: impl Iterator<Item = PageNumber>) {
         let mut pages = self.pages.borrow_mut();
         let previous_count = pages.len();
-        pages.extend(commit.flatten().map(|delta| delta.page_number));
+        pages.extend(page_numbers);
         self.add_credit(-((pages.len() - previous_count) as isize));
     }
 

@@ -106,7 +106,7 @@ pub struct GroupStatus {
     pub epoch_counter: u64,
     pub owner: Option<String>,
     pub replicas: Vec<String>,
-    /// The replicas that vote, have no hole in their log, and have all pages if they are full.
+    /// The replicas that vote, have no hole in their log, and have current pages if they keep any.
     pub caught_up_replicas: Vec<String>,
     pub is_repairing: bool,
 }
@@ -145,7 +145,10 @@ pub struct LogStatus {
     pub replica_count: usize,
     pub caught_up_replica_count: usize,
     pub missing_record_count: u64,
+    /// Committed records that the node's pages have yet to apply.
+    pub unapplied_record_count: u64,
     pub missing_page_count: u64,
+    pub page_bytes: u64,
     /// True from a restart until the scrubber has read every page once.
     pub has_unverified_pages: bool,
 }

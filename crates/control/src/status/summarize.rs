@@ -290,7 +290,7 @@ impl Summarizer<'_> {
                 && replica.commit_lsn > Lsn(0)
                 && replica.missing_record_count == 0
                 && replica.damaged_page_count == 0
-                && (!member.keeps_pages || replica.applied_lsn.is_some())
+                && (!member.keeps_pages || replica.has_current_pages)
         })
     }
 
@@ -347,6 +347,10 @@ fn summarize_log(name: &String, log: &LogNodeStatus, groups: &[GroupStatus]) -> 
             .filter(|group| group.caught_up_replicas.contains(name))
             .count(),
         missing_record_count: log.replicas.iter().map(|replica| replica.missing_record_count).sum(),
+        unapplied_record_count: (log.replicas.iter())
+            .filter_map(|replica| Some(replica.commit_lsn.0.saturating_sub(replica.applied_lsn?.0)))
+            .sum(),
+        page_bytes: log.replicas.iter().map(|replica| replica.page_bytes).sum(),
         missing_page_count: copies
             .map(|(copied_count, total_count)| total_count.saturating_sub(copied_count))
             .sum(),

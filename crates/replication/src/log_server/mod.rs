@@ -16,6 +16,7 @@
 mod catch_up;
 mod disk_space;
 mod environment;
+mod log_reads;
 mod map_service;
 mod page_feed;
 mod peer_health;
@@ -37,10 +38,12 @@ use celldb_storage::{
     PageEvent, StorageError,
 };
 
-use self::catch_up::{BACKFILL_BYTES, CatchUp, list_sources};
+use self::catch_up::{CatchUp, list_sources};
 pub use self::disk_space::FreeSpace;
 use self::environment::Environment;
 pub use self::environment::LogServerOptions;
+use self::log_reads::ReadRequest;
+pub use self::log_reads::{LogRead, LogReadResult};
 use self::map_service::{MapService, load_map_placement, store_map_placement};
 use self::page_feed::{GroupFeed, PageFeed};
 use self::peer_health::PeerHealth;
@@ -62,11 +65,12 @@ pub enum LogServerError {
 }
 
 /// The work that [`LogServer::poll`] leaves to its caller.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct LogServerOutput {
     pub messages: Vec<(NodeId, Message)>,
     /// To be executed in order. The caller adds `Tick` and `CheckpointDone`.
     pub page_commands: Vec<PageCommand>,
+    pub log_reads: Vec<LogRead>,
 }
 
 pub struct LogServer {
@@ -184,6 +188,7 @@ impl LogServer {
         {
             replicas.record_map_substitute();
         }
+        replicas.disk.tick(now);
         pages.tick(replicas, now);
         self.catch_up.tick(replicas, pages, map_service.get_health(), environment);
         if let Some(map) = &map {
@@ -215,6 +220,7 @@ impl LogServer {
                 }
             }
             if !has_local_message {
+                output.log_reads.append(&mut self.replicas.disk.new_reads);
                 return output.page_commands.append(&mut self.pages.commands);
             }
         }
@@ -305,6 +311,10 @@ impl LogServer {
                 environment.outbox.send_log(sender, group, reply);
             }
             _ => {
+                if let LogBody::Append(append) = &body {
+                    self.catch_up.pacer.record_writes(&append.records);
+                    pages.record_writes(group, &append.records);
+                }
                 let promised = replicas.handle_message(sender, group, body, pages, environment);
                 if let Some(epoch) = promised {
                     self.peers.witness.record_claim(group, epoch, Progress::Stalled, now);
@@ -317,15 +327,13 @@ impl LogServer {
         let Self { environment: Environment { outbox, .. }, replicas, pages, .. } = self;
         match message {
             TransferMessage::Fetch(fetch) => pages.start_fetch(sender, fetch, replicas, outbox),
-            TransferMessage::ReadRecords { group, first_lsn, last_lsn, history } => {
-                let committed_lsn =
-                    replicas.get_replica(group).map(|hosted| hosted.find_committed_lsn(&history));
-                let last_lsn = last_lsn.min(committed_lsn.unwrap_or_default());
-                let records =
-                    replicas.disk.read_records(group, first_lsn, last_lsn, BACKFILL_BYTES);
-                outbox
-                    .send_transfer(sender, TransferMessage::Records { group, first_lsn, records });
-            }
+            TransferMessage::ReadRecords { group, first_lsn, last_lsn, history } => self
+                .serve_records(ReadRequest {
+                    group,
+                    first_lsn,
+                    last_lsn,
+                    peer: Some((sender, history)),
+                }),
             TransferMessage::Records { group, first_lsn, records } => {
                 self.catch_up.handle_records(sender, group, first_lsn, records, replicas, pages)
             }
@@ -368,7 +376,7 @@ impl LogServer {
     fn update_placement(&mut self, group: GroupId, map: &CellMap, placement: &GroupPlacement) {
         let Self { environment, replicas, pages, .. } = self;
         if let Some(hosted) = replicas.update_placement(group, placement, pages, environment) {
-            let sources = list_sources(map, placement, environment.options.node);
+            let sources = list_sources(group, map, placement, environment.options.node);
             if hosted.replica.get_metadata().has_pages {
                 pages.add_group(group, sources.clone());
             }

@@ -39,6 +39,8 @@ impl LogServer {
             map_placement: map_owner.get_placement().clone(),
             disk_clock: self.replicas.disk.clock.get_durable_value(),
             is_healthy: self.get_map().is_some() && !is_disk_stalled,
+            is_congested: self.replicas.disk.flush_latency.is_elevated()
+                || self.pages.fetch_latency.is_elevated(),
             log_space: self.environment.space.get_log_space(),
             healthy_owners: witness.list_healthy_owners(),
             impeded_owners: witness.list_impeded_owners(self.environment.options.node),
@@ -69,12 +71,12 @@ impl LogServer {
                 .map_or(0, |epoch| epoch.generation),
             has_current_pages: feed
                 .is_some_and(|feed| feed.is_current(hosted.replica.get_commit_lsn())),
-            page_bytes: feed.map_or(0, GroupFeed::get_page_bytes),
+            usage: feed.map(GroupFeed::get_usage).unwrap_or_default(),
         }
     }
 
     fn build_replica_status(&self, hosted: &HostedReplica) -> ReplicaStatus {
-        let ReplicaReport { group, promised, owner_progress, .. } =
+        let ReplicaReport { group, promised, owner_progress, has_current_pages, usage, .. } =
             self.build_replica_report(hosted);
         let (replica, feed) = (&hosted.replica, self.pages.get_feed(group));
         let progress = feed.map(GroupFeed::get_progress).unwrap_or_default();
@@ -86,6 +88,7 @@ impl LogServer {
             is_owner_live: owner_progress.is_some(),
             owner_progress,
             commit_lsn: replica.get_commit_lsn(),
+            last_lsn: replica.get_last_lsn(),
             committed_span: replica.get_metadata().history.find_span(replica.get_commit_lsn()),
             truncate_lsn: replica.get_metadata().truncate_lsn,
             missing_record_count: holes
@@ -93,6 +96,8 @@ impl LogServer {
                 .map(|hole| hole.end().next().0 - hole.start().0)
                 .sum(),
             applied_lsn: progress.is_readable.then_some(progress.applied_lsn),
+            has_current_pages,
+            page_bytes: usage.page_bytes,
             damaged_page_count: progress.damaged_page_count as u64,
             has_unverified_pages: feed.is_some() && !progress.is_scrubbed,
             copy_progress: progress

@@ -96,6 +96,14 @@ impl HealthView {
             .map(|index| &replicas[index])
     }
 
+    pub fn has_current_pages(&self, log_node: NodeId, group: GroupId) -> bool {
+        self.get_report(log_node, group).is_some_and(|report| report.has_current_pages)
+    }
+
+    pub fn count_current_copies(&self, group: GroupId) -> usize {
+        self.heartbeats.keys().filter(|node| self.has_current_pages(**node, group)).count()
+    }
+
     pub fn get_log_space(&self, log_node: NodeId) -> Option<LogSpace> {
         self.get_heartbeat(log_node).map(|heartbeat| heartbeat.log_space)
     }
@@ -103,12 +111,13 @@ impl HealthView {
     /// Returns the size of the most recent pages of `group` that any log node reports.
     pub fn get_page_bytes(&self, group: GroupId) -> u64 {
         let reports = self.heartbeats.keys().filter_map(|node| self.get_report(*node, group));
-        let sizes = reports.map(|report| (report.has_current_pages, report.page_bytes));
+        let sizes = reports.map(|report| (report.has_current_pages, report.usage.page_bytes));
         sizes.max().map_or(0, |(_, page_bytes)| page_bytes)
     }
 
     pub fn count_missing_page_bytes(&self, log_node: NodeId, group: GroupId) -> u64 {
-        let stored_bytes = self.get_report(log_node, group).map_or(0, |report| report.page_bytes);
+        let stored_bytes =
+            self.get_report(log_node, group).map_or(0, |report| report.usage.page_bytes);
         self.get_page_bytes(group).saturating_sub(stored_bytes)
     }
 

@@ -96,6 +96,14 @@ impl Owner {
         owner
     }
 
+    /// Returns whether every group has as many current page replicas as its truncation needs.
+    pub fn are_all_pages_current(&self) -> bool {
+        self.map
+            .groups
+            .keys()
+            .all(|group| self.health.count_current_copies(*group) >= celldb_protocol::ZONE_COUNT)
+    }
+
     pub fn get_map(&self) -> &Arc<CellMap> {
         &self.map
     }

@@ -8,5 +8,6 @@ mod leases;
 mod map_membership;
 mod outages;
 mod partial_failures;
+mod placement;
 mod safety_rules;
 mod slow_nodes;

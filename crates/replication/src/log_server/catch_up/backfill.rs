@@ -10,6 +10,7 @@ use crate::log_server::environment::Environment;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
 const REQUEST_TIMEOUT_TICKS: Tick = TICKS_PER_SECOND;
+const EXPECTED_REPLY_TICKS: Tick = TICKS_PER_SECOND / 5;
 /// The pause after every source has failed to supply a record.
 const EXHAUSTED_DELAY_TICKS: Tick = TICKS_PER_SECOND / 5;
 
@@ -31,6 +32,12 @@ pub(super) enum BackfillStep {
 impl Backfill {
     pub fn is_ready(&self, now: Tick) -> bool {
         now >= self.next_request_at
+    }
+
+    /// Returns the source of the request in flight, unless that is overdue and may be lost.
+    pub fn get_active_source(&self, now: Tick) -> Option<NodeId> {
+        let is_recent = now + REQUEST_TIMEOUT_TICKS < self.next_request_at + EXPECTED_REPLY_TICKS;
+        self.request.filter(|_| is_recent).map(|(source, _)| source)
     }
 
     pub fn request_records(

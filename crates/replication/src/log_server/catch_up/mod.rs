@@ -2,6 +2,8 @@
 //! and copies the pages if no node has the records any more.
 
 mod backfill;
+mod congestion;
+mod pacer;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,20 +13,22 @@ use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, Record};
 
 use self::backfill::{Backfill, BackfillStep, list_holes};
+pub use self::congestion::LatencyMeter;
+use self::pacer::BackfillPacer;
 use super::environment::Environment;
 use super::page_feed::{GroupFeed, PageFeed};
 use super::replica_host::{HostedReplica, ReplicaHost};
 use crate::owner::HealthView;
 use crate::replica::are_records_valid;
+use crate::time::Tick;
 
-/// Throttles backfill to about 100 MB/s per node, below the appends that share its disk.
-const BACKFILL_REQUESTS_PER_TICK: usize = 2;
-/// Size of one backfill reply.
-pub const BACKFILL_BYTES: usize = 512 << 10;
+/// Bounds the records that arrive at once, and share a group commit with appends.
+const MAX_ACTIVE_REQUEST_COUNT: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct CatchUp {
     groups: BTreeMap<GroupId, GroupCatchUp>,
+    pub pacer: BackfillPacer,
 }
 
 #[derive(Debug, Default)]
@@ -32,6 +36,7 @@ struct GroupCatchUp {
     /// The result of [`list_sources`].
     peers: Vec<NodeId>,
     backfill: Backfill,
+    last_turn_at: Tick,
 }
 
 impl CatchUp {
@@ -39,7 +44,8 @@ impl CatchUp {
         self.groups.entry(group).or_default().peers = peers;
     }
 
-    /// Sends one tick's requests. The group that goes first rotates.
+    /// Sends one tick's requests: first for the cell map, then for the groups with the fewest current
+    /// copies, and among those for page replicas, on which truncation waits. Equal groups take turns.
     pub fn tick(
         &mut self,
         replicas: &ReplicaHost,
@@ -47,27 +53,59 @@ impl CatchUp {
         health: &HealthView,
         environment: &mut Environment,
     ) {
+        let now = environment.now;
         self.groups.retain(|group, _| replicas.get_replica(*group).is_some());
-        if replicas.disk.is_stalled(environment.now) {
+        let mut request_count = self.count_allowed_requests(health, environment);
+        if request_count == 0 || replicas.disk.is_stalled(now) {
             return;
         }
-        let first_index = environment.now as usize % self.groups.len().max(1);
-        let mut groups: Vec<_> = self.groups.iter_mut().collect();
-        groups.rotate_left(first_index);
-        let mut request_budget = BACKFILL_REQUESTS_PER_TICK;
-        for (group, state) in groups {
-            if let Some(hosted) = replicas.get_replica(*group)
-                && request_budget > 0
-                && state.backfill.is_ready(environment.now)
-            {
-                let has_sent_request = if hosted.is_retired() {
-                    state.advance_retired_pages(*group, pages, health, environment)
-                } else {
-                    hosted.is_voting()
-                        && state.advance_member(hosted, replicas, pages, health, environment)
-                };
-                request_budget -= usize::from(has_sent_request);
+        let mut candidates: Vec<_> = (self.groups.iter_mut())
+            .filter_map(|(group, state)| Some((replicas.get_replica(*group)?, state)))
+            .filter(|(hosted, state)| {
+                state.backfill.is_ready(now)
+                    && (hosted.is_retired()
+                        || (hosted.is_voting()
+                            && !list_missing_records(hosted, replicas, pages).is_empty()))
+            })
+            .collect();
+        candidates.sort_by_cached_key(|(hosted, state)| {
+            (
+                hosted.group != GroupId::MAP,
+                health.count_current_copies(hosted.group),
+                pages.get_feed(hosted.group).is_none(),
+                state.last_turn_at,
+            )
+        });
+        for (hosted, state) in candidates {
+            state.last_turn_at = now;
+            request_count -= usize::from(if hosted.is_retired() {
+                state.advance_retired_pages(hosted.group, pages, health, environment)
+            } else {
+                state.advance_member(hosted, replicas, pages, health, environment)
+            });
+            if request_count == 0 {
+                break;
             }
+        }
+    }
+
+    fn count_allowed_requests(&mut self, health: &HealthView, environment: &Environment) -> usize {
+        let sources = self
+            .groups
+            .values()
+            .filter_map(|state| state.backfill.get_active_source(environment.now));
+        let mut heartbeats = sources
+            .clone()
+            .chain([environment.options.node])
+            .filter_map(|node| health.get_heartbeat(node));
+        if heartbeats.any(|heartbeat| heartbeat.is_congested) {
+            self.pacer.record_congestion();
+        }
+        self.pacer.tick(environment.now);
+        if self.pacer.has_budget() {
+            MAX_ACTIVE_REQUEST_COUNT.saturating_sub(sources.count())
+        } else {
+            0
         }
     }
 
@@ -87,6 +125,7 @@ impl CatchUp {
         let (commit_lsn, is_retired) = (hosted.replica.get_commit_lsn(), hosted.is_retired());
         let is_valid = are_records_valid(group, first_lsn, &records)
             && records.last().is_some_and(|record| record.lsn <= commit_lsn || is_retired);
+        self.pacer.record_backfill(&records);
         if is_valid && is_retired {
             pages.apply_records(group, records);
         } else if is_valid {
@@ -128,10 +167,10 @@ impl GroupCatchUp {
             return true;
         }
         let first_source = sources.clone().next();
-        let source = sources.find(|peer| {
-            health.get_report(*peer, group).is_some_and(|report| report.has_current_pages)
-        });
-        if let Some(source) = source.or(first_source).filter(|_| is_truncated) {
+        let source = sources.find(|peer| health.has_current_pages(*peer, group));
+        if let Some(source) = source.or(first_source).filter(|_| is_truncated)
+            && !has_more_urgent_copy(group, pages, health)
+        {
             pages.start_copy(group, source, health.get_page_bytes(group), &mut environment.space);
         }
         false
@@ -158,10 +197,28 @@ impl GroupCatchUp {
     }
 }
 
+/// Returns whether the node copies a group that has fewer current copies than `group`, but some.
+/// The cell map is small, and waits for none.
+fn has_more_urgent_copy(group: GroupId, pages: &PageFeed, health: &HealthView) -> bool {
+    let urgent_counts = 1..health.count_current_copies(group);
+    group != GroupId::MAP
+        && pages
+            .list_copying_groups()
+            .any(|other| urgent_counts.contains(&health.count_current_copies(other)))
+}
+
 /// Returns the log nodes other than `node`, in the order in which to ask them for records and
 /// pages. Former members come last, but may hold the only copy.
-pub fn list_sources(map: &CellMap, placement: &GroupPlacement, node: NodeId) -> Vec<NodeId> {
+pub fn list_sources(
+    group: GroupId,
+    map: &CellMap,
+    placement: &GroupPlacement,
+    node: NodeId,
+) -> Vec<NodeId> {
     let mut peers: Vec<_> = map.list_nodes(Role::Log).filter(|peer| *peer != node).collect();
+    // The groups of one node prefer different sources.
+    let rotation = usize::from(group.0) % peers.len().max(1);
+    peers.rotate_left(rotation);
     peers.sort_by_key(|peer| {
         placement
             .list_participants()

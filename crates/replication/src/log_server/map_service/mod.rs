@@ -8,6 +8,7 @@ mod owner;
 mod page_copies;
 mod pages;
 mod placement;
+mod rebalancer;
 mod repair;
 mod repair_planner;
 

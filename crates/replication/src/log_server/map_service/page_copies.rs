@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_placement::retention::{can_afford_second_copies, is_log_long};
+use celldb_placement::utilization::is_primary_page_replica;
 use celldb_protocol::map::{GroupPlacement, Member};
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{CellMap, GroupId, NodeId};
@@ -37,7 +38,8 @@ pub(super) fn plan_promotion(
     is_due.then(|| page_replicas.map(|member| member.node).collect())
 }
 
-/// Returns to one page replica per zone once every zone has current pages again.
+/// Returns to one page replica per zone once every zone has current pages again. A second one
+/// stays for as long as the primary one of its zone is not current.
 pub(super) fn plan_demotion(
     group: GroupId,
     placement: &GroupPlacement,
@@ -46,13 +48,17 @@ pub(super) fn plan_demotion(
     let page_replicas = placement.members.iter().filter(|member| member.keeps_pages);
     let mut current_replicas = BTreeMap::new();
     for member in page_replicas.clone() {
-        if health.get_report(member.node, group).is_some_and(|report| report.has_current_pages) {
+        if health.has_current_pages(member.node, group) {
             current_replicas.entry(member.zone).or_insert(member.node);
         }
     }
+    let is_kept = |member: &&Member| {
+        is_primary_page_replica(member, &placement.members)
+            || current_replicas.get(&member.zone) == Some(&member.node)
+    };
+    let nodes: Vec<_> = page_replicas.clone().filter(is_kept).map(|member| member.node).collect();
     let is_due = placement.members.iter().all(|member| current_replicas.contains_key(&member.zone))
-        && page_replicas.count() > current_replicas.len();
-    let nodes = current_replicas.into_values().collect();
+        && page_replicas.count() > nodes.len();
     is_due.then_some(MapChange::SetPageReplicas { group, generation: placement.generation, nodes })
 }
 

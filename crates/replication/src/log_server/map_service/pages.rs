@@ -25,8 +25,8 @@ impl MapPages {
         match content.split_first() {
             None => Ok(None),
             Some((&MAP_FORMAT_VERSION, encoded_map)) => Ok(Some(decode(encoded_map)?)),
-            // Format 2 lacks the last field, an empty set of staged databases.
-            Some((2, encoded_map)) => Ok(Some(decode(&[encoded_map, &[0]].concat())?)),
+            // Format 2 lacks the last fields, which are empty collections.
+            Some((2, encoded_map)) => Ok(Some(decode(&[encoded_map, &[0; 2]].concat())?)),
             Some((1, encoded_map)) => Ok(Some(decode_format_1(encoded_map)?)),
             Some((&version, _)) => Err(LogServerError::UnsupportedMapVersion(version)),
         }

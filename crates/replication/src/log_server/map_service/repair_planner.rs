@@ -1,5 +1,6 @@
 //! When a replica set changes. Every log node keeps the timers, and the owner of the map acts.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_placement::plan_repair;
@@ -11,6 +12,7 @@ use celldb_protocol::{CellMap, Epoch, GroupId, NodeId};
 use super::demands::{Connectivity, LinkQuality};
 use super::editor::MapEditor;
 use super::page_copies::{has_space_for_pages, plan_demotion, plan_promotion};
+use super::rebalancer::{REBALANCE_INTERVAL_TICKS, plan_rebalance_change};
 use crate::backoff::Backoff;
 use crate::quorum::has_write_quorum;
 use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
@@ -121,12 +123,32 @@ impl RepairPlanner {
         connectivity: &Connectivity,
         now: Tick,
     ) {
-        for group in list_data_groups(map) {
+        // The groups with the fewest copies go first, and then the largest, while nodes have most space.
+        let mut groups: Vec<_> = list_data_groups(map).collect();
+        groups.sort_by_cached_key(|&group| {
+            (
+                connectivity.health.count_current_copies(group),
+                Reverse(map.get_usage(group).page_bytes),
+            )
+        });
+        for group in groups {
             if !editor.has_pending_change(group, map)
                 && let Some(change) =
                     self.plan_change(group, editor.get_uncommitted_map(), connectivity, now)
             {
                 editor.change_replica_set(&change);
+            }
+        }
+        if now.is_multiple_of(REBALANCE_INTERVAL_TICKS) {
+            let expired_nodes = self.list_failed_nodes(self.replace_delay, now);
+            match plan_rebalance_change(
+                editor.get_uncommitted_map(),
+                connectivity.health,
+                &expired_nodes,
+            ) {
+                Some(change @ MapChange::RecordUsage(_)) => drop(editor.apply_change(&change)),
+                Some(change) => editor.change_replica_set(&change),
+                None => {}
             }
         }
     }

@@ -1,9 +1,12 @@
 //! How far the pages of one group have followed its log.
 
+use celldb_protocol::map::GroupUsage;
 use celldb_protocol::{GroupId, Lsn, PAGE_SIZE, Record};
 use celldb_storage::PageProgress;
 
+use super::rate_meter::RateMeter;
 use crate::log_server::disk_space::DiskSpace;
+use crate::log_server::log_reads::ReadRequest;
 use crate::log_server::replica_host::LogDisk;
 use crate::time::{TICKS_PER_SECOND, Tick};
 
@@ -11,6 +14,8 @@ use crate::time::{TICKS_PER_SECOND, Tick};
 const MAX_CURRENT_LAG: u64 = 10_000;
 /// Pages lag once a committed record has waited this long to be passed on. A takeover would wait too.
 const MAX_FEED_DELAY: Tick = TICKS_PER_SECOND / 20;
+/// The pages outside the cache that a typical commit changes.
+const PAGE_OPERATIONS_PER_RECORD: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct GroupFeed {
@@ -28,6 +33,8 @@ pub struct GroupFeed {
     copy_bytes: u64,
     /// Whether that copy has not started, because `copy_bytes` are not free.
     is_copy_deferred: bool,
+    pub(super) page_operations: RateMeter,
+    log_bytes: RateMeter,
 }
 
 impl GroupFeed {
@@ -61,8 +68,9 @@ impl GroupFeed {
         lsn > self.fed_lsn
     }
 
-    /// Counts one tick towards [`Self::is_lagging`].
-    pub fn measure_delay(&mut self, commit_lsn: Lsn) {
+    pub fn tick(&mut self, commit_lsn: Lsn) {
+        self.page_operations.tick();
+        self.log_bytes.tick();
         self.delayed_commit = match self.delayed_commit {
             Some((lsn, delay)) if lsn > self.fed_lsn => Some((lsn, delay + 1)),
             _ => (commit_lsn > self.fed_lsn).then_some((commit_lsn, 0)),
@@ -83,6 +91,20 @@ impl GroupFeed {
 
     pub fn get_page_bytes(&self) -> u64 {
         self.get_progress().page_count * PAGE_SIZE as u64
+    }
+
+    pub fn get_usage(&self) -> GroupUsage {
+        GroupUsage {
+            page_bytes: self.get_page_bytes(),
+            page_operations_per_second: self.page_operations.get_rate_per_second(),
+            log_bytes_per_second: self.log_bytes.get_rate_per_second(),
+        }
+    }
+
+    /// Takes note of `records` that an owner has sent.
+    pub fn record_writes(&mut self, records: &[Record]) {
+        self.log_bytes.record_amount(records.iter().map(|record| record.payload.len()).sum());
+        self.page_operations.record_amount(records.len() * PAGE_OPERATIONS_PER_RECORD);
     }
 
     /// Returns the space that a running copy has yet to take.
@@ -109,6 +131,7 @@ impl GroupFeed {
     }
 
     /// Returns the records that the pages need next: up to `commit_lsn`, about `max_bytes` at most.
+    /// If they are not in memory, it starts a read instead.
     pub fn read_records(
         &mut self,
         group: GroupId,
@@ -116,8 +139,12 @@ impl GroupFeed {
         max_bytes: usize,
         disk: &mut LogDisk,
     ) -> Vec<Record> {
-        let first_lsn = self.get_next_lsn().filter(|lsn| *lsn <= commit_lsn);
-        let records = first_lsn.map(|lsn| disk.read_records(group, lsn, commit_lsn, max_bytes));
+        let records = self.get_next_lsn().filter(|lsn| *lsn <= commit_lsn).and_then(|first_lsn| {
+            disk.start_read(
+                ReadRequest { group, first_lsn, last_lsn: commit_lsn, peer: None },
+                max_bytes,
+            )
+        });
         self.is_blocked = records.as_ref().is_some_and(Vec::is_empty);
         records.unwrap_or_default()
     }

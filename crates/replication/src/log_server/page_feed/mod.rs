@@ -2,6 +2,7 @@
 //! fetches and the starts of copies.
 
 mod group_feed;
+mod rate_meter;
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use celldb_protocol::{Epoch, GroupId, NodeId, Record};
 use celldb_storage::{FetchToken, PageCommand, PageProgress};
 
 pub use self::group_feed::GroupFeed;
+use super::catch_up::LatencyMeter;
 use super::disk_space::DiskSpace;
 use super::replica_host::ReplicaHost;
 use crate::Outbox;
@@ -27,6 +29,9 @@ pub struct PageFeed {
     /// The groups whose pages this node has.
     feeds: BTreeMap<GroupId, GroupFeed>,
     pending_fetches: BTreeMap<FetchToken, (GroupId, Epoch)>,
+    pub fetch_latency: LatencyMeter,
+    /// What remains of this tick's records.
+    budget_bytes: usize,
     /// Whether the page service is so far behind that it should get no records.
     pub has_backlog: bool,
     /// To be executed in order.
@@ -40,6 +45,13 @@ impl PageFeed {
 
     pub fn list_feeds(&self) -> impl Iterator<Item = &GroupFeed> {
         self.feeds.values()
+    }
+
+    pub fn list_copying_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.feeds
+            .iter()
+            .filter(|(_, feed)| feed.get_progress().copy.is_some())
+            .map(|(group, _)| *group)
     }
 
     /// `peers` are the other log nodes, in the order in which to ask them for pages.
@@ -61,37 +73,45 @@ impl PageFeed {
         self.feeds.entry(group).and_modify(|feed| feed.handle_progress(progress));
     }
 
+    /// Takes note of `records` that an owner has sent.
+    pub fn record_writes(&mut self, group: GroupId, records: &[Record]) {
+        self.feeds.entry(group).and_modify(|feed| feed.record_writes(records));
+    }
+
     /// Passes one tick's records to the page service: first those for which a fetch waits, even if
     /// it has a backlog, and then those of all groups in turn. The group that goes first rotates.
     pub fn tick(&mut self, replicas: &mut ReplicaHost, now: Tick) {
         let mut groups: Vec<_> = self.feeds.keys().copied().collect();
         groups.rotate_left(now as usize % self.feeds.len().max(1));
-        let (mut budget, has_backlog) = (FEED_BYTES_PER_TICK, self.has_backlog);
-        let mut feed_groups = |is_selected: fn(&GroupFeed) -> bool| {
-            let previous_budget = budget;
-            for group in &groups {
-                if budget > 0 && is_selected(&self.feeds[group]) {
-                    budget = budget.saturating_sub(self.feed_records(*group, replicas));
-                }
-            }
-            budget < previous_budget
-        };
-        feed_groups(GroupFeed::is_awaited);
-        while !has_backlog && feed_groups(|_| true) {}
+        self.budget_bytes = FEED_BYTES_PER_TICK;
+        self.feed_groups(&groups, GroupFeed::is_awaited, replicas);
+        while !self.has_backlog && self.feed_groups(&groups, |_| true, replicas) {}
         for (group, feed) in &mut self.feeds {
-            feed.measure_delay(replicas.get_commit_lsn(*group));
+            feed.tick(replicas.get_commit_lsn(*group));
+        }
+        self.fetch_latency.tick(self.pending_fetches.len(), now);
+    }
+
+    /// Passes on the `records` of a read, and starts the next without waiting for a tick.
+    pub fn finish_read(
+        &mut self,
+        group: GroupId,
+        records: Vec<Record>,
+        replicas: &mut ReplicaHost,
+    ) {
+        self.apply_records(group, records);
+        if !self.has_backlog {
+            self.feed_groups(&[group], |_| true, replicas);
         }
     }
 
     /// Passes on committed `records`, if they start at the LSN that the pages of `group` need next.
-    /// Returns their size.
-    pub fn apply_records(&mut self, group: GroupId, records: Vec<Record>) -> usize {
-        if !self.feeds.get_mut(&group).is_some_and(|feed| feed.accept_records(&records)) {
-            return 0;
+    pub fn apply_records(&mut self, group: GroupId, records: Vec<Record>) {
+        if self.feeds.get_mut(&group).is_some_and(|feed| feed.accept_records(&records)) {
+            let byte_count = records.iter().map(|record| record.payload.len()).sum();
+            self.budget_bytes = self.budget_bytes.saturating_sub(byte_count);
+            self.commands.push(PageCommand::Apply { group, records });
         }
-        let byte_count = records.iter().map(|record| record.payload.len()).sum();
-        self.commands.push(PageCommand::Apply { group, records });
-        byte_count
     }
 
     /// Starts to copy the pages of `group`, whose size is `page_bytes`, if they fit on the disk.
@@ -128,6 +148,10 @@ impl PageFeed {
         if self.pending_fetches.insert(token, (group, epoch)).is_some() {
             return;
         }
+        self.fetch_latency.record_start();
+        self.feeds
+            .entry(group)
+            .and_modify(|feed| feed.page_operations.record_amount(page_numbers.len()));
         replicas.observe_commit(group, epoch, min_lsn);
         if let Some(feed) = self.feeds.get_mut(&group)
             && feed.await_lsn(min_lsn)
@@ -162,12 +186,29 @@ impl PageFeed {
             && replicas.get_replica(group).is_some_and(|hosted| hosted.admits_fetch(epoch))
     }
 
-    /// Passes on the next committed records of `group` from the log, and returns their size.
-    fn feed_records(&mut self, group: GroupId, replicas: &mut ReplicaHost) -> usize {
-        let Some(feed) = self.feeds.get_mut(&group) else { return 0 };
+    /// Gives each of `groups` that `is_selected` a turn, while the budget lasts. Returns whether any
+    /// had records.
+    fn feed_groups(
+        &mut self,
+        groups: &[GroupId],
+        is_selected: fn(&GroupFeed) -> bool,
+        replicas: &mut ReplicaHost,
+    ) -> bool {
+        let previous_budget = self.budget_bytes;
+        for group in groups {
+            if self.budget_bytes > 0 && self.feeds.get(group).is_some_and(is_selected) {
+                self.feed_records(*group, replicas);
+            }
+        }
+        self.budget_bytes < previous_budget
+    }
+
+    /// Passes on the next committed records of `group` from the log.
+    fn feed_records(&mut self, group: GroupId, replicas: &mut ReplicaHost) {
+        let Some(feed) = self.feeds.get_mut(&group) else { return };
         let commit_lsn = replicas.get_commit_lsn(group);
         let records =
             feed.read_records(group, commit_lsn, FEED_BYTES_PER_GROUP, &mut replicas.disk);
-        self.apply_records(group, records)
+        self.apply_records(group, records);
     }
 }

@@ -51,7 +51,7 @@ impl HostedReplica {
         let commit_lsn = disk.store.get_commit_lsn(group).max(metadata.truncate_lsn);
         let stored_lsn =
             disk.store.get_ranges(group).last().map_or(Lsn::ZERO, |range| *range.end());
-        let tail = disk.read_records(group, commit_lsn.next(), stored_lsn, usize::MAX);
+        let tail = disk.read_tail(group, commit_lsn.next());
         let last_lsn = tail.last().map_or(commit_lsn, |record| record.lsn);
         let options = &environment.options;
         let mut replica =

@@ -1,23 +1,36 @@
 //! The log store that all replicas of a node share, with the timing of its group commits.
 
+use std::collections::BTreeSet;
+
 use celldb_protocol::encoding::DecodeError;
 use celldb_protocol::{GroupId, Lsn, NodeId, Record};
 use celldb_storage::{
-    DamagedRecords, FlushJob, FlushResult, LogStore, MaintenanceResult, StorageError,
+    DamagedRecords, FlushJob, FlushResult, LogStore, MaintenanceResult, ReadResult, RecordRead,
+    StorageError,
 };
 
 use super::disk_clock::DiskClock;
 use super::flush_timer::FlushTimer;
+use crate::log_server::catch_up::LatencyMeter;
+use crate::log_server::log_reads::{LogRead, ReadRequest};
 use crate::time::{TICK_INTERVAL, TICKS_PER_SECOND, Tick};
 
 /// A disk that takes longer than this for one flush is treated as failed until the flush ends.
 const DISK_STALL_TICKS: Tick = 2 * TICKS_PER_SECOND;
 const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
+/// Further requests of peers are dropped, and sent again.
+const MAX_RUNNING_READ_COUNT: usize = 256;
+
+type ReadKey = (GroupId, Lsn, Option<NodeId>);
 
 pub struct LogDisk {
     pub store: LogStore,
     pub clock: DiskClock,
     damaged_records: Vec<DamagedRecords>,
+    /// A repeated request starts no second read.
+    running_reads: BTreeSet<ReadKey>,
+    pub new_reads: Vec<LogRead>,
+    pub flush_latency: LatencyMeter,
     flush_timer: FlushTimer,
     /// Writes that no reply waits for are flushed once per heartbeat interval.
     is_flush_due: bool,
@@ -29,23 +42,57 @@ impl LogDisk {
             clock: DiskClock::load(node, &store)?,
             store,
             damaged_records: Vec::new(),
+            running_reads: BTreeSet::new(),
+            new_reads: Vec::new(),
+            flush_latency: LatencyMeter::default(),
             flush_timer: FlushTimer::default(),
             is_flush_due: true,
         })
     }
 
-    /// Reads committed records. A damaged one becomes a hole, which backfill repairs.
-    pub fn read_records(
+    /// Reads all records from `first_lsn` on. It waits for the disk, so only a start may call it.
+    pub fn read_tail(&mut self, group: GroupId, first_lsn: Lsn) -> Vec<Record> {
+        let result = self.store.read_records(group, first_lsn, Lsn(u64::MAX), usize::MAX);
+        self.record_damage(result)
+    }
+
+    /// Returns the records if that needs no disk operation, and otherwise starts a read.
+    pub(in crate::log_server) fn start_read(
         &mut self,
-        group: GroupId,
-        first_lsn: Lsn,
-        last_lsn: Lsn,
+        request: ReadRequest,
         max_bytes: usize,
+    ) -> Option<Vec<Record>> {
+        if self.running_reads.contains(&get_read_key(&request)) {
+            return None;
+        }
+        match self.store.start_read(request.group, request.first_lsn, request.last_lsn, max_bytes) {
+            RecordRead::Done(records) => Some(records),
+            RecordRead::Pending(_)
+                if request.peer.is_some() && self.running_reads.len() >= MAX_RUNNING_READ_COUNT =>
+            {
+                None
+            }
+            RecordRead::Pending(job) => {
+                self.running_reads.insert(get_read_key(&request));
+                self.new_reads.push(LogRead { request, job });
+                None
+            }
+        }
+    }
+
+    pub(in crate::log_server) fn finish_read(
+        &mut self,
+        request: &ReadRequest,
+        result: ReadResult,
     ) -> Vec<Record> {
-        self.store.read_records(group, first_lsn, last_lsn, max_bytes).unwrap_or_else(|damage| {
-            self.damaged_records.push(damage);
-            Vec::new()
-        })
+        self.running_reads.remove(&get_read_key(request));
+        let result = self.store.finish_read(result);
+        self.record_damage(result)
+    }
+
+    /// A damaged record has become a hole, which backfill repairs.
+    fn record_damage(&mut self, result: Result<Vec<Record>, DamagedRecords>) -> Vec<Record> {
+        result.map_err(|damage| self.damaged_records.push(damage)).unwrap_or_default()
     }
 
     pub fn take_damaged_records(&mut self) -> Vec<DamagedRecords> {
@@ -61,6 +108,10 @@ impl LogDisk {
         (TICK_INTERVAL * self.flush_timer.estimate_duration(now) as u32).as_millis() as u32
     }
 
+    pub fn tick(&mut self, now: Tick) {
+        self.flush_latency.tick(self.flush_timer.is_running().into(), now);
+    }
+
     pub fn request_flush(&mut self) {
         self.is_flush_due = true;
     }
@@ -72,7 +123,10 @@ impl LogDisk {
 
     pub fn start_flush(&mut self, now: Tick) -> Option<FlushJob> {
         self.is_flush_due = false;
-        self.store.start_flush().inspect(|_| self.flush_timer.start(now))
+        self.store.start_flush().inspect(|_| {
+            self.flush_timer.start(now);
+            self.flush_latency.record_start();
+        })
     }
 
     pub fn finish_flush(&mut self, result: FlushResult, now: Tick) -> Result<(), StorageError> {
@@ -84,4 +138,8 @@ impl LogDisk {
         self.damaged_records.extend(self.store.finish_maintenance(result)?);
         Ok(())
     }
+}
+
+fn get_read_key(request: &ReadRequest) -> ReadKey {
+    (request.group, request.first_lsn, request.peer.as_ref().map(|(peer, _)| *peer))
 }

@@ -1,0 +1,100 @@
+//! A cell whose tenants outgrow their log nodes or their group, and that rebalances under load.
+
+use celldb_placement::utilization::CellUtilization;
+use celldb_protocol::{CellMap, GroupId, ZONE_COUNT};
+
+use crate::harness::{TestRegion, connect, wait_until};
+use crate::move_workload::{Workload, create_tables};
+use crate::restore::enable_archive;
+
+const PAGE_DISK_MIB: u64 = 16;
+const TENANT_MIB: usize = 9;
+
+/// Returns a region with two databases per group, and their URLs in the order of their identifiers.
+async fn start_region() -> (TestRegion, Vec<String>) {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        let settings = &mut config.cells[0].settings;
+        (settings.page_disk_mib, settings.planned_size_mib) = (PAGE_DISK_MIB, 1.0);
+    })
+    .await;
+    let urls = region.create_database("a b c d e f g h i j k l").await;
+    (region, urls.lines().map(str::to_owned).collect())
+}
+
+/// Starts to write to the database at `url`, and then adds `TENANT_MIB` that do not compress.
+async fn grow_tenant(url: &str) -> Workload {
+    create_tables(url, 1).await;
+    let workload = Workload::start(&[url.to_owned(), url.to_owned()], 1).await;
+    let client = connect(url).await.unwrap();
+    client.batch_execute("CREATE TABLE documents (body bytea)").await.unwrap();
+    let sql = "INSERT INTO documents SELECT decode(string_agg(md5(random()::text), ''), 'hex')
+        FROM generate_series(0, 65535) AS n GROUP BY n / 4096";
+    for _ in 0..TENANT_MIB {
+        client.batch_execute(sql).await.unwrap();
+    }
+    workload
+}
+
+fn list_groups(map: &CellMap) -> Vec<GroupId> {
+    map.databases.values().map(|entry| entry.group).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn separates_groups_that_outgrow_their_nodes_without_control() {
+    let (region, urls) = start_region().await;
+    region.region.kill_node("control").unwrap();
+    let map = region.read_map("cell1").await;
+    let groups = list_groups(&map);
+    let shares_nodes =
+        |index: &usize| map.groups[&groups[*index]].members == map.groups[&groups[0]].members;
+    let index = (1..urls.len()).find(shares_nodes).unwrap();
+    assert_ne!(groups[0], groups[index]);
+    let workloads = [grow_tenant(&urls[0]).await, grow_tenant(&urls[index]).await];
+
+    wait_until("no node has the pages of both groups", async || {
+        let map = region.read_map("cell1").await;
+        let [first, second] = [groups[0], groups[index]].map(|group| &map.groups[&group].members);
+        let page_replicas = || first.iter().chain(second).filter(|member| member.keeps_pages);
+        page_replicas().count() == 2 * ZONE_COUNT
+            && page_replicas().all(|member| !(first.contains(member) && second.contains(member)))
+    })
+    .await;
+    for (workload, url) in workloads.into_iter().zip([&urls[0], &urls[index]]) {
+        workload.wait_for_commits().await;
+        workload.verify(url).await;
+    }
+    let map = region.read_map("cell1").await;
+    assert!(CellUtilization::new(&map).nodes.values().all(|node| node.page_space < 1.0));
+    region.wait_until_healthy().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn separates_tenants_that_outgrow_their_group() {
+    let (region, urls) = start_region().await;
+    let groups = list_groups(&region.read_map("cell1").await);
+    assert_eq!(groups[0], groups[6]);
+    let workloads = [grow_tenant(&urls[0]).await, grow_tenant(&urls[6]).await];
+
+    wait_until("the tenants are in different groups", async || {
+        let map = region.read_map("cell1").await;
+        let tenants = map.databases.values().filter(|entry| ["a", "g"].contains(&&*entry.name));
+        matches!(tenants.collect::<Vec<_>>()[..], [first, second] if first.group != second.group)
+    })
+    .await;
+    assert_eq!(region.run("db list").await.unwrap().lines().count(), urls.len());
+    for (workload, (name, url)) in workloads.into_iter().zip([("a", &urls[0]), ("g", &urls[6])]) {
+        workload.wait_for_commits().await;
+        let entry_count = workload.verify(url).await.entries.len() as i64;
+        wait_until("a restore has every row", async || {
+            let Ok(url) = region.run(&format!("db restore {name} copy")).await else {
+                return false;
+            };
+            let client = connect(url.trim_end()).await.unwrap();
+            let row = client.query_one("SELECT count(*) FROM entries", &[]).await.unwrap();
+            region.run("db delete copy").await.unwrap();
+            row.get::<_, i64>(0) == entry_count
+        })
+        .await;
+    }
+}
