@@ -42,6 +42,8 @@ struct GroupTimers {
     /// Since when this node would have begun or finished a repair, as the owner of the map.
     due_since: Option<Tick>,
     is_demand_due: bool,
+    /// Whether a repair is in progress that this node can finish, if only over slow links.
+    can_finish_slowly: bool,
     backoff: Backoff,
 }
 
@@ -101,7 +103,7 @@ impl RepairPlanner {
 
     /// Returns whether this node can begin or finish a repair that is due.
     pub fn has_due_repair(&self) -> bool {
-        self.timers.values().any(|timers| timers.due_since.is_some())
+        self.timers.values().any(|timers| timers.due_since.is_some() || timers.can_finish_slowly)
     }
 
     /// Returns whether the owner of the map has had time for a repair that this node could do.
@@ -251,12 +253,14 @@ impl GroupTimers {
         };
         self.is_demand_due = self.backoff.has_elapsed(REPAIR_INTERVAL_TICKS, now)
             && self.demanded_since.is_some_and(|since| now - since >= delay);
-        let can_finish = placement.target.as_ref().is_some_and(|target| {
-            connectivity
-                .build_views(group, LinkQuality::Timely)
-                .can_repair(&placement.members, target)
-        });
-        self.due_since = (self.is_demand_due || can_finish).then(|| self.due_since.unwrap_or(now));
+        let can_finish = |quality| {
+            placement.target.as_ref().is_some_and(|target| {
+                connectivity.build_views(group, quality).can_repair(&placement.members, target)
+            })
+        };
+        self.can_finish_slowly = can_finish(LinkQuality::Working);
+        self.due_since = (self.is_demand_due || can_finish(LinkQuality::Timely))
+            .then(|| self.due_since.unwrap_or(now));
     }
 }
 
