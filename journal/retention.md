@@ -14,7 +14,7 @@ These figures are calculated for the pool that `celldb plan` gives 20 TB and 40,
 |---|---|---|---|
 | Truncate at two page copies | None | Recent writes have one copy, and a single damaged page loses them | |
 | Always make second copies | 1.54 TB, and 94 GB of log during the copy | Three copies, once the 8 hours of copying are over | Every page is read and written while the cell has the least capacity |
-| **Keep the log for 24 hours** | 276 GB | Writes of the outage have three copies. Older pages have one, until the repair ends | The outage has a maximum length, and a restart reads a long log |
+| **Keep the log for 24 hours** | 276 GB | Writes of the outage have three copies. Older pages have one, until the repair ends | The outage has a maximum length |
 
 Keeping the log takes less space for any outage below 5.6 days, and it starts no work during the failure. It meets P1 with nothing to spare for older pages, but so do second copies in their first 8 hours. So the plan provisions the log. Second copies remain for the cases where they cost the plan nothing: a disk with room to spare, or pages that are smaller than the log.
 
@@ -47,9 +47,16 @@ One run of each of the two scale models from the problem, with writes of 16 KB. 
 
 No write was refused.
 
+## A long log in a healthy cell
+
+Loading 5 GB of payments let the logs grow to about 40 GB. By the code, two triggers of checkpoints failed together. The interval of 20 s was counted in ticks of the page thread, which gets none while it has a backlog, and each of which carries up to 4 MiB of records. The trigger by size was a 16th of the log limit, which the planned outage had raised to hundreds of GB.
+
+## The rate of backfill
+
+Backfill had a fixed 100 MB/s. With records of 2.6 KB that is 38,000 scattered reads a second, so the cost is now counted in operations. The rate follows foreground latency, which a node estimates from the operations in progress at each tick; that needs no clock, so the simulator runs the same code. Latency alone could starve the catch-up at peak. The floor of three times the write rate bounds it to a third of the outage, and the pages, which must also apply the new records, to half. These are calculations; the effect on p99 was not measured here.
+
 ## Not solved
 
-- A restart reads the whole log, and a returning zone's records are read on the event loop. Both matter more now that a log may have hundreds of GB. The first needs an index per segment.
 - A returning node that still copies pages fetches records past its own limit: 34 MiB at a limit of 16 MiB in the last run above.
 - Within the plan nobody is slowed, so a bulk load during an outage can use three quarters of the space. `DiskFullWithinHours` reports that.
 - The figure of 520 bytes per request is derived from the log rate above, and holds only for the payment workload.

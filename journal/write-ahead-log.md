@@ -26,7 +26,7 @@ Speed does not decide. Two 3,300-byte records per flush, 6,000 flushes after 12,
 | The same with `O_DIRECT` | 120-163 | 47-51 |
 | `O_DIRECT` and `O_DSYNC` | 147-177 | 46-59 |
 
-Three earlier runs had the first two rows the other way round (129-141 against 165-195 µs), so their difference is noise. Nearly all of the cost is the system calls, and only fewer flushes reduce it. `O_DIRECT` would save about a fifth of the CPU. It is not used, because backfill, copying forward and the page feed of a lagging replica read recent records through the page cache, on the event loop: one 512 KiB backfill reply is about 150 reads.
+Three earlier runs had the first two rows the other way round (129-141 against 165-195 µs), so their difference is noise. Nearly all of the cost is the system calls, and only fewer flushes reduce it. `O_DIRECT` would save about a fifth of the CPU. It is not used, because backfill, copying forward and the page feed of a lagging replica read recent records through the page cache: one 512 KiB backfill reply is about 150 reads.
 
 The missing holes ruled raft-engine out.
 
@@ -38,7 +38,15 @@ The missing holes ruled raft-engine out.
 
 **A new segment at every start.** Appending after a torn frame would make "a valid frame after an invalid one" ambiguous.
 
-**Merging instead of a smaller index entry.** A day at 5,000 records per second is 432 million records, so even 8 bytes each are 3.5 GB. Batches do not help, because one flush rarely has two records of one group. Rewriting old records by group costs a second write, and only while the log is long.
+**An index file per segment.** A day at 5,000 records per second is 432 million records, so even 8 bytes each are 3.5 GB. One flush rarely has two records of one group, so batches do not help. The figures are calculated for 276 GB in segments of 32 MiB:
+
+| Option | Entries in memory | A restart reads | During the outage |
+|---|---|---|---|
+| Rewrite old records by group, as chunks of 64 to 256 KiB (the first design) | 1 to 4 million | 276 GB | A scattered read and a second write of every record |
+| A snapshot of that index | The same | The snapshot | The same, and the event loop writes the snapshot |
+| **An index file per segment, and one entry per group and segment** | 90,000 with 11 groups per node | 0.5 GB | One sequential read |
+
+The scattered reads now fall on the catch-up, which reads each record twice instead of four times. The index is built by scanning the segment. Building it from memory would save that read, but memory omits records whose removal is not durable yet, and a crash would then report them as damage. The price of not reading a segment at the start is that its damage is found later, by a read or the scrubber.
 
 ## Wrong guess
 
@@ -56,7 +64,3 @@ Single-block writes made pre-writing 6% of a log node's CPU while its log grows.
 ## Small limits
 
 With a 64 MiB limit and a zone down, a test with real processes saw writes refused for 11 s at a time. Segments could be half of the limit, sparse ones waited 60 s, and checkpoints ran only on their timer. A copy's first checkpoint was also often incomplete, and the next one came 20 s later. All four now follow the limit.
-
-## Not done
-
-Recovery reads the whole retained log. After a long zone outage a restart is slow. A snapshot of the index would fix that, at the price of writing it from the event loop.
