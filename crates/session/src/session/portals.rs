@@ -43,6 +43,12 @@ impl PortalState {
 }
 
 impl Portal {
+    /// Most portals are unnamed. An empty `Box<str>` points to an unmapped address, on which the
+    /// masked load in glibc's AVX-512 `memcmp` takes hundreds of cycles.
+    fn has_name(&self, name: &str) -> bool {
+        self.name.len() == name.len() && (name.is_empty() || *self.name == *name)
+    }
+
     pub fn is_bound_to_query(&self) -> bool {
         matches!(&self.state, PortalState::Bound { statement, .. } if matches!(statement.command, Command::Data))
     }
@@ -107,7 +113,7 @@ impl PortalTable {
     }
 
     pub fn check_new_name(&self, name: &str) -> SqlResult<()> {
-        if self.portals.iter().any(|portal| *portal.name == *name) {
+        if self.portals.iter().any(|portal| portal.has_name(name)) {
             return Err(sql_error!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists"));
         }
         if self.portals.len() >= MAX_PORTAL_COUNT {
@@ -120,7 +126,7 @@ impl PortalTable {
     }
 
     pub fn find_portal(&mut self, name: &str) -> Option<&mut Portal> {
-        self.portals.iter_mut().find(|portal| *portal.name == *name)
+        self.portals.iter_mut().find(|portal| portal.has_name(name))
     }
 
     /// `kind` is "portal" or "cursor", for the error message.
@@ -147,7 +153,7 @@ impl PortalTable {
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.retain(|portal| *portal.name != *name);
+        self.retain(|portal| !portal.has_name(name));
     }
 
     /// Implements `CLOSE ALL`, which spares the portal that runs it.
