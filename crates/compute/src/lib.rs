@@ -17,6 +17,7 @@ mod load;
 mod log_client;
 mod moves;
 mod pacing;
+mod reader_thread;
 mod watchdog;
 mod write_admission;
 
@@ -38,6 +39,7 @@ use crate::driver::Driver;
 use crate::heartbeat::HeartbeatThread;
 use crate::log_client::LogClient;
 use crate::moves::Mover;
+use crate::reader_thread::ReaderThread;
 pub use crate::watchdog::start_crash_report;
 
 /// Runs the compute node named `node_name` on the current `LocalSet`. It returns only an error.
@@ -48,7 +50,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let network = Network::bind(&config, node_name)?;
     std::fs::create_dir_all(&node.data_dir)
         .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
-    let engine = Engine::new(EngineOptions {
+    let engine_options = EngineOptions {
         page_cache_bytes: settings.get_compute_cache_bytes() as usize,
         working_memory_bytes: watchdog::get_working_capacity(settings) as usize,
         max_database_memory_bytes: settings.get_max_database_memory_bytes() as usize,
@@ -56,7 +58,8 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         max_database_bytes: settings.get_max_database_bytes(),
         temporary_directory: node.data_dir.clone(),
         ..EngineOptions::default()
-    });
+    };
+    let engine = Engine::new(engine_options.clone());
     #[cfg(debug_assertions)]
     celldb_session::fault_injection::load_fault(&node.data_dir);
     let boot = BootId(rand::random());
@@ -88,6 +91,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         balancer.clone(),
         client.clone(),
         directory.clone(),
+        ReaderThread::new(sessions.clone(), engine_options),
     ));
     tokio::task::spawn_local(handoff::run_handoffs(
         node.id,

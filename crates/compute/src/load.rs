@@ -15,6 +15,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::directory::Directory;
 use crate::log_client::LogClient;
+use crate::reader_thread::ReaderThread;
 
 pub(crate) async fn exchange_loads(
     node: NodeId,
@@ -22,6 +23,7 @@ pub(crate) async fn exchange_loads(
     balancer: Rc<RefCell<Balancer>>,
     client: Rc<LogClient>,
     directory: Rc<Directory>,
+    mut reader: ReaderThread,
 ) {
     let (sender, mut receiver) = network.open_channel::<LoadReport>(Channel::Load);
     let mut recipients = network.list_peers(Role::Compute);
@@ -37,7 +39,9 @@ pub(crate) async fn exchange_loads(
                 balancer.handle_report(report);
             }
         }
-        let usages = apportion_load(meter.take_load(), &directory);
+        let load = meter.take_load();
+        reader.handle_load(load);
+        let usages = apportion_load(load, &directory);
         let report = balancer.handle_tick(&usages, owner.list_eligible_peers(), owner.get_map());
         owner.set_preferred_owners(balancer.list_preferred_owners().collect());
         recipients.iter().for_each(|recipient| sender.send(*recipient, &report));

@@ -12,6 +12,7 @@ use tokio::sync::OnceCell;
 
 use crate::connection::{Connection, SchemaFingerprint};
 use crate::engine::EngineState;
+use crate::follower::PublishingLog;
 use crate::header::{Header, Position, SequenceMove};
 use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
@@ -30,6 +31,7 @@ pub(crate) struct DatabaseState {
     pub engine: Rc<EngineState>,
     pub log: Rc<dyn DatabaseLog>,
     pub store: Rc<PageStore>,
+    pub store_log: Rc<PublishingLog>,
     pub tenant: Rc<Tenant>,
     pub memory: Rc<MemoryBudget>,
     transactions: Account,
@@ -45,9 +47,11 @@ impl Database {
     pub(crate) fn new(engine: Rc<EngineState>, id: DatabaseId, log: Rc<dyn DatabaseLog>) -> Self {
         let max_memory_bytes = engine.options.max_database_memory_bytes;
         let memory = open_memory_account(&engine.memory, max_memory_bytes);
+        let store_log = PublishingLog::new(log.clone());
         Self(Rc::new(DatabaseState {
             id,
-            store: PageStore::new(id, log.clone(), engine.page_cache.clone()),
+            store: PageStore::new(id, store_log.clone(), engine.page_cache.clone()),
+            store_log,
             tenant: Rc::new(Tenant::new(engine.scheduler.clone(), id, memory.clone())),
             memory: MemoryBudget::new(max_memory_bytes, &memory),
             transactions: engine.pool.transaction_quota.open_account(),

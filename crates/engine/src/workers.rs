@@ -44,8 +44,13 @@ pub fn find_job_database() -> Option<DatabaseId> {
     JOB_DATABASE.get()
 }
 
+/// Makes [`find_job_database`] return `database` on the calling thread, which works for no other.
+pub fn dedicate_thread(database: DatabaseId) {
+    JOB_DATABASE.set(Some(database));
+}
+
 pub(crate) fn is_worker_thread() -> bool {
-    find_job_database().is_some()
+    CURRENT_JOB.with(|job| job.get().is_some())
 }
 
 /// Returns the database of the running job that has started last.
@@ -131,7 +136,7 @@ impl WorkerSet {
         let control = JobControl { memory: self.memory.clone(), cancellation, can_unwind };
         let body = move || {
             let _running_job = RunningJob::register(database);
-            JOB_DATABASE.set(Some(database));
+            dedicate_thread(database);
             CURRENT_JOB.with(|current| drop(current.set(control)));
             job();
             drop(permit);

@@ -27,8 +27,8 @@ enum Snapshot {
 pub struct OutputGate {
     arrival_round: Round,
     confirmed_lsn: Lsn,
-    /// The end of the log at the last look-up of a receipt.
-    receipt_lsn: Lsn,
+    /// The end of the log at the last read that was no part of the session's transactions.
+    detached_lsn: Lsn,
     snapshot: Snapshot,
     /// Pending output depends on an unconfirmed snapshot, perhaps of a finished transaction.
     needs_round: bool,
@@ -53,16 +53,17 @@ impl OutputGate {
         }
     }
 
-    /// Records that the session has looked for a receipt in the log up to `last_lsn`.
-    pub fn record_receipt_lookup(&mut self, last_lsn: Lsn) {
-        self.receipt_lsn = last_lsn;
+    /// Records that the session has read the log up to `last_lsn` outside its transactions: it
+    /// has looked for a receipt, or the reader has answered it.
+    pub fn record_detached_read(&mut self, last_lsn: Lsn) {
+        self.detached_lsn = last_lsn;
         self.needs_round = true;
     }
 
     /// Returns `None` if output may leave now. `visible_lsn` covers all that the session has seen.
     pub fn get_condition(&self, visible_lsn: Lsn) -> Option<GateCondition> {
         let condition =
-            GateCondition { lsn: visible_lsn.max(self.receipt_lsn), round: self.arrival_round };
+            GateCondition { lsn: visible_lsn.max(self.detached_lsn), round: self.arrival_round };
         (self.needs_round || visible_lsn > self.confirmed_lsn).then_some(condition)
     }
 

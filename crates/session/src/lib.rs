@@ -12,7 +12,9 @@ pub mod fault_injection;
 mod gate;
 mod link;
 mod output;
+mod parameters;
 mod quotas;
+mod reader;
 mod receipt;
 mod rows;
 mod running;
@@ -22,6 +24,7 @@ mod settings;
 mod spool;
 
 pub use link::MessageSender;
+pub use reader::Reader;
 pub use running::{RunningRequest, find_running_request};
 pub use server::{
     DatabaseDirectory, EventSource, HoldScope, RequestHold, SessionServer, is_panic_confined,

@@ -13,12 +13,12 @@ use crate::attachment::Attachment;
 use crate::gate::OutputGate;
 
 /// Output is sent in replies of about this size.
-const FULL_REPLY_BYTES: usize = 64 << 10;
+pub const FULL_REPLY_BYTES: usize = 64 << 10;
 /// A session waits while more than this many bytes are unacknowledged.
 const WINDOW_BYTES: usize = 9 * FULL_REPLY_BYTES;
 
 /// Enough for a payment or a point look-up without reallocation.
-const INITIAL_BUFFER_BYTES: usize = 1024;
+pub const INITIAL_BUFFER_BYTES: usize = 1024;
 
 pub struct Output {
     /// Whole PostgreSQL messages that have not been sent.
@@ -62,7 +62,7 @@ impl Output {
 
     pub fn begin_request(&mut self, arrival_round: Round, retry: Option<Retry>) {
         self.gate.begin_request(arrival_round);
-        self.buffer.reserve(INITIAL_BUFFER_BYTES);
+        self.buffer.reserve(INITIAL_BUFFER_BYTES.saturating_sub(self.buffer.len()));
         self.reply_count = retry.map_or(0, |retry| retry.reply_count);
         self.progress.message_offset = retry.map_or(0, |retry| retry.message_offset);
         self.may_have_committed = retry.is_some();

@@ -1,15 +1,16 @@
 //! Measures the CPU time that one database's sale takes on its owner's event loop, without sockets.
 //!
-//! `cargo bench -p celldb-session -- [cached] [cold]`
+//! `cargo bench -p celldb-session -- [cached] [reader] [cold]`
 //!
-//! Time is virtual. A client's round trip, a quorum round and a page fetch each end at the next
-//! millisecond, so transactions overlap as they do in a cell, whatever else the machine runs.
+//! Time is virtual. A client's round trip, a quorum round, a page fetch and a batch of the reader
+//! each end at the next millisecond, whatever else the machine runs.
 
 mod workload;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use celldb_protocol::session::{
     SessionState, ToCompute, ToGateway,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, NodeId};
-use celldb_session::{DatabaseDirectory, EventSource, MessageSender, SessionServer};
+use celldb_session::{DatabaseDirectory, EventSource, MessageSender, Reader, SessionServer};
 use celldb_transport::Event;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -39,28 +40,26 @@ const DATABASE: DatabaseId = DatabaseId(1);
 const LINK: LinkId =
     LinkId { gateway: NodeId(1), gateway_boot: BootId(1), compute: NodeId(2), generation: 1 };
 const SESSION_COUNT: usize = 500;
-const REQUEST_COUNT: usize = 150_000;
+const REQUEST_COUNT: usize = 100_000;
+const REQUESTS_PER_STEP: usize = 30;
 
 struct Scenario {
     name: &'static str,
-    requests_per_millisecond: usize,
     loaded_payment_count: u64,
     page_cache_bytes: usize,
+    has_reader: bool,
 }
 
-const SCENARIOS: [Scenario; 2] = [
-    Scenario {
-        name: "cached",
-        requests_per_millisecond: 30,
-        loaded_payment_count: 2000,
-        page_cache_bytes: 1 << 30,
-    },
-    Scenario {
-        name: "cold",
-        requests_per_millisecond: 5,
-        loaded_payment_count: 300_000,
-        page_cache_bytes: 40 << 20,
-    },
+const CACHED: Scenario = Scenario {
+    name: "cached",
+    loaded_payment_count: 2000,
+    page_cache_bytes: 1 << 30,
+    has_reader: false,
+};
+const SCENARIOS: [Scenario; 3] = [
+    CACHED,
+    Scenario { name: "reader", has_reader: true, ..CACHED },
+    Scenario { name: "cold", loaded_payment_count: 300_000, page_cache_bytes: 24 << 20, ..CACHED },
 ];
 
 struct Directory(Database);
@@ -104,8 +103,34 @@ impl MessageSender for Outbox {
     }
 }
 
+/// Each message to the thread is a barrier, at which it waits once the reader has no work.
+struct ReaderThread(UnboundedSender<Arc<Barrier>>);
+
+impl ReaderThread {
+    fn start(reader: Reader, options: EngineOptions) -> Self {
+        let (sender, mut barriers) = mpsc::unbounded_channel::<Arc<Barrier>>();
+        std::thread::spawn(move || {
+            run_event_loop(async {
+                spawn_local(reader.run(options));
+                while let Some(barrier) = barriers.recv().await {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                    barrier.wait();
+                }
+            })
+        });
+        Self(sender)
+    }
+
+    fn wait_until_idle(&self) {
+        let barrier = Arc::new(Barrier::new(2));
+        self.0.send(Arc::clone(&barrier)).unwrap();
+        barrier.wait();
+    }
+}
+
 /// A gateway together with its pool of clients.
 struct Gateway {
+    reader: Option<ReaderThread>,
     events: UnboundedSender<Event<SessionMessage>>,
     replies: Rc<Outbox>,
     log: Rc<MemoryLog>,
@@ -148,6 +173,7 @@ impl Gateway {
         self.log.set_fetches_paused(true);
         tokio::time::sleep(Duration::from_millis(1)).await;
         let cpu_time = read_thread_time() - start_time;
+        self.reader.iter().for_each(ReaderThread::wait_until_idle);
         self.log.set_commits_paused(false);
         self.log.set_commits_paused(true);
         for message in self.replies.0.take() {
@@ -182,15 +208,21 @@ fn read_thread_time() -> Duration {
 
 async fn run_scenario(scenario: &Scenario) {
     let log = MemoryLog::new();
-    let engine = Engine::new(EngineOptions {
-        page_cache_bytes: scenario.page_cache_bytes,
-        ..EngineOptions::default()
+    let options =
+        EngineOptions { page_cache_bytes: scenario.page_cache_bytes, ..EngineOptions::default() };
+    let engine = Engine::new(options.clone());
+    let database = engine.open_database(DATABASE, log.clone());
+    // This gateway sends no pings.
+    let settings = CellSettings { failure_timeout_ms: 600_000, ..CellSettings::default() };
+    let server = SessionServer::new(Rc::new(Directory(database.clone())), &settings);
+    let reader = scenario.has_reader.then(|| {
+        let (reader, sender) = server.attach_reader(&database);
+        spawn_local(sender);
+        ReaderThread::start(reader, options)
     });
-    let directory = Rc::new(Directory(engine.open_database(DATABASE, log.clone())));
-    let server = SessionServer::new(directory, &CellSettings::default());
     let ((events, inbox), replies) = (mpsc::unbounded_channel(), Rc::<Outbox>::default());
     let (sent_count, scripts, idle_sessions) = Default::default();
-    let mut gateway = Gateway { events, replies, log, sent_count, scripts, idle_sessions };
+    let mut gateway = Gateway { reader, events, replies, log, sent_count, scripts, idle_sessions };
     let outbox = Rc::clone(&gateway.replies);
     spawn_local(async move { server.serve(outbox, Inbox(inbox)).await });
 
@@ -203,7 +235,7 @@ async fn run_scenario(scenario: &Scenario) {
     let (engine_before, log_before) = (engine.get_statistics(), gateway.log.get_statistics());
     let (mut cpu_time, mut request_count) = (Duration::ZERO, 0);
     while request_count < REQUEST_COUNT {
-        for _ in 0..scenario.requests_per_millisecond {
+        for _ in 0..REQUESTS_PER_STEP {
             let Some(session) = gateway.idle_sessions.pop_front() else { break };
             gateway.scripts[session] = workload.generate_request().into_iter();
             gateway.continue_script(session);
@@ -223,13 +255,20 @@ async fn run_scenario(scenario: &Scenario) {
     );
 }
 
+fn run_event_loop(task: impl Future<Output = ()>) {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .unwrap();
+    LocalSet::new().block_on(&runtime, task);
+}
+
 fn main() {
     let names: Vec<_> = std::env::args().skip(1).filter(|name| !name.starts_with('-')).collect();
     for scenario in &SCENARIOS {
         if names.is_empty() || names.iter().any(|name| name == scenario.name) {
-            let mut builder = tokio::runtime::Builder::new_current_thread();
-            let runtime = builder.enable_time().start_paused(true).build().unwrap();
-            LocalSet::new().block_on(&runtime, run_scenario(scenario));
+            run_event_loop(run_scenario(scenario));
         }
     }
 }

@@ -20,7 +20,10 @@ const STATEMENTS: [(&str, &str); 10] = [
     ("debit", "UPDATE accounts SET balance = balance - $2 WHERE id = $1"),
     ("credit", "UPDATE accounts SET balance = balance + $2 WHERE id = $1"),
     ("read_balance", "SELECT balance FROM accounts WHERE id = $1"),
-    ("read_payment", "SELECT payer_id, merchant_id, amount, created_at FROM payments WHERE key = $1"),
+    (
+        "read_payment",
+        "SELECT payer_id, merchant_id, amount, created_at FROM payments WHERE key = $1",
+    ),
     (
         "read_ledger",
         "SELECT id, payment_key, amount FROM ledger WHERE account_id = $1 ORDER BY id DESC LIMIT 20",

@@ -17,6 +17,7 @@ use super::portals::PortalState;
 use super::statements::{Command, PreparedStatement};
 use super::utility::get_show_columns;
 use crate::attachment::StatementTimer;
+use crate::reader::Backoff;
 use crate::rows::{ClientSink, Columns, Destination, Formats, Overflow, hash_description};
 use crate::spool::SpoolWriter;
 
@@ -105,6 +106,7 @@ impl Session {
             parameter_types,
             description_hash,
             plan,
+            backoff: Backoff::default(),
         }))
     }
 

@@ -9,13 +9,14 @@ use celldb_protocol::session::{ByteRange, Phase, StateChange};
 use celldb_sql::catalog::check_search_path;
 use celldb_sql::{CommandTag, needs_search_path, parse_object_name};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
-use celldb_sql_types::{SqlResult, Type, Value, decode_utf8, parse_binary, parse_text, sql_error};
+use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::commit::{Completion, Position};
 use super::portals::{Lifetime, PortalState};
 use super::statements::{Command, PreparedStatement, find_parameter_type};
 use super::transaction::Status;
 use super::{MessageSpan, Session};
+use crate::parameters::decode_parameters;
 use crate::rows::{Columns, Destination, Formats, Overflow, hash_description, write_description};
 
 /// The tag and the length of a message.
@@ -93,29 +94,14 @@ impl Session {
             return Ok(Vec::new());
         }
         let (time_context, engine) = (self.get_time_context(), self.attachment.engine.clone());
-        let mut parameters = Vec::with_capacity(types.len());
-        for (index, (value, &data_type)) in bind.list_values().zip(types).enumerate() {
-            parameters.push(match (value, bind.parameter_formats.get_format(index)) {
-                (None, _) => Value::Null,
-                (Some(bytes), Format::Text)
-                    if data_type.is_object_id() && data_type != Type::Oid =>
-                {
-                    let (name, catalog) = (decode_utf8(bytes)?, self.get_catalog()?);
-                    let oid = parse_object_name(name, data_type, &catalog)?;
-                    check_search_path(needs_search_path(name, oid), || {
-                        self.context.searches_user_schema()
-                    })?;
-                    Value::Int(oid.into())
-                }
-                (Some(bytes), Format::Text) => engine.run_preemptible(|| {
-                    parse_text(decode_utf8(bytes)?, data_type, &time_context)
-                })?,
-                (Some(bytes), Format::Binary) => {
-                    engine.run_preemptible(|| parse_binary(bytes, data_type))?
-                }
-            });
-        }
-        Ok(parameters)
+        let find_object = |name: &str, data_type| {
+            let oid = parse_object_name(name, data_type, &*self.get_catalog()?)?;
+            check_search_path(needs_search_path(name, oid), || {
+                self.context.searches_user_schema()
+            })?;
+            Ok(oid)
+        };
+        engine.run_preemptible(|| decode_parameters(bind, types, &time_context, find_object))
     }
 
     pub(super) fn handle_describe(&mut self, target: Target<'_>) -> SqlResult<()> {

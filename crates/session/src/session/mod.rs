@@ -5,6 +5,7 @@
 
 mod commit;
 mod copy;
+mod delegation;
 mod execution;
 mod extended;
 mod login;
@@ -15,7 +16,7 @@ mod transaction;
 mod utility;
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +40,7 @@ use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::output::{Output, OutputMark};
 use crate::quotas::Quotas;
+use crate::reader::{Backoff, ReaderClient};
 use crate::receipt::{self, ReceiptKey};
 use crate::settings::Values;
 
@@ -51,6 +53,7 @@ pub struct SharedState {
     pools: Quotas<Pool>,
     /// One entry per database that this process has served.
     accounts: RefCell<FxHashMap<DatabaseId, Rc<Quotas<Account>>>>,
+    pub reader: RefCell<Weak<ReaderClient>>,
 }
 
 impl SharedState {
@@ -59,6 +62,7 @@ impl SharedState {
             plans: PlanCache::new(PLAN_CACHE_BYTES),
             pools: Quotas::new(settings),
             accounts: RefCell::default(),
+            reader: RefCell::default(),
         }
     }
 
@@ -111,6 +115,7 @@ pub struct Session {
     is_multi_statement: bool,
     /// The value that the gateway has.
     has_session_locks: bool,
+    simple_query_backoff: Backoff,
 }
 
 impl Session {
@@ -137,6 +142,7 @@ impl Session {
             restart_point: None,
             is_multi_statement: false,
             has_session_locks: false,
+            simple_query_backoff: Backoff::default(),
         }
     }
 
@@ -161,23 +167,25 @@ impl Session {
 
     /// Runs `job` and sends its replies. The last reply waits at the gate without a coroutine.
     pub async fn run_job(mut self: Box<Self>, job: Job) -> Box<Self> {
-        let mut session = run_coroutine(move || {
-            if let Err(error) = self.run_request(job)
-                && self.attachment.check_open().is_ok()
-            {
-                self.attachment.terminate(&error);
-            }
-            self
-        })
-        .await;
-        if !session.attachment.is_closed() {
+        if !self.try_delegate_job(&job).await {
+            self = run_coroutine(move || {
+                if let Err(error) = self.run_request(job)
+                    && self.attachment.check_open().is_ok()
+                {
+                    self.attachment.terminate(&error);
+                }
+                self
+            })
+            .await;
+        }
+        if !self.attachment.is_closed() {
             // An error means that the attachment has closed, which the gateway learns separately.
-            let _ = session.output.send_reply(true).await;
+            let _ = self.output.send_reply(true).await;
         }
-        if session.copy.is_none() {
-            session.attachment.clear_cancellation();
+        if self.copy.is_none() {
+            self.attachment.clear_cancellation();
         }
-        session
+        self
     }
 
     /// An error ends the session.
@@ -213,11 +221,15 @@ impl Session {
             }
             self.finish_step()?;
         }
+        self.finish_request();
+        Ok(())
+    }
+
+    fn finish_request(&mut self) {
         self.restart_point = None;
         self.statements.finish_request();
         self.block.release_unused_snapshot();
         self.record_progress();
-        Ok(())
     }
 
     fn handle_frame(&mut self, frame: Frame<'_>, span: MessageSpan) -> SqlResult<()> {
@@ -364,7 +376,7 @@ impl Session {
         if let Some(retry) = retry {
             let reply =
                 receipt::find_missing_reply(&self.attachment, self.key, self.sequence, retry)?;
-            self.output.gate.record_receipt_lookup(self.attachment.database.get_last_lsn());
+            self.output.gate.record_detached_read(self.attachment.database.get_last_lsn());
             let outcome = if reply.is_some() { "committed" } else { "not_committed" };
             metrics::counter!("celldb_compute_resolved_requests_total", "outcome" => outcome)
                 .increment(1);

@@ -11,6 +11,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use super::Session;
 use super::commit::{Completion, Position};
 use super::statements::Command;
+use crate::parameters::prepare_simple_statement;
 use crate::rows::{Destination, Formats};
 
 impl Session {
@@ -70,18 +71,13 @@ impl Session {
         self.run_command(command, query, &mut Destination::new(Formats::All(Format::Text), true))
     }
 
-    /// Statements that differ only in their literals share a plan, whose parameters are returned.
     fn plan_unprepared(&mut self, text: &str) -> SqlResult<(Rc<Plan>, Vec<Value>)> {
         let (time_context, mut parameters) = (self.get_time_context(), Vec::new());
         let plan = self.compile_on_locked_schema(|session, catalog| {
             session.attachment.engine.run_preemptible(|| {
-                let plans = &session.shared.plans;
                 let plan;
-                (plan, parameters) = match plans.prepare_with_literals(text, catalog, &time_context)
-                {
-                    Some(query) => query,
-                    None => (plans.prepare(text, &[], catalog)?, Vec::new()),
-                };
+                (plan, parameters) =
+                    prepare_simple_statement(&session.shared.plans, text, catalog, &time_context)?;
                 Ok(plan)
             })
         })?;

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use celldb_protocol::session::{SavedStatement, StateChange};
@@ -14,6 +15,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
 use rustc_hash::FxHashMap;
 
 use crate::quotas::Quotas;
+use crate::reader::Backoff;
 
 /// The limit on a session's named statements, which its gateway holds too.
 const MAX_TABLE_BYTES: usize = 16 << 20;
@@ -95,13 +97,14 @@ impl Command {
 }
 
 pub struct PreparedStatement {
-    pub text: Box<str>,
+    pub text: Arc<str>,
     pub command: Command,
     /// See [`Plan::get_described_types`].
     pub parameter_types: Vec<Type>,
     pub description_hash: u64,
     /// The last plan. It is current while the catalog does not change.
     pub plan: RefCell<Option<Rc<Plan>>>,
+    pub backoff: Backoff,
 }
 
 impl PreparedStatement {
@@ -178,6 +181,7 @@ impl StatementTable {
                     .collect::<SqlResult<_>>()?,
                 description_hash: saved.description_hash,
                 plan: RefCell::default(),
+                backoff: Backoff::default(),
             };
             self.replace_entry(decode_utf8(&name)?, Some(Rc::new(statement)));
         }

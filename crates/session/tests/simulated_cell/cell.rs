@@ -2,8 +2,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
+use std::task::ready;
 use std::time::Duration;
 
 use celldb_config::CellSettings;
@@ -166,6 +168,7 @@ impl DatabaseDirectory for Directory {
 
 pub struct ComputeNode {
     engine: Engine,
+    options: EngineOptions,
     directory: Rc<Directory>,
     pub server: Rc<SessionServer>,
 }
@@ -183,12 +186,39 @@ impl ComputeNode {
         let server = SessionServer::new(Rc::clone(&directory) as _, &CellSettings::default());
         let task_server = Rc::clone(&server);
         spawn_local(async move { task_server.serve(Rc::new(endpoint), inbox).await });
-        let engine = Engine::new(options);
-        Rc::new(Self { engine, directory, server })
+        let engine = Engine::new(options.clone());
+        Rc::new(Self { engine, options, directory, server })
     }
 
     pub fn serve_database(&self, epoch: Epoch, log: Rc<dyn DatabaseLog>) {
         self.directory.served.replace(Some((epoch, self.engine.open_database(DATABASE, log))));
+    }
+
+    pub fn find_database(&self) -> Option<Database> {
+        self.directory.served.borrow().as_ref().map(|(_, database)| database.clone())
+    }
+
+    /// Runs readers for ever, as tasks of this thread. Each lasts for a random time, or until its
+    /// database is closed, and is paused at random.
+    async fn run_readers(self: Rc<Self>, environment: Rc<Environment>) {
+        loop {
+            sleep_millis(1).await;
+            let Some(database) = self.find_database() else { continue };
+            let (reader, sender) = self.server.attach_reader(&database);
+            let (sender_task, environment) = (spawn_local(sender), Rc::clone(&environment));
+            let interval_count = environment.choose(&[2, 50, 500]);
+            let mut reader = Box::pin(reader.run(self.options.clone()));
+            let mut pause = Box::pin(sleep_millis(0));
+            spawn_local(poll_fn(move |context| {
+                ready!(pause.as_mut().poll(context));
+                pause.set(sleep_millis(environment.choose(&[0, 0, 0, 0, 0, 1, 3, 20])));
+                reader.as_mut().poll(context)
+            }));
+            for _ in (0..interval_count).take_while(|_| !database.is_closed()) {
+                sleep_millis(10).await;
+            }
+            sender_task.abort();
+        }
     }
 
     fn serve_epoch(self: &Rc<Self>, epoch: Epoch, log: Rc<EpochLog>) {
@@ -235,6 +265,13 @@ impl SimulatedCell {
         };
         cell.get_owner().serve_epoch(cell.epoch.get(), cell.get_log());
         Rc::new(cell)
+    }
+
+    /// Makes readers answer look-ups from now on, whatever the load.
+    pub fn start_readers(&self) {
+        for node in &self.compute_nodes {
+            spawn_local(Rc::clone(node).run_readers(Rc::clone(&self.environment)));
+        }
     }
 
     pub fn get_owner_id(&self) -> NodeId {

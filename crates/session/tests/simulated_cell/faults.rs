@@ -14,6 +14,7 @@ use crate::cell::{
     COMPUTE_NODES, GATEWAYS, Mutation, SimulatedCell, get_seeds, simulate, sleep_millis,
 };
 use crate::client::{Client, Messages};
+use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 use crate::replicated_log::ReplicatedLog;
 
 const CLIENT_COUNT: usize = 6;
@@ -265,31 +266,47 @@ fn run_later(milliseconds: u64, action: impl FnOnce() + 'static) {
 }
 
 fn run_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
-    simulate(seed, mutation, async |cell| {
-        let inject_faults = async {
-            for _ in 0..FAULT_COUNT {
-                sleep_millis(cell.environment.draw_number(1..=250)).await;
-                inject_fault(&cell, cell.get_owner_id(), LAST_MODEL_FAULT);
-            }
-        };
-        run_clients(&cell, inject_faults).await
-    })
+    simulate(seed, mutation, run_on_model_log)
+}
+
+async fn run_on_model_log(cell: Rc<SimulatedCell>) -> Result<History, Violation> {
+    let inject_faults = async {
+        for _ in 0..FAULT_COUNT {
+            sleep_millis(cell.environment.draw_number(1..=250)).await;
+            inject_fault(&cell, cell.get_owner_id(), LAST_MODEL_FAULT);
+        }
+    };
+    run_clients(&cell, inject_faults).await
 }
 
 /// Like [`run_seed`], with the real log under the simulator's faults. Odd seeds use read leases.
 fn run_replicated_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
+    simulate(seed, mutation, async |cell| run_on_real_log(cell, seed).await)
+}
+
+/// Like [`run_seed`] for two seeds in four, and otherwise like [`run_replicated_seed`]. Readers
+/// answer the clients' reads.
+fn run_reader_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
     simulate(seed, mutation, async |cell| {
-        let log = ReplicatedLog::start(&cell, seed, seed % 2 == 1);
-        let inject_faults = async {
-            log.start_faults();
-            for _ in 0..FAULT_COUNT {
-                sleep_millis(cell.environment.draw_number(1..=500)).await;
-                inject_fault(&cell, cell.environment.choose(&COMPUTE_NODES), LAST_LINK_FAULT);
-            }
-            log.end_faults();
-        };
-        run_clients(&cell, inject_faults).await
+        cell.start_readers();
+        match seed % 4 < 2 {
+            true => run_on_model_log(cell).await,
+            false => run_on_real_log(cell, seed).await,
+        }
     })
+}
+
+async fn run_on_real_log(cell: Rc<SimulatedCell>, seed: u64) -> Result<History, Violation> {
+    let log = ReplicatedLog::start(&cell, seed, seed % 2 == 1);
+    let inject_faults = async {
+        log.start_faults();
+        for _ in 0..FAULT_COUNT {
+            sleep_millis(cell.environment.draw_number(1..=500)).await;
+            inject_fault(&cell, cell.environment.choose(&COMPUTE_NODES), LAST_LINK_FAULT);
+        }
+        log.end_faults();
+    };
+    run_clients(&cell, inject_faults).await
 }
 
 /// Reads through an idle owner that has been replaced. Random runs miss this case, because there a
@@ -383,7 +400,15 @@ fn every_client_learns_the_true_outcome_on_the_real_log() {
 }
 
 #[test]
+fn every_client_learns_the_true_outcome_with_readers() {
+    let counters = Counters::default();
+    counters.record(|| check_seeds(run_reader_seed));
+    counters.assert_reached(&[ANSWERED_LOOKUPS, DECLINED_LOOKUPS]);
+}
+
+#[test]
 fn a_seed_repeats_its_run() {
+    assert_eq!(run_reader_seed(1, None), run_reader_seed(1, None));
     assert_eq!(run_replicated_seed(1, None), run_replicated_seed(1, None));
     assert_eq!(run_seed(1, None), run_seed(1, None));
 }

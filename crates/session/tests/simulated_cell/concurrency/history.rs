@@ -104,7 +104,8 @@ fn parse_answers(summary: &str) -> Vec<Answer> {
     answers
 }
 
-pub async fn record_history(cell: &SimulatedCell) -> History {
+/// With `has_lookups`, clients also send single queries, and readers answer them.
+pub async fn record_history(cell: &SimulatedCell, has_lookups: bool) -> History {
     let environment = &cell.environment;
     let mut client = Client::connect(cell, 0).await;
     let summary = client.query(include_str!("schema.sql")).await;
@@ -115,8 +116,12 @@ pub async fn record_history(cell: &SimulatedCell) -> History {
         .filter(|_| environment.draw_number(1..=100) <= percent)
         .chain([3, 20])
         .collect();
+    if has_lookups {
+        cell.start_readers();
+    }
     let recorder = Recorder {
         cell,
+        lookups_per_transaction: if has_lookups { 2 } else { 0 },
         kinds,
         serializable_percent: environment.choose(&[0, 50, 100]),
         clock: Cell::new(0),
@@ -138,6 +143,7 @@ pub async fn record_history(cell: &SimulatedCell) -> History {
 
 struct Recorder<'a> {
     cell: &'a SimulatedCell,
+    lookups_per_transaction: usize,
     kinds: Vec<u64>,
     serializable_percent: u64,
     clock: Cell<u64>,
@@ -148,7 +154,11 @@ impl Recorder<'_> {
     async fn run_client(&self) {
         let environment = &self.cell.environment;
         let mut client = Client::connect(self.cell, environment.choose(&[0, 1])).await;
-        while self.transactions.borrow().len() < TRANSACTIONS_PER_SEED {
+        let transaction_count = TRANSACTIONS_PER_SEED * (1 + self.lookups_per_transaction);
+        while self.transactions.borrow().len() < transaction_count {
+            for _ in 0..self.lookups_per_transaction {
+                self.run_lookup(&mut client).await;
+            }
             let index = self.transactions.borrow().len();
             self.transactions.borrow_mut().push(Transaction::default());
             let is_serializable = environment.draw_number(1..=100) <= self.serializable_percent;
@@ -166,6 +176,30 @@ impl Recorder<'_> {
                 transaction.end_time.end = self.advance_clock();
             }
             self.transactions.borrow_mut()[index] = transaction;
+        }
+    }
+
+    async fn run_lookup(&self, client: &mut Client) {
+        let environment = &self.cell.environment;
+        let draw = || Operation::draw(environment, environment.draw_number(Operation::KINDS), 0);
+        let operation = std::iter::repeat_with(draw).flatten().find(Operation::is_query).unwrap();
+        let mut messages = Messages::new().query(&operation.format_sql());
+        let is_prepared = environment.choose(&[false, true]);
+        if is_prepared {
+            client.send(Messages::new().parse("", &operation.format_sql()).sync()).await;
+            messages = Messages::new().run_prepared("", &[]).sync();
+        }
+        let start_time = self.advance_clock();
+        let answer = parse_answers(&client.send(messages).await).remove(0);
+        // As in PostgreSQL, `ALTER COLUMN TYPE` invalidates a statement of an earlier request.
+        if !(is_prepared && answer == Answer::Error("0A000".into())) {
+            let end_time = start_time..self.advance_clock();
+            let statements = vec![Statement { operation, answer, time: end_time.clone() }];
+            self.transactions.borrow_mut().push(Transaction {
+                is_serializable: true,
+                statements,
+                end_time,
+            });
         }
     }
 

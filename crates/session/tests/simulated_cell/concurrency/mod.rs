@@ -7,18 +7,18 @@ mod history;
 mod model;
 mod operation;
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_engine::{EngineOptions, EscalationThresholds};
-use metrics_util::debugging::{DebugValue, DebuggingRecorder};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use self::history::{History, record_history};
 use crate::cell::{SimulatedCell, get_seeds, simulate_with_options};
+use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
 /// Each counts a path that is rare with the default thresholds.
 const RARE_PATH_COUNTERS: [&str; 6] = [
@@ -63,10 +63,10 @@ async fn advance_time_at_random_yields(cell: Rc<SimulatedCell>) {
     }
 }
 
-fn run_seed(seed: u64) -> History {
+fn run_seed(seed: u64, has_lookups: bool) -> History {
     simulate_with_options(seed, None, draw_options(seed), async |cell| {
         tokio::task::spawn_local(advance_time_at_random_yields(Rc::clone(&cell)));
-        record_history(&cell).await
+        record_history(&cell, has_lookups).await
     })
 }
 
@@ -101,14 +101,14 @@ fn format_trace(history: &History, failed_index: usize) -> String {
     lines.join("\n")
 }
 
-#[test]
-fn passes_seeds_of_concurrent_transactions() {
-    let recorder = DebuggingRecorder::new();
-    let mut counts = BTreeMap::<String, u64>::new();
-    for seed in get_seeds(0..80) {
+/// Checks the history of each seed, and that some seed has reached each of `counter_names`.
+fn check_seeds(seeds: Range<u64>, has_lookups: bool, counter_names: &[&str]) {
+    let counters = Counters::default();
+    let (mut transaction_count, mut commit_count) = (0, 0);
+    for seed in get_seeds(seeds) {
         // The test harness shows this only after a failure, which may be a panic in the engine.
         println!("seed {seed}");
-        let history = metrics::with_local_recorder(&recorder, || run_seed(seed));
+        let history = counters.record(|| run_seed(seed, has_lookups));
         if let Err((description, index)) = checker::check_history(&history) {
             panic!(
                 "seed {seed}, transaction {index}: {description}\n{}\n{:?}",
@@ -116,25 +116,27 @@ fn passes_seeds_of_concurrent_transactions() {
                 draw_options(seed)
             );
         }
-        *counts.entry("transactions".to_owned()).or_default() += history.transactions.len() as u64;
-        *counts.entry("commits".to_owned()).or_default() += history.commit_order.len() as u64;
+        transaction_count += history.transactions.len();
+        commit_count += history.commit_order.len();
     }
-    for (key, _, _, value) in recorder.snapshotter().snapshot().into_vec() {
-        if let DebugValue::Counter(count) = value
-            && RARE_PATH_COUNTERS.contains(&key.key().name())
-        {
-            counts.insert(key.key().name().to_owned(), count);
-        }
-    }
-    println!("{counts:?}");
-    for name in RARE_PATH_COUNTERS {
-        assert!(counts.get(name).is_some_and(|count| *count > 0), "no seed has reached {name}");
-    }
+    println!("{transaction_count} transactions, {commit_count} commits");
+    counters.assert_reached(counter_names);
+}
+
+#[test]
+fn passes_seeds_of_concurrent_transactions() {
+    check_seeds(0..80, false, &RARE_PATH_COUNTERS);
+}
+
+#[test]
+fn passes_seeds_with_lookups_on_a_reader() {
+    check_seeds(80..120, true, &[ANSWERED_LOOKUPS, DECLINED_LOOKUPS]);
 }
 
 #[test]
 fn equal_seeds_give_equal_histories() {
-    for seed in 0..3 {
-        assert!(format!("{:?}", run_seed(seed)) == format!("{:?}", run_seed(seed)), "seed {seed}");
+    for seed in 0..4 {
+        let format_history = || format!("{:?}", run_seed(seed, seed == 3));
+        assert!(format_history() == format_history(), "seed {seed}");
     }
 }

@@ -1,0 +1,139 @@
+//! Runs a reader thread for the busiest database, while the event loop is short of time.
+//!
+//! The thread applies each commit a second time and is woken once per turn of the event loop. A node
+//! with time to spare is cheaper without it, and a database with few requests at once is faster.
+
+use std::rc::Rc;
+
+use celldb_engine::{Database, EngineOptions, dedicate_thread};
+use celldb_event_loop::spawn_event_loop;
+use celldb_protocol::DatabaseId;
+use celldb_session::SessionServer;
+use tokio::task::JoinHandle;
+
+/// A reader starts at this load of the event loop and this many active sessions of one database.
+const START_LOAD: f32 = 0.6;
+const START_SESSION_COUNT: usize = 16;
+/// It stops after this many consecutive samples below half of either.
+const STOP_SAMPLE_COUNT: u32 = 20;
+
+/// The reader's page cache is this part of the node's, and comes on top of it.
+const CACHE_DIVISOR: usize = 4;
+/// A node for which that gives less has no memory to spare for second copies of pages.
+const MIN_CACHE_BYTES: usize = 32 << 20;
+const WORKING_MEMORY_BYTES: usize = 32 << 20;
+
+/// Decides which database has the reader.
+#[derive(Default)]
+struct ReaderPolicy {
+    database: Option<DatabaseId>,
+    quiet_sample_count: u32,
+}
+
+impl ReaderPolicy {
+    /// `busiest` is a database and the number of its active sessions.
+    fn handle_sample(&mut self, load: f32, busiest: Option<(DatabaseId, usize)>) {
+        let find_database = |min_load, min_session_count| {
+            let (database, session_count) = busiest?;
+            (load >= min_load && session_count >= min_session_count).then_some(database)
+        };
+        let is_needed = self.database == find_database(START_LOAD / 2.0, START_SESSION_COUNT / 2);
+        self.quiet_sample_count = if is_needed { 0 } else { self.quiet_sample_count + 1 };
+        if self.database.is_none() || self.quiet_sample_count >= STOP_SAMPLE_COUNT {
+            *self = Self {
+                database: find_database(START_LOAD, START_SESSION_COUNT),
+                quiet_sample_count: 0,
+            };
+        }
+    }
+}
+
+/// Dropping it ends the thread.
+struct RunningReader {
+    database: Database,
+    sender_task: JoinHandle<()>,
+}
+
+impl Drop for RunningReader {
+    fn drop(&mut self) {
+        self.sender_task.abort();
+    }
+}
+
+pub(crate) struct ReaderThread {
+    sessions: Rc<SessionServer>,
+    options: EngineOptions,
+    policy: ReaderPolicy,
+    reader: Option<RunningReader>,
+    /// Outlives `reader` by up to one batch.
+    thread: Option<std::thread::JoinHandle<()>>,
+}
+
+impl ReaderThread {
+    pub fn new(sessions: Rc<SessionServer>, node_options: EngineOptions) -> Self {
+        let options = EngineOptions {
+            page_cache_bytes: node_options.page_cache_bytes / CACHE_DIVISOR,
+            working_memory_bytes: WORKING_MEMORY_BYTES,
+            ..node_options
+        };
+        Self { sessions, options, policy: ReaderPolicy::default(), reader: None, thread: None }
+    }
+
+    /// Starts or stops the thread. `load` is the part of the time in which the event loop had work.
+    pub fn handle_load(&mut self, load: f32) {
+        if self.options.page_cache_bytes < MIN_CACHE_BYTES {
+            return;
+        }
+        let busiest = self.sessions.find_busiest_database();
+        self.policy.handle_sample(
+            load,
+            busiest.as_ref().map(|(database, count)| (database.get_id(), *count)),
+        );
+        let chosen_id = self.policy.database;
+        let is_chosen =
+            |database: &Database| chosen_id == Some(database.get_id()) && !database.is_closed();
+        self.reader.take_if(|reader| !is_chosen(&reader.database));
+        if self.thread.as_ref().is_none_or(|thread| thread.is_finished())
+            && let Some((database, _)) = busiest.filter(|(database, _)| is_chosen(database))
+        {
+            self.start_reader(database);
+        }
+    }
+
+    fn start_reader(&mut self, database: Database) {
+        let (reader, sender) = self.sessions.attach_reader(&database);
+        let (id, options) = (database.get_id(), self.options.clone());
+        let thread = spawn_event_loop("reader", async move || {
+            dedicate_thread(id);
+            reader.run(options).await;
+        });
+        self.thread = thread
+            .inspect_err(|error| tracing::warn!("cannot start the reader thread: {error}"))
+            .ok();
+        self.reader =
+            Some(RunningReader { database, sender_task: tokio::task::spawn_local(sender) });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follows_a_busy_database_on_a_busy_event_loop() {
+        let mut policy = ReaderPolicy::default();
+        let mut add_samples = |sample_count, load, database, session_count| {
+            for _ in 0..sample_count {
+                policy.handle_sample(load, Some((DatabaseId(database), session_count)));
+            }
+            policy.database.map(|database| database.0)
+        };
+        assert_eq!(add_samples(100, 0.5, 1, 100), None, "the event loop has time");
+        assert_eq!(add_samples(100, 1.0, 1, 4), None, "few closed-loop clients");
+        assert_eq!(add_samples(1, 0.7, 1, 100), Some(1));
+        assert_eq!(add_samples(100, 0.4, 1, 10), Some(1), "the reader has lowered the load");
+        assert_eq!(add_samples(STOP_SAMPLE_COUNT - 1, 0.7, 2, 100), Some(1));
+        assert_eq!(add_samples(1, 0.7, 2, 100), Some(2));
+        assert_eq!(add_samples(STOP_SAMPLE_COUNT, 0.2, 2, 100), None);
+    }
+}

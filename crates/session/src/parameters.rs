@@ -1,0 +1,47 @@
+//! The parameter values of a statement: those of a Bind, or the literals of a Query.
+
+use std::rc::Rc;
+
+use celldb_postgres_wire::Format;
+use celldb_postgres_wire::frontend::Bind;
+use celldb_sql::catalog::Catalog;
+use celldb_sql::{Plan, PlanCache};
+use celldb_sql_types::{
+    FixedTimeContext, SqlResult, Type, Value, decode_utf8, parse_binary, parse_text,
+};
+
+/// `find_object` returns the OID for the text of a `regclass` or a similar type.
+pub fn decode_parameters(
+    bind: Bind<'_>,
+    types: &[Type],
+    time_context: &FixedTimeContext,
+    mut find_object: impl FnMut(&str, Type) -> SqlResult<u32>,
+) -> SqlResult<Vec<Value>> {
+    let mut parameters = Vec::with_capacity(types.len());
+    for (index, (value, &data_type)) in bind.list_values().zip(types).enumerate() {
+        parameters.push(match (value, bind.parameter_formats.get_format(index)) {
+            (None, _) => Value::Null,
+            (Some(bytes), Format::Text) if data_type.is_object_id() && data_type != Type::Oid => {
+                Value::Int(find_object(decode_utf8(bytes)?, data_type)?.into())
+            }
+            (Some(bytes), Format::Text) => {
+                parse_text(decode_utf8(bytes)?, data_type, time_context)?
+            }
+            (Some(bytes), Format::Binary) => parse_binary(bytes, data_type)?,
+        });
+    }
+    Ok(parameters)
+}
+
+/// Statements that differ only in their literals share a plan, whose parameters are returned.
+pub fn prepare_simple_statement(
+    plans: &PlanCache,
+    text: &str,
+    catalog: &Rc<Catalog>,
+    time_context: &FixedTimeContext,
+) -> SqlResult<(Rc<Plan>, Vec<Value>)> {
+    match plans.prepare_with_literals(text, catalog, time_context) {
+        Some(query) => Ok(query),
+        None => Ok((plans.prepare(text, &[], catalog)?, Vec::new())),
+    }
+}

@@ -1,0 +1,73 @@
+//! Passes a session's look-ups to the [reader](crate::reader).
+
+use std::rc::Rc;
+
+use celldb_engine::SessionContext;
+use celldb_engine::follower::QuerySettings;
+use celldb_protocol::session::Phase;
+use tokio::sync::oneshot;
+
+use super::statements::PreparedStatement;
+use super::{Job, Session};
+use crate::reader::{Answer, Backoff, Lookup, LookupMessages, StatementSource};
+
+impl Session {
+    /// Returns whether the reader has answered `job`. Otherwise the client can see no change.
+    pub(super) async fn try_delegate_job(&mut self, job: &Job) -> bool {
+        let Some((statement, receiver)) = self.submit_lookup(job) else { return false };
+        let answer = receiver.await;
+        self.get_backoff(statement.as_deref()).record_attempt(answer.is_ok());
+        let Ok(Answer { output, visible_lsn }) = answer else { return false };
+
+        self.output.buffer = output;
+        self.output.begin_request(job.arrival_round, None);
+        self.output.gate.record_detached_read(visible_lsn);
+        if statement.is_none() {
+            self.statements.remove("", &mut self.output.progress.changes);
+        }
+        self.write_ready_for_query();
+        self.output.progress.message_offset = job.data.len() as u32;
+        self.finish_request();
+        true
+    }
+
+    /// Also returns the prepared statement of the look-up, if it has one.
+    fn submit_lookup(
+        &self,
+        job: &Job,
+    ) -> Option<(Option<Rc<PreparedStatement>>, oneshot::Receiver<Answer>)> {
+        let reader = self.shared.reader.borrow().upgrade()?;
+        let is_ready = self.is_idle() && self.output.progress.phase == Phase::Ready;
+        let is_ordinary = job.restoration.is_none() && !job.is_refused;
+        if !(is_ready && is_ordinary && reader.accepts_lookup(&self.attachment.database)) {
+            return None;
+        }
+        let statement = match LookupMessages::from_request(&job.data)? {
+            LookupMessages::Simple(_) => None,
+            LookupMessages::Prepared { bind, .. } => {
+                let statement = self.statements.get_statement(bind.statement).ok();
+                Some(statement.filter(|statement| statement.is_plain_query())?)
+            }
+        };
+        if !self.get_backoff(statement.as_deref()).try_attempt() {
+            return None;
+        }
+        let receiver = reader.submit_lookup(Lookup {
+            request: job.data.clone(),
+            statement: statement.as_ref().map(|statement| StatementSource {
+                text: statement.text.clone(),
+                parameter_types: statement.parameter_types.clone(),
+                description_hash: statement.description_hash,
+            }),
+            settings: QuerySettings {
+                time_zone: self.context.get_time_zone(),
+                searches_user_schema: self.context.searches_user_schema(),
+            },
+        });
+        Some((statement, receiver))
+    }
+
+    fn get_backoff<'a>(&'a self, statement: Option<&'a PreparedStatement>) -> &'a Backoff {
+        statement.map_or(&self.simple_query_backoff, |statement| &statement.backoff)
+    }
+}
