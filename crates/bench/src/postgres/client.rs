@@ -45,12 +45,20 @@ impl Default for ClientOptions {
     }
 }
 
+/// The hosts that the clients of one pool use.
+struct PoolHosts {
+    /// For each host, the one to which the clients that started on it have moved.
+    current_indexes: Vec<Cell<usize>>,
+    /// The host on which the next client starts.
+    next_index: Cell<usize>,
+}
+
 /// A connection that reopens on demand, and moves to the URL's next host after it fails.
 pub struct Client {
     url: Rc<DatabaseUrl>,
     options: ClientOptions,
-    /// The host to use, shared by all clients of a pool.
-    host_index: Rc<Cell<usize>>,
+    hosts: Rc<PoolHosts>,
+    first_host_index: usize,
     /// The open connection and the index of its host.
     connection: Option<(Connection, usize)>,
 }
@@ -58,14 +66,23 @@ pub struct Client {
 impl Client {
     /// Creates a client that first tries host `host_index` modulo the number of hosts.
     pub fn new(url: &DatabaseUrl, host_index: usize, options: ClientOptions) -> Self {
-        let host_index = Rc::new(Cell::new(host_index % url.addresses.len()));
-        Self { url: Rc::new(url.clone()), options, host_index, connection: None }
+        let first_host_index = host_index % url.addresses.len();
+        let hosts = Rc::new(PoolHosts {
+            current_indexes: (0..url.addresses.len()).map(Cell::new).collect(),
+            next_index: Cell::new(first_host_index),
+        });
+        Self { url: Rc::new(url.clone()), options, hosts, first_host_index, connection: None }
     }
 
-    /// Creates a client of the same pool: when either leaves a host, the other leaves it too.
+    /// Creates a client of the same pool. Clients start on the hosts in turn if the URL asks for
+    /// balancing, and those that started on the same host leave it together.
     pub fn create_sibling(&self, options: ClientOptions) -> Self {
-        let (url, host_index) = (self.url.clone(), self.host_index.clone());
-        Self { url, options, host_index, connection: None }
+        let (url, hosts) = (self.url.clone(), self.hosts.clone());
+        let first_host_index = hosts.next_index.get();
+        hosts
+            .next_index
+            .set((first_host_index + usize::from(url.balances_hosts)) % url.addresses.len());
+        Self { url, options, hosts, first_host_index, connection: None }
     }
 
     /// Returns the open connection, or makes one attempt to open one.
@@ -76,7 +93,7 @@ impl Client {
             self.leave_host(*index);
             self.connection = None;
         }
-        let index = self.host_index.get();
+        let index = self.get_host_index().get();
         let connection = match self.connection.take() {
             Some((connection, open_index)) if open_index == index => connection,
             _ => Box::pin(open_connection(&self.url.addresses[index], &self.url, &self.options))
@@ -100,9 +117,17 @@ impl Client {
         self.connection = None;
     }
 
+    pub fn get_first_address(&self) -> &str {
+        &self.url.addresses[self.first_host_index]
+    }
+
+    fn get_host_index(&self) -> &Cell<usize> {
+        &self.hosts.current_indexes[self.first_host_index]
+    }
+
     fn leave_host(&self, failed_index: usize) {
-        if self.host_index.get() == failed_index {
-            self.host_index.set((failed_index + 1) % self.url.addresses.len());
+        if self.get_host_index().get() == failed_index {
+            self.get_host_index().set((failed_index + 1) % self.url.addresses.len());
         }
     }
 }
@@ -141,5 +166,25 @@ pub async fn retry_errors_until<T>(
         }
         tokio::time::sleep(backoff.mul_f64(rand::random())).await;
         backoff = MAX_BACKOFF.min(backoff * 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the hosts of four clients, after the first one's has failed.
+    fn list_hosts_after_failure(query: &str) -> [usize; 4] {
+        let url = format!("postgres://ann@zero,one,two/shop{query}").parse().unwrap();
+        let prototype = Client::new(&url, 1, ClientOptions::default());
+        let clients = [(); 4].map(|()| prototype.create_sibling(ClientOptions::default()));
+        clients[0].leave_host(1);
+        clients.map(|client| client.get_host_index().get())
+    }
+
+    #[test]
+    fn spreads_a_pool_over_hosts_only_on_request() {
+        assert_eq!(list_hosts_after_failure(""), [2, 2, 2, 2]);
+        assert_eq!(list_hosts_after_failure("?load_balance_hosts=random"), [2, 2, 0, 2]);
     }
 }

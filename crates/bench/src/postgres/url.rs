@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_rustls::TlsConnector;
 
 use super::tls;
@@ -17,6 +17,8 @@ const DEFAULT_PORT: u16 = 5432;
 pub struct DatabaseUrl {
     /// One `host:port` per gateway or server. Never empty.
     pub addresses: Vec<String>,
+    /// Whether `load_balance_hosts` is `random`, which spreads a pool over `addresses`.
+    pub balances_hosts: bool,
     pub database: String,
     pub user: String,
     pub password: Vec<u8>,
@@ -48,6 +50,7 @@ impl FromStr for DatabaseUrl {
         ensure!(!addresses.is_empty(), "the URL has no host");
         Ok(Self {
             addresses,
+            balances_hosts: config.get_load_balance_hosts() == LoadBalanceHosts::Random,
             database: config.get_dbname().unwrap_or(user).to_owned(),
             user: user.to_owned(),
             password: config.get_password().unwrap_or_default().to_vec(),

@@ -59,6 +59,7 @@ impl Recorder {
     pub fn finish_request(
         &self,
         tenant: &Tenant,
+        uses_dark_gateway: bool,
         request: Request,
         result: Result<(), QueryError>,
     ) {
@@ -68,7 +69,7 @@ impl Recorder {
         for (statistics, includes_latency) in [(&self.interval, true), (&self.total, is_measured)] {
             let statistics = &mut *statistics.borrow_mut();
             if includes_latency {
-                let latencies = match tenant.uses_dark_gateway {
+                let latencies = match uses_dark_gateway {
                     true => &mut statistics.dark_gateway_latencies,
                     false => &mut statistics.latencies,
                 };

@@ -17,8 +17,8 @@ use crate::postgres::{Client, ClientOptions, Connection, DatabaseUrl, QueryError
 
 pub struct Tenant {
     pub name: String,
-    /// Whether this tenant's clients start on a gateway of the zone that goes dark.
-    pub uses_dark_gateway: bool,
+    /// The gateways of the zone that goes dark.
+    dark_gateways: Vec<String>,
     /// The scheduled time of the last payment that succeeded.
     pub last_payment_offset: Cell<Option<Duration>>,
     model: RefCell<TenantModel>,
@@ -51,7 +51,7 @@ impl Tenant {
         };
         Self {
             name: url.database.clone(),
-            uses_dark_gateway: dark_gateways.contains(&url.addresses[host_index]),
+            dark_gateways: dark_gateways.to_vec(),
             last_payment_offset: Cell::new(None),
             model: RefCell::new(TenantModel::new(dataset)),
             prototype: Client::new(url, host_index, client_options),
@@ -120,6 +120,8 @@ impl Tenant {
     }
 
     async fn serve_queue(self: Rc<Self>, mut client: Client, recorder: Rc<Recorder>) {
+        let uses_dark_gateway =
+            self.dark_gateways.iter().any(|address| address == client.get_first_address());
         // A failure here is repeated, and counted, by the first request.
         let _ = client.connect().await;
         // A pool shrinks only once its backlog is gone.
@@ -137,7 +139,7 @@ impl Tenant {
                 Err(QueryError::WrongAnswer(_)) => client.disconnect(),
                 _ => {}
             }
-            recorder.finish_request(&self, request, result);
+            recorder.finish_request(&self, uses_dark_gateway, request, result);
         }
         self.pool_size.update(|size| size - 1);
     }

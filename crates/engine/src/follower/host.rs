@@ -128,7 +128,9 @@ impl Host for FollowerHost {
         self.decline_query()
     }
 
-fn get_last_sequence_id(&self) -> Option<u32> { self.decline_with_default() }
+    fn get_last_sequence_id(&self) -> Option<u32> {
+        self.decline_with_default()
+    }
 
     fn get_session_sequence_value(&self, _: &Sequence) -> Option<i64> {
         self.decline_with_default()

@@ -64,7 +64,7 @@ impl Reader {
         while let Some(Batch { update, lookups, reply }) = self.batches.recv().await {
             follower.apply_update(update);
             let mut outputs = Vec::with_capacity(lookups.len());
-let deadline = Instant::now() + BATCH_TIME_SLICE;
+            let deadline = Instant::now() + BATCH_TIME_SLICE;
             for lookup in lookups.into_iter().take_while(|_| Instant::now() < deadline) {
                 let (settings, plans) = (lookup.settings.clone(), Rc::clone(&plans));
                 outputs.push(
