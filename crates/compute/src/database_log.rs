@@ -105,7 +105,6 @@ impl DatabaseLog for DatabaseLogHandle {
 
     /// After the epoch has ended the value does not matter, because no wait succeeds.
     fn get_round(&self) -> Round {
-        self.group_log.client.pacer.record_request(self.database);
         let get_round = |writer: &mut Writer| match self.group_log.client.uses_leases {
             true => writer.get_leased_round(read_lease_clock()),
             false => writer.get_next_round(),

@@ -1,12 +1,13 @@
 //! The task that connects the [`Owner`](celldb_replication::Owner) to sockets and timers.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use anyhow::Context;
-use celldb_event_loop::{BATCH_PERIOD, Schedule};
+use celldb_event_loop::{Phase, Schedule, adapt_to_load};
+use celldb_protocol::GroupId;
 use celldb_protocol::heartbeat::Heartbeat;
-use celldb_protocol::log::LogMessage;
+use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::map::Role;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{HEARTBEAT_TICKS, Message, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
@@ -45,7 +46,7 @@ impl Driver {
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
-        let mut schedule = Schedule::new(TICK_INTERVAL, Duration::ZERO)?;
+        let mut schedule = Schedule::new(TICK_INTERVAL, Phase::COMPUTE)?;
         loop {
             tokio::select! {
                 biased;
@@ -76,21 +77,26 @@ impl Driver {
 
     /// Sends a round if one is needed and due.
     fn send_round(&self, schedule: &mut Schedule) {
-        let (mut owner, pacer) = (self.client.borrow_owner(), &self.client.pacer);
-        if owner.list_writers().any(|(_, writer)| writer.needs_flush()) {
-            // An early round would take time from a saturated node's backlog, and shorten nothing.
-            let is_batching = pacer.is_batching() || self.sessions.is_saturated();
-            if !schedule.try_start_batch(is_batching.then_some(BATCH_PERIOD)) {
-                return;
-            }
+        let mut owner = self.client.borrow_owner();
+        let is_needed = owner.list_writers().any(|(_, writer)| writer.needs_flush());
+        if self.client.pacer.try_start_round(is_needed, || self.sessions.is_saturated(), schedule) {
             owner.flush(&mut self.client.borrow_outbox());
         }
-        pacer.clear_waiters();
+    }
+
+    fn update_batching(&self) {
+        let load = adapt_to_load(Phase::COMPUTE);
+        self.client.pacer.set_load(load);
+        // The owner's probes leave in the same tick, and so in the same packets.
+        let report = LogMessage { group: GroupId::MAP, body: LogBody::ThinkTime(load.think_time) };
+        for log_node in self.client.get_map().list_nodes(Role::Log) {
+            self.log_channel.0.send(log_node, &report);
+        }
     }
 
     fn tick(&mut self, tick_count: u64) -> Option<()> {
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
-            self.client.pacer.update_concurrency();
+            self.update_batching();
             self.publish_problems();
         }
         let (mut owner, mut outbox) = (self.client.borrow_owner(), self.client.borrow_outbox());

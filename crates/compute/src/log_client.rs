@@ -48,7 +48,7 @@ impl LogClient {
     }
 
     pub fn request_round(&self) {
-        if self.pacer.record_waiter() {
+        if !self.pacer.is_round_deferred() {
             self.wake_driver();
         }
     }

@@ -1,13 +1,17 @@
 //! Single-threaded event loops, and when they wake up.
 
-mod coalescing;
 mod idle_time;
+mod load_meter;
+mod policy;
 mod schedule;
 mod threads;
 mod timer;
+mod waiting;
 
-pub use coalescing::{ConcurrencyMeter, set_coalescing};
 pub use idle_time::get_idle_time;
-pub use schedule::{BATCH_PERIOD, Schedule, compute_delay};
+pub use load_meter::{ThinkTimer, adapt_to_load, record_request};
+pub use policy::{Load, MAX_BATCH_PERIOD, POLLS_PER_BATCH};
+pub use schedule::{Phase, Schedule, compute_delay};
 pub use threads::{build_runtime, run_on_event_loop, spawn_event_loop};
 pub use timer::PreciseTimer;
+pub use waiting::stop_spinning;

@@ -1,4 +1,4 @@
-//! The cell-wide schedule of ticks, quorum rounds and group commits.
+//! The cell-wide schedule of ticks, polls, quorum rounds and group commits.
 //!
 //! Nodes derive it from the wall clock, so all compute nodes send their rounds together, and each
 //! log node then stores them with one `fdatasync`. Clocks that disagree cost some latency and
@@ -7,20 +7,38 @@
 use std::io;
 use std::time::{Duration, Instant, SystemTime};
 
-use crate::PreciseTimer;
+use crate::{MAX_BATCH_PERIOD, PreciseTimer};
 
-/// The interval of rounds and of group commits, while a node batches them.
-pub const BATCH_PERIOD: Duration = Duration::from_millis(2);
 /// The usual bound on the time between a reading of the wall clock and one of [`Instant`].
 const MAX_CLOCK_JITTER: Duration = Duration::from_micros(100);
 /// A tick that is later than this is logged.
 const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
 
+/// When a role acts within each period: once the messages of the role before it have arrived.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Phase {
+    offset: Duration,
+}
+
+impl Phase {
+    pub const COMPUTE: Self = Self { offset: Duration::ZERO };
+    /// Halfway between two polls of the compute nodes.
+    pub const GATEWAY: Self = Self { offset: Duration::from_micros(250) };
+    /// As late as a reply still reaches the next poll of the compute nodes.
+    pub const LOG: Self = Self { offset: Duration::from_micros(375) };
+
+    /// Returns the first time with this phase in `period` that is more than `min_delay` away.
+    pub(crate) fn find_next_time(self, period: Duration, min_delay: Duration) -> Instant {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Instant::now() + compute_delay(unix_time.saturating_sub(self.offset), period, min_delay)
+    }
+}
+
 /// Wakes an event loop for its ticks and for its next batch, with one timer.
 pub struct Schedule {
     timer: PreciseTimer,
     tick_interval: Duration,
-    offset: Duration,
+    phase: Phase,
     tick_count: u64,
     next_tick_at: Instant,
     next_batch_at: Instant,
@@ -29,14 +47,13 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Ticks and batches are due `offset` after each multiple of their period. `tick_interval`
-    /// should be a multiple of 2 ms, so that a tick shares a batch's wake-up.
-    pub fn new(tick_interval: Duration, offset: Duration) -> io::Result<Self> {
+    /// `tick_interval` should be a multiple of 2 ms, so that a tick shares a batch's wake-up.
+    pub fn new(tick_interval: Duration, phase: Phase) -> io::Result<Self> {
         let (timer, now) = (PreciseTimer::new()?, Instant::now());
         Ok(Self {
             timer,
             tick_interval,
-            offset,
+            phase,
             tick_count: 0,
             next_tick_at: now,
             next_batch_at: now,
@@ -52,7 +69,7 @@ impl Schedule {
         self.timer.sleep_until(deadline).await?;
         self.is_batch_waiting = false;
         // Both deadlines are computed from separate clock readings, and may differ by their jitter.
-        let tick_time = Instant::now() + BATCH_PERIOD / 4;
+        let tick_time = Instant::now() + MAX_BATCH_PERIOD / 4;
         let Some(delay) = tick_time.checked_duration_since(self.next_tick_at) else {
             return Ok(None);
         };
@@ -63,7 +80,8 @@ impl Schedule {
         // A step of the wall clock may lengthen an interval but not shorten one, since leases count ticks.
         let earliest_time = self.next_tick_at + self.tick_interval - MAX_CLOCK_JITTER;
         let min_delay = earliest_time.saturating_duration_since(Instant::now());
-        self.next_tick_at = self.get_next_time(self.tick_interval, min_delay.max(BATCH_PERIOD / 2));
+        self.next_tick_at =
+            self.phase.find_next_time(self.tick_interval, min_delay.max(MAX_BATCH_PERIOD / 2));
         self.tick_count += 1;
         Ok(Some(self.tick_count))
     }
@@ -73,15 +91,10 @@ impl Schedule {
     pub fn try_start_batch(&mut self, period: Option<Duration>) -> bool {
         self.is_batch_waiting = period.is_some() && Instant::now() < self.next_batch_at;
         if !self.is_batch_waiting {
-            let period = period.unwrap_or(BATCH_PERIOD);
-            self.next_batch_at = self.get_next_time(period, period / 8);
+            let period = period.unwrap_or(MAX_BATCH_PERIOD);
+            self.next_batch_at = self.phase.find_next_time(period, period / 8);
         }
         !self.is_batch_waiting
-    }
-
-    fn get_next_time(&self, period: Duration, min_delay: Duration) -> Instant {
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Instant::now() + compute_delay(unix_time.saturating_sub(self.offset), period, min_delay)
     }
 }
 

@@ -7,22 +7,21 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::task::LocalSet;
 
-use crate::coalescing::{sleep_until_next_period, start_period};
 use crate::idle_time::{end_idle_period, start_idle_period};
+use crate::waiting::{begin_wait, end_wait};
 
-/// Returns a single-threaded runtime that honours [`set_coalescing`](crate::set_coalescing).
+/// Returns a single-threaded runtime that waits as [`adapt_to_load`](crate::adapt_to_load) decides.
 pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(|| {
             let now = Instant::now();
             start_idle_period(now);
-            sleep_until_next_period(now);
+            begin_wait(now);
         })
         .on_thread_unpark(|| {
-            let now = Instant::now();
-            end_idle_period(now);
-            start_period(now);
+            end_idle_period(Instant::now());
+            end_wait();
         })
         .build()
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_config::CellSettings;
-use celldb_event_loop::{ConcurrencyMeter, set_coalescing};
+use celldb_event_loop::{Phase, adapt_to_load};
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
@@ -30,9 +30,6 @@ use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, ExportedSession, Multiplexer, MultiplexerOptions};
 use crate::quotas::Quotas;
 use crate::throttle::RequestThrottle;
-
-/// Wake-ups are coalesced from this many sessions with a request in one tick.
-const MIN_CONCURRENT_SESSION_COUNT: usize = 128;
 
 /// A session in the tables of the gateway.
 pub struct Registration {
@@ -58,7 +55,6 @@ pub struct Gateway {
     pub ticks: Notify,
     multiplexer: RefCell<Multiplexer>,
     clients: RefCell<ClientTable>,
-    active_sessions: ConcurrencyMeter,
     request_counter: metrics::Counter,
 }
 
@@ -81,7 +77,6 @@ impl Gateway {
             multiplexer: RefCell::new(Multiplexer::new(options)),
             clients: RefCell::new(ClientTable::new(settings)),
             sender,
-            active_sessions: ConcurrencyMeter::default(),
             request_counter: metrics::counter!("celldb_gateway_requests_total"),
         }
     }
@@ -130,7 +125,7 @@ impl Gateway {
     }
 
     pub fn handle_tick(&self) {
-        set_coalescing(self.active_sessions.take_count() >= MIN_CONCURRENT_SESSION_COUNT);
+        adapt_to_load(Phase::GATEWAY);
         let held_count = self.update_multiplexer(Multiplexer::handle_tick);
         metrics::gauge!("celldb_gateway_held_requests").set(held_count as f64);
         self.clients.borrow().publish_usage();
@@ -255,7 +250,6 @@ impl Gateway {
 
     pub fn submit_request(&self, id: SessionId, data: Bytes) {
         self.request_counter.increment(1);
-        self.active_sessions.record_activity(id.0);
         self.update_multiplexer(|multiplexer| multiplexer.submit_request(id, data));
     }
 

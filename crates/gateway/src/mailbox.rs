@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
+use celldb_event_loop::ThinkTimer;
+
 use crate::multiplexer::Delivery;
 
 /// A single-threaded channel. Unlike tokio's, it reuses one slot for request after request, which
@@ -15,10 +17,12 @@ pub struct Mailbox {
     deliveries: RefCell<VecDeque<Delivery>>,
     receiver: Cell<Option<Waker>>,
     request_number: Cell<u64>,
+    think_timer: ThinkTimer,
 }
 
 impl Mailbox {
     pub fn push(&self, delivery: Delivery) {
+        self.think_timer.record_reply();
         self.deliveries.borrow_mut().push_back(delivery);
         if let Some(waker) = self.receiver.take() {
             waker.wake();
@@ -27,6 +31,7 @@ impl Mailbox {
 
     /// Counts input that the connection passes on, so that a cancellation can name its request.
     pub fn record_request(&self) {
+        self.think_timer.record_request();
         self.request_number.update(|number| number + 1);
     }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
-use celldb_event_loop::{BATCH_PERIOD, ConcurrencyMeter, Schedule};
+use celldb_event_loop::{Phase, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
-use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::log::LogMessage;
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{
@@ -17,17 +17,10 @@ use celldb_transport::{Channel, Event, Network, Receiver, Sender, set_problem};
 use tokio::sync::mpsc;
 
 use crate::free_space::FreeSpaceMonitor;
+use crate::pacing::FlushPacer;
 use crate::page_thread::PageThread;
 use crate::worker::Worker;
 
-/// How long after the rounds of the compute nodes a batched group commit starts.
-const FLUSH_OFFSET: Duration = Duration::from_micros(500);
-/// The interval of batched group commits while a log node is down. A commit may then need every
-/// remaining replica, so a round that has missed its group commit must not wait for a whole period.
-const DEGRADED_FLUSH_PERIOD: Duration = Duration::from_micros(500);
-/// Group commits are spaced out from this many groups with requests per heartbeat
-/// interval. See `journal/batching.md`.
-const MIN_ACTIVE_GROUP_COUNT: usize = 24;
 /// Every restart causes shorter problems.
 const MIN_PROBLEM_DURATION: Duration = Duration::from_secs(3);
 /// A group's old records are scattered, and each thread reads one at a time.
@@ -52,8 +45,7 @@ pub(crate) struct Driver {
     maintenance_worker: Worker<MaintenanceJob>,
     read_workers: Worker<LogRead>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
-    active_groups: ConcurrencyMeter,
-    flush_period: Option<Duration>,
+    pacer: FlushPacer,
     problem_start_times: BTreeMap<&'static str, Instant>,
 }
 
@@ -66,6 +58,7 @@ impl Driver {
     ) -> io::Result<Self> {
         let (flush_results, job_results) = mpsc::unbounded_channel();
         let (maintenance_results, read_results) = (flush_results.clone(), flush_results.clone());
+        let event_loop = std::thread::current();
         Ok(Self {
             server,
             output: LogServerOutput::default(),
@@ -77,6 +70,8 @@ impl Driver {
             free_space,
             flush_worker: Worker::start("flush", move |job: FlushJob| {
                 flush_results.send(JobResult::Flush(job.run())).ok();
+                // Commits do not wait for the next poll.
+                event_loop.unpark();
             })?,
             maintenance_worker: Worker::start("maintenance", move |job: MaintenanceJob| {
                 maintenance_results.send(JobResult::Maintenance(job.run())).ok();
@@ -89,14 +84,13 @@ impl Driver {
                 },
             )?,
             job_results,
-            active_groups: ConcurrencyMeter::default(),
-            flush_period: None,
+            pacer: FlushPacer::default(),
             problem_start_times: BTreeMap::new(),
         })
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
-        let mut schedule = Schedule::new(TICK_INTERVAL, FLUSH_OFFSET)?;
+        let mut schedule = Schedule::new(TICK_INTERVAL, Phase::LOG)?;
         loop {
             let mut due_tick = None;
             tokio::select! {
@@ -114,35 +108,57 @@ impl Driver {
                 events = self.page_thread.receive_events() => {
                     events?.into_iter().try_for_each(|event| self.server.handle_page_event(event))?;
                 }
-                event = self.log_channel.1.recv() => deliver_events(&mut self.server, event, &mut self.log_channel.1, |message| {
-                    if matches!(&message.body, LogBody::Append(append) if !append.records.is_empty()) {
-                        self.active_groups.record_activity(message.group.0.into());
-                    }
-                    Message::Log(message)
-                }),
-                event = self.map_channel.1.recv() => deliver_events(&mut self.server, event, &mut self.map_channel.1, Message::Map),
-                event = self.page_channel.1.recv() => deliver_events(&mut self.server, event, &mut self.page_channel.1, Message::Transfer),
+                event = self.log_channel.1.recv() => self.handle_event(event, Message::Log),
+                event = self.map_channel.1.recv() => self.handle_event(event, Message::Map),
+                event = self.page_channel.1.recv() => self.handle_event(event, Message::Transfer),
             }
+            self.handle_queued_events();
             self.server.set_page_backlog(self.page_thread.has_backlog());
             if let Some(tick_count) = due_tick {
                 self.tick(tick_count)?;
             }
             self.process_output(due_tick.is_some());
-            if self.server.needs_flush()
-                && schedule.try_start_batch(self.flush_period)
-                && let Some(job) = self.server.start_flush()
-            {
-                self.flush_worker.submit_job(job);
+            if self.server.needs_flush() && schedule.try_start_batch(self.pacer.get_period()) {
+                self.start_flush().await;
             }
+        }
+    }
+
+    async fn start_flush(&mut self) {
+        // The connections' tasks read the rounds that have arrived, which then share this flush.
+        tokio::task::yield_now().await;
+        self.handle_queued_events();
+        self.process_output(false);
+        if let Some(job) = self.server.start_flush() {
+            self.flush_worker.submit_job(job);
+        }
+    }
+
+    fn handle_queued_events(&mut self) {
+        while let Some(event) = self.log_channel.1.try_recv() {
+            self.handle_event(event, Message::Log);
+        }
+        while let Some(event) = self.map_channel.1.try_recv() {
+            self.handle_event(event, Message::Map);
+        }
+        while let Some(event) = self.page_channel.1.try_recv() {
+            self.handle_event(event, Message::Transfer);
+        }
+        self.pacer.end_turn();
+    }
+
+    /// The protocol repairs lost messages by itself, so a disconnection needs no action.
+    fn handle_event<M>(&mut self, event: Event<M>, wrap: fn(M) -> Message) {
+        if let Event::Message(sender, message) = event {
+            let message = wrap(message);
+            self.pacer.record_message(sender, &message);
+            self.server.handle_message(sender, message);
         }
     }
 
     fn tick(&mut self, tick_count: u64) -> anyhow::Result<()> {
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
-            let period =
-                if self.server.has_silent_peer() { DEGRADED_FLUSH_PERIOD } else { BATCH_PERIOD };
-            self.flush_period =
-                (self.active_groups.take_count() >= MIN_ACTIVE_GROUP_COUNT).then_some(period);
+            self.pacer.update_period(self.server.has_silent_peer());
             self.free_space.update_server(&mut self.server)?;
             self.publish_problems();
         }
@@ -175,21 +191,6 @@ impl Driver {
                 Message::Heartbeat(message) => self.heartbeat_channel.0.send(recipient, &message),
                 Message::Map(message) => self.map_channel.0.send(recipient, &message),
             }
-        }
-    }
-}
-
-/// Delivers `first_event` and those queued in `receiver`, so that they share one group commit. The
-/// protocol repairs lost messages by itself, so a disconnection needs no action.
-fn deliver_events<M: celldb_transport::Message>(
-    server: &mut LogServer,
-    first_event: Event<M>,
-    receiver: &mut Receiver<M>,
-    wrap: impl Fn(M) -> Message,
-) {
-    for event in std::iter::successors(Some(first_event), |_| receiver.try_recv()) {
-        if let Event::Message(sender, message) = event {
-            server.handle_message(sender, wrap(message));
         }
     }
 }

@@ -8,6 +8,7 @@ mod driver;
 mod emergency_space;
 mod free_space;
 mod identity;
+mod pacing;
 mod page_thread;
 mod waiting_disk;
 mod worker;

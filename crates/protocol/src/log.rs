@@ -77,6 +77,9 @@ pub enum LogBody {
         sent_at: u64,
         flush_ms: u32,
     },
+    /// The mean think time of the sender's clients, whatever the group. It bounds the delays with
+    /// which a log node batches the sender's requests.
+    ThinkTime(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_engine::{Database, block_on};
+use celldb_event_loop::ThinkTimer;
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::GroupId;
 use celldb_protocol::session::{
@@ -28,6 +29,7 @@ pub struct Attachment {
     pub database: Database,
     pub engine: celldb_engine::Session,
     signals: Signals,
+    think_timer: ThinkTimer,
 }
 
 #[derive(Default)]
@@ -54,7 +56,15 @@ impl Attachment {
         database: Database,
         engine: celldb_engine::Session,
     ) -> Self {
-        Self { id, link, group, database, engine, signals: Signals::default() }
+        Self {
+            id,
+            link,
+            group,
+            database,
+            engine,
+            signals: Signals::default(),
+            think_timer: ThinkTimer::default(),
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -110,6 +120,7 @@ impl Attachment {
 
     /// `reply_count` replies to earlier attempts of the request have reached the gateway.
     pub fn begin_request(&self, reply_count: u32) {
+        self.think_timer.record_request();
         self.signals.is_running.set(true);
         self.signals.deadline.set(None);
         self.signals.acknowledged_count.set(reply_count);
@@ -117,6 +128,7 @@ impl Attachment {
 
     /// The session ends unless its next request arrives within `idle_timeout`.
     pub fn finish_request(&self, idle_timeout: Option<Duration>) {
+        self.think_timer.record_reply();
         self.signals.is_running.set(false);
         let tick_count = idle_timeout.map(|timeout| count_ticks(timeout).saturating_add(1));
         self.signals.deadline.set(tick_count.map(|count| (Expiry::IdleInTransaction, count)));

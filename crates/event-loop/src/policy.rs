@@ -1,0 +1,85 @@
+//! The batching policy: how a node trades latency for CPU time. `docs/scheduling.md` explains it.
+//!
+//! A wake-up, a packet and an `fdatasync` each cost more than a look-up, whatever they carry. A delay
+//! lets requests share them, but only slows down clients that send nothing until they are answered.
+//! Their think time, from a reply to the same session's next request, tells the two cases apart.
+//! `journal/batching.md` has the measurements.
+
+use std::time::Duration;
+
+/// The longest interval of quorum rounds and of group commits.
+pub const MAX_BATCH_PERIOD: Duration = Duration::from_millis(2);
+/// A batch period is at most this part of the think time.
+const PERIODS_PER_THINK_TIME: u32 = 2;
+pub const POLLS_PER_BATCH: u32 = 4;
+/// A poll that finds nothing wastes a wake-up.
+const MIN_REQUESTS_PER_POLL: u32 = 2;
+/// The think time up to which a loop spins, and for how long it does so after a request.
+pub(crate) const SPIN_TIME: Duration = Duration::from_micros(750);
+
+/// The means of one measurement interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Load {
+    pub think_time: Duration,
+    /// The time between two requests of any sessions.
+    pub arrival_interval: Duration,
+}
+
+/// What an event loop does when it has no work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum WaitMode {
+    /// Sleeps until the next event.
+    #[default]
+    Block,
+    /// Sleeps through events, until the next multiple of this period.
+    Poll(Duration),
+    /// Checks for events without sleeping.
+    Spin,
+}
+
+impl Load {
+    /// Returns the interval of rounds or group commits, or `None` if each should start at once.
+    pub fn choose_batch_period(&self) -> Option<Duration> {
+        let useful_periods = self.arrival_interval..=self.think_time / PERIODS_PER_THINK_TIME;
+        let periods = [MAX_BATCH_PERIOD, MAX_BATCH_PERIOD / 2];
+        periods.into_iter().find(|period| useful_periods.contains(period))
+    }
+
+    pub(crate) fn choose_wait_mode(&self) -> WaitMode {
+        if self.think_time <= SPIN_TIME && self.arrival_interval <= 2 * SPIN_TIME {
+            return WaitMode::Spin;
+        }
+        self.choose_batch_period()
+            .map(|period| period / POLLS_PER_BATCH)
+            .filter(|period| *period >= self.arrival_interval * MIN_REQUESTS_PER_POLL)
+            .map_or(WaitMode::Block, WaitMode::Poll)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delays_only_frequent_requests_of_clients_that_think() {
+        let micros = Duration::from_micros;
+        for (description, think_time, arrival_interval, expected_period, expected_mode) in [
+            ("idle", 50_000, 100_000, None, WaitMode::Block),
+            ("a few look-ups", 50_000, 5000, None, WaitMode::Block),
+            ("light load", 30_000, 1000, Some(2000), WaitMode::Block),
+            ("peak load", 30_000, 100, Some(2000), WaitMode::Poll(micros(500))),
+            ("a nearly exhausted pool", 3000, 50, Some(1000), WaitMode::Poll(micros(250))),
+            ("remote closed-loop clients", 1500, 300, None, WaitMode::Block),
+            ("one local closed-loop client", 200, 600, None, WaitMode::Spin),
+            ("one client of long queries", 200, 20_000, None, WaitMode::Block),
+        ] {
+            let load =
+                Load { think_time: micros(think_time), arrival_interval: micros(arrival_interval) };
+            assert_eq!(
+                (load.choose_batch_period(), load.choose_wait_mode()),
+                (expected_period.map(micros), expected_mode),
+                "{description}"
+            );
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! When to start the next group commit.
+//!
+//! A log node sees no clients, so it counts each round and fetch with the think time that its sender
+//! has reported. See `docs/scheduling.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use celldb_event_loop::{POLLS_PER_BATCH, Phase, adapt_to_load, record_request, stop_spinning};
+use celldb_protocol::NodeId;
+use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::transfer::TransferMessage;
+use celldb_replication::Message;
+
+#[derive(Default)]
+pub(crate) struct FlushPacer {
+    think_times: BTreeMap<NodeId, Duration>,
+    /// A round has a message per group, but counts once.
+    last_round_sender: Option<NodeId>,
+    period: Option<Duration>,
+}
+
+impl FlushPacer {
+    pub fn record_message(&mut self, sender: NodeId, message: &Message) {
+        match message {
+            Message::Log(LogMessage { body, .. }) => match body {
+                LogBody::ThinkTime(time) => _ = self.think_times.insert(sender, *time),
+                LogBody::Barrier { .. } => self.record_round(sender),
+                LogBody::Append(append) if !append.records.is_empty() => {
+                    self.record_round(sender);
+                    // A commit waits far longer for the disk than for this thread's wake-up.
+                    stop_spinning();
+                }
+                _ => {}
+            },
+            Message::Transfer(TransferMessage::Fetch(_)) => self.record_request(sender),
+            _ => {}
+        }
+    }
+
+    /// Call this once all received messages are recorded.
+    pub fn end_turn(&mut self) {
+        self.last_round_sender = None;
+    }
+
+    /// Ends a measurement interval. While a log node is silent, a commit may need every remaining
+    /// replica, so a round that has missed its group commit must not wait for a whole period.
+    pub fn update_period(&mut self, has_silent_peer: bool) {
+        let flushes_per_period = if has_silent_peer { POLLS_PER_BATCH } else { 1 };
+        let batch_period = adapt_to_load(Phase::LOG).choose_batch_period();
+        self.period = batch_period.map(|period| period / flushes_per_period);
+    }
+
+    /// Returns the interval of group commits, or `None` if each should start at once.
+    pub fn get_period(&self) -> Option<Duration> {
+        self.period
+    }
+
+    fn record_round(&mut self, sender: NodeId) {
+        if self.last_round_sender.replace(sender) != Some(sender) {
+            self.record_request(sender);
+        }
+    }
+
+    fn record_request(&self, sender: NodeId) {
+        if let Some(think_time) = self.think_times.get(&sender) {
+            record_request(*think_time);
+        }
+    }
+}
