@@ -3,16 +3,16 @@
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use celldb_sql::{AdvisoryKey, LockMode};
+use celldb_sql::AdvisoryKey;
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 
-use crate::locks::{Lock, LockTarget};
+use crate::locks::{Lock, LockTarget, Mode};
 
 const MAX_LOCK_COUNT: usize = 65_536;
 
 pub(crate) fn create_advisory_lock(key: AdvisoryKey, is_shared: bool) -> Lock {
-    let mode = if is_shared { LockMode::Share } else { LockMode::Update };
+    let mode = if is_shared { Mode::SHARED } else { Mode::EXCLUSIVE };
     Lock { target: LockTarget::Advisory(key), mode }
 }
 

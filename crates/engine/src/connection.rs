@@ -127,6 +127,7 @@ impl Connection {
     pub fn finish_writing(&self) -> SqlResult<(Overlay, Rc<Snapshot>)> {
         self.flush_writes()?;
         let view = self.get_view();
+        view.finish_private_allocation()?;
         let result = (view.take_overlay(), view.get_snapshot()?);
         view.detach();
         Ok(result)

@@ -40,17 +40,17 @@ pub struct EngineOptions {
     /// How long a statement runs before it lets other work use the thread. With `Duration::ZERO` or
     /// `Duration::MAX` the engine is deterministic: no clock and no worker thread affects the order.
     pub time_slice: Duration,
-    /// Timeout of a wait for the database lock in a session that has no `lock_timeout`.
-    pub database_lock_timeout: Duration,
+    /// Timeout of a wait for a table or for the database in a session that has no `lock_timeout`.
+    pub table_lock_timeout: Duration,
     pub escalation: EscalationThresholds,
 }
 
-/// When a writer queues for the exclusive database lock. No answer depends on these values.
+/// When a writer replaces its row locks with locks on whole tables. No answer depends on these values.
 #[derive(Clone, Copy, Debug)]
 pub struct EscalationThresholds {
     /// The number of its row, key and advisory locks.
     pub lock_count: usize,
-    /// With this many locks, about 200 bytes each, it also waits for the database lock.
+    /// With this many locks, about 200 bytes each, it also waits for the tables.
     pub max_lock_count: usize,
     /// The size of its changed pages. At most a sixteenth of `max_transaction_bytes` applies.
     pub overlay_bytes: usize,
@@ -59,9 +59,9 @@ pub struct EscalationThresholds {
     /// The total size of the histories that it has replayed. Otherwise a long transaction would do
     /// quadratic work on a busy database.
     pub replay_bytes: usize,
-    /// How often it is overtaken in one statement or commit.
+    /// How often it is overtaken in one statement or commit before it delays the other commits.
     pub attempt_count: u32,
-    /// Once it has the lock, it stages new pages in batches of this size. The default is half of the
+    /// Once it is pinned, it stages new pages in batches of this size. The default is half of the
     /// log's window, so that one batch is replicated while the next is written.
     pub staging_batch_page_count: usize,
 }
@@ -94,7 +94,7 @@ impl Default for EngineOptions {
             max_active_connections: 8192,
             max_idle_connections: 512,
             time_slice: Duration::from_micros(500),
-            database_lock_timeout: Duration::from_secs(60),
+            table_lock_timeout: Duration::from_secs(60),
             escalation: EscalationThresholds::default(),
         }
     }

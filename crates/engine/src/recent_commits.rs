@@ -1,17 +1,16 @@
 //! Remembers which locks recent commits held, to tell whether a snapshot is too old for a lock.
 
 use celldb_protocol::Lsn;
-use celldb_sql::LockMode;
 use rustc_hash::FxHashMap;
 
-use crate::locks::{Lock, LockTarget, are_conflicting};
+use crate::locks::{Lock, LockTarget, Mode, are_conflicting};
 
 const MAX_TARGET_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct RecentCommits {
-    /// For each of [`LockMode::ALL`], the last commit that held the target in that mode.
-    targets: FxHashMap<LockTarget, [Lsn; LockMode::ALL.len()]>,
+    /// For each mode, the last commit that held the target in that mode.
+    targets: FxHashMap<LockTarget, [Lsn; Mode::COUNT]>,
     /// Commits up to this LSN are forgotten, and count as having held every lock.
     horizon: Lsn,
 }
@@ -21,7 +20,7 @@ impl RecentCommits {
     pub fn has_conflict(&self, lock: Lock, snapshot_lsn: Lsn) -> bool {
         snapshot_lsn < self.horizon
             || self.targets.get(&lock.target).is_some_and(|lsns| {
-                let mut commits = LockMode::ALL.into_iter().zip(lsns);
+                let mut commits = lock.mode.list_family().into_iter().zip(lsns);
                 commits.any(|(mode, &lsn)| lsn > snapshot_lsn && are_conflicting(mode, lock.mode))
             })
     }
@@ -33,8 +32,8 @@ impl RecentCommits {
                 return self.forget_commits(lsn);
             }
         }
-        for lock in locks {
-            self.targets.entry(lock.target).or_default()[lock.mode as usize] = lsn;
+        for lock in locks.iter().filter(|lock| !lock.target.is_coarse()) {
+            self.targets.entry(lock.target).or_default()[lock.mode.get_index()] = lsn;
         }
     }
 

@@ -11,7 +11,7 @@ use celldb_sql_types::{SqlError, SqlResult, TimeZone};
 use crate::advisory_locks::{AdvisoryLocks, LockScope};
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
-use crate::locks::{Acquisition, Lock, LockOwner, LockTarget};
+use crate::locks::{Acquisition, Lock, LockOwner};
 use crate::preemption::run_preemptible;
 use crate::session_changes::{SequenceValues, SessionChanges};
 use crate::{Transaction, TransactionOptions};
@@ -144,11 +144,49 @@ impl SessionState {
         if acquisition != Acquisition::Blocked || !should_wait {
             return Ok(acquisition);
         }
-        let default_timeout = self.database.engine.options.database_lock_timeout;
-        let default_timeout = (lock.target == LockTarget::Database).then_some(default_timeout);
+        self.release_commit_lock();
+        let default_timeout = self.database.engine.options.table_lock_timeout;
+        let default_timeout = lock.target.is_coarse().then_some(default_timeout);
         let timeout = self.context.get_lock_timeout().or(default_timeout);
         locks.wait_for_lock(&self.lock_owner, lock, timeout, &self.interrupt)?;
         Ok(Acquisition::Granted)
+    }
+
+    /// Requests `lock`, and releases it if the request has granted it.
+    pub fn probe_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
+        if !self.database.locks.is_locked(lock.target) {
+            return Ok(Acquisition::Granted);
+        }
+        let acquisition = self.acquire_lock(lock, should_wait)?;
+        if acquisition == Acquisition::Granted {
+            self.release_lock(lock);
+        }
+        Ok(acquisition)
+    }
+
+    /// Releases `lock`, or withdraws the request for it. Neither has to exist.
+    pub fn release_lock(&self, lock: Lock) {
+        self.database.locks.release(&self.lock_owner, lock);
+    }
+
+    /// Implements LOCK-3. Returns whether all locks are held again, which they are if `should_wait`.
+    pub fn regain_revoked_locks(&self, should_wait: bool) -> SqlResult<bool> {
+        while let Some(lock) = self.lock_owner.find_revoked_lock() {
+            if self.acquire_lock(lock, should_wait)? == Acquisition::Blocked {
+                return Ok(false);
+            }
+            self.database.locks.forget_revocation(&self.lock_owner, lock);
+        }
+        Ok(true)
+    }
+
+    pub fn has_commit_lock(&self) -> bool {
+        self.database.store.commit_lock.is_held_by(&self.interrupt)
+    }
+
+    /// Must precede each wait for another session, for the client or for a timer.
+    pub fn release_commit_lock(&self) {
+        self.database.store.commit_lock.release(&self.interrupt);
     }
 
     pub fn acquire_advisory_lock(
@@ -177,7 +215,7 @@ impl SessionState {
 
     fn release_if_unused(&self, lock: Lock) {
         if !self.advisory_locks.borrow().has_lock(lock) {
-            self.database.locks.release(&self.lock_owner, lock);
+            self.release_lock(lock);
         }
     }
 }

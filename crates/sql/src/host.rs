@@ -4,6 +4,7 @@ pub use celldb_sql_parser::ast::WaitPolicy;
 pub use celldb_sql_parser::ast::procedural::RaiseLevel;
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, Value};
 
+use crate::TableHost;
 use crate::catalog::Sequence;
 
 /// The strength of a row lock. The modes that PostgreSQL has conflict as they do there.
@@ -94,7 +95,7 @@ pub struct SettingDescription {
 ///
 /// Any method may block. An error that a method returns ends the statement and reaches the caller
 /// of [`execute`](crate::execute) unchanged.
-pub trait Host {
+pub trait Host: TableHost {
     fn get_transaction_time(&self) -> Timestamp;
     fn get_statement_time(&self) -> Timestamp;
     fn get_clock_time(&self) -> Timestamp;

@@ -23,6 +23,7 @@ pub mod search_path;
 pub mod settings;
 mod sqlite;
 mod system_catalog;
+mod table_lock;
 mod tree;
 
 pub use execute::{TransactionState, execute};
@@ -37,3 +38,4 @@ pub use plan::{
 pub use plan_cache::PlanCache;
 pub use sqlite::SqlConnection;
 pub use system_catalog::{needs_search_path, parse_object_name};
+pub use table_lock::{TableHost, TableLock, TableLockMode};

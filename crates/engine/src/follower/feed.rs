@@ -85,11 +85,13 @@ impl Feed {
         let database = &self.database.0;
         let schema = database.header.borrow().schema;
         // A database that has not been loaded has the default fingerprint too.
-        (schema != SchemaFingerprint::default()).then(|| Update {
-            changes: self.pending.take().changes,
-            head: database.store.get_head(),
-            schema,
-            visible_lsn: database.last_lsn.get(),
+        (schema != SchemaFingerprint::default() && !database.locks.may_block_queries()).then(|| {
+            Update {
+                changes: self.pending.take().changes,
+                head: database.store.get_head(),
+                schema,
+                visible_lsn: database.last_lsn.get(),
+            }
         })
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
     AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SettingDescription,
-    WaitPolicy,
+    TableHost, TableLock, TableLockMode, WaitPolicy,
 };
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
 use rand::RngCore;
@@ -39,6 +39,31 @@ impl FollowerHost {
 
     fn decline_with_default<T: Default>(&self) -> T {
         self.decline_query().unwrap_or_default()
+    }
+}
+
+impl TableHost for FollowerHost {
+    fn open_tables(&self, tables: &[TableLock], _is_self_contained: bool) -> SqlResult<()> {
+        match tables.iter().all(|table| table.mode == TableLockMode::AccessShare) {
+            true => Ok(()),
+            false => self.decline_query(),
+        }
+    }
+
+    fn lock_table_explicitly(&self, _: TableLock, _should_wait: bool) -> SqlResult<bool> {
+        self.decline_query()
+    }
+
+    fn begin_definition(&self) -> SqlResult<()> {
+        self.decline_query()
+    }
+
+    fn lock_table(&self, _: TableLock) -> SqlResult<()> {
+        self.decline_query()
+    }
+
+    fn lock_database(&self) -> SqlResult<()> {
+        self.decline_query()
     }
 }
 

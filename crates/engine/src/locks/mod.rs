@@ -4,7 +4,9 @@
 //! - LOCK-2: a request is queued only while a holder or an earlier waiter blocks it.
 
 mod deadlock;
+mod mode;
 mod queue;
+mod revocation;
 #[cfg(test)]
 mod tests;
 
@@ -12,7 +14,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use celldb_sql::{AdvisoryKey, KeyId, LockMode, RowId};
+use celldb_sql::catalog::Oid;
+use celldb_sql::{AdvisoryKey, KeyId, RowId, TableLock};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -20,6 +23,7 @@ use tokio::time::Instant;
 
 use crate::interrupt::Interrupt;
 use deadlock::{Cycle, CycleSearch};
+pub(crate) use mode::{Mode, ModeSet, are_conflicting};
 use queue::{LockQueue, Request};
 
 /// Most waits end sooner than this, and never pay for a search of the wait-for graph. The interval
@@ -31,29 +35,46 @@ const IDLE_CAPACITY: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum LockTarget {
-    /// Ordinary writers hold it in `Share` mode, and an exclusive transaction in `Update` mode.
+    /// Shared by the writers that are not pinned.
     Database,
+    /// The right to change the schema and to reserve pages, which one transaction has at a time.
+    Maintenance,
+    /// PostgreSQL's lock on a relation.
+    Table(Oid),
+    /// The pages of a table and of its indexes. Writers that lock rows hold it in `RowShare` or
+    /// `RowExclusive` mode, and a pinned transaction in `Share` or `Exclusive` mode.
+    TablePages(Oid),
+    /// Held by `LOCK TABLE` in `ACCESS EXCLUSIVE` mode, the only lock for which a reader waits.
+    TableReads(Oid),
+    /// Shared by the holders of any `TableReads`.
+    AnyTableReads,
     Row(RowId),
     Key(KeyId),
     Advisory(AdvisoryKey),
 }
 
+impl LockTarget {
+    /// Returns whether the target covers at least a whole table.
+    pub fn is_coarse(self) -> bool {
+        !matches!(self, Self::Row(_) | Self::Key(_) | Self::Advisory(_))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Lock {
     pub target: LockTarget,
-    pub mode: LockMode,
+    pub mode: Mode,
 }
 
-/// Returns whether two owners cannot hold the modes together. This is PostgreSQL's table for row
-/// locks, with `BlindUpdate` as a `NoKeyLock` that is compatible with itself. `NoKeyUpdate` and
-/// `Delete` are a `NoKeyLock` and an `Update` that also conflict with `KeyProbe`.
-pub(crate) fn are_conflicting(left: LockMode, right: LockMode) -> bool {
-    use LockMode::{BlindUpdate, Delete, KeyProbe, KeyShare, NoKeyUpdate, Share, Update};
-    match (left, right) {
-        (KeyProbe, other) | (other, KeyProbe) => matches!(other, NoKeyUpdate | Delete),
-        (Update | Delete, _) | (_, Update | Delete) => true,
-        (KeyShare, _) | (_, KeyShare) | (Share, Share) | (BlindUpdate, BlindUpdate) => false,
-        _ => true,
+impl Lock {
+    pub const MAINTENANCE: Self = Self { target: LockTarget::Maintenance, mode: Mode::EXCLUSIVE };
+
+    pub fn on_table(TableLock { table_id, mode }: TableLock) -> Self {
+        Self { target: LockTarget::Table(table_id), mode: Mode::Table(mode) }
+    }
+
+    pub fn on_pages(TableLock { table_id, mode }: TableLock) -> Self {
+        Self { target: LockTarget::TablePages(table_id), mode: Mode::Table(mode) }
     }
 }
 
@@ -63,6 +84,8 @@ pub(crate) struct LockOwner {
     /// The request on which the session is blocked. It is freed when it leaves its queue.
     awaited: RefCell<Weak<Request>>,
     granted: Notify,
+    /// See [`revocation`].
+    revoked_locks: RefCell<Vec<Lock>>,
 }
 
 impl LockOwner {
@@ -77,6 +100,8 @@ pub(crate) struct LockTable {
     queues: RefCell<FxHashMap<LockTarget, LockQueue>>,
     /// Increases with each change that can close a cycle of the wait-for graph.
     graph_version: Cell<u64>,
+    /// The total length of the owners' `revoked_locks`.
+    revoked_count: Cell<usize>,
 }
 
 /// The result of a request that does not wait.
@@ -95,13 +120,28 @@ impl LockTable {
             .is_some_and(|queue| queue.get_held_modes(owner).contains(lock.mode))
     }
 
+    pub fn is_locked(&self, target: LockTarget) -> bool {
+        self.queues.borrow().contains_key(&target)
+    }
+
+    /// Returns whether a query outside a transaction block may have to wait.
+    pub fn may_block_queries(&self) -> bool {
+        self.is_locked(LockTarget::AnyTableReads)
+    }
+
+    pub fn list_holders(&self, target: LockTarget) -> Vec<(Rc<LockOwner>, Mode)> {
+        let queues = self.queues.borrow();
+        let holders = queues.get(&target).into_iter().flat_map(LockQueue::list_holders);
+        holders.map(|(owner, mode)| (owner.clone(), mode)).collect()
+    }
+
     pub fn try_acquire(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {
         self.request_lock(owner, lock, |_, _| {})
     }
 
     /// Queues a request without waiting for it. Later conflicting requests wait behind it.
-    pub fn enqueue(&self, owner: &Rc<LockOwner>, lock: Lock) {
-        self.request_lock(owner, lock, |queue, request| _ = queue.add_waiter(request));
+    pub fn enqueue(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {
+        self.request_lock(owner, lock, |queue, request| _ = queue.add_waiter(request))
     }
 
     /// Queues a request that is blocked, and adds its edges to the wait-for graph.
@@ -145,7 +185,7 @@ impl LockTable {
         // A blind update lock can be revoked between its grant and the owner's wake-up.
         while self.begin_wait(owner, lock) == Acquisition::Blocked {
             let result = interrupt.wait(self.wait_for_grant(owner, deadline)).flatten();
-            result.inspect_err(|_| self.release(owner, lock))?;
+            result.inspect_err(|_| self.remove_entry(owner, lock))?;
         }
         Ok(())
     }
@@ -179,13 +219,15 @@ impl LockTable {
     /// Fails if `owner` is in a cycle of holders. A cycle that exists only because of the order of a
     /// queue is broken by granting one request out of order.
     fn resolve_deadlock(&self, owner: &Rc<LockOwner>) -> SqlResult<()> {
-        let mut queues = self.queues.borrow_mut();
-        match CycleSearch::new(&queues).find_cycle(owner) {
+        let cycle = CycleSearch::new(&self.queues.borrow()).find_cycle(owner);
+        match cycle {
             None => {}
+            Some(Cycle::Deadlock) if self.revoke_from_blocked_writers() => {}
             Some(Cycle::Deadlock) => {
                 return Err(sql_error!(DEADLOCK_DETECTED, "deadlock detected"));
             }
             Some(Cycle::QueueOrder(request)) => {
+                let mut queues = self.queues.borrow_mut();
                 let entry = queues.entry(request.lock.target);
                 entry.and_modify(|queue| queue.grant_out_of_order(&request));
                 self.graph_version.update(|version| version + 1);
@@ -196,6 +238,11 @@ impl LockTable {
 
     /// Releases `lock`, or withdraws the request for it. Neither has to exist.
     pub fn release(&self, owner: &Rc<LockOwner>, lock: Lock) {
+        self.forget_revocation(owner, lock);
+        self.remove_entry(owner, lock);
+    }
+
+    fn remove_entry(&self, owner: &Rc<LockOwner>, lock: Lock) {
         let mut queues = self.queues.borrow_mut();
         let Some(queue) = queues.get_mut(&lock.target) else { return };
         queue.remove_entry(owner, lock.mode);

@@ -3,34 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use celldb_sql::LockMode;
 use smallvec::SmallVec;
 
-use super::{Lock, LockOwner, are_conflicting};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct ModeSet(u8);
-
-const _: () = assert!(LockMode::ALL.len() <= u8::BITS as usize);
-
-impl ModeSet {
-    pub fn contains(self, mode: LockMode) -> bool {
-        self.0 & 1 << mode as u8 != 0
-    }
-
-    fn with(self, mode: LockMode) -> Self {
-        Self(self.0 | 1 << mode as u8)
-    }
-
-    fn without(self, mode: LockMode) -> Self {
-        Self(self.0 & !(1 << mode as u8))
-    }
-
-    fn conflicts_with(self, mode: LockMode) -> bool {
-        self.0 != 0
-            && LockMode::ALL.into_iter().any(|own| self.contains(own) && are_conflicting(own, mode))
-    }
-}
+use super::{Lock, LockOwner, Mode, ModeSet, are_conflicting};
 
 /// A request that has not been granted.
 pub(super) struct Request {
@@ -43,15 +18,15 @@ pub(super) struct Request {
 impl Request {
     /// Returns whether another owner's lock in `mode` delays the request. If the requester is itself
     /// a blind updater, the others do not: granting the request revokes their locks.
-    fn is_blocked_by(&self, mode: LockMode) -> bool {
+    fn is_blocked_by(&self, mode: Mode) -> bool {
         are_conflicting(mode, self.lock.mode)
-            && !(mode == LockMode::BlindUpdate && self.held_modes.get().contains(mode))
+            && !(mode == Mode::BLIND_UPDATE && self.held_modes.get().contains(mode))
     }
 }
 
 struct Holder {
     owner: Rc<LockOwner>,
-    mode: LockMode,
+    mode: Mode,
 }
 
 /// Each method takes time linear in the number of holders and waiters.
@@ -69,6 +44,10 @@ impl LockQueue {
 
     pub fn has_waiters(&self) -> bool {
         !self.waiters.is_empty()
+    }
+
+    pub fn list_holders(&self) -> impl Iterator<Item = (&Rc<LockOwner>, Mode)> {
+        self.holders.iter().map(|holder| (&holder.owner, holder.mode))
     }
 
     pub fn get_held_modes(&self, owner: &Rc<LockOwner>) -> ModeSet {
@@ -95,8 +74,7 @@ impl LockQueue {
 
     /// A probe is not held, so it delays no waiter that it passes.
     fn is_behind_waiter(&self, request: &Request) -> bool {
-        request.lock.mode != LockMode::KeyProbe
-            && self.find_blocking_waiters(request).next().is_some()
+        request.lock.mode != Mode::KEY_PROBE && self.find_blocking_waiters(request).next().is_some()
     }
 
     pub fn is_grantable(&self, request: &Request) -> bool {
@@ -106,18 +84,27 @@ impl LockQueue {
     /// Makes the owner of `request` a holder. Returns whether that has revoked blind update locks.
     pub fn grant_request(&mut self, request: &Request) -> bool {
         let Request { owner, lock: Lock { mode, .. }, held_modes } = request;
-        let revokes_locks = held_modes.get().contains(LockMode::BlindUpdate)
-            && are_conflicting(*mode, LockMode::BlindUpdate);
+        let revokes_locks = held_modes.get().contains(Mode::BLIND_UPDATE)
+            && are_conflicting(*mode, Mode::BLIND_UPDATE);
         if revokes_locks {
             self.holders.retain(|holder| {
-                holder.mode != LockMode::BlindUpdate || Rc::ptr_eq(&holder.owner, owner)
+                holder.mode != Mode::BLIND_UPDATE || Rc::ptr_eq(&holder.owner, owner)
             });
             for waiter in &self.waiters {
-                waiter.held_modes.update(|modes| modes.without(LockMode::BlindUpdate));
+                waiter.held_modes.update(|modes| modes.without(Mode::BLIND_UPDATE));
             }
         }
         self.holders.push(Holder { owner: owner.clone(), mode: *mode });
+        self.update_held_modes(owner, *mode);
         revokes_locks
+    }
+
+    /// Follows a change of `mode`. Only on a table can `owner` have queued another request as well.
+    fn update_held_modes(&self, owner: &Rc<LockOwner>, mode: Mode) {
+        if matches!(mode, Mode::Table(_)) {
+            let requests = self.waiters.iter().filter(|waiter| Rc::ptr_eq(&waiter.owner, owner));
+            requests.for_each(|request| request.held_modes.set(self.get_held_modes(owner)));
+        }
     }
 
     /// Appends `request`, unless its owner has queued it before. Returns the entry of the queue.
@@ -129,7 +116,7 @@ impl LockQueue {
         &self.waiters[index]
     }
 
-    fn find_waiter(&self, owner: &Rc<LockOwner>, mode: LockMode) -> Option<usize> {
+    fn find_waiter(&self, owner: &Rc<LockOwner>, mode: Mode) -> Option<usize> {
         let is_match =
             |waiter: &Rc<Request>| waiter.lock.mode == mode && Rc::ptr_eq(&waiter.owner, owner);
         self.waiters.iter().position(is_match)
@@ -144,12 +131,13 @@ impl LockQueue {
     }
 
     /// Releases the lock of `owner` in `mode`, or withdraws the request for it.
-    pub fn remove_entry(&mut self, owner: &Rc<LockOwner>, mode: LockMode) {
+    pub fn remove_entry(&mut self, owner: &Rc<LockOwner>, mode: Mode) {
         self.holders.retain(|holder| holder.mode != mode || !Rc::ptr_eq(&holder.owner, owner));
         if let Some(index) = self.find_waiter(owner, mode) {
             self.waiters.remove(index);
         }
         if self.has_waiters() {
+            self.update_held_modes(owner, mode);
             self.grant_waiters();
             assert!(self.has_holders(), "LOCK-2 violated: a target has waiters and no holder");
         }
@@ -164,14 +152,14 @@ impl LockQueue {
 
     /// Grants each waiter that [`is_grantable`](Self::is_grantable), in one pass.
     fn grant_waiters(&mut self) {
-        let mut holder_counts = [0; LockMode::ALL.len()];
-        self.holders.iter().for_each(|holder| holder_counts[holder.mode as usize] += 1);
+        let mut holder_counts = [0; Mode::COUNT];
+        self.holders.iter().for_each(|holder| holder_counts[holder.mode.get_index()] += 1);
         let (mut index, mut earlier_modes) = (0, ModeSet::default());
         while let Some(waiter) = self.waiters.get(index) {
             let mode = waiter.lock.mode;
-            let has_blocking_holder = LockMode::ALL.into_iter().any(|held_mode| {
+            let has_blocking_holder = mode.list_family().into_iter().any(|held_mode| {
                 let own_count = usize::from(waiter.held_modes.get().contains(held_mode));
-                holder_counts[held_mode as usize] > own_count && waiter.is_blocked_by(held_mode)
+                holder_counts[held_mode.get_index()] > own_count && waiter.is_blocked_by(held_mode)
             });
             if has_blocking_holder
                 || (earlier_modes.conflicts_with(mode) && self.is_behind_waiter(waiter))
@@ -183,7 +171,7 @@ impl LockQueue {
             if self.grant_waiter(index) {
                 return self.grant_waiters();
             }
-            holder_counts[mode as usize] += 1;
+            holder_counts[mode.get_index()] += 1;
         }
     }
 }

@@ -1,3 +1,4 @@
+use celldb_sql::LockMode;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -7,11 +8,11 @@ use super::*;
 const WAITER_COUNT: usize = 1900;
 
 fn create_row_lock(rowid: i64, mode: LockMode) -> Lock {
-    Lock { target: LockTarget::Row(RowId { table_id: 1, rowid }), mode }
+    Lock { target: LockTarget::Row(RowId { table_id: 1, rowid }), mode: Mode::Row(mode) }
 }
 
 fn create_database_lock(mode: LockMode) -> Lock {
-    Lock { target: LockTarget::Database, mode }
+    Lock { target: LockTarget::Database, mode: Mode::Row(mode) }
 }
 
 /// Returns an owner that holds `held_locks` and waits for `awaited_lock`.

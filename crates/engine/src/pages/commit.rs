@@ -67,27 +67,35 @@ impl Snapshot {
         overlay: &EncodedOverlay,
         interrupt: &Interrupt,
     ) -> SqlResult<PageMap> {
-        let store = &self.store;
-        let mut replaced = PageMap::default();
-        let reader_count: usize = store.snapshots.borrow().iter().map(Weak::strong_count).sum();
+        let reader_count: usize =
+            self.store.snapshots.borrow().iter().map(Weak::strong_count).sum();
         if reader_count == 1 {
-            return Ok(replaced);
+            return Ok(PageMap::default());
         }
-        let mut missing = Vec::new();
         let page_numbers = overlay.pages.iter().map(|(page_number, ..)| *page_number);
-        for page_number in page_numbers.filter(|&number| number < self.get_page_count()) {
+        self.read_pages(page_numbers.filter(|&number| number < self.get_page_count()), interrupt)
+    }
+
+    /// Returns the pages, and blocks to fetch those that are not in memory.
+    pub(super) fn read_pages(
+        &self,
+        page_numbers: impl Iterator<Item = PageNumber>,
+        interrupt: &Interrupt,
+    ) -> SqlResult<PageMap> {
+        let (mut pages, mut missing) = (PageMap::default(), Vec::new());
+        for page_number in page_numbers {
             match self.find_page(page_number)? {
-                Some(page) => drop(replaced.insert(page_number, page)),
+                Some(page) => drop(pages.insert(page_number, page)),
                 None => missing.push(page_number),
             }
         }
         for batch in missing.chunks(MAX_PAGES_PER_FETCH) {
-            store.start_fetch(batch.iter().copied());
+            self.store.start_fetch(batch.iter().copied());
             for &page_number in batch {
-                replaced.insert(page_number, self.read_page(page_number, interrupt)?);
+                pages.insert(page_number, self.read_page(page_number, interrupt)?);
             }
         }
-        Ok(replaced)
+        Ok(pages)
     }
 }
 

@@ -12,8 +12,11 @@
 mod buffer;
 mod cache;
 mod commit;
+mod commit_lock;
 mod header;
 mod overlay;
+mod private_allocator;
+mod reservation;
 mod snapshot;
 mod sqlite_file;
 mod staging;
@@ -31,8 +34,9 @@ pub(crate) use cache::PageCache;
 pub use header::HEADER_PAGE_COUNT;
 pub(crate) use header::MAX_HEADER_SIZE;
 pub(crate) use overlay::Overlay;
+pub(crate) use private_allocator::{CLAIMED_PAGE_COUNT, PrivateAllocator, ReservedPage};
+pub(crate) use reservation::create_size_limit_error;
 pub(crate) use snapshot::Snapshot;
-pub(crate) use staging::Stager;
 pub(crate) use store::PageStore;
 
 pub(crate) type PageMap = FxHashMap<PageNumber, Rc<Page>>;

@@ -25,7 +25,6 @@ pub(crate) struct Overlay {
 #[derive(Clone, Default)]
 struct StagedPages {
     pages: Option<Rc<FixedBitSet>>,
-    page_count: usize,
 }
 
 impl StagedPages {
@@ -34,7 +33,6 @@ impl StagedPages {
     }
 
     fn insert(&mut self, page_number: PageNumber) {
-        self.page_count += usize::from(!self.contains(page_number));
         Rc::make_mut(self.pages.get_or_insert_default()).grow_and_insert(page_number as usize);
     }
 }
@@ -81,11 +79,6 @@ impl Overlay {
 
     pub(super) fn is_staged(&self, page_number: PageNumber) -> bool {
         self.staged.contains(page_number)
-    }
-
-    /// Returns an upper bound of the number of written pages, staged ones included.
-    pub(super) fn count_written_pages(&self) -> usize {
-        self.pages.len() + self.staged.page_count
     }
 
     /// Returns the pages that satisfy `is_unused` and that a rollback to any savepoint does not read

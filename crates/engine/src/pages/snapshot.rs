@@ -16,8 +16,7 @@ const EXPIRY_DIVISOR: usize = 64;
 pub(crate) struct Snapshot {
     pub(super) store: Rc<PageStore>,
     pub lsn: Lsn,
-    /// Grows when a transaction on this snapshot stages pages.
-    pub(super) page_count: Cell<u32>,
+    page_count: u32,
     /// This version's content of the pages that later commits have replaced.
     preserved: RefCell<PageMap>,
     is_expired: Cell<bool>,
@@ -27,16 +26,25 @@ impl Snapshot {
     pub(super) fn new(store: Rc<PageStore>) -> Self {
         let Version { lsn, page_count } = store.get_head();
         let (preserved, is_expired) = Default::default();
-        Self { store, lsn, page_count: Cell::new(page_count), preserved, is_expired }
+        Self { store, lsn, page_count, preserved, is_expired }
     }
 
     pub fn get_page_count(&self) -> u32 {
-        self.page_count.get()
+        self.page_count
     }
 
     /// Returns whether no commit has followed this snapshot.
     pub fn is_head(&self) -> bool {
         self.lsn == self.store.get_head().lsn
+    }
+
+    pub fn open_head(&self) -> Rc<Self> {
+        self.store.open_snapshot()
+    }
+
+    /// Returns whether a later commit has written or added the page.
+    pub(super) fn is_replaced(&self, page_number: PageNumber) -> SqlResult<bool> {
+        Ok(page_number >= self.page_count || self.find_preserved_page(page_number)?.is_some())
     }
 
     /// Returns the page if it is in memory.

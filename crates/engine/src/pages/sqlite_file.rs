@@ -5,75 +5,105 @@ use std::rc::Rc;
 
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, PAGE_TRAILER_SIZE};
 use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
-use celldb_sql_types::{SqlResult, sql_error};
-use fixedbitset::FixedBitSet;
 
-use super::{HEADER_PAGE_COUNT, Snapshot};
-use crate::interrupt::Interrupt;
+use super::HEADER_PAGE_COUNT;
 
 pub(super) const FIRST_PAGE_NUMBER: PageNumber = HEADER_PAGE_COUNT;
+/// SQLite never uses the page at the offset 1 GiB, not even in its free list.
+pub(super) const LOCK_BYTE_PAGE_NUMBER: PageNumber =
+    FIRST_PAGE_NUMBER + (1 << 30) / PAGE_SIZE as PageNumber;
 
 /// Indexes of 32-bit words in the first page.
 const PAGE_COUNT_WORD: usize = 7;
-const FIRST_TRUNK_WORD: usize = 8;
-/// Indexes of 32-bit words in a trunk page of the free list.
+const FREE_LIST_WORDS: [usize; 2] = [8, 9];
+/// SQLite sets these words to zero in a new database, and otherwise ignores them.
+const RESERVED_LIST_WORDS: [usize; 2] = [18, 19];
+const LAST_RESERVED_TRUNK_WORD: usize = 20;
+/// Indexes of 32-bit words in a trunk page.
 const NEXT_TRUNK_WORD: usize = 0;
 const LEAF_COUNT_WORD: usize = 1;
 const FIRST_LEAF_WORD: usize = 2;
+const WORD_COUNT: usize = PAGE_CONTENT_SIZE / size_of::<u32>();
 
-/// Pages of one snapshot that SQLite never reads. It may lack some of the free pages.
-pub(super) struct UnusedPages {
-    /// The end of the database according to its first page. Abandoned staged pages may follow.
-    end_page_number: PageNumber,
-    /// The leaves of the trunks before `next_trunk`. A trunk itself is in use.
-    free_pages: FixedBitSet,
-    free_page_count: usize,
-    next_trunk: Option<PageNumber>,
+/// A chain of [`Trunk`]s.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PageList {
+    pub first_trunk: Option<PageNumber>,
+    /// Trunks and leaves.
+    pub page_count: u32,
 }
 
-impl UnusedPages {
-    pub fn open(snapshot: &Snapshot, interrupt: &Interrupt) -> SqlResult<Self> {
-        let first_page = match snapshot.get_page_count() {
-            FIRST_PAGE_NUMBER => create_empty_database(),
-            _ => snapshot.read_page(FIRST_PAGE_NUMBER, interrupt)?,
+/// The fields of the first page that change when a page is allocated or freed.
+#[derive(Clone, Copy)]
+pub(super) struct AllocationState {
+    pub end_page_number: PageNumber,
+    pub free: PageList,
+    /// The pages that a [`Reservation`](super::Reservation) has taken.
+    pub reserved: PageList,
+    pub last_reserved_trunk: Option<PageNumber>,
+}
+
+impl AllocationState {
+    pub fn new(end_page_number: PageNumber, free: PageList) -> Self {
+        Self { end_page_number, free, reserved: PageList::default(), last_reserved_trunk: None }
+    }
+
+    pub fn decode(first_page: &Page) -> Self {
+        let read_list = |[trunk_word, count_word]: [usize; 2]| PageList {
+            first_trunk: read_page_number(first_page, trunk_word),
+            page_count: read_word(first_page, count_word),
         };
-        let last_page_number = read_page_number(&first_page, PAGE_COUNT_WORD)
-            .filter(|&number| number < snapshot.get_page_count().max(FIRST_PAGE_NUMBER + 1))
-            .ok_or_else(|| {
-                sql_error!(DATA_CORRUPTED, "the first page has an invalid page count")
-            })?;
-        Ok(Self {
-            end_page_number: last_page_number + 1,
-            free_pages: FixedBitSet::new(),
-            free_page_count: 0,
-            next_trunk: read_page_number(&first_page, FIRST_TRUNK_WORD),
-        })
-    }
-
-    pub fn contains(&self, page_number: PageNumber) -> bool {
-        page_number >= self.end_page_number || self.free_pages.contains(page_number as usize)
-    }
-
-    /// Reads at least the first `page_count` pages of the free list, which SQLite allocates in order.
-    pub fn read_free_list(
-        &mut self,
-        page_count: usize,
-        snapshot: &Snapshot,
-        interrupt: &Interrupt,
-    ) -> SqlResult<()> {
-        while let Some(trunk_number) = self.next_trunk.filter(|_| self.free_page_count < page_count)
-        {
-            let trunk = snapshot.read_page(trunk_number, interrupt)?;
-            let leaf_count = read_word(&trunk, LEAF_COUNT_WORD).unwrap_or(0) as usize;
-            let words = (FIRST_LEAF_WORD..PAGE_CONTENT_SIZE / size_of::<u32>()).take(leaf_count);
-            self.free_pages.grow(self.end_page_number as usize);
-            let leaves = words.filter_map(|index| read_page_number(&trunk, index));
-            let leaves = leaves.filter(|&leaf| leaf < self.end_page_number);
-            self.free_pages.extend(leaves.map(|leaf| leaf as usize));
-            self.free_page_count += 1 + leaf_count;
-            self.next_trunk = read_page_number(&trunk, NEXT_TRUNK_WORD);
+        Self {
+            end_page_number: read_word(first_page, PAGE_COUNT_WORD)
+                .saturating_add(FIRST_PAGE_NUMBER),
+            free: read_list(FREE_LIST_WORDS),
+            reserved: read_list(RESERVED_LIST_WORDS),
+            last_reserved_trunk: read_page_number(first_page, LAST_RESERVED_TRUNK_WORD),
         }
-        Ok(())
+    }
+
+    /// Returns a copy of `first_page` with this state.
+    pub fn encode(self, first_page: &Page) -> Rc<Page> {
+        let mut page = *first_page;
+        write_word(&mut page, PAGE_COUNT_WORD, self.end_page_number - FIRST_PAGE_NUMBER);
+        for ([trunk_word, count_word], list) in
+            [(FREE_LIST_WORDS, self.free), (RESERVED_LIST_WORDS, self.reserved)]
+        {
+            write_page_number(&mut page, trunk_word, list.first_trunk);
+            write_word(&mut page, count_word, list.page_count);
+        }
+        write_page_number(&mut page, LAST_RESERVED_TRUNK_WORD, self.last_reserved_trunk);
+        Rc::new(page)
+    }
+}
+
+/// A page that lists unused pages. SQLite allocates its leaves, and then the trunk itself.
+#[derive(Clone, Default)]
+pub(super) struct Trunk {
+    pub next_trunk: Option<PageNumber>,
+    pub leaves: Vec<PageNumber>,
+}
+
+impl Trunk {
+    /// The number up to which SQLite fills a trunk.
+    pub const MAX_LEAF_COUNT: usize = WORD_COUNT - 8;
+
+    pub fn decode(page: &Page) -> Self {
+        let words = (FIRST_LEAF_WORD..WORD_COUNT).take(read_word(page, LEAF_COUNT_WORD) as usize);
+        Self {
+            next_trunk: read_page_number(page, NEXT_TRUNK_WORD),
+            leaves: words.filter_map(|index| read_page_number(page, index)).collect(),
+        }
+    }
+
+    pub fn encode(&self) -> Rc<Page> {
+        let mut page = [0; PAGE_SIZE];
+        write_page_number(&mut page, NEXT_TRUNK_WORD, self.next_trunk);
+        write_word(&mut page, LEAF_COUNT_WORD, self.leaves.len() as u32);
+        for (index, &leaf) in (FIRST_LEAF_WORD..).zip(&self.leaves) {
+            write_page_number(&mut page, index, Some(leaf));
+        }
+        Rc::new(page)
     }
 }
 
@@ -104,13 +134,21 @@ pub(super) fn create_empty_database() -> Rc<Page> {
     Rc::new(page)
 }
 
-fn read_word(page: &Page, index: usize) -> Option<u32> {
-    page.as_chunks().0.get(index).copied().map(u32::from_be_bytes)
+fn read_word(page: &Page, index: usize) -> u32 {
+    u32::from_be_bytes(page.as_chunks().0[index])
+}
+
+fn write_word(page: &mut Page, index: usize, word: u32) {
+    page.as_chunks_mut().0[index] = word.to_be_bytes();
 }
 
 /// SQLite numbers its pages from 1, and 0 means no page.
 fn read_page_number(page: &Page, word_index: usize) -> Option<PageNumber> {
-    read_word(page, word_index)?.checked_sub(1)?.checked_add(FIRST_PAGE_NUMBER)
+    read_word(page, word_index).checked_sub(1)?.checked_add(FIRST_PAGE_NUMBER)
+}
+
+fn write_page_number(page: &mut Page, word_index: usize, page_number: Option<PageNumber>) {
+    write_word(page, word_index, page_number.map_or(0, |number| number - FIRST_PAGE_NUMBER + 1));
 }
 
 #[cfg(test)]

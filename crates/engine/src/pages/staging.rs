@@ -1,21 +1,20 @@
 //! Moves the pages of a large transaction to the log before it commits.
 //!
-//! A page that the head does not use, because it is free or lies past the end of SQLite's file, is
-//! invisible whatever it holds. A transaction that holds the database lock may therefore *stage*
-//! it: append it in a small commit of its own, and read it back through the cache. The final commit
-//! changes only the pages that lead to the staged ones. A rollback or a takeover has nothing to undo.
+//! A reserved page is invisible whatever it holds. The transaction that has reserved it may therefore
+//! *stage* it: append it in a small commit of its own, and read it back through the cache. The final
+//! commit changes only the pages that lead to the staged ones.
 //!
-//! - STAGE-1: only a page that the head does not use is staged, and only while the head cannot move.
+//! - STAGE-1: only a page of the transaction's [`Reservation`] is staged.
 //! - STAGE-2: staging never replaces a version that an open savepoint or an older snapshot needs.
 //!
 //! See `journal/large-transactions.md`.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use celldb_protocol::{PAGE_SIZE, PageNumber};
+use celldb_protocol::{Lsn, PAGE_SIZE, PageNumber};
 use celldb_sql_types::SqlResult;
 
-use super::sqlite_file::{FIRST_PAGE_NUMBER, UnusedPages, create_empty_database};
+use super::reservation::Reservation;
 use super::{Overlay, PageMap, Snapshot};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
@@ -26,9 +25,7 @@ const MIN_OVERLAY_BATCH_COUNT: usize = 4;
 const GROWTH_DIVISOR: usize = 16;
 
 /// The progress of one transaction that may stage pages.
-pub(crate) struct Stager {
-    /// `None` until the first search.
-    unused_pages: Option<UnusedPages>,
+pub(super) struct Stager {
     /// The size of the overlay at which the next search is due.
     due_page_count: usize,
     /// A page that changes after it was staged, such as a leaf of an index on random keys, is likely
@@ -42,29 +39,28 @@ impl Stager {
         let max_page_count = options.max_transaction_bytes / PAGE_SIZE;
         let batch_page_count = options.escalation.staging_batch_page_count;
         Self {
-            unused_pages: None,
             batch_page_count,
             due_page_count: (MIN_OVERLAY_BATCH_COUNT * batch_page_count).min(max_page_count / 2),
             max_rewritten_page_count: max_page_count / 8,
         }
     }
 
-    /// Stages pages of `overlay` if it has grown enough. `snapshot` must be the head and stay so.
-    /// After an error, the writes since the last savepoint must be rolled back.
+    /// Stages pages of `overlay`, which lies on `snapshot`, if it has grown enough. After an error,
+    /// the writes since the last savepoint must be rolled back.
     pub fn stage_pages(
         &mut self,
         overlay: &mut Overlay,
+        reservation: &Reservation,
         snapshot: &Rc<Snapshot>,
         interrupt: &Interrupt,
     ) -> SqlResult<()> {
         if overlay.pages.len() < self.due_page_count {
             return Ok(());
         }
-        for batch in self.select_pages(overlay, snapshot, interrupt)?.chunks(self.batch_page_count)
-        {
+        for batch in self.select_pages(overlay, reservation).chunks(self.batch_page_count) {
             interrupt.check()?;
             interrupt.wait(snapshot.store.log.wait_for_capacity())??;
-            snapshot.stage_batch(overlay.take_for_staging(batch), interrupt)?;
+            snapshot.stage_batch(overlay.take_for_staging(batch), reservation, interrupt)?;
             metrics::counter!("celldb_compute_staged_pages_total").increment(batch.len() as u64);
         }
         let page_count = overlay.pages.len();
@@ -73,47 +69,48 @@ impl Stager {
     }
 
     /// Returns the pages to stage, in ascending order.
-    fn select_pages(
-        &mut self,
-        overlay: &Overlay,
-        snapshot: &Snapshot,
-        interrupt: &Interrupt,
-    ) -> SqlResult<Vec<PageNumber>> {
-        let unused_pages = match &mut self.unused_pages {
-            Some(unused_pages) => unused_pages,
-            empty => empty.insert(UnusedPages::open(snapshot, interrupt)?),
-        };
-        unused_pages.read_free_list(overlay.count_written_pages(), snapshot, interrupt)?;
+    fn select_pages(&self, overlay: &Overlay, reservation: &Reservation) -> Vec<PageNumber> {
         let (rewritten, mut selected): (Vec<_>, Vec<_>) = overlay
-            .list_stageable_pages(|page_number| unused_pages.contains(page_number))
+            .list_stageable_pages(|page_number| reservation.contains(page_number))
             .partition(|&page_number| overlay.is_staged(page_number));
         if rewritten.len() > self.max_rewritten_page_count {
             selected.extend(rewritten);
         }
         selected.sort_unstable();
-        Ok(selected)
+        selected
     }
 }
 
 impl Snapshot {
     /// Appends `batch` without creating a new version of the database.
-    fn stage_batch(self: &Rc<Self>, mut batch: Overlay, interrupt: &Interrupt) -> SqlResult<()> {
-        let store = &self.store;
-        // SQLite accepts an empty file, but not one that starts with a page of zeros.
-        if self.get_page_count() == FIRST_PAGE_NUMBER {
-            batch.write_page(FIRST_PAGE_NUMBER, create_empty_database());
+    fn stage_batch(
+        self: &Rc<Self>,
+        batch: Overlay,
+        reservation: &Reservation,
+        interrupt: &Interrupt,
+    ) -> SqlResult<()> {
+        let (store, reuse_lsn) = (&self.store, reservation.last_reuse_lsn);
+        let mut replaced = PageMap::default();
+        if self.has_other_reader_before(reuse_lsn) {
+            let reused = batch.pages.keys().copied().filter(|&page| reservation.is_reused(page));
+            replaced = store.open_snapshot().read_pages(reused, interrupt)?;
         }
-        let batch = self.encode_overlay(batch, interrupt)?;
-        let replaced = match store.get_oldest_snapshot_lsn() == Some(self.lsn) {
-            true => PageMap::default(),
-            false => self.fetch_replaced_pages(&batch, interrupt)?,
-        };
 
-        // Nothing below yields.
+        // Nothing below yields, because a batch is small.
         interrupt.check_cancellation()?;
-        assert!(self.is_head(), "STAGE-1 violated: the head has moved past LSN {}", self.lsn);
-        store.append_overlay(batch, replaced, None, |reader| !reader.is_head())?;
-        self.page_count.set(store.get_head().page_count);
-        Ok(())
+        let head = store.open_snapshot();
+        let batch = head.encode_overlay(batch, interrupt)?;
+        assert!(head.is_head(), "the head has moved past LSN {} within a batch", head.lsn);
+        store.append_overlay(batch, replaced, None, |reader| reader.lsn < reuse_lsn).map(drop)
+    }
+
+    /// Returns whether a snapshot before `lsn` is in use, other than through `self`.
+    fn has_other_reader_before(self: &Rc<Self>, lsn: Lsn) -> bool {
+        let is_other_reader = |snapshot: &Weak<Self>| {
+            let own_count = usize::from(snapshot.as_ptr() == Rc::as_ptr(self));
+            snapshot.strong_count() > own_count
+                && snapshot.upgrade().is_some_and(|snapshot| snapshot.lsn < lsn)
+        };
+        self.store.snapshots.borrow().iter().any(is_other_reader)
     }
 }

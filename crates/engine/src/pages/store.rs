@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
 
 use super::buffer::{prefetch_page, recycle_page};
+use super::commit_lock::CommitLock;
 use super::header::join_header;
 use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, Version, copy_page};
 use crate::log::{DatabaseLog, LogError};
@@ -41,6 +42,9 @@ pub(crate) struct PageStore {
     /// Oldest first.
     pub(super) snapshots: RefCell<Vec<Weak<Snapshot>>>,
     newest_evicted_lsn: Cell<Lsn>,
+    pub commit_lock: CommitLock,
+    /// Whether the reserved list may belong to a transaction that has ended.
+    pub(super) may_have_abandoned_pages: Cell<bool>,
 }
 
 impl PageStore {
@@ -57,6 +61,8 @@ impl PageStore {
             fetches: RefCell::default(),
             snapshots: RefCell::default(),
             newest_evicted_lsn: Cell::new(Lsn::ZERO),
+            commit_lock: CommitLock::default(),
+            may_have_abandoned_pages: Cell::new(true),
         })
     }
 

@@ -8,6 +8,9 @@ use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
 use crate::{MAX_RECEIPT_RESULT_SIZE, Receipt};
 
+/// The replay of a transaction with this many locks yields, so other commits would overtake it.
+const LONG_REPLAY_LOCK_COUNT: usize = 256;
+
 impl Transaction {
     /// Appends the transaction to the log, with `receipt`, and releases its locks without waiting
     /// for a quorum. A transaction without writes appends nothing.
@@ -29,18 +32,65 @@ impl Transaction {
         let session = self.context.session.clone();
         session.interrupt.wait(session.database.log.wait_for_capacity())??;
         let mut attempts = Attempts::default();
-        loop {
-            while let Some(lock) = self.context.locks.find_revoked_lock() {
-                self.context.locks.acquire_lock(lock, true)?;
+        while !self.context.locks.is_pinned() {
+            let locks = &self.context.locks;
+            session.regain_revoked_locks(true)?;
+            while let Some(lock) = locks.find_revoked_lock() {
+                locks.acquire_lock(lock, true)?;
             }
+            if locks.get_lock_count() >= LONG_REPLAY_LOCK_COUNT {
+                attempts.stop_head(&session)?;
+            }
+            session.database.store.commit_lock.wait_until_allowed(&session.interrupt)?;
             let (_, workspace) = self.split_workspace();
             workspace.is_valid &= workspace.is_on_head(&session);
-            self.update_workspace()?;
+            if !workspace.is_valid {
+                self.update_workspace()?;
+                if self.context.locks.is_pinned() {
+                    break;
+                }
+            }
             let (context, workspace) = self.split_workspace();
             let Some(checks) = try_commit(context, workspace, receipt)? else { return Ok(()) };
             attempts.add_attempt(context, checks.discard(context, workspace)?)?;
         }
+        self.commit_pinned(receipt, attempts)
     }
+
+    /// A pinned transaction has one attempt, so the head stands still during it.
+    fn commit_pinned(
+        &mut self,
+        receipt: Option<&Receipt>,
+        mut attempts: Attempts,
+    ) -> SqlResult<()> {
+        // Deferred checks may take long, or wait for a lock.
+        if self.update_workspace()?.connection.sql.has_pending_rows() {
+            if self.has_pending_prefix() {
+                self.lock_and_apply_prefix()?;
+            }
+            let (context, workspace) = self.split_workspace();
+            run_deferred_checks(context, workspace).keep(context)?.0?;
+        }
+        let (context, workspace) = self.split_workspace();
+        context.locks.upgrade_blind_locks(workspace.snapshot_lsn)?;
+        context.session.regain_revoked_locks(true)?;
+        attempts.stop_head(&context.session)?;
+        workspace.advance(&context.session)?;
+        if self.has_pending_prefix() {
+            self.replay_prefix()?;
+        }
+        let (context, workspace) = self.split_workspace();
+        let pending_checks = try_commit(context, workspace, receipt)?;
+        assert!(pending_checks.is_none(), "TXN-6 violated: a pinned commit was overtaken");
+        Ok(())
+    }
+}
+
+fn run_deferred_checks(context: &TransactionContext, workspace: &Workspace) -> FinishedRun<()> {
+    let connection = &workspace.connection;
+    workspace.run_function(context, RunKind::Original, None, &context.create_inputs(), |run| {
+        connection.sql.check_deferred_constraints(&connection.catalog, run)
+    })
 }
 
 /// Runs the deferred checks and triggers, whose effects are kept together with the commit. Returns
@@ -53,10 +103,7 @@ fn try_commit(
     assert!(workspace.is_valid, "TXN-1 violated: the overlay does not match the history");
     let TransactionContext { session, locks, .. } = context;
     let connection = &workspace.connection;
-    let checks =
-        workspace.run_function(context, RunKind::Original, &context.create_inputs(), |run| {
-            connection.sql.check_deferred_constraints(&connection.catalog, run)
-        });
+    let checks = run_deferred_checks(context, workspace);
     if checks.is_stale(context) {
         return Ok(Some(checks));
     }
@@ -66,7 +113,9 @@ fn try_commit(
     let mut pending_checks = Some(checks);
     let confirm = || {
         locks.assert_locks_held();
-        let has_locks = locks.find_revoked_lock().is_none();
+        let has_locks = locks.find_revoked_lock().is_none()
+            && session.lock_owner.find_revoked_lock().is_none()
+            && session.database.store.commit_lock.allows_commit(&session.interrupt);
         let checks = pending_checks.take_if(|checks| has_locks && !checks.is_stale(context));
         Ok(checks.map(|checks| checks.keep(context)).transpose()?.is_some())
     };

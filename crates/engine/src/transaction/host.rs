@@ -15,7 +15,7 @@ use super::run::Run;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::create_advisory_lock;
 use crate::header::Position;
-use crate::locks::{Lock, LockTarget};
+use crate::locks::{Lock, LockTarget, Mode};
 
 pub(super) fn read_clock() -> Timestamp {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -118,6 +118,9 @@ impl Host for Run<'_> {
     fn sleep(&self, duration: Duration) -> SqlResult<()> {
         if self.is_original() {
             self.stop_if_stale()?;
+            if !self.is_pinned() {
+                self.transaction.session.release_commit_lock();
+            }
             self.transaction.session.interrupt.wait(tokio::time::sleep(duration))?;
             self.has_slept_past_commit.set(self.is_behind_head());
         }
@@ -207,6 +210,7 @@ impl Host for Run<'_> {
     fn set_sequence(&self, sequence: &Sequence, value: i64, is_called: bool) -> SqlResult<()> {
         self.make_call(Call::SetSequence { id: sequence.id, value, is_called }, || {
             self.check_writable("setval()")?;
+            self.lock_sequence(sequence)?;
             let (session, position) = (&self.transaction.session, Position { value, is_called });
             self.effects.borrow_mut().set_sequence_position(session, sequence, position);
             self.publish_if_final()
@@ -241,7 +245,10 @@ impl Host for Run<'_> {
 
     fn needs_locks(&self) -> bool {
         // A replay must skip the rows that `SKIP LOCKED` skipped, whatever it has locked since.
-        !self.is_original() || !self.is_pinned()
+        !self.is_original()
+            || !self.is_pinned()
+            || self.transaction.session.database.locks.has_revoked_locks()
+            || self.transaction.session.has_commit_lock()
     }
 
     fn lock_row(&self, row: RowId, mode: LockMode, policy: WaitPolicy) -> SqlResult<bool> {
@@ -252,7 +259,7 @@ impl Host for Run<'_> {
             (LockMode::BlindUpdate, Isolation::ReadCommitted) => LockMode::NoKeyUpdate,
             _ => mode,
         };
-        let lock = Lock { target: LockTarget::Row(row), mode };
+        let lock = Lock { target: LockTarget::Row(row), mode: Mode::Row(mode) };
         if policy == WaitPolicy::SkipLocked {
             let skipped_rows = &self.inputs.skipped_rows;
             let is_available = self.is_original() || !skipped_rows.borrow().contains(&row);
@@ -267,7 +274,7 @@ impl Host for Run<'_> {
     }
 
     fn lock_key(&self, key: KeyId) -> SqlResult<()> {
-        self.acquire_lock(Lock { target: LockTarget::Key(key), mode: LockMode::Update }, true)
+        self.acquire_lock(Lock { target: LockTarget::Key(key), mode: Mode::EXCLUSIVE }, true)
             .map(drop)
     }
 

@@ -4,39 +4,43 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use celldb_protocol::Lsn;
-use celldb_sql::LockMode;
+use celldb_sql::catalog::Oid;
+use celldb_sql::{LockMode, TableLock, TableLockMode};
 use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashSet;
 
+use super::table_set::TableSet;
+use super::{Isolation, TransactionOptions, create_serialization_error};
 use crate::advisory_locks::LockScope;
-use crate::locks::{Acquisition, Lock, LockTarget};
+use crate::locks::{Acquisition, Lock, LockTarget, Mode};
 use crate::session::SessionState;
 
-const SHARED_DATABASE: Lock = Lock { target: LockTarget::Database, mode: LockMode::Share };
-const EXCLUSIVE_DATABASE: Lock = Lock { target: LockTarget::Database, mode: LockMode::Update };
+const SHARED_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::SHARED };
+const EXCLUSIVE_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::EXCLUSIVE };
 
 /// How a transaction is protected from the others. Only the transaction itself changes its mode, so
 /// a grant that happens while it is suspended changes nothing about the work in progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LockingMode {
-    /// It has written nothing. It holds only advisory locks and, after `nextval`, a share of the
-    /// database lock.
+    /// It has written nothing. It holds only advisory locks, and those of `nextval` and `LOCK TABLE`.
     Reading,
-    /// It shares the database lock, locks rows and keys, and records its history.
+    /// It shares its tables with other writers, locks rows and keys, and records its history.
     Optimistic,
-    /// It has requested the exclusive database lock, and works like an `Optimistic` one whether or
-    /// not that has been granted: its snapshot may be behind the head.
+    /// It has requested the maintenance lock and the pages of its tables, and works like an
+    /// `Optimistic` one whether or not they have been granted.
     Queued,
-    /// It holds the exclusive database lock and its snapshot is the head, which therefore cannot
-    /// move. It needs no row locks and no history. This mode lasts until the transaction ends.
+    /// It holds the maintenance lock, and no other transaction can change the tables in its overlay.
+    /// It needs no row locks and no history. This mode lasts until the transaction ends.
     Pinned,
 }
 
 pub(super) struct LockSet {
     session: Rc<SessionState>,
     mode: Cell<LockingMode>,
-    has_shared_database_lock: Cell<bool>,
-    /// All but the database locks, in order of acquisition.
+    has_exclusive_database_lock: Cell<bool>,
+    /// The page locks last until the transaction ends, like the database and maintenance locks.
+    pub tables: RefCell<TableSet>,
+    /// The locks that a savepoint releases, in order of acquisition.
     locks: RefCell<Vec<Lock>>,
     /// The blind update locks that have not been upgraded. Another transaction may revoke them.
     blind_locks: RefCell<Vec<Lock>>,
@@ -50,7 +54,8 @@ impl LockSet {
         Self {
             session,
             mode: Cell::new(LockingMode::Reading),
-            has_shared_database_lock: Cell::new(false),
+            has_exclusive_database_lock: Cell::new(false),
+            tables: RefCell::new(TableSet::new()),
             locks: RefCell::default(),
             blind_locks: RefCell::default(),
             retained_locks: RefCell::default(),
@@ -65,81 +70,205 @@ impl LockSet {
         self.mode.get() == LockingMode::Pinned
     }
 
-    /// Must precede any write or row lock. Like the other requests, it returns whether the lock is
-    /// held, which it always is if `should_wait`.
-    pub fn lock_database_shared(&self, should_wait: bool) -> SqlResult<bool> {
-        if self.mode.get() == LockingMode::Reading && self.lock_schema(should_wait)? {
+    /// Like the other requests, it returns [`Acquisition::Blocked`] only if `should_wait` is false.
+    fn request_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
+        let mut acquisition = self.session.acquire_lock(lock, false)?;
+        if acquisition == Acquisition::Blocked && should_wait {
+            self.prepare_to_wait()?;
+            acquisition = self.session.acquire_lock(lock, true)?;
+        }
+        let has_pages = self.session.regain_revoked_locks(should_wait);
+        if acquisition == Acquisition::Granted && has_pages != Ok(true) {
+            self.session.release_lock(lock);
+        }
+        Ok(if has_pages? { acquisition } else { Acquisition::Blocked })
+    }
+
+    /// Releases the locks that PostgreSQL would not hold, so that they take no part in a deadlock.
+    pub fn prepare_to_wait(&self) -> SqlResult<()> {
+        // The replay of a prefix needs a lock that its first run did not, and cannot start again.
+        if self.is_pinned() && self.session.has_commit_lock() {
+            return Err(create_serialization_error());
+        }
+        self.release_retained_locks();
+        if self.mode.get() == LockingMode::Queued {
+            self.withdraw_pinning_locks();
+        }
+        Ok(())
+    }
+
+    /// Must precede any write or row lock.
+    pub fn begin_writing(&self, should_wait: bool) -> SqlResult<Acquisition> {
+        if self.mode.get() != LockingMode::Reading {
+            return Ok(Acquisition::AlreadyHeld);
+        }
+        let acquisition = self.request_lock(SHARED_DATABASE, should_wait)?;
+        if acquisition != Acquisition::Blocked {
             self.mode.set(LockingMode::Optimistic);
         }
-        Ok(self.mode.get() != LockingMode::Reading)
+        Ok(acquisition)
     }
 
-    /// Takes the shared database lock without a change of mode, so a reader keeps its snapshot.
-    pub fn lock_schema(&self, should_wait: bool) -> SqlResult<bool> {
-        if !self.has_shared_database_lock.get() {
-            let acquisition = self.session.acquire_lock(SHARED_DATABASE, should_wait)?;
-            self.has_shared_database_lock.set(acquisition != Acquisition::Blocked);
+    /// Excludes all other writers but a pinned one.
+    pub fn lock_database_exclusively(&self, should_wait: bool) -> SqlResult<Acquisition> {
+        let acquisition = self.request_lock(EXCLUSIVE_DATABASE, should_wait)?;
+        if acquisition != Acquisition::Blocked {
+            self.has_exclusive_database_lock.set(true);
+            self.mode.update(|mode| mode.max(LockingMode::Optimistic));
         }
-        Ok(self.has_shared_database_lock.get())
+        Ok(acquisition)
     }
 
-    pub fn lock_database_exclusively(&self, should_wait: bool) -> SqlResult<bool> {
-        // A failed wait withdraws an earlier request too.
-        let withdraw = |_: &_| self.mode.update(|mode| mode.min(LockingMode::Optimistic));
-        let acquisition = self.session.acquire_lock(EXCLUSIVE_DATABASE, should_wait);
-        let is_held = acquisition.inspect_err(withdraw)? != Acquisition::Blocked;
-        if is_held {
-            self.mode.update(|mode| mode.max(LockingMode::Queued));
+    /// Takes the locks that a transaction which is not pinned needs for the use `table`.
+    pub fn open_table(
+        &self,
+        table: TableLock,
+        options: TransactionOptions,
+        should_wait: bool,
+    ) -> SqlResult<Acquisition> {
+        self.tables.borrow_mut().record_use(table);
+        if self.mode.get() == LockingMode::Reading {
+            let lock = Lock { target: LockTarget::TableReads(table.table_id), mode: Mode::SHARED };
+            return self.session.probe_lock(lock, should_wait);
         }
-        Ok(is_held)
+        let acquisition = self.hold_lock(Lock::on_table(table), should_wait)?;
+        let mode = match (table.mode, options.is_exclusive) {
+            _ if acquisition == Acquisition::Blocked => return Ok(acquisition),
+            (TableLockMode::AccessShare, false) => return Ok(acquisition),
+            (mode, false) => mode,
+            // The database lock does not exclude a pinned transaction.
+            (TableLockMode::AccessShare, true) => TableLockMode::Share,
+            (_, true) => TableLockMode::ShareRowExclusive,
+        };
+        match self.lock_pages(TableLock { mode, ..table }, should_wait)? {
+            Acquisition::AlreadyHeld => Ok(acquisition),
+            page_acquisition => Ok(page_acquisition),
+        }
     }
 
-    /// Makes a writer queue for the exclusive lock without waiting. New writers wait behind it, so
-    /// the head moves at most once more for each open one. Waiting here could deadlock two large
-    /// transactions that PostgreSQL would run side by side.
-    pub fn queue_for_database_lock(&self) {
+    /// Makes the readers of a table wait.
+    pub fn lock_reads(&self, table_id: Oid, should_wait: bool) -> SqlResult<Acquisition> {
+        self.hold_lock(
+            Lock { target: LockTarget::AnyTableReads, mode: Mode::SHARED },
+            should_wait,
+        )?;
+        let lock = Lock { target: LockTarget::TableReads(table_id), mode: Mode::EXCLUSIVE };
+        self.hold_lock(lock, should_wait)
+    }
+
+    pub fn lock_pages(&self, lock: TableLock, should_wait: bool) -> SqlResult<Acquisition> {
+        if self.tables.borrow_mut().has_page_lock(lock) {
+            return Ok(Acquisition::AlreadyHeld);
+        }
+        let acquisition = self.request_lock(Lock::on_pages(lock), should_wait)?;
+        if acquisition != Acquisition::Blocked {
+            self.tables.borrow_mut().add_page_lock(lock);
+        }
+        Ok(acquisition)
+    }
+
+    /// Makes a writer request the locks of a pinned one without waiting for them. Waiting could
+    /// deadlock two large transactions that PostgreSQL would run side by side.
+    pub fn queue_for_pinning(&self) {
         if self.mode.get() == LockingMode::Optimistic {
-            self.session.database.locks.enqueue(&self.session.lock_owner, EXCLUSIVE_DATABASE);
-            self.mode.set(LockingMode::Queued);
+            self.enter_queue();
             metrics::counter!("celldb_compute_escalations_total").increment(1);
         }
     }
 
-    /// Returns whether the exclusive lock has been granted, so that a rebase leads to `Pinned`.
-    pub fn has_database_lock(&self) -> bool {
-        self.mode.get() >= LockingMode::Queued && self.is_held(EXCLUSIVE_DATABASE)
+    fn enter_queue(&self) {
+        let tables = &mut *self.tables.borrow_mut();
+        tables.limit_prefix(tables.step_index);
+        self.mode.set(LockingMode::Queued);
     }
 
-    /// The only transition to `Pinned`. Returns whether the transaction is in that mode.
-    pub fn try_pin(&self, snapshot_lsn: Lsn) -> bool {
-        let head_lsn = self.session.database.store.get_head().lsn;
-        if self.is_pinned() {
-            assert_eq!(
-                snapshot_lsn, head_lsn,
-                "TXN-6 violated: the head has left a pinned snapshot"
-            );
-        } else if snapshot_lsn == head_lsn && self.has_database_lock() {
+    /// Renews the requests of a `Queued` transaction, behind which new writers of its tables wait.
+    /// Returns whether all have been granted, so that a rebase leads to `Pinned`.
+    pub fn can_pin(&self, isolation: Isolation) -> bool {
+        let SessionState { database, lock_owner, .. } = &*self.session;
+        let enqueue = |lock| database.locks.enqueue(lock_owner, lock) != Acquisition::Blocked;
+        if self.mode.get() != LockingMode::Queued || !enqueue(Lock::MAINTENANCE) {
+            return false;
+        }
+        let (tables, mut has_all_locks) = (&mut *self.tables.borrow_mut(), true);
+        let [_, locks] = tables.list_pinning_locks(isolation);
+        for lock in locks {
+            tables.add_page_lock(lock);
+            has_all_locks &= enqueue(Lock::on_pages(lock));
+        }
+        has_all_locks
+    }
+
+    /// Blocks until [`can_pin`](Self::can_pin).
+    pub fn wait_for_pinning_locks(&self, isolation: Isolation) -> SqlResult<()> {
+        self.begin_writing(true)?;
+        self.enter_queue();
+        let wait = || {
+            self.session.acquire_lock(Lock::MAINTENANCE, true)?;
+            // This queues for all tables at once.
+            self.can_pin(isolation);
+            let [_, locks] = self.tables.borrow().list_pinning_locks(isolation);
+            (locks.into_iter()).try_for_each(|lock| {
+                self.session.acquire_lock(Lock::on_pages(lock), true).map(drop)
+            })
+        };
+        wait().inspect_err(|_| {
+            self.withdraw_pinning_locks();
+            self.mode.set(LockingMode::Optimistic);
+        })
+    }
+
+    fn withdraw_pinning_locks(&self) {
+        self.session.release_lock(Lock::MAINTENANCE);
+        // Without other writers, no request is queued, and the transaction needs some of the locks.
+        if !self.has_exclusive_database_lock.get() {
+            self.release_page_locks(TableLockMode::Share);
+        }
+    }
+
+    fn release_page_locks(&self, weakest_mode: TableLockMode) {
+        let release = |lock| self.session.release_lock(Lock::on_pages(lock));
+        self.tables.borrow_mut().remove_page_locks(weakest_mode, release);
+    }
+
+    /// The only transition to `Pinned`, which the caller must follow with a rebase. Returns whether
+    /// the transaction is in that mode.
+    pub fn try_pin(&self, isolation: Isolation) -> bool {
+        if self.can_pin(isolation) {
             self.mode.set(LockingMode::Pinned);
+            self.session.release_commit_lock();
+            self.session.release_lock(SHARED_DATABASE);
             metrics::counter!("celldb_compute_pinned_transactions_total").increment(1);
         }
         self.is_pinned()
     }
 
     /// Locks a row or a key.
-    pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
-        match self.mode.get() {
+    pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
+        let is_probe = match self.mode.get() {
             LockingMode::Reading => panic!("TXN-4 violated: a reader requests {lock:?}"),
-            LockingMode::Optimistic | LockingMode::Queued => {}
-            LockingMode::Pinned => return Ok(true),
+            LockingMode::Optimistic | LockingMode::Queued => lock.mode == Mode::KEY_PROBE,
+            LockingMode::Pinned => true,
+        };
+        if !is_probe {
+            return self.hold_lock(lock, should_wait);
         }
-        let was_retained = self.remove_retained_lock(lock);
-        match self.session.acquire_lock(lock, should_wait)? {
-            Acquisition::Blocked => return Ok(false),
-            _ if lock.mode == LockMode::KeyProbe => self.release_lock(lock),
-            Acquisition::AlreadyHeld if !was_retained => {}
-            Acquisition::AlreadyHeld | Acquisition::Granted => self.add_lock(lock),
+        let acquisition = self.request_lock(lock, should_wait)?;
+        if acquisition == Acquisition::Granted {
+            self.session.release_lock(lock);
         }
-        Ok(true)
+        Ok(acquisition)
+    }
+
+    /// Takes a lock that is held until the transaction or the savepoint ends.
+    pub fn hold_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
+        let acquisition = self.request_lock(lock, should_wait)?;
+        if acquisition != Acquisition::Blocked
+            && (self.remove_retained_lock(lock) || acquisition == Acquisition::Granted)
+        {
+            self.add_lock(lock);
+        }
+        Ok(acquisition)
     }
 
     /// Takes a transaction-level advisory lock.
@@ -162,7 +291,7 @@ impl LockSet {
 
     fn add_lock(&self, lock: Lock) {
         self.locks.borrow_mut().push(lock);
-        if lock.mode == LockMode::BlindUpdate {
+        if lock.mode == Mode::BLIND_UPDATE {
             self.blind_locks.borrow_mut().push(lock);
         }
     }
@@ -172,7 +301,7 @@ impl LockSet {
             LockTarget::Advisory(_) => {
                 self.session.release_advisory_lock(lock, LockScope::Transaction)
             }
-            _ => self.session.database.locks.release(&self.session.lock_owner, lock),
+            _ => self.session.release_lock(lock),
         }
     }
 
@@ -197,7 +326,7 @@ impl LockSet {
         if lock_count < locks.len() {
             locks.drain(lock_count..).for_each(handle_lock);
             // A removed lock may have been the upgrade or the renewal of a blind lock that remains.
-            let remaining = locks.iter().filter(|lock| lock.mode == LockMode::BlindUpdate);
+            let remaining = locks.iter().filter(|lock| lock.mode == Mode::BLIND_UPDATE);
             self.blind_locks.replace(remaining.copied().collect());
         }
     }
@@ -243,8 +372,8 @@ impl LockSet {
         let mut is_stale = false;
         let blind_locks = self.blind_locks.borrow().clone();
         for blind_lock in blind_locks {
-            let lock = Lock { mode: LockMode::NoKeyUpdate, ..blind_lock };
-            self.acquire_lock(lock, true)?;
+            let lock = Lock { mode: Mode::Row(LockMode::NoKeyUpdate), ..blind_lock };
+            self.hold_lock(lock, true)?;
             is_stale |= self.is_stale(lock, snapshot_lsn);
         }
         self.blind_locks.borrow_mut().clear();
@@ -264,7 +393,7 @@ impl LockSet {
     /// Asserts TXN-4, just before a commit. A revoked blind update lock has been upgraded or renewed.
     pub fn assert_locks_held(&self) {
         assert_ne!(self.mode.get(), LockingMode::Reading, "TXN-4 violated: a reader commits");
-        let is_lost = |lock: &Lock| lock.mode != LockMode::BlindUpdate && !self.is_held(*lock);
+        let is_lost = |lock: &Lock| lock.mode != Mode::BLIND_UPDATE && !self.is_held(*lock);
         debug_assert_eq!(self.locks.borrow().iter().copied().find(is_lost), None, "TXN-4 violated");
     }
 
@@ -290,9 +419,13 @@ impl Drop for LockSet {
         self.release_retained_locks();
         self.release_later_locks(0);
         if self.mode.get() >= LockingMode::Queued {
+            self.release_lock(Lock::MAINTENANCE);
+        }
+        if self.has_exclusive_database_lock.get() {
             self.release_lock(EXCLUSIVE_DATABASE);
         }
-        if self.has_shared_database_lock.get() {
+        if self.mode.get() != LockingMode::Reading {
+            self.release_page_locks(TableLockMode::AccessShare);
             self.release_lock(SHARED_DATABASE);
         }
     }

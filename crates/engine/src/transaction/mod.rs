@@ -5,7 +5,7 @@
 //! snapshot: it discards the overlay and rebuilds it from its history.
 //!
 //! - TXN-1: an overlay is committed only if it is based on the head. The check and the append are
-//!   one step of the event loop, so commits have a total order without a commit lock.
+//!   one step of the event loop, so commits have a total order without a lock.
 //! - TXN-2: a serializable rebase runs every statement again, failed and rolled-back ones included,
 //!   and fails with 40001 unless the client would have seen the same. With TXN-1, a writer is
 //!   equivalent to one that ran alone at its commit, and a reader to one that ran at its snapshot.
@@ -15,7 +15,8 @@
 //! - TXN-5: all effects of one run of a statement are kept or discarded together ([`effects`]), and
 //!   a run that the client or another session may have acted on is never discarded ([`run`]).
 //! - TXN-6: a transaction works without row locks and history only in the `Pinned` mode
-//!   ([`lock_set`]), in which its snapshot is the head and the head cannot move.
+//!   ([`lock_set`]), in which no other commit changes a table that it has written, or whose reads it
+//!   must serialize. It enters that mode only by a rebase ([`pinning`]), never within a run.
 
 mod attempts;
 mod commit;
@@ -25,18 +26,21 @@ mod host;
 mod inputs;
 mod lock_set;
 mod output;
+mod pinning;
 mod rebase;
 mod row_changes;
 mod run;
 mod savepoints;
 mod statement;
+mod table_host;
+mod table_set;
 mod workspace;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use celldb_sql::WaitPolicy;
-use celldb_sql::catalog::Catalog;
+use celldb_sql::TableLock;
+use celldb_sql::catalog::{Catalog, Oid};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 
 use crate::memory::MemoryCharge;
@@ -44,6 +48,7 @@ use crate::session::SessionState;
 use history::History;
 use inputs::Inputs;
 use lock_set::LockSet;
+use pinning::{Prefix, PrefixState};
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
 use workspace::Workspace;
@@ -76,11 +81,21 @@ struct TransactionContext {
     should_refresh: Cell<bool>,
     /// Assigned by the first call of `txid_current`.
     id: Cell<Option<i64>>,
+    /// Whether a run has stopped because its statement must run in a pinned transaction.
+    needs_pinning: Cell<bool>,
+    prefix: RefCell<Option<Box<Prefix>>>,
+    /// The page locks on the tables of the [`Prefix`], which are not held while it is pending.
+    prefix_locks: RefCell<Vec<TableLock>>,
+    prefix_state: Cell<PrefixState>,
 }
 
 impl TransactionContext {
     fn create_inputs(&self) -> Inputs {
         Inputs::new(self.start_time, &*self.session.context, self.options.is_read_only)
+    }
+
+    fn is_in_prefix(&self, table_id: Oid) -> bool {
+        self.prefix_locks.borrow().iter().any(|lock| lock.table_id == table_id)
     }
 }
 
@@ -110,6 +125,10 @@ impl Transaction {
             start_time: host::read_clock(),
             should_refresh: Cell::new(false),
             id: Cell::new(None),
+            needs_pinning: Cell::new(false),
+            prefix: RefCell::default(),
+            prefix_locks: RefCell::default(),
+            prefix_state: Cell::default(),
         };
         Self {
             history_charge: MemoryCharge::new(&context.session.database.memory),
@@ -165,14 +184,6 @@ impl Transaction {
                 Ok(workspace.connection.catalog.clone())
             }
             _ => self.update_workspace().map(|workspace| workspace.connection.catalog.clone()),
-        }
-    }
-
-    /// Implements `LOCK TABLE` by taking the database lock.
-    pub fn lock_database(&mut self, policy: WaitPolicy) -> SqlResult<()> {
-        match self.context.locks.lock_database_exclusively(policy == WaitPolicy::Wait)? {
-            true => Ok(()),
-            false => Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on the database")),
         }
     }
 

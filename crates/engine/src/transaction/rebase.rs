@@ -9,6 +9,8 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::attempts::Attempts;
 use super::history::{Outcome, RecordedStatement, SavepointCommand, Step};
 use super::lock_set::LockingMode;
+use super::pinning::{Prefix, PrefixState};
+use super::row_changes::InsertedRows;
 use super::run::{FinishedRun, Progress, RunKind};
 use super::workspace::Workspace;
 use super::{Isolation, Transaction, TransactionContext, create_serialization_error, is_transient};
@@ -30,18 +32,18 @@ impl Transaction {
     /// Returns the workspace for the next statement, after a rebase if that statement needs one.
     pub(super) fn update_workspace(&mut self) -> SqlResult<&mut Workspace> {
         let TransactionContext { session, options, locks, should_refresh, .. } = &self.context;
+        let can_pin = !self.history.is_discarded() && locks.can_pin(options.isolation);
         let needs_rebase = match &self.workspace {
             None => {
                 self.workspace = Some(Workspace::open(session)?);
-                !self.history.steps.is_empty()
+                can_pin || !self.history.steps.is_empty()
             }
-            Some(workspace) if !workspace.is_valid => true,
-            Some(workspace) if workspace.is_on_head(session) => false,
+            Some(workspace) if can_pin || !workspace.is_valid => true,
+            Some(workspace) if locks.is_pinned() || workspace.is_on_head(session) => false,
             Some(workspace) => {
                 options.isolation == Isolation::ReadCommitted
                     || !self.history.has_statements()
                     || (should_refresh.get() && !self.history.is_discarded())
-                    || locks.has_database_lock()
                     || (locks.get_mode() != LockingMode::Reading
                         && !workspace.has_newest_schema(session))
             }
@@ -50,6 +52,7 @@ impl Transaction {
             self.rebase()?;
         }
         self.context.should_refresh.set(false);
+        self.context.locks.tables.borrow_mut().step_index = self.history.steps.len();
         Ok(self.split_workspace().1)
     }
 
@@ -58,7 +61,7 @@ impl Transaction {
         (&self.context, self.workspace.as_mut().expect("update_workspace has opened the workspace"))
     }
 
-    fn rebase(&mut self) -> SqlResult<()> {
+    pub(super) fn check_replayable(&self) -> SqlResult<()> {
         if self.history.is_discarded() {
             return Err(sql_error!(
                 SERIALIZATION_FAILURE,
@@ -66,6 +69,11 @@ impl Transaction {
             )
             .with_detail("It is too large to replay."));
         }
+        Ok(())
+    }
+
+    fn rebase(&mut self) -> SqlResult<()> {
+        self.check_replayable()?;
         let mut attempts = Attempts::default();
         while let Err(error) = self.replay_history() {
             match error {
@@ -74,14 +82,38 @@ impl Transaction {
             }
         }
         self.split_workspace().1.is_valid = true;
+        if self.context.locks.is_pinned() {
+            let mut steps = std::mem::take(&mut self.history.steps);
+            steps.truncate(self.context.locks.tables.borrow().find_prefix_length());
+            let catalog = self.split_workspace().1.connection.catalog.clone();
+            let prefix = (!steps.is_empty()).then(|| Prefix { steps, catalog, is_verified: false });
+            self.context.prefix.replace(prefix.map(Box::new));
+            self.history.discard();
+        }
         Ok(())
+    }
+
+    /// Adds the prefix to the overlay. The caller must have made sure that its tables cannot change.
+    pub(super) fn replay_prefix(&mut self) -> SqlResult<()> {
+        let (context, workspace) = self.split_workspace();
+        let prefix = &mut *context.prefix.borrow_mut();
+        prefix.as_mut().map_or(Ok(()), |prefix| prefix.replay(context, workspace))
     }
 
     fn replay_history(&mut self) -> Result<(), ReplayError> {
         let Self { context, workspace: Some(workspace), history, savepoints, .. } = self else {
             return Ok(());
         };
+        let is_pinned = context.locks.try_pin(context.options.isolation);
         workspace.reset(&context.session)?;
+        let mut prefix_length = 0;
+        if is_pinned {
+            workspace.connection.get_view().begin_private_allocation()?;
+            let tables = context.locks.tables.borrow();
+            let [prefix_locks, _] = tables.list_pinning_locks(context.options.isolation);
+            context.prefix_locks.replace(prefix_locks);
+            prefix_length = tables.find_prefix_length();
+        }
         if history.steps.is_empty() {
             return Ok(());
         }
@@ -89,7 +121,7 @@ impl Transaction {
         engine.replay_count.update(|count| count + 1);
         self.replayed_bytes += history.get_size();
         if self.replayed_bytes > engine.options.escalation.replay_bytes {
-            context.locks.queue_for_database_lock();
+            context.locks.queue_for_pinning();
         }
         // Replayed statements rebuild the state of deferred constraints, and row changes do not.
         let is_serializable = context.options.isolation == Isolation::Serializable;
@@ -99,27 +131,56 @@ impl Transaction {
                 history.has_statements() && context.locks.get_mode() != LockingMode::Reading;
         }
         let mut savepoint_states = Vec::new();
-        for step in &mut history.steps {
-            match step {
-                Step::Statement(statement) => replay_statement(context, workspace, statement)?,
-                Step::RowChanges(changes) => {
-                    let run = workspace.apply_changes(context, changes)?;
-                    finish_replay(run, context, workspace)??;
+        for (index, step) in history.steps.iter_mut().enumerate() {
+            if index < prefix_length {
+                if let Step::RowChanges(changes) = step {
+                    workspace.inserted_rows.skip_inserts(changes);
                 }
-                Step::Savepoint(command) => {
-                    workspace.apply_savepoint_command(command)?;
-                    if is_serializable {
-                        replay_savepoint_state(
-                            command,
-                            &workspace.connection.sql,
-                            &mut savepoint_states,
-                        );
-                    }
-                }
+                continue;
+            }
+            context.locks.tables.borrow_mut().step_index = index;
+            replay_step(context, workspace, step)?;
+            if is_serializable && let Step::Savepoint(command) = step {
+                replay_savepoint_state(command, &workspace.connection.sql, &mut savepoint_states);
             }
         }
         savepoints.iter_mut().zip(savepoint_states).for_each(|(mark, state)| mark.state = state);
         Ok(())
+    }
+}
+
+impl Prefix {
+    pub fn replay(
+        &mut self,
+        context: &TransactionContext,
+        workspace: &mut Workspace,
+    ) -> SqlResult<()> {
+        context.prefix_state.set(PrefixState::Replaying);
+        workspace.inserted_rows = InsertedRows::default();
+        let catalog = std::mem::replace(&mut workspace.connection.catalog, self.catalog.clone());
+        let result =
+            self.steps.iter_mut().try_for_each(|step| replay_step(context, workspace, step));
+        workspace.connection.catalog = catalog;
+        context.prefix_state.set(PrefixState::Applied);
+        result.map_err(|error| match error {
+            ReplayError::Stale(_) => create_serialization_error(),
+            ReplayError::Failed(error) => error,
+        })
+    }
+}
+
+fn replay_step(
+    context: &TransactionContext,
+    workspace: &mut Workspace,
+    step: &mut Step,
+) -> Result<(), ReplayError> {
+    match step {
+        Step::Statement(statement) => replay_statement(context, workspace, statement),
+        Step::RowChanges(changes) => {
+            let run = workspace.apply_changes(context, changes)?;
+            Ok(finish_replay(run, context, workspace)??)
+        }
+        Step::Savepoint(command) => Ok(workspace.apply_savepoint_command(command)?),
     }
 }
 

@@ -12,6 +12,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::vfs::{RowWrite, WriteKind};
 
+/// No table has id 0, so this matches nothing.
+const ABSENT_ROW: RowId = RowId { table_id: 0, rowid: 0 };
+
 /// The rows that the transaction has inserted. They get new rowids on each snapshot.
 #[derive(Default)]
 pub(super) struct InsertedRows {
@@ -31,6 +34,12 @@ impl InsertedRows {
     pub fn add_inserts(&mut self, writes: &[RowWrite]) {
         let inserts = writes.iter().filter(|write| write.kind == WriteKind::Insert);
         inserts.for_each(|write| self.add_row(write.row));
+    }
+
+    /// Keeps the indexes of the later rows, although `changes` are not applied.
+    pub fn skip_inserts(&mut self, changes: &[RowChange]) {
+        let inserts = changes.iter().filter(|change| change.kind == ChangeKind::Insert);
+        inserts.for_each(|_| self.add_row(ABSENT_ROW));
     }
 
     fn add_row(&mut self, row: RowId) {
@@ -135,10 +144,10 @@ pub(super) fn apply_changes(
 ) -> rusqlite::Result<()> {
     for &RowChange { kind, table_id, row, ref image } in changes {
         if kind == ChangeKind::Insert {
-            // No table has id 0, so a row that its own statement deleted matches nothing.
+            // A row that its own statement has deleted has no image.
             let inserted =
                 image.as_ref().map(|image| insert_row(sqlite, table_id, image)).transpose()?;
-            inserted_rows.add_row(inserted.unwrap_or(RowId { table_id: 0, rowid: 0 }));
+            inserted_rows.add_row(inserted.unwrap_or(ABSENT_ROW));
             continue;
         }
         let row = match row {

@@ -11,14 +11,15 @@
 
 use std::cell::{Cell, RefCell};
 
-use celldb_sql::RowId;
 use celldb_sql::catalog::Sequence;
+use celldb_sql::{Plan, RowId, TableLock, TableLockMode};
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::effects::Effects;
 use super::inputs::{AmbientSettings, Inputs};
 use super::lock_set::LockingMode;
 use super::output::RowBuffer;
+use super::table_host::Grant;
 use super::workspace::Workspace;
 use super::{Isolation, TransactionContext, create_serialization_error, is_transient};
 use crate::locks::Lock;
@@ -29,6 +30,8 @@ pub(super) enum RunKind {
     Original,
     /// An original run of a query that locks no row. Its first effect makes it final.
     Streamed,
+    /// An original run in a pinned transaction that a savepoint of the overlay can undo.
+    Guarded,
     Replay,
     /// Replays a statement whose writes were rolled back, and whose locks were released.
     ReplayWithoutLocks,
@@ -52,6 +55,8 @@ pub(super) struct Run<'a> {
     pub transaction: &'a TransactionContext,
     pub workspace: &'a Workspace,
     pub kind: RunKind,
+    /// `None` in a run of deferred checks or of row changes.
+    pub plan: Option<&'a Plan>,
     pub inputs: &'a Inputs,
     pub effects: RefCell<Effects>,
     /// `inputs.settings`, with the changes that `set_config` has made during the run.
@@ -80,6 +85,7 @@ impl<'a> Run<'a> {
         transaction: &'a TransactionContext,
         workspace: &'a Workspace,
         kind: RunKind,
+        plan: Option<&'a Plan>,
         inputs: &'a Inputs,
     ) -> Self {
         inputs.rewind();
@@ -87,6 +93,7 @@ impl<'a> Run<'a> {
             transaction,
             workspace,
             kind,
+            plan,
             inputs,
             effects: RefCell::new(Effects::new(transaction, &workspace.connection.sql)),
             settings: RefCell::new(inputs.settings.clone()),
@@ -96,9 +103,8 @@ impl<'a> Run<'a> {
             has_failed_wait: Cell::new(false),
         };
         if run.is_large() {
-            transaction.locks.queue_for_database_lock();
+            transaction.locks.queue_for_pinning();
         }
-        run.try_pin();
         run
     }
 
@@ -121,7 +127,7 @@ impl<'a> Run<'a> {
     }
 
     pub fn is_original(&self) -> bool {
-        matches!(self.kind, RunKind::Original | RunKind::Streamed)
+        matches!(self.kind, RunKind::Original | RunKind::Streamed | RunKind::Guarded)
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -132,13 +138,15 @@ impl<'a> Run<'a> {
         matches!(self.state.get(), RunState::Stale(_))
     }
 
+    /// Returns whether the run may see an outdated version of something that it has locked.
     pub fn is_behind_head(&self) -> bool {
-        !self.workspace.is_on_head(&self.transaction.session)
+        !self.is_pinned() && !self.workspace.is_on_head(&self.transaction.session)
     }
 
     /// Returns `false` if the run is already final.
     fn mark_stale(&self) -> bool {
-        assert!(self.is_behind_head(), "TXN-3 violated: a run on the head is stale");
+        let is_discardable = !self.is_pinned() || self.kind == RunKind::Guarded;
+        assert!(is_discardable, "TXN-6 violated: a pinned run is stale");
         if self.state.get() == RunState::Tentative {
             self.state.set(RunState::Stale(Progress(self.transaction.locks.get_lock_count())));
         }
@@ -152,13 +160,33 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Fails, so that the statement runs again, unless the run is already final.
+    pub fn stop_as_stale(&self) -> SqlResult<()> {
+        self.mark_stale();
+        self.stop_if_stale()
+    }
+
+    /// Fails, so that the statement runs again in a pinned transaction.
+    pub fn stop_until_pinned(&self) -> SqlResult<()> {
+        if !self.is_original() || !self.mark_stale() {
+            return Err(create_serialization_error());
+        }
+        self.transaction.needs_pinning.set(true);
+        self.stop_if_stale()
+    }
+
     /// Makes the run final if it is not expected to become stale. Returns whether it is final.
     pub fn try_finalize(&self) -> bool {
         if self.state.get() == RunState::Tentative
             && (self.kind == RunKind::Streamed || self.is_pinned())
+            && self.kind != RunKind::Guarded
             && !self.effects.borrow().has_sequence_conflict(&self.transaction.session)
         {
             self.state.set(RunState::Final);
+            // From here on, the run may wait for its client.
+            if self.kind == RunKind::Streamed {
+                self.transaction.session.release_commit_lock();
+            }
         }
         self.state.get() == RunState::Final
     }
@@ -182,8 +210,7 @@ impl<'a> Run<'a> {
             return Ok(is_acquired);
         }
         self.stop_if_stale()?;
-        // A single run would not hold these yet, so they must not take part in a deadlock.
-        self.transaction.locks.release_retained_locks();
+        self.transaction.locks.prepare_to_wait()?;
         acquire(true).inspect_err(|_| self.has_failed_wait.set(true))?;
         self.may_follow_newer_holder.set(self.is_behind_head());
         Ok(true)
@@ -193,26 +220,28 @@ impl<'a> Run<'a> {
     pub fn begin_writing(&self) -> SqlResult<()> {
         let TransactionContext { session, locks, .. } = self.transaction;
         if locks.get_mode() == LockingMode::Reading {
-            self.request_lock(true, |should_wait| locks.lock_database_shared(should_wait))?;
+            self.request_grant(true, |should_wait| locks.begin_writing(should_wait))?;
             if !self.workspace.has_newest_schema(session) {
-                self.mark_stale();
-                self.stop_if_stale()?;
+                self.stop_as_stale()?;
             }
         }
         Ok(())
     }
 
-    /// Excludes DDL before `nextval`. A reader stays a reader, whose results are never compared
-    /// with a newer version, unless the definition of `sequence` has changed since its snapshot.
+    /// Excludes DDL on `sequence`. A reader stays a reader, whose results are never compared with a
+    /// newer version, unless the definition has changed since its snapshot.
     pub fn lock_sequence(&self, sequence: &Sequence) -> SqlResult<()> {
         let TransactionContext { session, locks, .. } = self.transaction;
-        if locks.get_mode() == LockingMode::Reading {
-            self.request_lock(true, |should_wait| locks.lock_schema(should_wait))?;
-            let is_current = self.workspace.has_newest_schema(session)
-                || session.database.header.borrow().has_sequence_definition(sequence);
-            if !is_current {
-                self.begin_writing()?;
-            }
+        let lock =
+            Lock::on_table(TableLock { table_id: sequence.id, mode: TableLockMode::RowExclusive });
+        let grant = self.request_grant(true, |should_wait| locks.hold_lock(lock, should_wait))?;
+        let is_current = grant == Some(Grant::Earlier)
+            || self.is_pinned()
+            || self.workspace.has_newest_schema(session)
+            || session.database.header.borrow().has_sequence_definition(sequence);
+        if !is_current {
+            self.begin_writing()?;
+            self.stop_as_stale()?;
         }
         Ok(())
     }
@@ -225,12 +254,17 @@ impl<'a> Run<'a> {
         let locks = &self.transaction.locks;
         self.begin_writing()?;
         self.escalate_if_large()?;
-        let is_acquired =
-            self.request_lock(should_wait, |should_wait| locks.acquire_lock(lock, should_wait))?;
-        if is_acquired && locks.is_stale(lock, self.workspace.snapshot_lsn) && !self.mark_stale() {
+        let grant =
+            self.request_grant(should_wait, |should_wait| locks.acquire_lock(lock, should_wait))?;
+        // An earlier grant was checked then, or has preceded the snapshot.
+        if grant.is_some_and(|grant| grant != Grant::Earlier)
+            && self.is_behind_head()
+            && locks.is_stale(lock, self.workspace.snapshot_lsn)
+            && !self.mark_stale()
+        {
             return Err(create_serialization_error());
         }
-        Ok(is_acquired)
+        Ok(grant.is_some())
     }
 
     /// Returns whether the transaction has inserted `row`. No other transaction sees such a row, and
@@ -248,6 +282,9 @@ impl<'a> Run<'a> {
             && !(follows_holder && self.mark_stale())
             && self.transaction.options.isolation == Isolation::ReadCommitted
         {
+            if self.plan.is_some_and(Plan::is_block) {
+                return self.stop_until_pinned();
+            }
             return Err(SqlError::unsupported(
                 "reading a table in a function at READ COMMITTED, after another transaction has committed during this wait,",
             ));
@@ -269,38 +306,23 @@ impl<'a> Run<'a> {
                 > options.max_transaction_bytes / 4 * 3
     }
 
-    /// Keeps the memory of a large writer bounded, by pinning it. If the head has moved before it got
-    /// the database lock, the run stops as a stale one, and the next run is pinned.
+    /// Keeps the memory of a large writer bounded. Once it has the locks for it, the run stops as a
+    /// stale one, and the next run is pinned.
     pub fn escalate_if_large(&self) -> SqlResult<()> {
-        let locks = &self.transaction.locks;
+        let TransactionContext { options, locks, .. } = self.transaction;
         if !matches!(locks.get_mode(), LockingMode::Optimistic | LockingMode::Queued)
             || self.kind == RunKind::Streamed
             || !self.is_large()
         {
             return Ok(());
         }
-        locks.queue_for_database_lock();
-        if self.is_at_size_limit() {
-            self.request_lock(true, |should_wait| locks.lock_database_exclusively(should_wait))?;
-        }
-        if locks.has_database_lock() && !self.try_pin() {
-            self.mark_stale();
-            self.stop_if_stale()?;
-        }
-        Ok(())
-    }
-
-    /// Returns whether the transaction is pinned. It then stages pages, and records no more writes.
-    fn try_pin(&self) -> bool {
-        let Workspace { connection, snapshot_lsn, .. } = self.workspace;
-        let is_pinned = self.transaction.locks.try_pin(*snapshot_lsn);
-        if is_pinned {
-            connection.get_view().enable_staging();
-            if self.is_original() {
-                connection.vfs.stop_recording();
-            }
-        }
-        is_pinned
+        locks.queue_for_pinning();
+        let can_pin =
+            self.request_lock(self.is_at_size_limit(), |should_wait| match should_wait {
+                true => locks.wait_for_pinning_locks(options.isolation).map(|()| true),
+                false => Ok(locks.can_pin(options.isolation)),
+            })?;
+        if can_pin { self.stop_as_stale() } else { Ok(()) }
     }
 }
 

@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Transaction;
 use super::history::{SavepointCommand, Step};
+use super::pinning::PrefixState;
 
 const MAX_SAVEPOINT_DEPTH: usize = 10_000;
 
@@ -21,6 +22,7 @@ pub(super) struct SavepointMark {
     lock_count: usize,
     /// As in PostgreSQL, `READ ONLY` ends with the savepoint in which it was set.
     is_read_only: bool,
+    prefix_state: PrefixState,
 }
 
 impl Transaction {
@@ -49,6 +51,7 @@ impl Transaction {
             step_count: self.history.steps.len(),
             lock_count,
             is_read_only: self.context.options.is_read_only,
+            prefix_state: self.context.prefix_state.get(),
         });
         Ok(Savepoint { depth })
     }
@@ -73,6 +76,7 @@ impl Transaction {
         let mark = self.find_mark(savepoint)?;
         self.is_failed = true;
         self.context.options.is_read_only = mark.is_read_only;
+        self.context.prefix_state.set(mark.prefix_state);
         self.savepoints.truncate(savepoint.depth + 1);
         self.history.mark_rolled_back(mark.step_count);
         self.context.locks.release_later_locks(mark.lock_count);
@@ -104,6 +108,7 @@ impl Transaction {
         if let Some(workspace) = self.workspace.as_mut().filter(|workspace| workspace.is_valid) {
             workspace.apply_savepoint_command(&command).inspect_err(|_| self.is_failed = true)?;
         }
+        self.context.locks.tables.borrow_mut().limit_prefix(self.history.steps.len());
         self.history.add_step(Step::Savepoint(command));
         Ok(())
     }

@@ -3,17 +3,17 @@
 use std::rc::Rc;
 
 use celldb_sql::{CommandTag, Plan, RowSink};
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{SqlResult, Timestamp, Value};
 
 use super::attempts::Attempts;
-use super::history::{Outcome, RecordedStatement, Step};
+use super::history::{Outcome, RecordedStatement, SavepointCommand, Step};
 use super::host::read_clock;
 use super::inputs::Inputs;
 use super::lock_set::LockingMode;
 use super::rebase::update_plan;
-use super::run::RunKind;
+use super::run::{FinishedRun, RunKind};
 use super::workspace::StatementTrace;
-use super::{Isolation, Transaction, check_writable, is_transient};
+use super::{Isolation, Transaction, TransactionContext, check_writable, is_transient};
 use crate::preemption::run_preemptible;
 
 /// The assumed size of a row image, for the decision whether to capture a statement's rows.
@@ -48,30 +48,41 @@ impl Transaction {
 
         let mut attempts = Attempts::default();
         let (run, trace, inputs) = loop {
+            if plan.is_ddl() || self.context.needs_pinning.take() {
+                self.pin_for_definition(plan.get_table_locks())?;
+            }
             update_plan(&mut plan, &self.update_workspace()?.connection.catalog)?;
+            let inputs = self.create_statement_inputs(&plan, statement_time, sink);
+            let is_guarded = self.prepare_prefix(&plan)?;
+            let kind = if is_guarded { RunKind::Guarded } else { select_run_kind(&plan) };
+            let depth = self.savepoints.len();
             let (context, workspace) = self.split_workspace();
-            let mut inputs = context.create_inputs();
-            inputs.statement_time = statement_time;
-            inputs.cursor_position = sink.get_cursor_position();
-            if plan.has_effects_per_row() {
-                inputs.fetch_limit = sink.get_fetch_limit();
+            if is_guarded {
+                workspace.apply_savepoint_command(&SavepointCommand::Create)?;
             }
-            if plan.is_ddl() {
-                workspace.connection.schema = None;
-            }
-            let kind = select_run_kind(&plan);
             let (run, trace) =
                 workspace.run_statement(context, kind, (&plan, parameters), &inputs, Some(sink));
             if !run.is_stale(context) {
+                if is_guarded {
+                    workspace.apply_savepoint_command(&SavepointCommand::Release { depth })?;
+                }
                 break (run, trace, inputs);
             }
-            attempts.add_attempt(context, run.discard(context, workspace)?)?;
+            match is_guarded {
+                true => self.discard_guarded_run(run, depth)?,
+                false => attempts.add_attempt(context, run.discard(context, workspace)?)?,
+            }
         };
+        drop(attempts);
 
         let (context, workspace) = self.split_workspace();
+        let has_run_definition = workspace.runs_definition.take();
+        if has_run_definition {
+            workspace.connection.schema = None;
+        }
         let (result, rows) = run.keep(context)?;
         workspace.has_changes |= trace.has_changes;
-        if plan.is_ddl() && result.is_ok() {
+        if has_run_definition && result.is_ok() {
             context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
         }
         if !result.as_ref().is_err_and(is_transient) {
@@ -81,22 +92,58 @@ impl Transaction {
         run_preemptible(&self.context.session.interrupt, || rows.send_rows(sink)).map(|()| tag)
     }
 
-    /// Takes the database lock that `plan` needs, after which no other transaction can change the
-    /// schema. Returns whether the catalog is still the one of `plan`. The caller otherwise compiles
-    /// the statement again before it describes it, as PostgreSQL binds a table only once it is locked.
+    fn create_statement_inputs(
+        &self,
+        plan: &Plan,
+        statement_time: Timestamp,
+        sink: &dyn RowSink,
+    ) -> Inputs {
+        let mut inputs = self.context.create_inputs();
+        inputs.statement_time = statement_time;
+        inputs.cursor_position = sink.get_cursor_position();
+        if plan.has_effects_per_row() {
+            inputs.fetch_limit = sink.get_fetch_limit();
+        }
+        inputs
+    }
+
+    /// Undoes `run`, which began at the savepoint `depth`, and prepares a run that needs no guard.
+    fn discard_guarded_run(&mut self, run: FinishedRun<CommandTag>, depth: usize) -> SqlResult<()> {
+        let (context, workspace) = self.split_workspace();
+        if workspace.runs_definition.take() {
+            workspace.connection.schema = None;
+        }
+        workspace.apply_savepoint_command(&SavepointCommand::RollBack { depth })?;
+        workspace.apply_savepoint_command(&SavepointCommand::Release { depth })?;
+        let result = run.discard(context, workspace);
+        workspace.is_valid = true;
+        result.and_then(|_| self.lock_and_apply_prefix())
+    }
+
+    /// Takes the table locks with which `plan` begins, after which no other transaction can change
+    /// those tables, unless this one only reads. Returns whether the catalog is still the one of
+    /// `plan`. The caller otherwise compiles the statement again before it describes it, as
+    /// PostgreSQL binds a table only once it is locked.
     pub fn lock_schema(&mut self, plan: &Plan) -> SqlResult<bool> {
-        if !self.context.options.is_read_only {
+        let TransactionContext { options, locks, .. } = &self.context;
+        if !options.is_read_only {
             self.acquire_database_lock(plan)?;
+        }
+        if plan.is_data_statement() && !locks.is_pinned() {
+            locks.tables.borrow_mut().step_index = self.history.steps.len();
+            for &table in plan.get_table_locks() {
+                locks.open_table(table, *options, true)?;
+            }
         }
         Ok(self.get_catalog()?.get_hash() == plan.get_catalog().get_hash())
     }
 
     fn acquire_database_lock(&self, plan: &Plan) -> SqlResult<()> {
         let locks = &self.context.locks;
-        if plan.is_ddl() || self.context.options.is_exclusive {
+        if self.context.options.is_exclusive {
             locks.lock_database_exclusively(true)?;
-        } else if !plan.is_read_only() {
-            locks.lock_database_shared(true)?;
+        } else if plan.is_data_statement() && !plan.is_read_only() {
+            locks.begin_writing(true)?;
         }
         Ok(())
     }
@@ -109,9 +156,13 @@ impl Transaction {
             check_writable(is_read_only, "SELECT FOR UPDATE")?;
         }
         self.acquire_database_lock(plan)?;
-        let locks = &self.context.locks;
+        let TransactionContext { session, locks, .. } = &self.context;
+        if plan.always_writes() {
+            session.database.store.free_abandoned_pages(&session.interrupt)?;
+        }
         if !plan.writes_rows()
             && locks.has_blind_locks()
+            && !locks.is_pinned()
             && let Some(workspace) = &mut self.workspace
         {
             workspace.is_valid &= !locks.upgrade_blind_locks(workspace.snapshot_lsn)?;
@@ -128,13 +179,21 @@ impl Transaction {
         StatementTrace { output_hash, writes, .. }: StatementTrace,
     ) -> SqlResult<()> {
         let size = self.history.get_size() + writes.len() * ROW_CHANGE_SIZE;
+        let step_index = self.history.steps.len();
         let (context, workspace) = self.split_workspace();
+        // Later steps may depend on such a step even if they share no table with it.
+        if !plan.is_data_statement() || workspace.connection.sql.has_pending_rows() {
+            context.locks.tables.borrow_mut().limit_prefix(step_index);
+        }
         if size > context.session.database.engine.options.escalation.history_bytes {
-            context.locks.queue_for_database_lock();
+            context.locks.queue_for_pinning();
         }
         match context.options.isolation {
-            _ if context.locks.try_pin(workspace.snapshot_lsn) => self.history.discard(),
-            Isolation::Serializable if !inputs.is_exact() => self.history.discard(),
+            _ if context.locks.is_pinned() => {}
+            Isolation::Serializable if !inputs.is_exact() => {
+                workspace.inserted_rows.add_inserts(&writes);
+                self.history.discard();
+            }
             Isolation::Serializable => {
                 workspace.inserted_rows.add_inserts(&writes);
                 self.history.add_step(Step::Statement(Box::new(RecordedStatement {
@@ -162,8 +221,7 @@ impl Transaction {
             if self.context.locks.get_mode() != LockingMode::Reading
                 || self.context.options.isolation == Isolation::ReadCommitted
             {
-                self.context.locks.lock_database_exclusively(true)?;
-                self.update_workspace()?;
+                self.pin()?;
             }
             self.history.discard();
         }

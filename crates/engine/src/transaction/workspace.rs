@@ -1,5 +1,7 @@
 //! A snapshot with a transaction's private writes on top, held in one SQLite connection.
 
+use std::cell::Cell;
+
 use celldb_protocol::Lsn;
 use celldb_sql::{CommandTag, Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value};
@@ -18,18 +20,21 @@ use crate::vfs::RowWrite;
 /// What the history needs to know of one run of a statement.
 pub(super) struct StatementTrace {
     pub output_hash: u64,
-    /// Empty if the transaction is pinned, except in a replay.
+    /// Empty if the transaction is pinned.
     pub writes: Vec<RowWrite>,
     pub has_changes: bool,
 }
 
 pub(super) struct Workspace {
     pub connection: Box<Connection>,
+    /// In a pinned transaction, the first of its snapshots.
     pub snapshot_lsn: Lsn,
     /// Whether a kept run has changed a row or the schema, even if it was rolled back.
     pub has_changes: bool,
     /// Whether the overlay has exactly the effects of the transaction's history.
     pub is_valid: bool,
+    /// Whether the running statement has begun DDL.
+    pub runs_definition: Cell<bool>,
     pub inserted_rows: InsertedRows,
     /// The length of `inserted_rows` at each open savepoint.
     savepoints: Vec<usize>,
@@ -46,6 +51,7 @@ impl Workspace {
             connection,
             has_changes: false,
             is_valid: true,
+            runs_definition: Cell::new(false),
             inserted_rows: InsertedRows::default(),
             savepoints: Vec::new(),
         })
@@ -72,6 +78,19 @@ impl Workspace {
         Ok(())
     }
 
+    /// Moves the overlay of a pinned transaction to the newest version. A running statement must have
+    /// locked the pages of the tables that it is reading.
+    pub fn advance(&self, session: &SessionState) -> SqlResult<()> {
+        let (store, view) = (&session.database.store, self.connection.get_view());
+        if view.get_snapshot_lsn() != store.get_head().lsn {
+            // This drops the unchanged pages in SQLite's cache.
+            self.connection.use_sqlite(rusqlite::Connection::release_memory)?;
+            view.replace_snapshot(store.open_snapshot());
+            session.observe_database();
+        }
+        Ok(())
+    }
+
     pub fn is_on_head(&self, session: &SessionState) -> bool {
         self.snapshot_lsn == session.database.store.get_head().lsn
     }
@@ -85,10 +104,11 @@ impl Workspace {
         &self,
         transaction: &TransactionContext,
         kind: RunKind,
+        plan: Option<&Plan>,
         inputs: &Inputs,
         function: impl FnOnce(&Run) -> SqlResult<T>,
     ) -> FinishedRun<T> {
-        let run = Run::new(transaction, self, kind, inputs);
+        let run = Run::new(transaction, self, kind, plan, inputs);
         let result = run_preemptible(&transaction.session.interrupt, || function(&run));
         run.finish(self.connection.check_result(result))
     }
@@ -104,9 +124,10 @@ impl Workspace {
     ) -> (FinishedRun<CommandTag>, StatementTrace) {
         let Connection { sql, vfs, .. } = &*self.connection;
         let (change_count, mut output_hash) = (sql.get_sqlite().total_changes(), 0);
-        vfs.start_recording();
-        let run = self.run_function(transaction, kind, inputs, |run| {
-            assert!(!plan.is_ddl() || run.is_pinned(), "TXN-6 violated: DDL runs unpinned");
+        if !transaction.locks.is_pinned() {
+            vfs.start_recording();
+        }
+        let run = self.run_function(transaction, kind, Some(plan), inputs, |run| {
             if run.is_original() {
                 transaction.session.interrupt.check()?;
             }
@@ -118,7 +139,8 @@ impl Workspace {
             output_hash = output.finish_hash();
             result
         });
-        let has_changes = plan.is_ddl() || sql.get_sqlite().total_changes() != change_count;
+        let has_changes =
+            self.runs_definition.get() || sql.get_sqlite().total_changes() != change_count;
         (run, StatementTrace { output_hash, writes: vfs.stop_recording(), has_changes })
     }
 
@@ -137,7 +159,7 @@ impl Workspace {
         let connection = &self.connection;
         // Index expressions call functions that need the catalog.
         let inputs = transaction.create_inputs();
-        let run = self.run_function(transaction, RunKind::Replay, &inputs, |run| {
+        let run = self.run_function(transaction, RunKind::Replay, None, &inputs, |run| {
             connection.sql.with_context(&connection.catalog, run, || {
                 connection.use_sqlite(|sqlite| apply_changes(sqlite, changes, &mut inserted_rows))
             })

@@ -139,9 +139,10 @@ unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int 
 unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c_int {
     // SAFETY: see the module.
     let (handle, size) = unsafe { (&*file.cast::<FileHandle>(), &mut *size) };
-    *size =
-        handle.temporary.as_ref().map_or_else(|| handle.view.get_size(), TemporaryFile::get_size)
-            as i64;
+    *size = handle
+        .temporary
+        .as_ref()
+        .map_or_else(|| handle.view.get_claimed_size(), TemporaryFile::get_size) as i64;
     ffi::SQLITE_OK
 }
 

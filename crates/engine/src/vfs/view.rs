@@ -12,7 +12,10 @@ use super::read_ahead::{MAX_WINDOW_PAGE_COUNT, ReadAhead};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 use crate::memory::{MemoryBudget, MemoryCharge};
-use crate::pages::{HEADER_PAGE_COUNT, Overlay, Snapshot, Stager, copy_page};
+use crate::pages::{
+    CLAIMED_PAGE_COUNT, HEADER_PAGE_COUNT, Overlay, PrivateAllocator, ReservedPage, Snapshot,
+    copy_page, create_size_limit_error,
+};
 
 /// At the start of each transaction, SQLite reads these bytes of the file and drops its page cache
 /// if they differ from its copy.
@@ -32,8 +35,8 @@ pub(crate) struct View {
     pub(super) options: Rc<EngineOptions>,
     attachment: RefCell<Option<Attachment>>,
     pub overlay: RefCell<Overlay>,
-    /// Present while the head cannot move.
-    stager: RefCell<Option<Stager>>,
+    /// Present in a pinned transaction.
+    allocator: RefCell<Option<Box<PrivateAllocator>>>,
     page_charge: RefCell<Option<MemoryCharge>>,
     read_ahead: ReadAhead,
     read_count: Cell<u32>,
@@ -48,7 +51,7 @@ impl View {
             options,
             attachment: RefCell::default(),
             overlay: RefCell::default(),
-            stager: RefCell::default(),
+            allocator: RefCell::default(),
             page_charge: RefCell::default(),
             read_ahead: ReadAhead::default(),
             read_count: Cell::new(0),
@@ -61,7 +64,7 @@ impl View {
     pub fn attach(&self, snapshot: Rc<Snapshot>, interrupt: Rc<Interrupt>) {
         self.overlay.replace(Overlay::new(snapshot.get_page_count()));
         self.attachment.replace(Some(Attachment { snapshot, interrupt }));
-        self.stager.take();
+        self.allocator.take();
         self.read_ahead.reset();
         self.failure.set(None);
     }
@@ -69,15 +72,36 @@ impl View {
     /// Releases the snapshot and the overlay. Any read fails from now on, so SQLite cannot block.
     pub fn detach(&self) {
         self.overlay.take();
-        self.stager.take();
+        self.allocator.take();
         self.attachment.take();
     }
 
-    /// Lets written pages go to the log before the commit. The snapshot must be the head, and stay so
-    /// for as long as it is attached.
-    pub fn enable_staging(&self) {
-        let create_stager = || Stager::new(&self.options);
-        self.stager.borrow_mut().get_or_insert_with(create_stager);
+    /// Makes the overlay, which must be empty, independent of the pages that other commits allocate.
+    /// The caller must hold the maintenance lock until the view is detached.
+    pub fn begin_private_allocation(&self) -> SqlResult<()> {
+        let allocator = self.use_attachment(|Attachment { snapshot, interrupt }| {
+            let overlay = &mut self.overlay.borrow_mut();
+            PrivateAllocator::open(overlay, snapshot, &self.options, interrupt)
+        })?;
+        self.allocator.replace(Some(Box::new(allocator)));
+        Ok(())
+    }
+
+    /// Moves the overlay to the head, if its allocation is private. SQLite must have flushed its
+    /// writes, and must not use the overlay again.
+    pub fn finish_private_allocation(&self) -> SqlResult<()> {
+        let Some(allocator) = self.allocator.take() else { return Ok(()) };
+        self.replace_snapshot(self.get_snapshot()?.open_head());
+        self.use_attachment(|Attachment { snapshot, interrupt }| {
+            allocator.join_free_lists(&mut self.overlay.borrow_mut(), snapshot, interrupt)
+        })
+    }
+
+    /// Puts `snapshot` below the overlay, whose allocation must be private.
+    pub fn replace_snapshot(&self, snapshot: Rc<Snapshot>) {
+        if let Some(attachment) = &mut *self.attachment.borrow_mut() {
+            attachment.snapshot = snapshot;
+        }
     }
 
     /// Returns the size of the written pages that are in memory.
@@ -130,8 +154,15 @@ impl View {
     }
 
     pub(super) fn get_size(&self) -> u64 {
-        u64::from(self.overlay.borrow().get_page_count().saturating_sub(HEADER_PAGE_COUNT))
-            * PAGE_SIZE as u64
+        get_offset(self.overlay.borrow().get_page_count())
+    }
+
+    /// Returns the size of the file that SQLite sees.
+    pub(super) fn get_claimed_size(&self) -> u64 {
+        match self.allocator.borrow().is_some() {
+            true => get_offset(CLAIMED_PAGE_COUNT),
+            false => self.get_size(),
+        }
     }
 
     /// Fills `buffer`, which lies within one page. Returns `false` if that is past the end.
@@ -164,9 +195,18 @@ impl View {
             return Ok(None);
         }
         self.use_attachment(|Attachment { snapshot, interrupt }| {
-            if page_number >= snapshot.get_page_count() {
-                return Ok(None);
-            }
+            let reserved_page = match &mut *self.allocator.borrow_mut() {
+                Some(allocator) => {
+                    allocator.read_page(page_number, &self.overlay.borrow(), snapshot, interrupt)?
+                }
+                None => None,
+            };
+            let snapshot = match &reserved_page {
+                Some(ReservedPage::Generated(page)) => return Ok(Some(page.clone())),
+                Some(ReservedPage::Staged(head)) => head,
+                None if page_number >= snapshot.get_page_count() => return Ok(None),
+                None => snapshot,
+            };
             self.read_count.update(|count| count.wrapping_add(1));
             if self.read_count.get().is_multiple_of(PAGES_PER_INTERRUPT_CHECK) {
                 interrupt.check()?;
@@ -198,16 +238,13 @@ impl View {
         let page = copy_page(bytes)
             .ok_or_else(|| SqlError::internal(format!("SQLite wrote {} bytes", bytes.len())))?;
         let EngineOptions { max_transaction_bytes, max_database_bytes, .. } = *self.options;
-        if offset >= max_database_bytes.max(self.get_size()) {
-            return Err(sql_error!(
-                DISK_FULL,
-                "the database has reached its size limit of {max_database_bytes} bytes"
-            ));
+        if offset >= max_database_bytes.max(self.get_claimed_size()) {
+            return Err(create_size_limit_error(max_database_bytes));
         }
         self.overlay.borrow_mut().write_page(get_page_number(offset), page);
-        if let Some(stager) = &mut *self.stager.borrow_mut() {
+        if let Some(allocator) = &mut *self.allocator.borrow_mut() {
             self.use_attachment(|Attachment { snapshot, interrupt }| {
-                stager.stage_pages(&mut self.overlay.borrow_mut(), snapshot, interrupt)
+                allocator.stage_pages(&mut self.overlay.borrow_mut(), snapshot, interrupt)
             })?;
         }
         let byte_count = self.get_overlay_bytes();
@@ -232,6 +269,10 @@ impl View {
                 .ok_or_else(|| SqlError::internal("the connection has no snapshot"))?,
         )
     }
+}
+
+fn get_offset(page_number: PageNumber) -> u64 {
+    u64::from(page_number.saturating_sub(HEADER_PAGE_COUNT)) * PAGE_SIZE as u64
 }
 
 fn get_page_number(offset: u64) -> PageNumber {

@@ -139,12 +139,12 @@ fn does_not_stage_pages_that_the_transaction_itself_has_freed() {
 }
 
 #[test]
-fn runs_a_load_again_if_it_was_overtaken_before_it_got_the_database_lock() {
+fn runs_a_load_again_if_it_was_overtaken_before_it_got_its_table() {
     for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
         run_large_test(move |fixture| {
             fixture.connect().run_all(CREATE_NOTES);
             let [loader, writer] = fixture.begin(begin);
-            writer.run_all("UPDATE accounts SET balance = 1 WHERE id = 1");
+            writer.run_all("UPDATE accounts SET balance = 1 WHERE id = 1; DELETE FROM notes");
             let load = spawn_local(run_coroutine(move || {
                 [format_insert(1, 10_000).as_str(), "COMMIT"].map(|sql| loader.run(sql))
             }));
@@ -165,7 +165,9 @@ fn times_out_a_writer_that_waits_for_an_unfinished_load() {
         fixture.connect().run_all(CREATE_NOTES);
         let [loader] = fixture.begin(&format!("BEGIN; {}", format_insert(1, 10_000)));
         let start_time = Instant::now();
-        let update = fixture.connect().start_blocked("UPDATE accounts SET balance = 1");
+        let update = fixture
+            .connect()
+            .start_blocked("WITH deleted AS (DELETE FROM notes) UPDATE accounts SET balance = 1");
         assert_eq!(update.finish(), "55P03");
         assert_eq!(start_time.elapsed().as_secs(), 60);
         assert_eq!(fixture.get_balances(), "100, 100, 100");

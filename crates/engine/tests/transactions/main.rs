@@ -11,3 +11,4 @@ mod random_histories;
 mod read_committed;
 mod row_locks;
 mod serializable;
+mod table_locks;

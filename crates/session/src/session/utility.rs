@@ -6,10 +6,10 @@ use bytes::Bytes;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
 use celldb_protocol::session::StateChange;
-use celldb_sql::{CommandTag, Plan, RowSink, WaitPolicy, compile};
+use celldb_sql::{CommandTag, Plan, RowSink, compile};
 use celldb_sql_parser::ast::{
-    self, CopyDirection, DiscardTarget, Expr, ExprKind, Literal, Lock, LockMode, QualifiedName,
-    QueryBody, SessionStatement, Statement, TypeName,
+    self, CopyDirection, DiscardTarget, Expr, ExprKind, Literal, QualifiedName, QueryBody,
+    SessionStatement, Statement, TypeName,
 };
 use celldb_sql_types::{CastContext, SqlError, SqlResult, Type, Value, find_cast, sql_error};
 
@@ -43,7 +43,7 @@ impl Session {
                     CopyDirection::Out(query) => self.run_copy_out(query, &copy.options),
                 };
             }
-            Statement::Lock(lock) => return self.lock_tables(lock),
+            Statement::Lock(_) => self.require_block("LOCK TABLE")?,
             Statement::SetConstraints { .. } => self.warn_outside_block("SET CONSTRAINTS"),
             Statement::Definition(definition) => {
                 definition
@@ -306,18 +306,6 @@ impl Session {
                 Ok("DISCARD ALL")
             }
         }
-    }
-
-    /// The engine has one lock per database. Every mode that blocks writers takes it.
-    fn lock_tables(&mut self, lock: &Lock) -> SqlResult<Completion> {
-        self.require_block("LOCK TABLE")?;
-        let catalog = self.get_catalog()?;
-        lock.tables.iter().try_for_each(|table| catalog.resolve_relation(table).map(drop))?;
-        if lock.mode >= LockMode::ShareUpdateExclusive {
-            let policy = if lock.is_nowait { WaitPolicy::NoWait } else { WaitPolicy::Wait };
-            self.block.access_database(&mut self.output.gate)?.lock_database(policy)?;
-        }
-        Ok(Completion::from_command("LOCK TABLE"))
     }
 
     fn declare_cursor(

@@ -35,7 +35,7 @@ impl Binder<'_> {
                 return Err(error).locate(name.position);
             }
         }
-        let mut locks = Vec::new();
+        let (mut locks, mut table_ids) = (Vec::new(), Vec::new());
         for range in scope.get_ranges() {
             let Some((mode, policy)) = select_lock(range, clauses)? else { continue };
             for item in &mut select.from {
@@ -47,10 +47,12 @@ impl Binder<'_> {
                     );
                     let options = internal::get_lock_options(table_id, mode, policy);
                     locks.push(Expr::from_call(callee.with_options(options), vec![rowid]));
+                    table_ids.push(table_id);
                 }
             }
         }
         self.findings.locks_rows |= !locks.is_empty();
+        self.findings.tables.locked.extend(table_ids);
         Ok(locks)
     }
 }

@@ -59,6 +59,7 @@ pub(crate) use variable::{Shape, Variable};
 use crate::catalog::{Bindings, Catalog, ColumnId, Oid, TypeDescriptor};
 use crate::search_path::SearchPathUsage;
 use crate::tree::{ColumnRef, Expr, SourceId, Statement, Step, StoredTable};
+use crate::{TableLock, TableLockMode};
 
 pub(crate) struct Binder<'a> {
     catalog: &'a Catalog,
@@ -126,11 +127,28 @@ pub(crate) struct TableUse {
     /// Scanned by the arguments of a user's function, which are complete before it runs.
     pub scanned_by_arguments: BTreeSet<Oid>,
     pub written: BTreeSet<Oid>,
+    /// The tables to which `FOR UPDATE` or one of its weaker forms applies.
+    pub locked: BTreeSet<Oid>,
 }
 
 impl TableUse {
     pub fn scans_written_table(&self) -> bool {
         self.scanned.union(&self.scanned_by_arguments).any(|id| self.written.contains(id))
+    }
+
+    /// Returns one lock for each table, the strongest ones first.
+    fn list_locks(&self) -> Vec<TableLock> {
+        let groups = [
+            (&self.written, TableLockMode::RowExclusive),
+            (&self.locked, TableLockMode::RowShare),
+            (&self.scanned, TableLockMode::AccessShare),
+            (&self.scanned_by_arguments, TableLockMode::AccessShare),
+        ];
+        let mut listed_ids = BTreeSet::new();
+        (groups.into_iter())
+            .flat_map(|(ids, mode)| ids.iter().map(move |&table_id| TableLock { table_id, mode }))
+            .filter(|lock| listed_ids.insert(lock.table_id))
+            .collect()
     }
 }
 
@@ -217,6 +235,8 @@ impl<'a> Binder<'a> {
                 .queried_table_ids
                 .is_disjoint(&self.findings.tables.written),
             merge_table_index,
+            table_locks: self.findings.tables.list_locks(),
+            calls_user_function: self.findings.calls_user_function,
         })
     }
 

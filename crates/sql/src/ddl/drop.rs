@@ -6,6 +6,7 @@ use celldb_sql_parser::ast::{CodeObject, DropObjects, ObjectKind, QualifiedName}
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::{SchemaEditor, create_missing_error, create_wrong_kind_error};
+use crate::TableLockMode;
 use crate::catalog::{Dependency, Item, Object, Oid, Relation, Table, USER_SCHEMA};
 
 impl SchemaEditor<'_> {
@@ -90,6 +91,9 @@ impl SchemaEditor<'_> {
             self.send_notice(format!("drop cascades to {description}"));
         }
         for &item in &all_items {
+            if let Some(Object::Table(table)) = self.catalog.get_object(item.get_object_id()) {
+                self.lock_table(table.id, TableLockMode::AccessExclusive)?;
+            }
             match item {
                 Item::Object(id) => self.remove_object(id)?,
                 _ if all_items.contains(&Item::Object(item.get_object_id())) => {}

@@ -6,6 +6,7 @@ use celldb_sql_types::{CastContext, SqlError, SqlResult, Type, find_cast, sql_er
 use super::SchemaEditor;
 use super::column::resolve_column_ids;
 use super::naming::find_duplicate;
+use crate::TableLockMode;
 use crate::catalog::{ColumnId, ForeignKey, Index, Oid, Table};
 
 impl SchemaEditor<'_> {
@@ -21,6 +22,7 @@ impl SchemaEditor<'_> {
         let column_names: Vec<_> = definition.columns.iter().map(String::as_str).collect();
         let name = self.choose_constraint_name(name, table, &column_names, "fkey")?;
         let parent = self.resolve_table(&definition.referenced_table)?;
+        self.lock_table(parent.id, TableLockMode::ShareRowExclusive)?;
         let column_ids = resolve_column_ids(table, &definition.columns)?;
         let (index, referenced_column_ids) =
             find_referenced_key(parent, &definition.referenced_columns)?;

@@ -18,6 +18,7 @@ mod function;
 mod identity;
 mod index;
 mod like;
+mod locking;
 mod naming;
 mod physical;
 mod rename;
@@ -34,6 +35,7 @@ use celldb_sql_parser::ast::{
 };
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 
+pub(crate) use self::locking::{list_explicit_locks, list_named_locks, lock_tables_explicitly};
 use crate::catalog::{
     Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists, check_search_path,
 };
@@ -111,6 +113,10 @@ pub(crate) fn execute(
 ) -> SqlResult<CommandTag> {
     check_list_length(definition)?;
     database::check_column_collations(definition, catalog)?;
+    if !matches!(definition, Definition::Maintain { .. }) {
+        host.begin_definition()?;
+    }
+    list_named_locks(definition, catalog).into_iter().try_for_each(|lock| host.lock_table(lock))?;
     let mut editor = SchemaEditor { catalog: Catalog::clone(catalog), connection, host };
     let mut tag = CommandTag { command: get_command(definition), row_count: None };
     match definition {
@@ -158,6 +164,7 @@ pub(crate) fn execute(
             tables.iter().try_for_each(|name| editor.resolve_relation(name).map(|_| ()))?;
         }
     }
+    editor.lock_changed_objects(definition, catalog)?;
     editor.catalog.save(catalog, connection.get_sqlite())?;
     Ok(tag)
 }

@@ -9,6 +9,7 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::SchemaEditor;
 use super::column::append_column;
 use super::naming::find_duplicate;
+use crate::TableLockMode;
 use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA};
 use crate::execute::run_with_truncate_triggers;
 use crate::schema_support::{QueryDescription, describe_query};
@@ -121,7 +122,10 @@ impl SchemaEditor<'_> {
         is_cascade: bool,
     ) -> SqlResult<()> {
         let table_ids = self.find_truncated_tables(names, is_cascade)?;
-        table_ids.iter().try_for_each(|&table_id| self.check_no_deferred_checks(table_id))?;
+        for &table_id in &table_ids {
+            self.lock_table(table_id, TableLockMode::AccessExclusive)?;
+            self.check_no_deferred_checks(table_id)?;
+        }
         run_with_truncate_triggers(&self.create_environment(), &table_ids, || {
             table_ids.iter().try_for_each(|&table_id| self.delete_all_rows(table_id))
         })?;

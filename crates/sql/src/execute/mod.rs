@@ -90,7 +90,10 @@ pub fn execute(
             trigger::fire_deferred_triggers(executor, false)?;
             None
         }
-        PlanKind::LockTables => None,
+        PlanKind::LockTables { should_wait } => {
+            ddl::lock_tables_explicitly(plan.get_table_locks(), *should_wait, environment)?;
+            None
+        }
     };
     Ok(CommandTag { command: plan.get_command(), row_count })
 }

@@ -11,11 +11,11 @@ use super::hash_grouping::HashGrouping;
 use super::merge::MergeClauses;
 use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
-use crate::RowSink;
 use crate::catalog::Catalog;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::row_buffer::RowBuffer;
 use crate::tree::{self, Expr};
+use crate::{RowSink, TableLock, TableLockMode};
 
 #[derive(Debug)]
 pub(crate) struct Program {
@@ -33,6 +33,9 @@ pub(crate) struct Program {
     /// The statement inserts one row of a `COPY`, so a foreign key from the table to itself is
     /// checked with the deferred ones.
     pub is_copy: bool,
+    pub table_locks: Vec<TableLock>,
+    /// It calls a function of the user's, or writes a table that has a trigger.
+    pub may_run_functions: bool,
 }
 
 #[derive(Debug)]
@@ -60,7 +63,14 @@ impl Program {
             main,
             queries_written_table,
             merge_table_index,
+            table_locks,
+            calls_user_function,
         } = statement;
+        let mode = TableLockMode::RowExclusive;
+        let may_run_functions = calls_user_function
+            || (catalog.get_triggers()).any(|trigger| {
+                table_locks.contains(&TableLock { table_id: trigger.table_id, mode })
+            });
         let lowering = Lowering { catalog, common_tables: &common_tables };
         let merge_clauses = merge_table_index
             .map(|table_index| plan_merge_clauses(table_index, &mut stored_tables, lowering))
@@ -100,6 +110,8 @@ impl Program {
             defers_writes,
             merge_clauses,
             is_copy: false,
+            table_locks,
+            may_run_functions,
         })
     }
 
@@ -169,6 +181,9 @@ impl Program {
         sink: &mut dyn RowSink,
         events: &mut KeyEvents,
     ) -> SqlResult<u64> {
+        let is_nested = executor.connection.procedural.is_running();
+        let is_self_contained = !is_nested && !self.may_run_functions;
+        executor.environment.host.open_tables(&self.table_locks, is_self_contained)?;
         let inputs = &Inputs { parameters, ..Inputs::default() };
         for call in &self.eager_calls {
             executor.evaluate(call, inputs)?;

@@ -121,6 +121,15 @@ impl SqlConnection {
         }
     }
 
+    /// Returns whether a deferred check or trigger, or a cursor, refers to rows of earlier statements.
+    pub fn has_pending_rows(&self) -> bool {
+        let state = self.transaction_state.borrow();
+        !(state.deferred_checks.events.is_empty()
+            && state.referencing_writes.events.is_empty()
+            && state.deferred_triggers.events.is_empty()
+            && state.locked_results.is_empty())
+    }
+
     pub fn get_transaction_state(&self) -> TransactionState {
         self.transaction_state.borrow().clone()
     }

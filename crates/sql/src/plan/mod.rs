@@ -7,16 +7,16 @@ use std::cell::OnceCell;
 use std::fmt;
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{self, CopyTarget, Deferral, Definition, QualifiedName, Statement};
+use celldb_sql_parser::ast::{CopyTarget, Deferral, Definition, QualifiedName, Statement};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::bind::{Binder, Parameters, Recording, TableUse};
 use crate::catalog::{Catalog, Oid, TypeDescriptor};
-use crate::ddl;
 use crate::execute::Program;
 use crate::search_path::SearchPathUsage;
 use crate::tree::Expr;
+use crate::{TableLock, TableLockMode, ddl};
 
 /// One column of a statement's result, as a `RowDescription` message reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +90,8 @@ pub struct Plan {
     described_types: Vec<Type>,
     columns: Vec<ResultColumn>,
     tables: TableUse,
+    /// The locks on the relations that DDL or `LOCK TABLE` names.
+    named_locks: Vec<TableLock>,
     returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
@@ -120,9 +122,9 @@ pub(crate) enum PlanKind {
         constraint_ids: Option<Vec<Oid>>,
         is_deferred: bool,
     },
-    /// Does nothing itself. In a mode that conflicts with writes it counts as DDL, for which the
-    /// engine takes the database lock.
-    LockTables,
+    LockTables {
+        should_wait: bool,
+    },
 }
 
 /// Compiles `statement`. The type of a parameter is inferred if it is beyond the end of
@@ -150,6 +152,7 @@ impl Plan {
             described_types: declared_types.to_vec(),
             columns: Vec::new(),
             tables: TableUse::default(),
+            named_locks: Vec::new(),
             returns_rows: false,
             writes_rows,
             locks_rows: false,
@@ -174,11 +177,11 @@ impl Plan {
             Statement::Merge(_) => "MERGE",
             Statement::Definition(definition) => {
                 let writes_rows = !matches!(**definition, Definition::Maintain { .. });
-                return Ok(create(
-                    PlanKind::Definition(definition.clone()),
-                    ddl::get_command(definition),
-                    writes_rows,
-                ));
+                let kind = PlanKind::Definition(definition.clone());
+                return Ok(Self {
+                    named_locks: ddl::list_named_locks(definition, catalog),
+                    ..create(kind, ddl::get_command(definition), writes_rows)
+                });
             }
             Statement::SetConstraints { names, is_deferred } => {
                 let constraint_ids = (!names.is_empty())
@@ -191,8 +194,11 @@ impl Plan {
                 ));
             }
             Statement::Lock(lock) => {
-                let blocks_writes = check_table_lock(lock, catalog)?;
-                return Ok(create(PlanKind::LockTables, "LOCK TABLE", blocks_writes));
+                let kind = PlanKind::LockTables { should_wait: !lock.is_nowait };
+                return Ok(Self {
+                    named_locks: ddl::list_explicit_locks(lock, catalog)?,
+                    ..create(kind, "LOCK TABLE", false)
+                });
             }
             Statement::Copy(_) | Statement::Transaction(_) | Statement::Session(_) => {
                 return Err(SqlError::internal("the session must execute this statement itself"));
@@ -276,8 +282,7 @@ impl Plan {
     pub fn always_writes(&self) -> bool {
         match &self.kind {
             PlanKind::Program(program) => program.writes_rows(),
-            PlanKind::Definition(definition) if matches!(**definition, Definition::Do(_)) => false,
-            _ => self.writes_rows,
+            _ => self.is_ddl(),
         }
     }
 
@@ -302,9 +307,54 @@ impl Plan {
         !self.writes_rows && !self.locks_rows
     }
 
-    /// Returns whether the statement must exclude all other writers, and may change the catalog.
+    /// Returns whether the statement may change the catalog, other than through a block that it runs.
     pub fn is_ddl(&self) -> bool {
-        self.writes_rows && !matches!(self.kind, PlanKind::Program(_))
+        self.writes_rows && !self.is_data_statement() && !self.is_block()
+    }
+
+    /// Returns whether the statement is `DO`.
+    pub fn is_block(&self) -> bool {
+        matches!(self.find_definition(), Some(Definition::Do(_)))
+    }
+
+    /// Returns whether the statement is a query or a modification.
+    pub fn is_data_statement(&self) -> bool {
+        matches!(self.kind, PlanKind::Program(_))
+    }
+
+    /// Returns whether the statement reads rows only to check a constraint.
+    pub fn only_validates_rows(&self) -> bool {
+        self.is_ddl() && !matches!(self.find_definition(), Some(Definition::CreateTableAs(_)))
+    }
+
+    fn find_definition(&self) -> Option<&Definition> {
+        if let PlanKind::Definition(definition) = &self.kind { Some(definition) } else { None }
+    }
+
+    /// Returns the table locks with which the statement begins.
+    pub fn get_table_locks(&self) -> &[TableLock] {
+        match &self.kind {
+            PlanKind::Program(program) => &program.table_locks,
+            _ => &self.named_locks,
+        }
+    }
+
+    /// Returns whether the statement may use a table that [`Plan::get_table_locks`] does not list.
+    pub fn may_use_other_tables(&self) -> bool {
+        let PlanKind::Program(program) = &self.kind else { return true };
+        let is_written = |table_id| {
+            program.table_locks.contains(&TableLock { table_id, mode: TableLockMode::RowExclusive })
+        };
+        program.may_run_functions
+            || self.catalog.get_tables().any(|table| {
+                let mut keys = table.foreign_keys.iter();
+                keys.any(|key| is_written(table.id) || is_written(key.referenced_table_id))
+            })
+    }
+
+    /// Returns whether the plan is from [`compile_row_insert`].
+    pub fn is_row_insert(&self) -> bool {
+        matches!(self.source, PlanSource::RowInsert(_))
     }
 
     pub fn get_search_path_usage(&self) -> SearchPathUsage {
@@ -372,13 +422,4 @@ fn resolve_constraints(
         ids.extend(matches.into_iter().map(|(id, _)| id));
     }
     Ok(ids)
-}
-
-/// Checks `lock`, and returns whether its mode conflicts with writes.
-fn check_table_lock(lock: &ast::Lock, catalog: &Catalog) -> SqlResult<bool> {
-    lock.tables.iter().try_for_each(|name| catalog.resolve_relation(name).map(drop))?;
-    if lock.is_nowait {
-        return Err(SqlError::unsupported("LOCK TABLE with NOWAIT"));
-    }
-    Ok(lock.mode >= ast::LockMode::Share)
 }

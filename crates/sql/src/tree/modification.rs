@@ -4,8 +4,8 @@
 //! columns are identified by their index in the table.
 
 use super::{CommonTable, Expr, FromItem, Query, SourceId};
-use crate::ResultColumn;
 use crate::catalog::Oid;
+use crate::{ResultColumn, TableLock};
 
 #[derive(Debug)]
 pub(crate) struct Modification {
@@ -93,6 +93,8 @@ pub(crate) struct Statement {
     /// For `MERGE`, the index in `stored_tables` of the joined rows. Each later table is the write of
     /// the clause whose number, from 0, a row has in the column [`MERGE_CLAUSE_INDEX`].
     pub merge_table_index: Option<usize>,
+    pub table_locks: Vec<TableLock>,
+    pub calls_user_function: bool,
 }
 
 pub(crate) const MERGE_CLAUSE_INDEX: usize = 1;

@@ -79,6 +79,28 @@ pub struct TestHost {
     settings: RefCell<BTreeMap<String, String>>,
 }
 
+impl celldb_sql::TableHost for TestHost {
+    fn open_tables(&self, _: &[celldb_sql::TableLock], _is_self_contained: bool) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn lock_table_explicitly(&self, _: celldb_sql::TableLock, _: bool) -> SqlResult<bool> {
+        Ok(true)
+    }
+
+    fn begin_definition(&self) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn lock_table(&self, _: celldb_sql::TableLock) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn lock_database(&self) -> SqlResult<()> {
+        Ok(())
+    }
+}
+
 impl Host for TestHost {
     fn describe_settings(&self) -> Vec<celldb_sql::SettingDescription> {
         Vec::new()

@@ -89,3 +89,8 @@ fn locks_protect_rows_keys_and_sequences() {
 fn savepoints_restore_the_whole_state() {
     run_scripts(include_str!("savepoints.txt"));
 }
+
+#[test]
+fn table_locks_delay_only_their_tables() {
+    run_scripts(include_str!("table_locks.txt"));
+}

@@ -1,0 +1,36 @@
+//! The interface through which a statement locks tables.
+
+pub use celldb_sql_parser::ast::LockMode as TableLockMode;
+use celldb_sql_types::SqlResult;
+
+use crate::catalog::Oid;
+
+/// A lock on a table, a view or a sequence. The modes conflict as they do in PostgreSQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TableLock {
+    pub table_id: Oid,
+    pub mode: TableLockMode,
+}
+
+/// The part of a [`Host`](crate::Host) that protects whole tables. Any method may block.
+pub trait TableHost {
+    /// Precedes each execution of a query or a modification, nested ones included. The mode is
+    /// `AccessShare` for a table that it reads, `RowShare` if it locks rows there, and
+    /// `RowExclusive` if it writes them.
+    ///
+    /// `is_self_contained` says that no function runs it, and that it runs no function or trigger,
+    /// so that no other execution must see the same version of the tables.
+    fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
+
+    /// Implements `LOCK TABLE`. Returns whether the lock is held, which it is if `should_wait`.
+    fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool>;
+
+    /// Precedes each statement that may change the catalog.
+    fn begin_definition(&self) -> SqlResult<()>;
+
+    /// Locks a table whose definition or pages such a statement changes.
+    fn lock_table(&self, lock: TableLock) -> SqlResult<()>;
+
+    /// Excludes all other writers, before such a statement changes what any of them may use.
+    fn lock_database(&self) -> SqlResult<()>;
+}
