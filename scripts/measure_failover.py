@@ -3,6 +3,7 @@
 
 Series:
   full-cell   a full cell at peak; the runs differ in fault, zone and seed
+  plus-one    the same cell loses a zone and one more log node
   orphans     more and more databases
   size        larger and larger databases, behind a cache of at most a quarter of their size
   log-length  more and more payments since the log was last truncated
@@ -41,6 +42,8 @@ def list_runs(series: str, index: int) -> Iterator[Run]:
     """Yields the runs of the repetition at `index`."""
     if series == "full-cell":
         yield Run(f"{FULL_CELL} --fault {['freeze', 'partition'][index % 2]}")
+    elif series == "plus-one":
+        yield Run(f"{FULL_CELL} --fault zone-plus-one")
     elif series == "orphans":
         for database_count in [300, 1200, 4000, 12_000]:
             rate = min(10 * database_count, 40_000)
@@ -67,13 +70,13 @@ def run_demo(executable: Path, options: list[str]) -> Report:
     return report
 
 
-def measure_series(executable: Path, series: str, repeats: int) -> list[tuple[float, float]]:
+def measure_series(arguments: argparse.Namespace, series: str) -> list[tuple[float, float]]:
     """Returns the position and the stall of each run."""
     points = []
-    for index in range(repeats):
+    for index in range(arguments.repeats):
         for run in list_runs(series, index):
             options = [*run.options.split(), f"--zone={'abc'[index % 3]}", f"--seed={index + 1}"]
-            failover = run_demo(executable, options)["failover"]
+            failover = run_demo(arguments.celldb, options + arguments.options.split())["failover"]
             position, stall = run.position or failover["orphan_count"], failover["stall_seconds"]
             recovery = failover["recovery_seconds"]
             print(
@@ -106,22 +109,20 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("series", nargs="+", choices=["full-cell", *AXIS_LABELS])
+    add("series", nargs="+", choices=["full-cell", "plus-one", *AXIS_LABELS])
     add("--celldb", type=resolve_path, default=RELEASE_EXECUTABLE, help="default: %(default)s")
     add("--repeats", type=int, default=3, help="default: %(default)s")
+    add("--options", default="", help="more options of demo: --options='--response-timeout 3'")
     add("--plot", type=Path, help="an image of every series but full-cell; needs matplotlib")
     arguments = parser.parse_args()
     if arguments.plot and not set(arguments.series) & set(AXIS_LABELS):
         parser.error(f"--plot needs one of the series {', '.join(AXIS_LABELS)}")
     print("| Series | Position | Stall, s | At the dark gateways, s | Objective again after, s |")
     print("|---|---|---|---|---|")
-    results = {
-        series: measure_series(arguments.celldb, series, arguments.repeats)
-        for series in arguments.series
-    }
-    results.pop("full-cell", None)
+    results = {series: measure_series(arguments, series) for series in arguments.series}
     if arguments.plot:
-        plot_stalls(results, arguments.plot)
+        plotted_series = [series for series in results if series in AXIS_LABELS]
+        plot_stalls({series: results[series] for series in plotted_series}, arguments.plot)
 
 
 if __name__ == "__main__":

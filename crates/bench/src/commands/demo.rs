@@ -69,6 +69,9 @@ pub struct DemoArgs {
     /// Freeze the zone's log nodes from the start, so that no log is truncated before the fault
     #[arg(long)]
     long_log: bool,
+    /// Drop this share of all packets under load, in a private network namespace; needs nftables
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
+    packet_loss: Option<u8>,
     /// Print the result and the timeline as JSON
     #[arg(long)]
     json: bool,
@@ -165,8 +168,9 @@ pub fn run_demo(mut args: DemoArgs) -> anyhow::Result<ExitCode> {
     options.probe_period = options.probe_period.min(options.duration / 4);
     ensure!(options.duration >= MIN_DURATION, "--duration must be at least {MIN_DURATION:?}");
     options.validate()?;
-    let packet_filter =
-        (args.fault == DemoFault::Partition).then(PacketFilter::create_namespace).transpose()?;
+    let packet_filter = (args.fault == DemoFault::Partition || args.packet_loss.is_some())
+        .then(PacketFilter::create_namespace)
+        .transpose()?;
     let mut cell_options = args.cell.build_options(database_count, packet_filter)?;
     cell_options.is_reused = options.reuse;
     let cold_caches = options.cold.then(|| {
@@ -221,6 +225,11 @@ impl Demo<'_> {
             let is_selected =
                 |node: &LocalNode| node.role == Role::Log && node.zone == self.args.zone;
             self.cell.freeze_nodes(&self.cell.find_nodes(is_selected))?;
+        }
+        if let Some(percent) = self.args.packet_loss {
+            let nodes = self.cell.find_nodes(|_| true);
+            let hosts = [list_hosts(&nodes), vec![CLIENT_HOST]].concat();
+            self.cell.get_packet_filter()?.drop_packets(&hosts, &hosts, percent)?;
         }
         let (start, mut observer) = (Instant::now(), self);
         let (load, events) = tokio::select! {

@@ -6,6 +6,7 @@ mod capacity;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod dark_zone;
 mod durability;
 mod fencing;
 mod harness;

@@ -366,6 +366,23 @@ fn an_idle_holder_of_advisory_locks_is_told_when_they_are_lost() {
     }
 }
 
+/// The other zones may hand the locks to another session after the zone timeout.
+#[test]
+fn an_isolated_gateway_tells_holders_of_advisory_locks_before_the_failure_timeout() {
+    run_scenario(async |cell| {
+        let mut holder = Client::connect(&cell, 0).await;
+        holder.query("SELECT pg_advisory_lock(1)").await;
+        sleep_millis(1000).await;
+        for peer in [GATEWAYS[1], COMPUTE_NODES[0]] {
+            cell.network.set_cut(GATEWAYS[0], peer, true);
+            cell.network.set_cut(peer, GATEWAYS[0], true);
+        }
+        sleep_millis(310).await;
+        assert_eq!(holder.count_unread_replies(), 1);
+        assert_eq!(holder.receive().await, "FATAL 08006");
+    });
+}
+
 #[test]
 fn an_isolated_gateway_ends_its_sessions_with_their_true_outcomes() {
     run_scenario(async |cell| {

@@ -97,6 +97,36 @@ fn only_owner_that_reaches_a_log_node_does_not_collect_its_groups() -> TestResul
 }
 
 #[test]
+fn map_leaves_an_owner_that_hears_no_compute_node_and_does_not_return() -> TestResult {
+    let mut cell = start_cell()?;
+    cut_links(&mut cell, &[9, 10, 11], &[0]);
+    cell.run_for(3 * SECOND)?;
+    assert_eq!(cell.get_epoch(GroupId::MAP).node, NodeId(3));
+    stop_nodes(&mut cell, &[3], Crash::PowerLoss);
+    cell.run_for(3 * SECOND / 2)?;
+    assert_eq!(cell.get_epoch(GroupId::MAP).node, NodeId(6));
+    Ok(())
+}
+
+/// Node 3 owns the map, and node 8 wins each tie for it. Neither gets a promise for its repair.
+#[test]
+fn losers_of_a_preemption_do_not_back_off_with_its_winner() -> TestResult {
+    let mut cell = start_cell()?;
+    stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], Crash::PowerLoss);
+    write_page(&mut cell)?;
+    cell.hold_messages(|envelope| {
+        [3, 8].contains(&envelope.sender.0)
+            && matches!(get_body(envelope), Some(LogBody::Prepare { .. }))
+    });
+    stop_nodes(&mut cell, &[4], Crash::PowerLoss);
+    let start_time = cell.get_time();
+    write_page(&mut cell)?;
+    let stall = cell.get_time() - start_time;
+    assert!((4 * SECOND..5 * SECOND).contains(&stall), "stall={stall}");
+    Ok(())
+}
+
+#[test]
 fn nothing_moves_when_all_disks_are_slow() -> TestResult {
     let mut cell = start_cell_without_zone_0()?;
     let list_epochs =
