@@ -6,8 +6,8 @@ prints how many connections it has opened. The test runs in its own network name
 """
 
 import argparse
-import json
 import os
+import re
 import select
 import signal
 import subprocess
@@ -77,7 +77,7 @@ def start_clients(commands: dict[str, Command]) -> Iterator[Clients]:
             clients[name] = stack.enter_context(
                 subprocess.Popen(command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             )
-            stack.callback(clients[name].terminate)
+            stack.callback(clients[name].kill)
         run_statement(clients, "SELECT 1")
         yield clients
 
@@ -103,11 +103,16 @@ def cut_zone_from(hosts: str) -> AbstractContextManager[None]:
 @contextmanager
 def freeze_zone(cell: Cell) -> Iterator[None]:
     with ExitStack() as stack:
-        for node in json.loads((cell.directory / "nodes.json").read_text()):
+        for node in cell.list_nodes():
             if node["zone"] == "a":
                 os.kill(node["pid"], signal.SIGSTOP)
                 stack.callback(os.kill, node["pid"], signal.SIGCONT)
         yield
+
+
+def build_router_url(cell: Cell, url: str) -> str:
+    address = next(node["address"] for node in cell.list_nodes() if node["role"] == "router")
+    return re.sub("@[^/]*", f"@{address}", url)
 
 
 def wait_for_first_host(url: str) -> None:
@@ -132,7 +137,7 @@ def check_long_statement(commands: dict[str, Command]) -> None:
             check_equal(connection_count, 1, f"{name} keeps its connection in a long statement")
 
 
-def check_blocked_upload(url: str) -> None:
+def check_blocked_upload(url: str, path: str) -> None:
     """The upload exceeds the socket buffers while the statement before it runs for 5 s."""
     text = "x" * (1 << 20)
     with psycopg.connect(url, autocommit=True) as connection:
@@ -140,7 +145,7 @@ def check_blocked_upload(url: str) -> None:
             connection.execute("SELECT pg_sleep(5), length(%s)", [16 * text])
             cursors = [connection.execute("SELECT length(%s)", [text[n:]]) for n in range(48)]
         rows = [cursor.fetchone() for cursor in cursors]
-        check_equal(rows, [(len(text) - n,) for n in range(48)], "a blocked upload continues")
+        check_equal(rows, [(len(text) - n,) for n in range(48)], f"blocked upload to a {path}")
 
 
 def check_failover(
@@ -162,7 +167,8 @@ def check_cell(cell: Cell, jdbc_jar: Path) -> None:
     cell.run_psql(url, "CREATE TABLE payments (amount int)")
     commands = build_commands(jdbc_jar, url)
     check_long_statement(commands)
-    check_blocked_upload(url)
+    check_blocked_upload(url, "gateway")
+    check_blocked_upload(build_router_url(cell, url), "router")
     check_failover(commands, "cut-off", lambda: cut_zone_from(OTHER_ZONES))
     wait_for_first_host(url)
     check_failover(commands, "dark", lambda: cut_zone_from(f"{OTHER_ZONES}, {CLIENT_HOST}"))

@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_SECONDS = 120
@@ -82,11 +83,13 @@ class Cell:
         psql = self.postgres_bin / "psql"
         return run_command(psql, "-XAtq", "-c", command, url, input_text=input_text)
 
+    def list_nodes(self) -> list[dict[str, Any]]:
+        return list(json.loads((self.directory / "nodes.json").read_text()))
+
     def find_owner_pid(self, database_name: str) -> int:
         databases = json.loads(self.run_celldb("status", "--json"))["databases"]
         owner = next(entry["owner"] for entry in databases if entry["name"] == database_name)
-        nodes = json.loads((self.directory / "nodes.json").read_text())
-        return int(next(node["pid"] for node in nodes if node["name"] == owner))
+        return int(next(node["pid"] for node in self.list_nodes() if node["name"] == owner))
 
     @contextmanager
     def freeze_owner(self, database_name: str) -> Iterator[None]:

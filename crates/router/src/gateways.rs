@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_postgres_wire::startup::TLS_REQUEST;
-use celldb_transport::{GatewayMonitor, MonitoredGateway, TlsContext, resolve_address};
+use celldb_transport::{
+    GatewayMonitor, MonitoredGateway, TlsContext, limit_unsent_bytes, resolve_address,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -26,7 +28,7 @@ impl Gateways {
             let address = gateway.config.client_address.as_ref()?;
             let connection = async { TcpStream::connect(resolve_address(address).await?).await };
             if let Ok(Ok(socket)) = timeout(CONNECT_TIMEOUT, connection).await
-                && socket.set_nodelay(true).is_ok()
+                && socket.set_nodelay(true).and(limit_unsent_bytes(&socket)).is_ok()
             {
                 return Some((gateway, socket));
             }

@@ -5,6 +5,7 @@
 //! stops reading a large result. One task per thread therefore samples `TCP_INFO`.
 
 use std::cell::{Cell, RefCell};
+use std::io;
 use std::os::fd::RawFd;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -18,6 +19,7 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(3);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A client is unreachable after this many unanswered keepalive probes, or samples in a row.
 const MAX_UNANSWERED_COUNT: u32 = 5;
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 thread_local! {
     static WATCHED_SOCKETS: RefCell<Vec<Weak<WatchedSocket>>> = const { RefCell::new(Vec::new()) };
@@ -37,6 +39,12 @@ pub fn configure_client_socket(socket: &TcpStream) {
         .with_retries(MAX_UNANSWERED_COUNT);
     drop(socket.set_nodelay(true));
     drop(SockRef::from(socket).set_tcp_keepalive(&keepalive));
+}
+
+/// Makes a relay pass each small read of its server on to the client. With a full-size send buffer,
+/// the client's window would stay closed for longer than its `tcp_user_timeout`.
+pub fn limit_unsent_bytes(socket: &TcpStream) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
 }
 
 /// Runs `connection`, which uses the socket `descriptor`, until it ends or the client stops

@@ -42,7 +42,7 @@ mod tls;
 
 pub use activity::{ActivityMeter, record_handoff, record_takeover};
 pub use channel::{Message, Receiver, Sender};
-pub use client_socket::{configure_client_socket, run_while_client_answers};
+pub use client_socket::{configure_client_socket, limit_unsent_bytes, run_while_client_answers};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use credentials::read_expiry_time;
 pub use endpoint::SOLE_NODE_ID;

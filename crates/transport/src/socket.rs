@@ -75,6 +75,7 @@ pub async fn serve_connections<F: Future<Output = ()> + 'static>(
 /// Prepares a node's socket for a relayed client, which may leave its receive window closed for long.
 pub(crate) fn configure_relayed_socket(socket: &TcpStream) -> io::Result<()> {
     crate::configure_client_socket(socket);
+    crate::limit_unsent_bytes(socket)?;
     SockRef::from(socket).set_tcp_user_timeout(None)
 }
 
