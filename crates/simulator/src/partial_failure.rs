@@ -15,6 +15,8 @@ use crate::time::{SECOND, Step};
 use crate::{COMMIT_TIMEOUT, Cell, CellOptions, Crash, Fault, Impairment, Statistics, Violation};
 
 const MAX_LINK_DELAY: Step = 2 * SECOND;
+/// Most round trips then exceed the sum of the timeouts after which a takeover is interrupted.
+const MAX_ZONE_DELAY: Step = 8 * SECOND;
 /// The messages in sequence that a commit can need: takeovers of the map and of the group, a repair
 /// between them, the heartbeats that trigger each, and the fetch of the first pages.
 const MAX_SEQUENTIAL_MESSAGE_COUNT: Step = 32;
@@ -133,7 +135,8 @@ impl PartialFailureRun {
         if is_whole_zone || self.random.random() {
             self.start_fault(Fault::Isolate { nodes: self.budget.list_nodes() });
         }
-        let delay = self.random.random_range(0..=MAX_LINK_DELAY);
+        let max_delay = if is_whole_zone { MAX_ZONE_DELAY } else { MAX_LINK_DELAY };
+        let delay = self.random.random_range(0..=max_delay);
         let fault = if self.random.random() {
             Fault::Delay { nodes: slow_nodes, delay }
         } else {

@@ -72,6 +72,17 @@ impl<'a> Connectivity<'a> {
             })
     }
 
+    /// Returns whether the log nodes that anyone hears suffice for a repair of `group`, and a compute
+    /// node could demand it. Over slow links that demand comes much later.
+    pub fn can_restore_quorum(&self, group: GroupId, map: &CellMap) -> bool {
+        let is_heard = |node| self.health.is_heard_by_any(node);
+        let silent_nodes = map.list_nodes(Role::Log).filter(|node| !is_heard(*node)).collect();
+        has_read_quorum(&map.groups[&group].members, is_heard)
+            && plan_repair(map, group, &silent_nodes)
+                .is_some_and(|target| has_write_quorum(&target, is_heard))
+            && !self.compute_heartbeats.is_empty()
+    }
+
     pub fn build_views(&self, group: GroupId, quality: LinkQuality) -> GroupViews {
         let build_view = |heartbeat: &OwnerHeartbeat| {
             let disconnected_nodes = match quality {

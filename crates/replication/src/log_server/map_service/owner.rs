@@ -176,7 +176,7 @@ impl MapOwner {
             if let Some(editor) = &mut self.editor {
                 self.planner.apply_due_changes(map, editor, &connectivity, *now);
                 // A change of the map's own members fences this node, which would interrupt a repair.
-                if !self.planner.has_due_repair()
+                if !self.planner.has_pending_repair()
                     && !editor.has_pending_change(GroupId::MAP, map)
                     && let Some(change) =
                         self.membership.plan_change(map, connectivity.health, *now)

@@ -42,8 +42,8 @@ struct GroupTimers {
     /// Since when this node would have begun or finished a repair, as the owner of the map.
     due_since: Option<Tick>,
     is_demand_due: bool,
-    /// Whether a repair is in progress that this node can finish, if only over slow links.
-    can_finish_slowly: bool,
+    /// Whether a repair is needed or has begun, and can finish, however slowly.
+    is_pending: bool,
     backoff: Backoff,
 }
 
@@ -101,9 +101,9 @@ impl RepairPlanner {
         }
     }
 
-    /// Returns whether this node can begin or finish a repair that is due.
-    pub fn has_due_repair(&self) -> bool {
-        self.timers.values().any(|timers| timers.due_since.is_some() || timers.can_finish_slowly)
+    /// Returns whether this node is about to begin or finish a repair, as the owner of the map.
+    pub fn has_pending_repair(&self) -> bool {
+        self.timers.values().any(|timers| timers.is_pending)
     }
 
     /// Returns whether the owner of the map has had time for a repair that this node could do.
@@ -258,7 +258,9 @@ impl GroupTimers {
                 connectivity.build_views(group, quality).can_repair(&placement.members, target)
             })
         };
-        self.can_finish_slowly = can_finish(LinkQuality::Working);
+        self.is_pending = self.is_demand_due
+            || can_finish(LinkQuality::Working)
+            || (is_quorum_lost && connectivity.can_restore_quorum(group, map));
         self.due_since = (self.is_demand_due || can_finish(LinkQuality::Timely))
             .then(|| self.due_since.unwrap_or(now));
     }
