@@ -12,6 +12,7 @@ use std::ops::{Range, RangeInclusive};
 use super::history::{Answer, History, Statement, Transaction};
 use super::model::{Database, Execution, Key, Row, TransactionModel, Work, have_same_key};
 use super::operation::Operation;
+use super::table_locks::check_table_locks;
 
 /// A description, and the transaction that it is about.
 pub type Violation = (String, usize);
@@ -33,6 +34,7 @@ struct Checker<'a> {
 
 pub fn check_history(history: &History) -> Result<(), Violation> {
     check_outcomes(history)?;
+    check_table_locks(history)?;
     let mut checker = Checker { history, versions: vec![Database::new()] };
     let mut explanations = Vec::new();
     for &index in &history.commit_order {

@@ -6,6 +6,7 @@ mod checker;
 mod history;
 mod model;
 mod operation;
+mod table_locks;
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use super::table_locks::{TABLE_MODES, TableMode};
 use crate::cell::Environment;
 
 /// `id` is a key of the statement's table, and `account` one of `accounts`.
@@ -90,6 +91,10 @@ pub enum Operation {
     TruncateItems,
     /// DDL that changes no answer.
     Alter(&'static str),
+    LockTable {
+        table: Table,
+        mode: TableMode,
+    },
     RestartTickets {
         first: i64,
     },
@@ -122,7 +127,7 @@ pub const TABLES: [Table; 6] =
 
 pub const MAX_ITEM_ID: i64 = 150 + 60;
 
-const ALTERATIONS: [&str; 7] = [
+const ALTERATIONS: [&str; 10] = [
     "CREATE INDEX IF NOT EXISTS odd_items ON items (value, id) WHERE id % 2 = 1",
     "DROP INDEX IF EXISTS odd_items",
     "ALTER TABLE accounts ADD COLUMN IF NOT EXISTS note int DEFAULT 7",
@@ -130,6 +135,9 @@ const ALTERATIONS: [&str; 7] = [
     "ALTER TABLE items ALTER COLUMN value TYPE bigint USING value + 0",
     "ALTER TABLE jobs ALTER COLUMN queue TYPE int USING queue + 0",
     "LOCK TABLE items",
+    "ALTER TABLE accounts VALIDATE CONSTRAINT accounts_balance_check",
+    "DO $$ BEGIN PERFORM FROM items; END $$",
+    "DO $$ BEGIN PERFORM FROM jobs; DROP TABLE IF EXISTS drafts; CREATE TABLE drafts AS TABLE items; END $$",
 ];
 
 impl Operation {
@@ -178,13 +186,17 @@ impl Operation {
             22 => Self::DeleteItems { ids },
             23 => Self::DrawTicket,
             24 => Self::LockAdvisory { key: draw(1..=2) },
+            25 => Self::LockTable {
+                table: environment.choose(&[Table::Accounts, Table::Items]),
+                mode: environment.choose(&TABLE_MODES),
+            },
             _ if flag => Self::Alter(environment.choose(&ALTERATIONS)),
             _ if id > 2 => Self::RestartTickets { first: serial_number * 1_000_000 },
             _ => Self::TruncateItems,
         }]
     }
 
-    pub const KINDS: RangeInclusive<u64> = 0..=25;
+    pub const KINDS: RangeInclusive<u64> = 0..=26;
 
     pub fn is_query(&self) -> bool {
         matches!(self, Self::Scan(_) | Self::SumItems { .. } | Self::ListEntries { .. })
@@ -280,6 +292,7 @@ impl Operation {
             }
             Self::TruncateItems => "TRUNCATE items".to_owned(),
             Self::Alter(sql) => (*sql).to_owned(),
+            Self::LockTable { table, mode } => format!("LOCK {table:?} IN {} MODE", mode.name),
             Self::RestartTickets { first } => {
                 format!("ALTER SEQUENCE tickets RESTART WITH {first}")
             }
