@@ -140,9 +140,13 @@ impl PartialFailureRun {
         let fault = if self.random.random() {
             Fault::Delay { nodes: slow_nodes, delay }
         } else {
+            // Between two slow nodes the backlog would apply to both directions.
             Fault::Impair {
+                recipients: survivors
+                    .into_iter()
+                    .filter(|node| !slow_nodes.contains(node))
+                    .collect(),
                 senders: slow_nodes,
-                recipients: survivors,
                 impairment: Impairment::Backlog(2 * delay),
             }
         };
