@@ -1,5 +1,7 @@
 # When to send a round, and when to wake up
 
+[One policy](batching-policy.md) has since replaced the thresholds and the polling period below.
+
 ## Problem
 
 The first version sent a quorum round whenever the event loop had something to send, and started an `fdatasync` whenever the previous one had ended. At a full cell's load it cost 300-350 µs of CPU per request, a third or more of it on the log nodes. The profile had no hot function of ours. Its top entries were `finish_task_switch` and `_raw_spin_unlock_irqrestore`: the cost of going to sleep and of waking another thread, which is 20-50 µs on these virtual machines. A flush costs about 55 µs whatever its size.

@@ -3,7 +3,7 @@
 //! A wake-up, a packet and an `fdatasync` each cost more than a look-up, whatever they carry. A delay
 //! lets requests share them, but only slows down clients that send nothing until they are answered.
 //! Their think time, from a reply to the same session's next request, tells the two cases apart.
-//! `journal/batching.md` has the measurements.
+//! `journal/batching-policy.md` has the measurements.
 
 use std::time::Duration;
 

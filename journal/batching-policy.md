@@ -1,0 +1,80 @@
+# One batching policy
+
+## Problem
+
+[The first batching](batching.md) left three detectors with thresholds of their own: 128 sessions on a gateway, 24 databases on a compute node and 24 groups on a log node. Rounds also left early by a count of waiters, and polls, rounds and flushes each had a period. One busy database was never batched. A point read of one closed-loop client took about four times as long as on PostgreSQL.
+
+## Method
+
+Servers have 8 cores of a 32-core virtual machine and a network namespace of their own, and clients have 4 more. The sale is `celldb bench --history 20 --pool-size 64 --warm-up 1 --duration 2` on 200 databases of `celldb dev`, with cached data and verified answers. Variants ran in random order, three times each. Wake-ups are the servers' context switches from `/proc/PID/task/*/schedstat`. Packets are TCP segments, clients included.
+
+The runs are short, and equal variants differ by up to 25% in CPU time. In the series marked *contended*, the host withheld 15-29% as much CPU time as the runs used.
+
+## What says that a delay is harmless
+
+Only the last signal was built.
+
+| Signal | Why not |
+|---|---|
+| Active databases | It misses one busy database |
+| The rate | Sixteen closed-loop clients reach any threshold, and a period of 2 ms then caps them at 8,000 requests/s |
+| Active sessions divided by the rate | It includes lock waits. A delay lengthens them, which justifies a longer delay |
+| The share of requests that follow their session's reply at once | A pool that reuses its newest connection looks like a closed loop, and one such tenant would end batching for all |
+| **Mean think time** | By Little's law it counts the idle connections that can absorb a delay, and it excludes our own latency |
+
+A log node has no sessions. The time between a group's appends falls to the period itself under load, and that between its fetches looks like a closed loop. Owners therefore report their think time, in the packet of their probe.
+
+## Each change by itself
+
+CPU µs per request, as the range of three runs.
+
+| Change | Workload | Before | After | Kept |
+|---|---|---|---|---|
+| Batching one busy database | One database, 4,000/s | 651-764, with 13.8-14.7 packets and 10.1-11.3 wake-ups | 400-481, with 7.5 packets and 6.1-6.3 wake-ups | Yes |
+| Polls every 0.5 ms on the wall clock, in place of 0.25 ms after each wake-up | 20,000/s, contended; compute and gateway | 177-181 | 171-175 | Yes |
+| Rounds by think time, in place of by databases | The same | 171-175 | 164-177 | Yes |
+| Log nodes always poll every 0.5 ms, and flush at each poll | The same; log nodes | 93-101 | 98-109 | Polling only, from 4,000 rounds and fetches a second |
+| Log nodes wake once per round and once per finished flush | The same | 93-101 | 86-91 | No: 3% of the total, and a fetch or a late round would wait 2 ms |
+| A scheduler slice of 0.1 ms for log nodes and 0.3 ms for gateways, so that they preempt | 24,000/s with a zone down | 168-228 | 179-235, and no better p99 | No |
+| Two compute nodes per zone in place of one | The same | 168-228; p99 13-2,015 ms | 220-258; p99 11-88 ms | No: neither meets the objective |
+
+**Flushes stay on their own thread.** An inline flush saves two wake-ups, but a stalled disk would stop heartbeats, barriers and fetches. Asynchronous I/O was not built. In a loop of 8 KiB writes on a loaded machine, `O_DIRECT` with `O_DSYNC` took 194-246 µs of CPU per flush against 281-314 µs, and slept as often, 2.6-2.8 times: this ext4 has no journal and writes the inode too.
+
+## Spinning
+
+A point read passes six sleeping threads in a row, and PostgreSQL's passes two. No saving inside a node changes that ratio. `pgbench -S -M prepared`, contended:
+
+| Threads that spin | 1 client, requests/s | CPU µs | 16 clients, requests/s | CPU µs |
+|---|---|---|---|---|
+| None | 688-1,409 | 1,029-1,869 | 8,950-10,514 | 165-197 |
+| Gateway and owner | 1,112-2,652 | 1,021-1,871 | 13,599-17,269 | 155-183 |
+| Log nodes too | 1,381-4,156 | 1,389-2,797 | 7,644-24,240 | 225-443 |
+
+Its worst runs were those in which the host withheld most. A loop therefore yields on every iteration, and stops spinning once those yields have lasted for a tenth of the interval. With that rule:
+
+| pgbench | Before, per second | After | CPU µs before | After |
+|---|---|---|---|---|
+| select-only, 1 client | 1,863-2,272 | 2,993-4,194 | 616-756 | 1,132-1,664 |
+| select-only, 4 | 7,038-8,120 | 8,116-12,855 | 209-255 | 461-679 |
+| select-only, 16 | 18,969-21,140 | 24,299-29,990 | 84-94 | 170-206 |
+| tpcb-like, 1 | 277-357 | 446-578 | 4,020-5,580 | 5,109-6,310 |
+| tpcb-like, 16 | 2,342-2,644 | 2,120-2,926 | 1,061-1,200 | 1,065-1,537 |
+
+**Spinning doubles the CPU time of these reads.** It is on because the cores are provisioned in advance and would be idle, and because the sale never triggers it.
+
+## The idle cell
+
+33 idle nodes send 29,000 packets and wake 20,000 times a second, for heartbeats, probes, pings and load reports between all pairs. No function of ours has over 5% of the profile.
+
+| Contended | Cores | Wake-ups/s |
+|---|---|---|
+| Unchanged | 1.27, 1.69, 1.48 | 19,700-20,300 |
+| All nodes send at the same multiple of 100 ms | 1.02, 1.35, 1.34 | 12,100-13,400 |
+| That, and heartbeat threads poll every 4 ms | 1.05, 1.43, 1.42 | 12,800-13,800 |
+
+Neither was kept. Aligning puts 100 ms of CPU time into one burst ten times a second, which I expect, but did not measure, to cost more p99 under load than a sixth of the idle cost is worth. A quiet cell needs fewer pairs that watch each other, or fewer nodes.
+
+## Wrong guesses
+
+- **That the polling period was a large cost.** Halving the polls saved 3%. A loop that is busy for half of the time already handles several requests per turn.
+- **That a short scheduler slice would shorten the tail** on 8 shared cores. Log nodes woke more often, and nothing else changed.
