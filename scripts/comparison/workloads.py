@@ -264,10 +264,12 @@ def initialize_pgbench(client: Client) -> object:
     return client.fetch_rows("SELECT bid FROM pgbench_branches ORDER BY bid")
 
 
-def run_builtin(script: str, client_count: int, transaction_count: int) -> Workload:
+def run_builtin(
+    script: str, client_count: int, transaction_count: int, protocol: str = "prepared"
+) -> Workload:
     def run_script(client: Client) -> object:
-        options = [f"--builtin={script}", "--protocol=prepared", "--no-vacuum", "--random-seed=6"]
-        options += [f"--client={client_count}", f"--jobs={min(client_count, 4)}"]
+        options = [f"--builtin={script}", f"--protocol={protocol}", "--no-vacuum"]
+        options += ["--random-seed=6", f"--client={client_count}", f"--jobs={min(client_count, 4)}"]
         client.run_pgbench(*options, f"--transactions={transaction_count // client_count}")
         return client.fetch_rows("SELECT bid, bbalance FROM pgbench_branches ORDER BY bid")
 
@@ -299,6 +301,8 @@ CACHED_SUITE: dict[str, Workload] = {
     "select-only, 16": run_builtin("select-only", 16, 80_000),
     "tpcb-like, 1": run_builtin("tpcb-like", 1, 1_000),
     "tpcb-like, 16": run_builtin("tpcb-like", 16, 4_000),
+    "tpcb-like, unprepared": run_builtin("tpcb-like", 16, 4_000, "extended"),
+    "tpcb-like, simple": run_builtin("tpcb-like", 16, 4_000, "simple"),
     "migration": migrate_schema,
 }
 UNCACHED_SUITE: dict[str, Workload] = {
