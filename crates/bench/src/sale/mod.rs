@@ -14,6 +14,7 @@ mod reuse;
 mod schedule;
 mod setup;
 mod shard;
+mod shared_model;
 mod sql;
 mod statistics;
 mod tenant;
@@ -66,9 +67,20 @@ impl Sale {
         shard.validate(urls.len())?;
         let rate = options.get_rate(shard.total_databases) / shard.shard_count as f64;
         let default_thread_count = (rate / REQUESTS_PER_THREAD).ceil() as usize;
-        let worker_count =
-            options.threads.map_or(default_thread_count, usize::from).min(urls.len());
-        let plan = Arc::new(Plan { options, urls, shard, dark_gateways, worker_count });
+        let thread_count = options.threads.map_or(default_thread_count, usize::from);
+        let max_lane_count = options.pool_size.map_or(usize::MAX, usize::from);
+        let lane_count = (thread_count / urls.len()).clamp(1, max_lane_count);
+        let worker_count = thread_count.min(urls.len()) * lane_count;
+        let models = urls.iter().map(|_| Default::default()).collect();
+        let plan = Arc::new(Plan {
+            options,
+            urls,
+            shard,
+            dark_gateways,
+            worker_count,
+            lane_count,
+            models,
+        });
         let (event_sender, events) = mpsc::unbounded_channel();
         let workers = (0..worker_count)
             .map(|index| spawn_worker(plan.clone(), index, event_sender.clone()))

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use super::dataset::{Cents, Dataset, Payment, PaymentKey, compute_balance, compute_turnover};
 use super::sql::LEDGER_PAGE_SIZE;
 
-/// A logical time. One thread runs all clients of a database, so ticks follow real time.
+/// A logical time. All clients of a database lock one model, so ticks follow real time.
 pub type Tick = u64;
 
 const NEVER: Tick = Tick::MAX;

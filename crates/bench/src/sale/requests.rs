@@ -1,9 +1,8 @@
 //! One attempt at each kind of request, with the verification of its answer.
 
-use std::cell::RefCell;
-
 use super::dataset::{Cents, Payment};
 use super::model::{AccountRead, LedgerRow, TenantModel};
+use super::shared_model::SharedModel;
 use super::sql;
 use crate::postgres::{
     BEGIN, CHECK_VIOLATION, COMMIT, Connection, QueryError, Row, StatementResult, UNIQUE_VIOLATION,
@@ -24,15 +23,15 @@ pub struct PendingPayment {
 }
 
 impl PendingPayment {
-    pub fn new(model: &RefCell<TenantModel>, is_interactive: bool) -> Self {
-        Self { payment: model.borrow_mut().start_payment(), is_interactive, is_in_doubt: false }
+    pub fn new(model: &SharedModel, is_interactive: bool) -> Self {
+        Self { payment: model.lock().start_payment(), is_interactive, is_in_doubt: false }
     }
 
     /// Succeeds once the payment is committed or correctly declined.
     pub async fn run_attempt(
         &mut self,
         connection: &mut Connection,
-        model: &RefCell<TenantModel>,
+        model: &SharedModel,
     ) -> Result<(), QueryError> {
         let key = self.payment.key;
         let result = if self.is_interactive {
@@ -53,7 +52,7 @@ impl PendingPayment {
             },
         };
         if is_committed {
-            model.borrow_mut().confirm_payment(key).map_err(QueryError::WrongAnswer)?;
+            model.lock().confirm_payment(key).map_err(QueryError::WrongAnswer)?;
         } else if !self.payment.must_be_declined() {
             let message = format!("payment {key} was declined although the balance sufficed");
             return Err(QueryError::WrongAnswer(message));
@@ -74,9 +73,9 @@ impl PendingPayment {
     async fn run_interactive(
         &mut self,
         connection: &mut Connection,
-        model: &RefCell<TenantModel>,
+        model: &SharedModel,
     ) -> Result<bool, QueryError> {
-        let read = model.borrow_mut().start_read(self.payment.payer);
+        let read = model.lock().start_read(self.payment.payer);
         for (step, tag) in PAYMENT_TAGS.into_iter().enumerate() {
             self.queue_step(connection, step)?;
             let results = match tag {
@@ -119,28 +118,27 @@ impl PendingPayment {
 
 pub async fn read_balance(
     connection: &mut Connection,
-    model: &RefCell<TenantModel>,
+    model: &SharedModel,
     selector: u64,
 ) -> Result<(), QueryError> {
-    let read = start_account_read(&mut model.borrow_mut(), selector);
+    let read = start_account_read(&mut model.lock(), selector);
     connection.queue(sql::READ_BALANCE, &[&read.account])?;
     fetch_balance(connection, model, read).await.map(drop)
 }
 
 pub async fn read_payment(
     connection: &mut Connection,
-    model: &RefCell<TenantModel>,
+    model: &SharedModel,
     selector: u64,
 ) -> Result<(), QueryError> {
-    let Payment { index, key, .. } = select_payment(&model.borrow(), selector);
-    let must_exist =
-        index < model.borrow().get_payment_count() && model.borrow().is_confirmed(index);
+    let Payment { index, key, .. } = select_payment(&model.lock(), selector);
+    let must_exist = index < model.lock().get_payment_count() && model.lock().is_confirmed(index);
     connection.queue(sql::READ_PAYMENT, &[&key])?;
     let result = match connection.fetch_rows().await?.as_slice() {
         [] if !must_exist => Ok(()),
         [row] => {
             row.get_text(3)?;
-            model.borrow_mut().check_payment_row(key, parse_payment_columns(row)?).map(drop)
+            model.lock().check_payment_row(key, parse_payment_columns(row)?).map(drop)
         }
         rows => Err(format!("payment {key} has {} rows, expected 1", rows.len())),
     };
@@ -149,16 +147,16 @@ pub async fn read_payment(
 
 pub async fn read_ledger(
     connection: &mut Connection,
-    model: &RefCell<TenantModel>,
+    model: &SharedModel,
     selector: u64,
 ) -> Result<(), QueryError> {
-    let read = start_account_read(&mut model.borrow_mut(), selector);
+    let read = start_account_read(&mut model.lock(), selector);
     connection.queue(sql::READ_LEDGER, &[&read.account])?;
     let parse_row =
         |row: &Row| Ok(LedgerRow { id: row.parse(0)?, key: row.parse(1)?, amount: row.parse(2)? });
     let rows = connection.fetch_rows().await?;
     let rows = rows.iter().map(parse_row).collect::<Result<Vec<_>, QueryError>>()?;
-    model.borrow_mut().check_ledger(read, &rows).map_err(QueryError::WrongAnswer)
+    model.lock().check_ledger(read, &rows).map_err(QueryError::WrongAnswer)
 }
 
 /// Parses `payer_id, merchant_id, amount` from the first three columns of `row`.
@@ -169,7 +167,7 @@ pub fn parse_payment_columns(row: &Row) -> Result<(u32, u32, Cents), QueryError>
 /// Sends the queued balance query and verifies its answer.
 async fn fetch_balance(
     connection: &mut Connection,
-    model: &RefCell<TenantModel>,
+    model: &SharedModel,
     read: AccountRead,
 ) -> Result<Cents, QueryError> {
     let rows = connection.fetch_rows().await?;
@@ -178,7 +176,7 @@ async fn fetch_balance(
         return Err(QueryError::WrongAnswer(message));
     };
     let balance = row.parse(0)?;
-    model.borrow_mut().check_balance(read, balance).map_err(QueryError::WrongAnswer)?;
+    model.lock().check_balance(read, balance).map_err(QueryError::WrongAnswer)?;
     Ok(balance)
 }
 

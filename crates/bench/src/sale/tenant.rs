@@ -1,17 +1,17 @@
-//! One database: its request queue and its connection pool.
+//! One thread's request queue and connection pool for one database.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 
-use super::dataset::Dataset;
-use super::model::TenantModel;
 use super::recorder::Recorder;
 use super::requests::{self, PendingPayment};
 use super::schedule::{Operation, Request};
+use super::shared_model::SharedModel;
 use super::{SaleOptions, audit, reuse, setup, sql};
 use crate::postgres::{Client, ClientOptions, Connection, DatabaseUrl, QueryError, retry_until};
 
@@ -21,7 +21,7 @@ pub struct Tenant {
     dark_gateways: Vec<String>,
     /// The scheduled time of the last payment that succeeded.
     pub last_payment_offset: Cell<Option<Duration>>,
-    model: RefCell<TenantModel>,
+    model: Arc<SharedModel>,
     /// Never connected; the source of the pool's clients.
     prototype: Client,
     client_options: ClientOptions,
@@ -34,14 +34,14 @@ pub struct Tenant {
 
 impl Tenant {
     pub fn new(
-        dataset: Dataset,
+        model: Arc<SharedModel>,
         url: &DatabaseUrl,
         options: &SaleOptions,
         dark_gateways: &[String],
     ) -> Self {
         // Not the tenant's index: a server that also places databases in turn would then pair each
         // gateway with its own zone's databases, and no surviving gateway would see a takeover.
-        let host_index = (dataset.seed % url.addresses.len() as u64) as usize;
+        let host_index = (model.lock().dataset.seed % url.addresses.len() as u64) as usize;
         let client_options = ClientOptions {
             connect_timeout: options.connect_timeout,
             response_timeout: options.get_response_timeout(url.tcp_user_timeout),
@@ -53,7 +53,7 @@ impl Tenant {
             name: url.database.clone(),
             dark_gateways: dark_gateways.to_vec(),
             last_payment_offset: Cell::new(None),
-            model: RefCell::new(TenantModel::new(dataset)),
+            model,
             prototype: Client::new(url, host_index, client_options),
             client_options,
             request_timeout: options.request_timeout,
@@ -71,16 +71,16 @@ impl Tenant {
         should_reuse: bool,
         recorder: &Rc<Recorder>,
     ) -> Result<(), QueryError> {
-        let model = self.model.borrow().clone();
+        let model = self.model.lock().clone();
         let mut loader = self.prototype.create_sibling(ClientOptions::default());
         let load_data = async |connection: &mut Connection| {
             if should_reuse && let Some(model) = reuse::adopt_data(connection, &model).await? {
-                self.model.replace(model);
+                *self.model.lock() = model;
                 return Ok(());
             }
             setup::load_tenant(connection, &model).await
         };
-        loader.run_with_retries(load_data).await?;
+        self.model.loaded.get_or_try_init(|| loader.run_with_retries(load_data)).await?;
         loader.disconnect();
         self.target_pool_size.set(pool_size);
         for _ in 0..pool_size {
@@ -94,7 +94,7 @@ impl Tenant {
     /// Verifies every row of the database, and returns the number of rows.
     pub async fn audit(&self) -> Result<u64, QueryError> {
         let mut client = self.prototype.create_sibling(ClientOptions::default());
-        let mut model = self.model.borrow().clone();
+        let mut model = self.model.lock().clone();
         client
             .run_with_retries(async |connection| audit::audit_tenant(connection, &mut model).await)
             .await

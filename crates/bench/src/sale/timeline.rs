@@ -113,7 +113,7 @@ pub struct Timeline<'a, O> {
     /// The number of intervals that each thread has reported, or `FINISHED`.
     reported_counts: Vec<usize>,
     total: Statistics,
-    last_payment_offsets: Vec<Option<Duration>>,
+    last_payment_offsets: BTreeMap<usize, Option<Duration>>,
 }
 
 impl<'a, O: Observer> Timeline<'a, O> {
@@ -130,7 +130,7 @@ impl<'a, O: Observer> Timeline<'a, O> {
             open_intervals: VecDeque::new(),
             reported_counts: vec![0; plan.worker_count],
             total: Statistics::default(),
-            last_payment_offsets: Vec::new(),
+            last_payment_offsets: BTreeMap::new(),
         }
     }
 
@@ -159,16 +159,20 @@ impl<'a, O: Observer> Timeline<'a, O> {
         &mut self,
         worker_index: usize,
         statistics: &Statistics,
-        last_payment_offsets: Vec<Option<Duration>>,
+        last_payment_offsets: Vec<(usize, Option<Duration>)>,
     ) {
         self.reported_counts[worker_index] = FINISHED;
         self.total.merge(statistics);
-        self.last_payment_offsets.extend(last_payment_offsets);
+        for (tenant_index, offset) in last_payment_offsets {
+            let last_offset = self.last_payment_offsets.entry(tenant_index).or_default();
+            *last_offset = offset.max(*last_offset);
+        }
         self.close_intervals();
     }
 
     pub fn into_report(self) -> LoadReport {
-        LoadReport::new(self.plan, self.total, self.intervals, self.last_payment_offsets)
+        let last_payment_offsets = self.last_payment_offsets.into_values().collect();
+        LoadReport::new(self.plan, self.total, self.intervals, last_payment_offsets)
     }
 
     /// Summarizes the intervals that every thread has reported.

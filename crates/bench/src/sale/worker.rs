@@ -1,8 +1,11 @@
-//! A load generator thread. It owns every `worker_count`-th tenant, so tenants need no locks.
+//! A load generator thread.
+//!
+//! The tenants are divided among the threads. With fewer tenants than threads, each has several
+//! threads, its *lanes*, which divide its connections and its requests.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -12,6 +15,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::recorder::Recorder;
 use super::schedule::{Ranking, Schedule};
+use super::shared_model::SharedModel;
 use super::statistics::Statistics;
 use super::tenant::Tenant;
 use super::{SaleOptions, Shard};
@@ -30,6 +34,10 @@ pub struct Plan {
     pub shard: Shard,
     pub dark_gateways: Vec<String>,
     pub worker_count: usize,
+    /// A divisor of `worker_count`.
+    pub lane_count: usize,
+    /// One for each of `urls`, built by the first lane that needs it.
+    pub models: Vec<OnceLock<Arc<SharedModel>>>,
 }
 
 pub enum Command {
@@ -48,7 +56,8 @@ pub enum Event {
     LoadFinished {
         worker_index: usize,
         statistics: Box<Statistics>,
-        last_payment_offsets: Vec<Option<Duration>>,
+        /// By tenant index.
+        last_payment_offsets: Vec<(usize, Option<Duration>)>,
     },
     TenantAudited {
         name: String,
@@ -60,6 +69,7 @@ pub enum Event {
 pub struct Worker {
     plan: Arc<Plan>,
     index: usize,
+    lane_index: usize,
     /// This thread's tenants, by tenant index.
     tenants: BTreeMap<usize, Rc<Tenant>>,
     recorder: Rc<Recorder>,
@@ -68,23 +78,20 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(plan: Arc<Plan>, worker_index: usize, events: UnboundedSender<Event>) -> Self {
-        let urls =
-            plan.shard.list_tenants().zip(&plan.urls).skip(worker_index).step_by(plan.worker_count);
+        let stride = plan.worker_count / plan.lane_count;
+        let (first_tenant, lane_index) = (worker_index % stride, worker_index / stride);
+        let databases = plan.shard.list_tenants().zip(plan.urls.iter().zip(&plan.models));
         let tenant_count = plan.shard.total_databases;
         let mean_weight =
             Schedule::new(&plan.options, tenant_count).get_total_weight() / tenant_count as f64;
-        let create_tenant = |index, url| {
-            Tenant::new(
-                plan.options.describe_dataset(index, mean_weight),
-                url,
-                &plan.options,
-                &plan.dark_gateways,
-            )
+        let create_tenant = |(index, (url, model)): (usize, (_, &OnceLock<_>))| {
+            let dataset = plan.options.describe_dataset(index, mean_weight);
+            let model = Arc::clone(model.get_or_init(|| Arc::new(SharedModel::new(dataset))));
+            (index, Rc::new(Tenant::new(model, url, &plan.options, &plan.dark_gateways)))
         };
-        let tenants =
-            urls.map(|(index, url)| (index, Rc::new(create_tenant(index, url)))).collect();
+        let tenants = databases.skip(first_tenant).step_by(stride).map(create_tenant).collect();
         let recorder = Rc::new(Recorder::new(plan.options.warm_up));
-        Self { plan, index: worker_index, tenants, recorder, events }
+        Self { plan, index: worker_index, lane_index, tenants, recorder, events }
     }
 
     /// Prepares the tenants, then executes `commands` until that channel closes.
@@ -93,6 +100,7 @@ impl Worker {
         while let Some(command) = commands.recv().await {
             match command {
                 Command::SendLoad { start } => self.run_load(start).await?,
+                Command::Audit if self.lane_index > 0 => {}
                 Command::Audit => self.audit_tenants().await,
             }
         }
@@ -108,6 +116,11 @@ impl Worker {
         Schedule::new(&self.plan.options, self.plan.shard.total_databases)
     }
 
+    /// Returns this lane's part of the pool of the tenant with `rank`.
+    fn get_pool_size(&self, schedule: &Schedule, rank: usize) -> usize {
+        ((schedule.get_pool_size(rank) + self.lane_index) / self.plan.lane_count).max(1)
+    }
+
     fn get_maintenance_concurrency(&self) -> usize {
         MAINTENANCE_CONCURRENCY.div_ceil(self.plan.worker_count)
     }
@@ -118,7 +131,11 @@ impl Worker {
             let tenant = tenant.clone();
             async move {
                 let result = tenant
-                    .prepare(schedule.get_pool_size(index), self.plan.options.reuse, &self.recorder)
+                    .prepare(
+                        self.get_pool_size(schedule, index),
+                        self.plan.options.reuse,
+                        &self.recorder,
+                    )
                     .await;
                 result.with_context(|| format!("cannot prepare database {:?}", tenant.name))?;
                 self.send_event(Event::TenantPrepared);
@@ -154,8 +171,8 @@ impl Worker {
             statistics: Box::new(self.recorder.total.take()),
             last_payment_offsets: self
                 .tenants
-                .values()
-                .map(|tenant| tenant.last_payment_offset.get())
+                .iter()
+                .map(|(&index, tenant)| (index, tenant.last_payment_offset.get()))
                 .collect(),
         });
         Ok(())
@@ -163,7 +180,7 @@ impl Worker {
 
     async fn submit_requests(&self, start: Instant) -> anyhow::Result<()> {
         let mut timer = PreciseTimer::new()?;
-        for request in self.create_schedule() {
+        for request in self.create_schedule().skip(self.lane_index).step_by(self.plan.lane_count) {
             let Some(tenant) = self.tenants.get(&request.tenant_index) else { continue };
             // Counted before the wait, so that a thread that runs late does not appear finished.
             self.recorder.start_request();
@@ -181,7 +198,7 @@ impl Worker {
         let mut get_pool_sizes = |offset| {
             let mut sizes = vec![0; self.plan.shard.total_databases];
             for (rank, tenant_index) in ranking.advance_to(offset).iter().enumerate() {
-                sizes[*tenant_index] = schedule.get_pool_size(rank);
+                sizes[*tenant_index] = self.get_pool_size(&schedule, rank);
             }
             sizes
         };
