@@ -99,7 +99,7 @@ impl CommitEncoder {
         for (block_index, (before_block, after_block)) in
             before_blocks.iter().zip(after_blocks).enumerate()
         {
-            if before_block == after_block {
+            if are_blocks_equal(before_block, after_block) {
                 continue;
             }
             let words = before_block
@@ -120,6 +120,11 @@ impl CommitEncoder {
         }
         encode_range(&mut self.output, range.start, &after[range]);
     }
+}
+
+/// Compiles to a few vector instructions, whereas `==` calls `memcmp`.
+fn are_blocks_equal(left: &[u8; BLOCK_SIZE], right: &[u8; BLOCK_SIZE]) -> bool {
+    left.iter().zip(right).fold(true, |is_equal, (left, right)| is_equal & (left == right))
 }
 
 /// A decoded commit. Iterating over it yields its page deltas.
