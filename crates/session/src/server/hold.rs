@@ -110,5 +110,3 @@ impl Drop for RequestHold<'_> {
         self.server.queue.borrow_mut().release_requests(self.scope);
     }
 }
-#[path = "reader.rs"]
-mod reader;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod hold;
+mod reader;
 mod work_timer;
 
 use std::cell::{Cell, RefCell};
