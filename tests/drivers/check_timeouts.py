@@ -35,9 +35,6 @@ from run import (
 
 # Without its timeouts a driver waits for 30 s or more. The test prints the actual times.
 MAX_FAILOVER_SECONDS = 10
-# The first host of the first database's URL is in zone a.
-FAULTY_ZONE = "127.0.1.0/24"
-OTHER_ZONES = "127.0.2.0/23"
 CLIENT_HOST = "127.0.0.1"
 Clients = dict[str, "subprocess.Popen[bytes]"]
 
@@ -93,18 +90,23 @@ def drop_packets(*conditions: str) -> Iterator[None]:
         run_command("nft", "delete", "table", "ip", "faults")
 
 
-def cut_zone_from(hosts: str) -> AbstractContextManager[None]:
+def cut_zone(cell: Cell, zone: str, *client_hosts: str) -> AbstractContextManager[None]:
+    """Cuts zone off from the other zones, and from client_hosts."""
+    nodes = [node for node in cell.list_nodes() if node["cell"]]
+    zones = {node["address"].partition(":")[0]: node["zone"] for node in nodes}
+    inside = ", ".join(host for host in zones if zones[host] == zone)
+    outside = ", ".join([*client_hosts, *(host for host in zones if zones[host] != zone)])
     return drop_packets(
-        f"ip saddr {FAULTY_ZONE} ip daddr {{ {hosts} }}",
-        f"ip daddr {FAULTY_ZONE} ip saddr {{ {hosts} }}",
+        f"ip saddr {{ {inside} }} ip daddr {{ {outside} }}",
+        f"ip daddr {{ {inside} }} ip saddr {{ {outside} }}",
     )
 
 
 @contextmanager
-def freeze_zone(cell: Cell) -> Iterator[None]:
+def freeze_zone(cell: Cell, zone: str) -> Iterator[None]:
     with ExitStack() as stack:
         for node in cell.list_nodes():
-            if node["zone"] == "a":
+            if node["zone"] == zone:
                 os.kill(node["pid"], signal.SIGSTOP)
                 stack.callback(os.kill, node["pid"], signal.SIGCONT)
         yield
@@ -166,16 +168,17 @@ def check_cell(cell: Cell, jdbc_jar: Path) -> None:
     url = cell.run_celldb("db", "create", "timeouts")
     cell.run_psql(url, "CREATE TABLE payments (amount int)")
     commands = build_commands(jdbc_jar, url)
+    zone = next(node["zone"] for node in cell.list_nodes() if f"@{node['address']}," in url)
     check_long_statement(commands)
     check_blocked_upload(url, "gateway")
     check_blocked_upload(build_router_url(cell, url), "router")
-    check_failover(commands, "cut-off", lambda: cut_zone_from(OTHER_ZONES))
+    check_failover(commands, "cut-off", lambda: cut_zone(cell, zone))
     wait_for_first_host(url)
-    check_failover(commands, "dark", lambda: cut_zone_from(f"{OTHER_ZONES}, {CLIENT_HOST}"))
+    check_failover(commands, "dark", lambda: cut_zone(cell, zone, CLIENT_HOST))
     wait_for_first_host(url)
     # The other drivers rely on TCP, and the kernel of a frozen process still answers.
     commands = {name: commands[name] for name in ("jdbc", "node-postgres")}
-    check_failover(commands, "frozen", lambda: freeze_zone(cell))
+    check_failover(commands, "frozen", lambda: freeze_zone(cell, zone))
 
 
 def main() -> None:
