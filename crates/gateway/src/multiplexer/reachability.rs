@@ -11,11 +11,13 @@ use std::collections::BTreeMap;
 
 use celldb_protocol::{GroupId, ZoneId};
 
-/// How many failure timeouts a group may stay uncovered if no other zone is in contact.
+/// How many failure timeouts a group may stay uncovered if no other zone is in contact, or if a peer
+/// is better connected.
 const ISOLATED_TIMEOUT_FACTOR: f64 = 1.5;
-/// Likewise if one is. The missing zone is then probably dark, and the owner merely busy.
+/// Likewise if one zone is in contact. The other is then probably dark, and the owner merely busy.
 const CONNECTED_TIMEOUT_FACTOR: f64 = 8.0;
-/// Likewise if a peer reaches more compute nodes all that time, in which each relay is tried.
+/// A peer is better connected once it has reached more compute nodes for this many failure
+/// timeouts, in which each relay is tried.
 const BETTER_PEER_TIMEOUT_FACTOR: f64 = 4.0;
 
 /// A state machine without I/O or clocks. A tick is one heartbeat interval.
@@ -76,7 +78,7 @@ impl Reachability {
             && exceeds_timeout(last_tick - first_tick, BETTER_PEER_TIMEOUT_FACTOR);
         let factor = match self.contact_ticks.values().filter(is_silent).count() {
             count @ 1.. if count == self.contact_ticks.len() => ISOLATED_TIMEOUT_FACTOR,
-            _ if has_better_peer => BETTER_PEER_TIMEOUT_FACTOR,
+            _ if has_better_peer => ISOLATED_TIMEOUT_FACTOR,
             0 => return false,
             _ => CONNECTED_TIMEOUT_FACTOR,
         };
@@ -115,5 +117,18 @@ mod tests {
         assert_eq!(find_cut_off_tick(&[1, 2], 2), None);
         assert_eq!(find_cut_off_tick(&[1], 2), Some(49));
         assert_eq!(find_cut_off_tick(&[0], 2), Some(10));
+    }
+
+    #[test]
+    fn moments_of_coverage_do_not_keep_clients_from_a_better_peer() {
+        let mut reachability = Reachability::new([ZoneId(1), ZoneId(2)], 6);
+        let cut_off_tick = (1..1000).find(|tick| {
+            reachability.handle_tick();
+            reachability.record_contact(ZoneId(1));
+            reachability.record_better_peer();
+            reachability.record_coverage((tick % 20 == 0).then_some(GroupId(1)));
+            reachability.is_cut_off(GroupId(1))
+        });
+        assert_eq!(cut_off_tick, Some(30));
     }
 }
