@@ -19,11 +19,11 @@ Leaving TCP keepalive out is no solution: a request that the gateway's kernel ha
 The gateway removes the first two, and the third during a request.
 
 - **Keepalive messages.** While a request waits, the gateway repeats a `ParameterStatus`. Silence then means a dead gateway, whatever the statement. A `NoticeResponse` would reach logs and terminals. The default of 1.2 s is early enough to make up for a lost probe, and ordinary requests never see one. Drivers with a read timeout ask for 200 ms. That request is not in the printed URL, because an `options` parameter there would override `PGOPTIONS`.
-- **Reading ahead.** While its input is full, a connection still reads 128 KiB per 100 ms into a queue, which is charged to its database. Reading all that fits at once would close the window again a moment later. Routers and forwarding gateways limit their unsent bytes, so that these small reads reach the client.
+- **Reading ahead.** While its input is full, a connection still reads 128 KiB per 100 ms into a queue, which is charged to its database. Reading all that fits at once would close the window again a moment later. Through a router the upload still failed, because the router's send buffer absorbed these small reads. Routers and forwarding gateways now limit their unsent bytes.
 
 Both use the gateway's existing tick, so a request sets no timer.
 
-Values from 0.7 to 1.4 s all allow two retransmissions, after 0.2 and 0.6 s. One second also leaves room for a longer round trip, and is the lowest value of JDBC.
+One second is the lowest value of JDBC, and leaves the read-ahead time to reopen a window. The guess was that `tcp_user_timeout=1000` ends a connection after 1 s. It took 1.4 s, probably because the kernel counts from its first retransmission timeout. [clients.md](../docs/clients.md#timeouts-for-a-dark-zone) has each driver's times.
 
 ## What remains
 

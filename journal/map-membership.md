@@ -26,12 +26,20 @@ Other groups read their placement from the map, by quorum, before they recover. 
 
 ## Removing the wrong member
 
-A removed member counts against the fault budget until it is back, so removal is late and rare: only when no voter could be spared, and only if no node of a majority has heard the member for 2 s. An owner of the map with bad links could otherwise remove the healthy nodes.
+A removed member counts against the fault budget until it is back, so removal is late and rare: only when no voter could be spared, and only if no node of a majority has heard the member for 1 s. An owner of the map with bad links could otherwise remove the healthy nodes.
 
 The first version also planned removals while the map had no majority. They committed once the absent nodes were back, and left the map stuck at the next zone loss, in 2 of 1,500 seeds. A node that looked healthy but could not recover was removed and added every 2.3 s, so additions back off.
 
 Random removals then showed a cold start that waited for a sixth responder, beside a removed member that was running. An empty machine in its slot had been enough before, so such a node now counts like one.
 
+## The grace period of a cold start
+
+A restart of all five survivors took 11.7 s on separate machines. Five of those seconds were the wait for members that might only be slower to start, although they had been gone for minutes. Each log node now stores the nodes that it has not heard for 5 s, and those are not waited for again.
+
+That list can itself come from a rolled-back disk, which is the case that the wait exists for. So it counts only when all the other log nodes are heard, are a majority, and list the node too. The quorums of a recovery have not changed.
+
 ## What remains
 
-A restart in the 3 s before the repair still waits for a sixth log node. So does one while the four faulty nodes are heard by some survivor, and therefore not removed, but do not answer the restarted one.
+A restart before the map's repair still waits for a sixth log node. That window was 3 s and is now under 2 s. Closing it is the first option above, and is not safe: the four silent nodes may be running, and may have committed with the restarted node a moment before its disk lost that write. The disk counters do not show so small a rollback. Such a restart is a second unrepaired loss beside the zone, and the cell stops instead of guessing.
+
+A restart also waits while the four faulty nodes are heard by some survivor, and therefore not removed, but do not answer the restarted one.

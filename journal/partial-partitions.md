@@ -37,7 +37,11 @@ Two of the first seeds from 7,100,000 broke the limit of 10 s, after 30,000 othe
 - **7,118,218.** The map's owner began a repair and changed the map's own members in one commit. The second change fenced it, and the map went to two faulty nodes in turn while the group had no owner. The map's members now change only while no repair is due. The longest stall of that seed fell to under 6 s.
 - **7,129,850.** A gateway reached neither the owner nor the only peer with a direct path. Its other peer was relayed and so offered nothing, which left the limit of 8 failure timeouts. Offers now also list the nodes that are reached through a relay. That stall also fell to under 6 s.
 
-After both changes, one of 100,000 seeds fails, and is not fixed. In **7,196,844** the map's owner hears no compute node, so it misses their demand for a repair. All other log nodes take the map over at once, and the highest node ID wins. That node has a slow disk and gives the map up, and the succession returns it to the first. Two untried changes: only the winner of such a duel backs off, and a node that hears no compute node goes last in the succession.
+After both changes, one of 100,000 seeds failed. In **7,196,844** the map's owner heard no compute node, so it missed their demand for a repair. All other log nodes took the map over at once, and the highest node ID won. That node had a slow disk and gave the map up, and the succession returned it to the first. All had doubled their delay, so the same node won again, 3 s later.
+
+Two rules end that cycle. Only the winner of such a duel backs off, so the next has another winner and comes no later. And compute nodes are to the map's owner what gateways are to the others: a node that hears them in fewer than two zones goes last, and yields before any repair is due. The seed's longest stall fell to under 6 s.
+
+No random seed noticed when a takeover's claim expired under a long delay, because one slow log node is soon replaced. The draw now also delays all log nodes of a surviving zone. That showed another stall: over slow links the demand for a repair came after a change of the map's members, which then cost two slow takeovers of the map; 1% of 100,000 seeds failed. Such changes now wait for every group that lacks a quorum and can get one. Without the rule on claims, 9 of the 200 fixed seeds fail.
 
 ## Separate machines
 

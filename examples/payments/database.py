@@ -15,13 +15,6 @@ ROLLED_BACK_STATES = {"40001", "40P01", "53000"}
 # A new connection is needed. After 08007, the transaction may have committed.
 CONNECTION_STATES = {"08006", "08007", "53300", "57P03"}
 
-# A gateway in a dark zone sends no reset. These settings abandon it after 3 s.
-CONNECTION_OPTIONS = {
-    "connect_timeout": 2,
-    "tcp_user_timeout": 3000,
-    "keepalives_idle": 1,
-    "keepalives_interval": 1,
-}
 RETRY_TIMEOUT_SECONDS = 60
 MIN_DELAY_SECONDS = 0.005
 MAX_DELAY_SECONDS = 1.0
@@ -31,7 +24,7 @@ class Database:
     """One connection, which is replaced when it fails. Use one instance per thread."""
 
     def __init__(self, url: str) -> None:
-        self.connection_string = psycopg.conninfo.make_conninfo(url, **CONNECTION_OPTIONS)
+        self.connection_string = url
         self.connection: Connection | None = None
         self.retry_count = 0
 
