@@ -1,7 +1,7 @@
 //! How far the pages of one group have followed its log.
 
 use celldb_protocol::map::GroupUsage;
-use celldb_protocol::{GroupId, Lsn, PAGE_SIZE, Record};
+use celldb_protocol::{GroupId, Lsn, PAGE_SIZE, Record, RecordKind};
 use celldb_storage::PageProgress;
 
 use super::rate_meter::RateMeter;
@@ -15,7 +15,9 @@ const MAX_CURRENT_LAG: u64 = 10_000;
 /// Pages lag once a committed record has waited this long to be passed on. A takeover would wait too.
 const MAX_FEED_DELAY: Tick = TICKS_PER_SECOND / 20;
 /// The pages outside the cache that a typical commit changes.
-const PAGE_OPERATIONS_PER_RECORD: usize = 3;
+const PAGE_OPERATIONS_PER_COMMIT: usize = 3;
+/// A bulk load does not last, so it must not drive other groups off its nodes.
+const MAX_COUNTED_COMMIT_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Default)]
 pub struct GroupFeed {
@@ -103,8 +105,10 @@ impl GroupFeed {
 
     /// Takes note of `records` that an owner has sent.
     pub fn record_writes(&mut self, records: &[Record]) {
-        self.log_bytes.record_amount(records.iter().map(|record| record.payload.len()).sum());
-        self.page_operations.record_amount(records.len() * PAGE_OPERATIONS_PER_RECORD);
+        for record in records.iter().filter(|record| record.kind == RecordKind::Final) {
+            self.log_bytes.record_amount(record.payload.len().min(MAX_COUNTED_COMMIT_BYTES));
+            self.page_operations.record_amount(PAGE_OPERATIONS_PER_COMMIT);
+        }
     }
 
     /// Returns the space that a running copy has yet to take.
