@@ -44,7 +44,15 @@ The missing holes ruled raft-engine out.
 |---|---|---|---|
 | Rewrite old records by group, as chunks of 64 to 256 KiB (the first design) | 1 to 4 million | 276 GB | A scattered read and a second write of every record |
 | A snapshot of that index | The same | The snapshot | The same, and the event loop writes the snapshot |
-| **An index file per segment, and one entry per group and segment** | 90,000 with 11 groups per node | 0.5 GB | One sequential read |
+| **An index file per segment, and one entry per group and segment** | 240,000 with 11 groups per node | 0.5 GB | One sequential read |
+
+Measured with records of 2.6 KB in 11 groups, by `cargo test -p celldb-storage --test log_store -- --ignored --nocapture`. The newest segments, which have no index, account for nearly all of it.
+
+| Log, MiB | A restart reads, KiB | Entries in memory |
+|---|---|---|
+| 800 | 458,864 | 145,574 |
+| 1,600 | 459,078 | 145,871 |
+| 2,400 | 459,284 | 146,157 |
 
 The scattered reads now fall on the catch-up, which reads each record twice instead of four times. The index is built by scanning the segment. Building it from memory would save that read, but memory omits records whose removal is not durable yet, and a crash would then report them as damage. The price of not reading a segment at the start is that its damage is found later, by a read or the scrubber.
 

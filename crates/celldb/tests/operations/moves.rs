@@ -10,8 +10,9 @@ use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{MapChange, MapMessage};
+use celldb_protocol::moves::{IncomingMove, MoveAttempt, MoveChange};
 use celldb_protocol::quarantine::{Crash, CrashCause};
-use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, PAGE_SIZE};
+use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, PAGE_SIZE};
 use celldb_transport::{Channel, MapClient, MapSubscription, Network};
 use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
@@ -411,38 +412,98 @@ async fn cancels_move_that_waits_for_its_turn() {
     assert!(!blocked_commands.iter().any(JoinHandle::is_finished));
 }
 
+/// Sends a page of `length` bytes for the first database of a new cell to the owner of its group.
+async fn import_page(
+    network: &Network,
+    source_epoch: Option<Epoch>,
+    sequence: u64,
+    length: usize,
+) -> ImportOutcome {
+    let (database, group, timeout) = (DatabaseId(1), GroupId(1), Duration::from_secs(30));
+    let mut epoch = Epoch::default();
+    for node in network.list_peers(Role::Log) {
+        let reply = network.send_request(node, Channel::Map, &MapMessage::GetStatus, timeout);
+        let Ok(MapMessage::Status(status)) = reply.await else { panic!("no status") };
+        let replicas = status.replicas.iter().filter(|replica| replica.group == group);
+        epoch = replicas.map(|replica| replica.promised).fold(epoch, Epoch::max);
+    }
+    let pages = vec![(0, vec![0; length].into())];
+    let request = ImportMessage::Write(ImportPages {
+        group,
+        epoch,
+        database,
+        source_epoch,
+        sequence,
+        page_count: 1,
+        pages,
+    });
+    let reply = network.send_request(epoch.node, Channel::Control, &request, timeout);
+    let Ok(ImportMessage::Reply { outcome, .. }) = reply.await else { panic!("no reply") };
+    outcome
+}
+
+#[tokio::test]
+async fn refuses_pages_of_former_source_after_resumption_and_activation() {
+    let region = TestRegion::start(2).await;
+    region.create_database("--cell cell1 shop").await;
+    let database = DatabaseId(1);
+    let entry = region.read_map("cell1").await.databases[&database].clone();
+    let network = Network::connect(region.get_config(), "cell2").unwrap();
+    let [first, second] = [1, 2].map(|counter| MoveAttempt {
+        database,
+        // Control discards no copy whose move the source has yet to show.
+        begin_version: u64::MAX,
+        epoch: Epoch { counter, ..Epoch::default() },
+    });
+    let source_cell = || "cell1".to_owned();
+    let steps = [
+        (
+            MoveChange::Prepare(IncomingMove { source_cell: source_cell(), attempt: first, entry }),
+            vec![first],
+        ),
+        (
+            MoveChange::Resume { database, source_cell: source_cell(), attempt: second },
+            vec![first, second],
+        ),
+        (
+            MoveChange::Activate {
+                database,
+                source_cell: source_cell(),
+                attempt: second,
+                lsn_offset: 1,
+            },
+            vec![second],
+        ),
+    ];
+    let send_requests = async move || {
+        let (mut client, mut outcomes) = (MapClient::new(&network), Vec::new());
+        for ((step, attempts), sequence) in steps.into_iter().zip(1..) {
+            let version = client.change_map(MapChange::Move(step), Duration::from_secs(30)).await;
+            network.deliver_map(version.unwrap()).await;
+            for attempt in attempts {
+                outcomes
+                    .push(import_page(&network, Some(attempt.epoch), sequence, PAGE_SIZE).await);
+            }
+        }
+        outcomes
+    };
+    let (committed, refused) = (ImportOutcome::Committed, ImportOutcome::NotNew);
+    assert_eq!(
+        run_on_event_loop(send_requests).await.unwrap(),
+        [committed, refused, committed, refused]
+    );
+}
+
 #[tokio::test]
 async fn commits_repeated_import_once_and_ignores_delayed_one() {
     let region = TestRegion::start(1).await;
     region.create_database("shop").await;
     let network = Network::connect(region.get_config(), "cell1").unwrap();
-    let (database, group) =
-        (DatabaseId(1), region.read_map("cell1").await.databases[&DatabaseId(1)].group);
     let send_requests = async move || {
-        let timeout = Duration::from_secs(30);
-        let mut epoch = Epoch::default();
-        for node in network.list_peers(Role::Log) {
-            let reply = network.send_request(node, Channel::Map, &MapMessage::GetStatus, timeout);
-            let Ok(MapMessage::Status(status)) = reply.await else { panic!("no status") };
-            let replicas = status.replicas.iter().filter(|replica| replica.group == group);
-            epoch = replicas.map(|replica| replica.promised).fold(epoch, Epoch::max);
-        }
         let mut outcomes = Vec::new();
         // A page of the wrong size is refused only if the request is applied.
         for (sequence, length) in [(2, PAGE_SIZE), (2, 1), (1, 1), (3, 1)] {
-            let pages = vec![(0, vec![0; length].into())];
-            let request = ImportMessage::Write(ImportPages {
-                group,
-                epoch,
-                database,
-                source_epoch: None,
-                sequence,
-                page_count: 1,
-                pages,
-            });
-            let reply = network.send_request(epoch.node, Channel::Control, &request, timeout);
-            let Ok(ImportMessage::Reply { outcome, .. }) = reply.await else { panic!("no reply") };
-            outcomes.push(outcome);
+            outcomes.push(import_page(&network, None, sequence, length).await);
         }
         outcomes
     };

@@ -1,9 +1,12 @@
 //! A log that is not truncated, as in a zone outage: its index files, and reads in jobs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::{GroupId, Lsn};
-use celldb_storage::{Disk, LogOptions, OpenReport, ReadJob, RecordRead, SimulatedDisk};
+use celldb_storage::{
+    Disk, FileDisk, LogOptions, LogStore, OpenReport, ReadJob, RecordRead, SimulatedDisk,
+};
 
 use crate::harness::{GROUP, Harness, build_record, build_small_options};
 use crate::{BLOCK_SIZE, FIRST_SEGMENT};
@@ -138,4 +141,46 @@ fn reports_no_damage_if_segment_is_removed_during_read() {
     harness.run_maintenance(Duration::from_secs(10));
     assert!(disk.open_file(FIRST_SEGMENT).is_err());
     assert_eq!(harness.store.finish_read(job.run()), Ok(Vec::new()));
+}
+
+#[test]
+#[ignore = "a measurement that writes 2.4 GiB"]
+fn measure_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let count_read_bytes = || -> u64 {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    let open_store = || {
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        LogStore::open(disk, LogOptions::from_limit(500 << 30)).unwrap().0
+    };
+    let (mut store, mut lsn) = (open_store(), 0);
+    for log_mib in [800, 1600, 2400] {
+        while store.get_used_bytes() < log_mib << 20 {
+            for _ in 0..20 {
+                lsn += 1;
+                for group in (1..=11).map(GroupId) {
+                    store.append_records(
+                        group,
+                        &[build_record(group, lsn, vec![1; 2600])],
+                        Lsn(lsn),
+                    );
+                }
+            }
+            let result = store.start_flush().unwrap().run();
+            store.finish_flush(result).unwrap();
+            while let Some(job) = store.start_maintenance(Duration::ZERO) {
+                store.finish_maintenance(job.run()).unwrap();
+            }
+        }
+        drop(store);
+        let previous_bytes = count_read_bytes();
+        store = open_store();
+        let (read_kib, extent_count) =
+            ((count_read_bytes() - previous_bytes) >> 10, store.get_extent_count());
+        println!(
+            "{log_mib} MiB of log: a restart reads {read_kib} KiB; {extent_count} index entries"
+        );
+    }
 }
