@@ -7,13 +7,14 @@ psycopg and PostgreSQL 16 or later.
 """
 
 import argparse
+import math
 import os
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -67,18 +68,30 @@ class Interval:
     end: float
 
 
-def list_steps(row_count: int, batch_size: int) -> dict[str, list[str]]:
-    backfill = "UPDATE payments SET fee = amount / 100 WHERE id >= {} AND id < {} AND fee IS NULL"
+class Backfill:
+    """Yields the statements that set the fee of the loaded rows, until its time limit."""
+
+    def __init__(self, arguments: argparse.Namespace, row_count: int) -> None:
+        self.arguments, self.row_count, self.filled_count = arguments, row_count, 0
+
+    def __iter__(self) -> Iterator[str]:
+        deadline = time.monotonic() + self.arguments.backfill_seconds
+        while self.filled_count < self.row_count and time.monotonic() < deadline:
+            first_id = self.filled_count
+            self.filled_count = min(first_id + self.arguments.batch_size, self.row_count)
+            condition = f"id >= {first_id} AND id < {self.filled_count} AND fee IS NULL"
+            yield f"UPDATE payments SET fee = amount / 100 WHERE {condition}"
+
+
+def list_steps(backfill: Backfill) -> dict[str, Iterable[str]]:
     return {
         "No maintenance": [f"SELECT pg_sleep({IDLE_SECONDS})"],
         "Add a column": [
             "ALTER TABLE payments ADD COLUMN fee numeric(18, 2), ALTER COLUMN fee SET DEFAULT 0"
         ],
-        "Backfill it": [
-            backfill.format(first, first + batch_size) for first in range(0, row_count, batch_size)
-        ],
+        "Backfill it": backfill,
         # The references are random, so each new payment belongs in another leaf.
-        "Index it concurrently": ["CREATE INDEX CONCURRENTLY ON payments (fee, reference)"],
+        "Index it concurrently": ["CREATE INDEX CONCURRENTLY ON payments (reference, fee)"],
         "Validate a constraint": [
             "ALTER TABLE payments ADD CONSTRAINT valid_fee CHECK (fee >= 0) NOT VALID",
             "ALTER TABLE payments VALIDATE CONSTRAINT valid_fee",
@@ -111,14 +124,15 @@ def send_payments(arguments: argparse.Namespace, url: str) -> Iterator[list[Inte
             payments.append(Interval(end_time - latency_micros / 1e6, end_time))
 
 
-def verify_database(client: Client, payment_count: int) -> None:
+def verify_database(client: Client, payment_count: int, filled_count: int) -> None:
     client.check_answer(0, b"SELECT sum(balance) FROM accounts")
     client.check_answer(2 * payment_count, b"SELECT count(*) FROM ledger")
-    new_rows = b"FROM payments WHERE id >= %s"
-    client.check_answer(payment_count, b"SELECT count(*) " + new_rows, client.row_count)
-    # Only the payments from before the new column lack a fee.
-    query = b"SELECT (SELECT count(*) FROM payments WHERE fee >= 0) - count(fee) " + new_rows
-    client.check_answer(client.row_count, query, client.row_count)
+    # The new index covers this query.
+    query = b"SELECT count(*) FROM payments WHERE reference > '' AND coalesce(fee, 0) >= 0"
+    client.check_answer(client.row_count + payment_count, query)
+    query = b"SELECT max(id) FROM payments WHERE id BETWEEN %s AND %s AND fee = amount / 100"
+    last_id = min(filled_count, client.row_count - 1)
+    client.check_answer(filled_count - 1, query, filled_count - 1, last_id)
 
 
 def start_system(
@@ -146,10 +160,10 @@ def measure_system(arguments: argparse.Namespace, name: str, directory: Path) ->
         start_system(arguments, name, replace(deployment, cold_limit_mib=limit_mib)) as system,
         psycopg.connect(system.urls[0], autocommit=True) as connection,
     ):
-        steps = {}
+        steps, backfill = {}, Backfill(arguments, row_count)
         with send_payments(arguments, system.urls[0]) as payments:
             time.sleep(IDLE_SECONDS)
-            for step_name, statements in list_steps(row_count, arguments.batch_size).items():
+            for step_name, statements in list_steps(backfill).items():
                 start_time = time.time()
                 for statement in statements:
                     connection.execute(statement.encode())
@@ -158,7 +172,8 @@ def measure_system(arguments: argparse.Namespace, name: str, directory: Path) ->
                 steps[step_name] = Interval(start_time, time.time())
         for step_name, step in steps.items():
             print(f"| {name} | {step_name} | {format_figures(step, payments)} |", flush=True)
-        verify_database(Client(connection, row_count), len(payments))
+        print(f"{name}: backfilled {backfill.filled_count} of {row_count} rows", file=sys.stderr)
+        verify_database(Client(connection, row_count), len(payments), backfill.filled_count)
 
 
 def format_figures(step: Interval, payments: list[Interval]) -> str:
@@ -175,6 +190,7 @@ def main() -> None:
     add("--gigabytes", type=float, default=10, help="default: %(default)s")
     add("--rate", type=int, default=1000, help="payments per second; default: %(default)s")
     add("--batch-size", type=int, default=1000, help="rows per transaction; default: %(default)s")
+    add("--backfill-seconds", type=float, default=math.inf, help="end the backfill after this time")
     add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     arguments = parser.parse_args()
     # Stops the servers and deletes their data, as SIGINT does.
