@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::memory::{MemoryBudget, MemoryCharge};
-use crate::pages::{Overlay, Snapshot};
+use crate::pages::{Overlay, RootPages, Snapshot};
 use crate::vfs::{VfsHandle, View};
 
 /// Reads use the node's page cache directly (`mmap_size`), so SQLite's own cache holds only the
 /// pages being written. Its size is also that of the sort buffer.
+///
+/// `secure_delete` fills free space with zeros, which a packed page omits.
 ///
 /// There is no journal. SQLite's `ROLLBACK` then only drops its cache, and the [`Overlay`] undoes
 /// what has reached the file. A failed statement leaves partial writes until that is done.
@@ -23,6 +25,7 @@ const CONNECTION_SETTINGS: &str = "
     PRAGMA journal_mode = OFF;
     PRAGMA synchronous = OFF;
     PRAGMA foreign_keys = OFF;
+    PRAGMA secure_delete = FAST;
     PRAGMA temp_store = FILE;
     PRAGMA mmap_size = 1073741824;
     PRAGMA cache_size = 64;";
@@ -43,6 +46,8 @@ pub(crate) struct Connection {
     /// `None` once the connection has run DDL. It is then closed instead of being pooled.
     pub schema: Option<SchemaFingerprint>,
     pub schema_bytes: usize,
+    /// Keeps the entry of `schema` in the pool alive.
+    pub root_pages: Option<Rc<RootPages>>,
     /// What the transaction that has the connection is charged for it.
     charges: Option<(Charge, MemoryCharge)>,
 }
@@ -61,6 +66,7 @@ impl Connection {
             catalog: Rc::default(),
             schema: None,
             schema_bytes: 0,
+            root_pages: None,
             charges: None,
         })
     }

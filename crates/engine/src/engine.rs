@@ -16,7 +16,7 @@ use crate::{Database, DatabaseLog};
 
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
-    /// Memory for the newest version of pages, without allocator overhead. Pages of uncommitted
+    /// Memory for the newest version of pages, with the overhead of each. Pages of uncommitted
     /// records may exceed it.
     pub page_cache_bytes: usize,
     /// Memory for replaced pages that open snapshots still see.
@@ -149,7 +149,7 @@ impl Engine {
     pub fn get_statistics(&self) -> EngineStatistics {
         let EngineState { page_cache, pool, commit_count, replay_count, .. } = &*self.0;
         EngineStatistics {
-            page_cache_bytes: page_cache.get_cached_page_count() * PAGE_SIZE,
+            page_cache_bytes: page_cache.get_used_bytes(),
             snapshot_bytes: page_cache.get_preserved_page_count() * PAGE_SIZE,
             active_connection_count: pool.get_active_count(),
             idle_connection_count: pool.get_idle_count(),

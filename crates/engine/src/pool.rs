@@ -17,7 +17,7 @@ use tokio::sync::Mutex;
 use crate::EngineOptions;
 use crate::connection::{Connection, SchemaFingerprint};
 use crate::interrupt::Interrupt;
-use crate::pages::Snapshot;
+use crate::pages::{RootPages, Snapshot};
 use crate::vfs::{View, measure_schema_bytes};
 
 const TRANSACTION_REFUSAL: Refusal = Refusal {
@@ -30,6 +30,7 @@ pub(crate) struct ConnectionPool {
     pub transaction_quota: Pool,
     options: Rc<EngineOptions>,
     catalogs: CatalogCache,
+    root_pages: RefCell<FxHashMap<SchemaFingerprint, Weak<RootPages>>>,
     /// Least recently used first.
     idle: RefCell<VecDeque<Box<Connection>>>,
     active_count: Cell<usize>,
@@ -43,6 +44,7 @@ impl ConnectionPool {
             transaction_quota: Pool::new(options.max_active_connections, TRANSACTION_REFUSAL),
             options,
             catalogs: CatalogCache::default(),
+            root_pages: RefCell::default(),
             idle: RefCell::default(),
             active_count: Cell::new(0),
             wait_queues: RefCell::default(),
@@ -90,21 +92,58 @@ impl ConnectionPool {
         interrupt: Rc<Interrupt>,
     ) -> SqlResult<Box<Connection>> {
         self.active_count.update(|count| count + 1);
-        if let Some(connection) =
-            self.find_idle_connection(schema).and_then(|index| self.idle.borrow_mut().remove(index))
-        {
-            connection.get_view().attach(snapshot, interrupt);
-            return Ok(connection);
-        }
-        let view = Rc::new(View::new(self.options.clone()));
-        view.attach(snapshot, interrupt);
-        Connection::open(view)
+        let index = self.find_idle_connection(schema);
+        let connection = match index.and_then(|index| self.idle.borrow_mut().remove(index)) {
+            Some(connection) => {
+                connection.get_view().attach(snapshot, interrupt);
+                Ok(connection)
+            }
+            None => self.open_connection(snapshot, schema, interrupt),
+        };
+        connection
             .and_then(|mut connection| {
-                self.load_catalog(&mut connection)?;
-                connection.schema = Some(schema);
-                Ok(Box::new(connection))
+                if connection.root_pages.is_none() {
+                    connection.root_pages = Some(self.load_root_pages(&connection, schema)?);
+                }
+                Ok(connection)
             })
             .inspect_err(|_| self.active_count.update(|count| count - 1))
+    }
+
+    fn open_connection(
+        &self,
+        snapshot: Rc<Snapshot>,
+        schema: SchemaFingerprint,
+        interrupt: Rc<Interrupt>,
+    ) -> SqlResult<Box<Connection>> {
+        let view = Rc::new(View::new(self.options.clone()));
+        view.attach(snapshot, interrupt);
+        let mut connection = Box::new(Connection::open(view)?);
+        self.load_catalog(&mut connection)?;
+        connection.schema = Some(schema);
+        Ok(connection)
+    }
+
+    /// Returns `None` if no connection has `schema`.
+    pub fn find_root_pages(&self, schema: SchemaFingerprint) -> Option<Rc<RootPages>> {
+        self.root_pages.borrow().get(&schema)?.upgrade()
+    }
+
+    fn load_root_pages(
+        &self,
+        connection: &Connection,
+        schema: SchemaFingerprint,
+    ) -> SqlResult<Rc<RootPages>> {
+        if let Some(roots) = self.find_root_pages(schema) {
+            return Ok(roots);
+        }
+        let loaded_roots = connection.use_sqlite(RootPages::load)?;
+        // Another connection may have added the entry while this one waited for a page.
+        let roots = self.find_root_pages(schema).unwrap_or_else(|| Rc::new(loaded_roots));
+        let mut entries = self.root_pages.borrow_mut();
+        entries.retain(|_, roots| roots.strong_count() > 0);
+        entries.insert(schema, Rc::downgrade(&roots));
+        Ok(roots)
     }
 
     fn find_idle_connection(&self, schema: SchemaFingerprint) -> Option<usize> {
@@ -114,6 +153,7 @@ impl ConnectionPool {
     pub fn load_catalog(&self, connection: &mut Connection) -> SqlResult<()> {
         connection.catalog =
             connection.check_result(self.catalogs.load(connection.sql.get_sqlite()))?;
+        connection.root_pages = None;
         connection.schema_bytes = measure_schema_bytes(connection.sql.get_sqlite());
         Ok(())
     }

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
-use celldb_sql::{RaiseLevel, SettingDescription};
-use celldb_sql_types::{SqlError, SqlResult, TimeZone};
+use celldb_sql::{KeySearch, Plan, RaiseLevel, SettingDescription};
+use celldb_sql_types::{SqlError, SqlResult, StoredValue, TimeZone, Value};
 
 use crate::advisory_locks::{AdvisoryLocks, LockScope};
 use crate::database::DatabaseState;
@@ -76,6 +76,17 @@ impl Session {
         Transaction::new(self.0.clone(), options)
     }
 
+    /// Returns whether [`prefetch_pages`](Self::prefetch_pages) is likely to find missing pages.
+    pub fn should_prefetch(&self) -> bool {
+        self.0.database.store.is_cold()
+    }
+
+    /// Blocks to fetch the pages that `statements` will search, for all of them at once.
+    pub fn prefetch_pages(&self, statements: &[(Rc<Plan>, Vec<Value>)]) -> SqlResult<()> {
+        let searches = statements.iter().flat_map(|(plan, values)| plan.list_key_searches(values));
+        self.0.prefetch_pages(searches)
+    }
+
     /// Fails the running statement with `error`, and every later one until
     /// [`clear_cancellation`](Self::clear_cancellation).
     pub fn cancel(&self, error: SqlError) {
@@ -132,6 +143,17 @@ impl Session {
 }
 
 impl SessionState {
+    pub fn prefetch_pages<'a>(
+        &self,
+        searches: impl Iterator<Item = KeySearch<StoredValue<'a>>>,
+    ) -> SqlResult<()> {
+        let DatabaseState { engine, store, header, .. } = &*self.database;
+        let Some(roots) = engine.pool.find_root_pages(header.borrow().schema) else {
+            return Ok(());
+        };
+        self.interrupt.wait(store.prefetch_pages(&searches.collect::<Vec<_>>(), &roots))
+    }
+
     /// Records that the session may have seen everything that the database has appended.
     pub fn observe_database(&self) {
         self.visible_lsn.set(self.database.last_lsn.get());

@@ -72,7 +72,9 @@ async fn idle_database_keeps_no_connection_and_little_memory() {
         let allocated_bytes = ALLOCATED_BYTES.load(Ordering::Relaxed);
         drop(databases);
         let freed_bytes = allocated_bytes - ALLOCATED_BYTES.load(Ordering::Relaxed);
-        let bytes_per_database = (freed_bytes - statistics.page_cache_bytes) / DATABASE_COUNT;
+        // Nearly a quarter of the charge for a page is overhead, mostly the allocator's rounding.
+        let page_bytes = statistics.page_cache_bytes / 4 * 3;
+        let bytes_per_database = (freed_bytes - page_bytes) / DATABASE_COUNT;
         println!("{bytes_per_database} bytes per idle database, apart from evictable pages");
         assert!(bytes_per_database < 8 << 10);
     });

@@ -33,7 +33,8 @@ pub use host::{
 };
 pub use normalize::is_data_statement;
 pub use plan::{
-    CommandTag, Plan, ResultColumn, compile, compile_row_insert, compile_row_insert_completion,
+    CommandTag, KeyField, KeySearch, Plan, ResultColumn, compile, compile_row_insert,
+    compile_row_insert_completion,
 };
 pub use plan_cache::PlanCache;
 pub use sqlite::SqlConnection;

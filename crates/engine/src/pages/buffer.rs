@@ -25,6 +25,13 @@ pub(crate) fn copy_page(bytes: &[u8]) -> Option<Rc<Page>> {
     }
 }
 
+/// Returns a shared page, all of which `fill` must overwrite.
+pub(super) fn create_page(fill: impl FnOnce(&mut Page)) -> Rc<Page> {
+    let mut page = SPARE_PAGES.with_borrow_mut(Vec::pop).unwrap_or_else(|| Rc::new([0; _]));
+    fill(Rc::make_mut(&mut page));
+    page
+}
+
 /// Keeps `page` for [`copy_page`], unless it is still in use.
 pub(super) fn recycle_page(page: Rc<Page>) {
     SPARE_PAGES.with_borrow_mut(|pages| {

@@ -1,22 +1,57 @@
 //! The memory bound that all databases of a node share.
+//!
+//! A full cache first packs the pages that are not in active use. It then evicts as S3-FIFO does: a
+//! new page is on probation, and enters the main queue only if it is used again, there or soon after
+//! its eviction. Leaves that are read once therefore displace only each other. See
+//! `journal/cold-reads.md`.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Weak;
+use std::rc::{Rc, Weak};
 
 use celldb_protocol::{PAGE_SIZE, PageNumber};
 
 use super::PageStore;
+use super::ghost_table::GhostTable;
 
 /// Bounds the pause of one insertion. The cache exceeds its capacity until later insertions have
 /// moved past a longer run of pinned or recently used pages.
 const MAX_STEPS_PER_INSERTION: usize = 64;
+/// This part of a full cache stays unpacked.
+const UNPACKED_DIVISOR: usize = 32;
+/// At least this part of the capacity is for pages on probation.
+const PROBATION_DIVISOR: usize = 8;
+/// A transaction reads a page several times. Uses count as one while less than this part of the
+/// capacity is admitted between them.
+const CORRELATION_DIVISOR: usize = 32;
 
-/// Evicts pages by the CLOCK algorithm. The pages themselves are in each database's [`PageStore`].
+type QueueEntry = (Weak<PageStore>, PageNumber);
+
+/// Each queue has its oldest entry first.
+#[derive(Default)]
+struct Queues {
+    /// Every cached page is either here or in `main`.
+    probation: VecDeque<QueueEntry>,
+    main: VecDeque<QueueEntry>,
+    /// Every unpacked page, and some that have been evicted since.
+    unpacked: VecDeque<QueueEntry>,
+}
+
+impl Queues {
+    fn get_size(&self) -> usize {
+        (self.probation.len() + self.main.len() + self.unpacked.len()) * size_of::<QueueEntry>()
+    }
+}
+
+/// Chooses the pages to pack and to evict. The pages themselves are in each database's [`PageStore`].
 pub(crate) struct PageCache {
-    capacity: usize,
-    /// One entry per cached page. The front is the hand of the clock.
-    clock: RefCell<VecDeque<(Weak<PageStore>, PageNumber)>>,
+    capacity_bytes: usize,
+    /// The sum of [`CachedPage::get_size`](super::cached_page::CachedPage::get_size).
+    pub(super) page_bytes: Cell<usize>,
+    queues: RefCell<Queues>,
+    ghosts: GhostTable,
+    /// The number of pages that have been added, which serves as a clock.
+    admission_count: Cell<u32>,
     pub(super) store_count: Cell<usize>,
     pub(super) hit_counter: metrics::Counter,
     pub(super) miss_counter: metrics::Counter,
@@ -28,8 +63,11 @@ pub(crate) struct PageCache {
 impl PageCache {
     pub fn new(capacity_bytes: usize, snapshot_bytes: usize) -> Self {
         Self {
-            capacity: capacity_bytes / PAGE_SIZE,
-            clock: RefCell::default(),
+            capacity_bytes,
+            page_bytes: Cell::new(0),
+            queues: RefCell::default(),
+            ghosts: GhostTable::new(capacity_bytes / PAGE_SIZE),
+            admission_count: Cell::new(0),
             store_count: Cell::new(0),
             hit_counter: metrics::counter!("celldb_compute_page_hits_total"),
             miss_counter: metrics::counter!("celldb_compute_page_misses_total"),
@@ -38,33 +76,75 @@ impl PageCache {
         }
     }
 
-    pub fn get_capacity(&self) -> usize {
-        self.capacity
+    /// Returns how many new pages fit before the first of them may be evicted.
+    fn get_probation_page_count(&self) -> usize {
+        self.capacity_bytes / PAGE_SIZE / PROBATION_DIVISOR
     }
 
-    pub fn get_cached_page_count(&self) -> usize {
-        self.clock.borrow().len()
+    pub(super) fn get_max_prefetch_count(&self) -> usize {
+        self.get_probation_page_count() / 2
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.page_bytes.get() + self.queues.borrow().get_size()
     }
 
     pub fn get_preserved_page_count(&self) -> usize {
         self.preserved_page_count.get()
     }
 
-    /// Accounts for a page that `store` has cached, and evicts others if the cache is full.
-    pub(super) fn add_page(&self, store: Weak<PageStore>, page_number: PageNumber) {
-        let mut clock = self.clock.borrow_mut();
-        // Half of the cache is divided equally, so one database's scan cannot evict all of another.
-        let reserved_page_count = self.capacity / 2 / self.store_count.get().max(1);
+    pub(super) fn get_time(&self) -> u32 {
+        self.admission_count.get()
+    }
+
+    /// Returns whether a use of a page now is independent of one at `time`.
+    pub(super) fn is_new_use(&self, time: u32) -> bool {
+        let elapsed = self.get_time().wrapping_sub(time) as usize;
+        elapsed > self.capacity_bytes / PAGE_SIZE / CORRELATION_DIVISOR
+    }
+
+    /// Queues a page that `store` did not have.
+    pub(super) fn admit_page(&self, store: &Rc<PageStore>, page_number: PageNumber) {
+        self.admission_count.update(|count| count.wrapping_add(1));
+        let Queues { probation, main, .. } = &mut *self.queues.borrow_mut();
+        let queue =
+            if self.ghosts.contains(store.database, page_number) { main } else { probation };
+        queue.push_back((Rc::downgrade(store), page_number));
+    }
+
+    /// Queues a page that `store` has added or unpacked, and makes room for it.
+    pub(super) fn add_unpacked_page(&self, store: &Rc<PageStore>, page_number: PageNumber) {
+        let queues = &mut *self.queues.borrow_mut();
+        queues.unpacked.push_back((Rc::downgrade(store), page_number));
         for _ in 0..MAX_STEPS_PER_INSERTION {
-            if clock.len() < self.capacity {
+            if self.page_bytes.get() + queues.get_size() <= self.capacity_bytes {
                 break;
             }
-            let Some((owner, candidate)) = clock.pop_front() else { break };
-            if owner.upgrade().is_some_and(|owner| !owner.try_evict(candidate, reserved_page_count))
-            {
-                clock.push_back((owner, candidate));
+            if queues.unpacked.len() <= self.capacity_bytes / PAGE_SIZE / UNPACKED_DIVISOR {
+                self.evict_or_requeue_page(queues);
+            } else if let Some((store, page_number)) = pop_entry(&mut queues.unpacked) {
+                store.pack_page(page_number);
             }
         }
-        clock.push_back((store, page_number));
     }
+
+    fn evict_or_requeue_page(&self, Queues { probation, main, .. }: &mut Queues) {
+        let is_on_probation = probation.len() > self.get_probation_page_count() || main.is_empty();
+        let Some((store, page_number)) = pop_entry(if is_on_probation { probation } else { main })
+        else {
+            return;
+        };
+        // Half of the cache is divided equally, so one database cannot evict all of another.
+        let reserved_bytes = self.capacity_bytes / 2 / self.store_count.get();
+        if !store.try_evict(page_number, reserved_bytes, is_on_probation) {
+            main.push_back((Rc::downgrade(&store), page_number));
+        } else if is_on_probation {
+            self.ghosts.insert(store.database, page_number);
+        }
+    }
+}
+
+/// Removes the oldest entry, and returns it if its database is still open.
+fn pop_entry(queue: &mut VecDeque<QueueEntry>) -> Option<(Rc<PageStore>, PageNumber)> {
+    queue.pop_front().and_then(|(store, page_number)| Some((store.upgrade()?, page_number)))
 }

@@ -7,6 +7,7 @@ use celldb_protocol::page::stamp_page;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::SqlResult;
 
+use super::cached_page::CachedPage;
 use super::header::split_header;
 use super::{HEADER_PAGE_COUNT, Overlay, PageMap, PageStore, Snapshot, Version};
 use crate::interrupt::Interrupt;
@@ -51,9 +52,9 @@ impl Snapshot {
             }
             let cached_pages = self.store.pages.borrow();
             for (page_number, page, trailer_offset) in batch {
-                let before = cached_pages.get(page_number).map(|cached| &*cached.page);
+                let before = cached_pages.get(page_number).map(CachedPage::read_page);
                 *trailer_offset =
-                    encoder.add_unstamped_page(*page_number, before, Rc::make_mut(page));
+                    encoder.add_unstamped_page(*page_number, before.as_deref(), Rc::make_mut(page));
             }
         }
         Ok(EncodedOverlay { encoder, page_count, pages })

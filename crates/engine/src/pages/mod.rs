@@ -9,14 +9,21 @@
 //!
 //! The first [`HEADER_PAGE_COUNT`] pages hold the engine's header, and SQLite's pages follow.
 
+mod btree_page;
 mod buffer;
 mod cache;
+mod cached_page;
 mod commit;
 mod commit_lock;
+mod ghost_table;
 mod header;
 mod overlay;
+mod packed_page;
+mod prefetch;
 mod private_allocator;
+mod record;
 mod reservation;
+mod root_pages;
 mod snapshot;
 mod sqlite_file;
 mod staging;
@@ -29,13 +36,16 @@ use std::rc::Rc;
 use celldb_protocol::{Lsn, Page, PageNumber};
 use rustc_hash::FxHashMap;
 
+pub(crate) use btree_page::{BTreePage, MAX_BTREE_DEPTH};
 pub(crate) use buffer::copy_page;
 pub(crate) use cache::PageCache;
 pub use header::HEADER_PAGE_COUNT;
 pub(crate) use header::MAX_HEADER_SIZE;
 pub(crate) use overlay::Overlay;
 pub(crate) use private_allocator::{CLAIMED_PAGE_COUNT, PrivateAllocator, ReservedPage};
+pub(crate) use record::Record;
 pub(crate) use reservation::create_size_limit_error;
+pub(crate) use root_pages::RootPages;
 pub(crate) use snapshot::Snapshot;
 pub(crate) use store::PageStore;
 

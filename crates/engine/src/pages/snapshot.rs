@@ -57,7 +57,7 @@ impl Snapshot {
 
     /// Returns how many pages one fetch may request early, without evicting those of another.
     pub fn get_max_prefetch_count(&self) -> usize {
-        self.store.cache.get_capacity() / 8
+        self.store.cache.get_max_prefetch_count()
     }
 
     /// Starts one fetch for the missing pages among `page_numbers`.
@@ -76,12 +76,12 @@ impl Snapshot {
         page_number: PageNumber,
         interrupt: &Interrupt,
     ) -> SqlResult<Rc<Page>> {
-        self.store.cache.miss_counter.increment(1);
         self.start_fetch([page_number]);
         let fetch = self.store.fetches.borrow().get(&page_number).cloned();
         let mut page = None;
         if let Some(fetch) = fetch {
             let reply = interrupt.wait(fetch.wait())?.as_ref().map_err(Clone::clone)?;
+            self.store.record_use(page_number);
             // The reply may be newer than the snapshot only if a commit has preserved the page.
             page =
                 self.find_preserved_page(page_number)?.or_else(|| reply.get(&page_number).cloned());

@@ -1,6 +1,7 @@
 //! The newest version of one database's pages, fetched on demand.
 
 use std::cell::{Cell, RefCell};
+use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
 
 use celldb_protocol::moves::MovedTo;
@@ -9,7 +10,8 @@ use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
 
-use super::buffer::{prefetch_page, recycle_page};
+use super::buffer::prefetch_page;
+use super::cached_page::CachedPage;
 use super::commit_lock::CommitLock;
 use super::header::join_header;
 use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, Version, copy_page};
@@ -19,15 +21,11 @@ use crate::log::{DatabaseLog, LogError};
 /// table and index first, so they spare the first statements one serial fetch per B-tree.
 const INITIAL_PAGE_COUNT: u32 = 16;
 
+/// A database that has this many hits in a row is cached, so that a prefetch would waste time.
+const WARM_HIT_COUNT: u32 = 512;
+
 /// The reply to a fetch, shared by all readers that wait for one of its pages.
 pub(super) type Fetch = SetOnce<SqlResult<PageMap>>;
-
-pub(super) struct CachedPage {
-    pub page: Rc<Page>,
-    /// The commit that produced this version, or zero if it was fetched.
-    pub lsn: Lsn,
-    is_referenced: Cell<bool>,
-}
 
 pub(crate) struct PageStore {
     pub(super) database: DatabaseId,
@@ -37,6 +35,8 @@ pub(crate) struct PageStore {
     /// Whether the log has the header pages, which the first commit of a database creates.
     pub(super) has_header: Cell<bool>,
     pub(super) pages: RefCell<FxHashMap<PageNumber, CachedPage>>,
+    /// The total size of `pages`.
+    cached_bytes: Cell<usize>,
     /// The fetches in flight whose reply is still the newest version of the page.
     pub(super) fetches: RefCell<FxHashMap<PageNumber, Rc<Fetch>>>,
     /// Oldest first.
@@ -45,6 +45,8 @@ pub(crate) struct PageStore {
     pub commit_lock: CommitLock,
     /// Whether the reserved list may belong to a transaction that has ended.
     pub(super) may_have_abandoned_pages: Cell<bool>,
+    /// Counts down from [`WARM_HIT_COUNT`] after each fetch.
+    remaining_cold_hits: Cell<u32>,
 }
 
 impl PageStore {
@@ -58,11 +60,13 @@ impl PageStore {
             head: Cell::new(Version { lsn: Lsn::ZERO, page_count: HEADER_PAGE_COUNT }),
             has_header: Cell::new(false),
             pages: RefCell::default(),
+            cached_bytes: Cell::new(0),
             fetches: RefCell::default(),
             snapshots: RefCell::default(),
             newest_evicted_lsn: Cell::new(Lsn::ZERO),
             commit_lock: CommitLock::default(),
             may_have_abandoned_pages: Cell::new(true),
+            remaining_cold_hits: Cell::new(WARM_HIT_COUNT),
         })
     }
 
@@ -100,6 +104,11 @@ impl PageStore {
         self.head.get()
     }
 
+    /// Returns whether the database has recently been opened or has fetched a page.
+    pub fn is_cold(&self) -> bool {
+        self.remaining_cold_hits.get() > 0
+    }
+
     pub fn open_snapshot(self: &Rc<Self>) -> Rc<Snapshot> {
         let mut snapshots = self.snapshots.borrow_mut();
         let newest = snapshots.last().and_then(Weak::upgrade);
@@ -121,35 +130,82 @@ impl PageStore {
         oldest.map(|oldest| oldest.lsn)
     }
 
-    pub(super) fn get_cached_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {
-        self.pages.borrow().get(&page_number).map(|cached| {
-            prefetch_page(&cached.page);
-            cached.is_referenced.set(true);
-            cached.page.clone()
-        })
+    pub(super) fn get_cached_page(self: &Rc<Self>, page_number: PageNumber) -> Option<Rc<Page>> {
+        let mut pages = self.pages.borrow_mut();
+        let cached = pages.get_mut(&page_number)?;
+        cached.record_use(&self.cache);
+        self.remaining_cold_hits.update(|count| count.saturating_sub(1));
+        let (page, lsn) = (cached.read_page(), cached.lsn);
+        if cached.is_packed() {
+            drop(pages);
+            self.cache_page(page_number, page.clone(), lsn);
+        } else {
+            prefetch_page(&page);
+        }
+        Some(page)
     }
 
-    pub(super) fn cache_page(self: &Rc<Self>, page_number: PageNumber, page: Rc<Page>, lsn: Lsn) {
-        let cached = CachedPage { page, lsn, is_referenced: Cell::new(lsn != Lsn::ZERO) };
-        let previous = self.pages.borrow_mut().insert(page_number, cached);
-        match previous {
-            Some(previous) => recycle_page(previous.page),
-            None => self.cache.add_page(Rc::downgrade(self), page_number),
+    pub(super) fn record_use(&self, page_number: PageNumber) {
+        if let Some(cached) = self.pages.borrow_mut().get_mut(&page_number) {
+            cached.record_use(&self.cache);
         }
     }
 
-    /// Evicts the page unless it is pinned, was used since the last attempt, or is one of the last
-    /// `reserved_page_count` pages of this database.
-    pub(super) fn try_evict(&self, page_number: PageNumber, reserved_page_count: usize) -> bool {
+    pub(super) fn cache_page(self: &Rc<Self>, page_number: PageNumber, page: Rc<Page>, lsn: Lsn) {
+        match self.pages.borrow_mut().entry(page_number) {
+            Entry::Occupied(entry) => {
+                let cached = entry.into_mut();
+                cached.lsn = lsn;
+                if !cached.is_packed() {
+                    return cached.set_page(page);
+                }
+                self.resize_page(cached, |cached| cached.set_page(page));
+            }
+            Entry::Vacant(entry) => {
+                self.update_charge(0, entry.insert(CachedPage::new(page, lsn)).get_size());
+                self.cache.admit_page(self, page_number);
+            }
+        }
+        self.cache.add_unpacked_page(self, page_number);
+    }
+
+    pub(super) fn pack_page(&self, page_number: PageNumber) {
+        if let Some(cached) = self.pages.borrow_mut().get_mut(&page_number) {
+            self.resize_page(cached, CachedPage::pack);
+        }
+    }
+
+    fn resize_page(&self, cached: &mut CachedPage, change: impl FnOnce(&mut CachedPage)) {
+        let old_size = cached.get_size();
+        change(cached);
+        self.update_charge(old_size, cached.get_size());
+    }
+
+    fn update_charge(&self, old_size: usize, new_size: usize) {
+        for total in [&self.cached_bytes, &self.cache.page_bytes] {
+            total.update(|total| total - old_size + new_size);
+        }
+    }
+
+    /// Evicts the page unless it is pinned, has a recorded use, or is among the last `reserved_bytes`
+    /// of this database. A sparse page also passes probation.
+    pub(super) fn try_evict(
+        &self,
+        page_number: PageNumber,
+        reserved_bytes: usize,
+        is_on_probation: bool,
+    ) -> bool {
         let mut pages = self.pages.borrow_mut();
-        let Some(cached) = pages.get(&page_number) else { return true };
-        if cached.is_referenced.replace(false)
-            || pages.len() <= reserved_page_count
+        let Some(cached) = pages.get_mut(&page_number) else { return true };
+        if cached.take_use()
+            || (is_on_probation && cached.is_sparse())
+            || self.cached_bytes.get() <= reserved_bytes
             || cached.lsn > self.log.get_committed_lsn()
         {
             return false;
         }
         self.newest_evicted_lsn.update(|lsn| lsn.max(cached.lsn));
+        self.update_charge(cached.get_size(), 0);
         pages.remove(&page_number);
         if pages.len() * 4 < pages.capacity() {
             pages.shrink_to_fit();
@@ -167,6 +223,7 @@ impl PageStore {
         if missing.is_empty() {
             return;
         }
+        self.remaining_cold_hits.set(WARM_HIT_COUNT);
         let fetch = Rc::new(Fetch::new());
         fetches.extend(missing.iter().map(|&page_number| (page_number, fetch.clone())));
         let store = self.clone();
@@ -199,6 +256,7 @@ impl PageStore {
 
     /// Returns the size of the database on the replica, and the requested pages that exist.
     async fn fetch_pages(&self, page_numbers: Vec<PageNumber>) -> SqlResult<(u32, PageMap)> {
+        self.cache.miss_counter.increment(page_numbers.len() as u64);
         let reply =
             self.log.fetch_pages(page_numbers.clone(), self.newest_evicted_lsn.get()).await?;
         let pages = page_numbers.into_iter().zip(reply.pages);
@@ -210,5 +268,6 @@ impl PageStore {
 impl Drop for PageStore {
     fn drop(&mut self) {
         self.cache.store_count.update(|count| count - 1);
+        self.update_charge(self.cached_bytes.get(), 0);
     }
 }

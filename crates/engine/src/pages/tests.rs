@@ -61,8 +61,10 @@ impl Fixture {
     /// Evicts everything that can be evicted.
     fn scan_other_pages(&self) {
         let snapshot = self.store.open_snapshot();
-        for page_number in COLD_PAGE + 1..PAGES.end {
+        for page_number in COLD_PAGE + 2..PAGES.end {
             read_page(&snapshot, page_number).unwrap();
+            // A page that is read only once does not displace one in the main queue.
+            read_page(&snapshot, page_number - 1).unwrap();
         }
     }
 }
@@ -91,7 +93,7 @@ async fn pins_uncommitted_page() {
         fixture.log.set_commits_paused(false);
         fixture.scan_other_pages();
         assert_eq!(fixture.store.get_cached_page(COLD_PAGE), None);
-        assert_eq!(fixture.cache.get_cached_page_count(), CACHE_PAGE_COUNT);
+        assert_eq!(fixture.cache.get_used_bytes().div_ceil(PAGE_SIZE), CACHE_PAGE_COUNT);
     })
     .await;
 }

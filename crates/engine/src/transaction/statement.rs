@@ -44,6 +44,7 @@ impl Transaction {
         let is_first = !std::mem::replace(&mut self.has_run_statement, true);
         let statement_time = if is_first { self.context.start_time } else { read_clock() };
         self.context.session.interrupt.check_cancellation()?;
+        self.prefetch_pages(&plan, parameters)?;
         self.acquire_statement_locks(&plan)?;
 
         let mut attempts = Attempts::default();
@@ -60,6 +61,7 @@ impl Transaction {
             if is_guarded {
                 workspace.apply_savepoint_command(&SavepointCommand::Create)?;
             }
+            workspace.connection.get_view().begin_statement(plan.find_row_limit(parameters));
             let (run, trace) =
                 workspace.run_statement(context, kind, (&plan, parameters), &inputs, Some(sink));
             if !run.is_stale(context) {
@@ -166,6 +168,18 @@ impl Transaction {
             && let Some(workspace) = &mut self.workspace
         {
             workspace.is_valid &= !locks.upgrade_blind_locks(workspace.snapshot_lsn)?;
+        }
+        Ok(())
+    }
+
+    /// A pinned transaction has mostly its own versions of the pages that it searches.
+    fn prefetch_pages(&self, plan: &Plan, parameters: &[Value]) -> SqlResult<()> {
+        let session = &self.context.session;
+        if session.database.store.is_cold()
+            && plan.count_key_searches() > 1
+            && !self.context.locks.is_pinned()
+        {
+            session.prefetch_pages(plan.list_key_searches(parameters))?;
         }
         Ok(())
     }

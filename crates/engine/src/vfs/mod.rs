@@ -4,6 +4,7 @@
 
 mod allocator;
 mod file;
+mod index_range;
 mod read_ahead;
 mod temporary_file;
 #[cfg(test)]

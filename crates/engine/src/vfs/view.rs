@@ -8,7 +8,7 @@ use celldb_protocol::page::PAGE_CONTENT_SIZE;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
-use super::read_ahead::{MAX_WINDOW_PAGE_COUNT, ReadAhead};
+use super::read_ahead::ReadAhead;
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 use crate::memory::{MemoryBudget, MemoryCharge};
@@ -102,6 +102,11 @@ impl View {
         if let Some(attachment) = &mut *self.attachment.borrow_mut() {
             attachment.snapshot = snapshot;
         }
+    }
+
+    /// Tells the read-ahead that a statement starts, and its `LIMIT`.
+    pub fn begin_statement(&self, row_limit: Option<usize>) {
+        self.read_ahead.begin_statement(row_limit);
     }
 
     /// Returns the size of the written pages that are in memory.
@@ -217,13 +222,7 @@ impl View {
                     snapshot.fetch_page(page_number, interrupt)?
                 }
                 None => {
-                    let window_size = snapshot.get_max_prefetch_count().min(MAX_WINDOW_PAGE_COUNT);
-                    let find_page = |parent| snapshot.find_page(parent).ok()?;
-                    snapshot.start_fetch(self.read_ahead.record_miss(
-                        page_number,
-                        window_size,
-                        find_page,
-                    ));
+                    self.read_ahead.start_fetch(page_number, snapshot);
                     snapshot.fetch_page(page_number, interrupt)?
                 }
             };

@@ -2,6 +2,7 @@
 
 mod harness;
 
+mod cold_reads;
 mod database_lock;
 mod durability;
 mod functions;

@@ -122,7 +122,10 @@ impl Session {
     }
 
     /// Returns the current plan of the statement's query, or `None` if it has no query.
-    fn find_plan(&mut self, statement: &PreparedStatement) -> SqlResult<Option<Rc<Plan>>> {
+    pub(super) fn find_plan(
+        &mut self,
+        statement: &PreparedStatement,
+    ) -> SqlResult<Option<Rc<Plan>>> {
         let Some(text) = statement.command.find_query_text(&statement.text) else {
             return Ok(None);
         };

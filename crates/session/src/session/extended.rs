@@ -89,7 +89,11 @@ impl Session {
         Ok(())
     }
 
-    fn decode_parameters(&mut self, bind: Bind<'_>, types: &[Type]) -> SqlResult<Vec<Value>> {
+    pub(super) fn decode_parameters(
+        &mut self,
+        bind: Bind<'_>,
+        types: &[Type],
+    ) -> SqlResult<Vec<Value>> {
         if types.is_empty() {
             return Ok(Vec::new());
         }

@@ -10,6 +10,7 @@ mod execution;
 mod extended;
 mod login;
 mod portals;
+mod prefetch;
 mod simple;
 mod statements;
 mod transaction;
@@ -202,7 +203,7 @@ impl Session {
         let mut request_memory = WorkingMemory::new(&self.accounts.memory);
         self.block.refusal = find_refusal(job.is_refused, retry)
             .or_else(|| request_memory.resize(job.data.len()).err());
-        let mut follows_parse = false;
+        let (mut follows_parse, mut prefetched_offset) = (false, 0);
         loop {
             let offset = self.output.progress.message_offset as usize;
             let rest = job.data.get(offset..).unwrap_or_default();
@@ -215,7 +216,16 @@ impl Session {
                 self.set_restart_point();
             }
             follows_parse |= frame.tag == b'P';
-            match self.handle_frame(frame, MessageSpan { next_offset, is_before_sync }) {
+            let mut result = self.handle_frame(frame, MessageSpan { next_offset, is_before_sync });
+            if frame.tag == b'B'
+                && result.is_ok()
+                && offset >= prefetched_offset
+                && self.should_prefetch()
+            {
+                result =
+                    self.prefetch_pipeline(rest).map(|length| prefetched_offset = offset + length);
+            }
+            match result {
                 Ok(()) => self.output.progress.message_offset = next_offset,
                 Err(error) => self.handle_error(&error, frame.tag, next_offset)?,
             }

@@ -54,6 +54,10 @@ impl EpochLog {
         log
     }
 
+    pub fn get_fetch_count(&self) -> u64 {
+        self.replicas.get_statistics().fetch_count
+    }
+
     pub fn get_tail_length(&self) -> usize {
         self.tail.borrow().len()
     }

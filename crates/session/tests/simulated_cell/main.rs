@@ -12,6 +12,7 @@ mod faults;
 mod interleavings;
 mod log;
 mod network;
+mod prefetch;
 mod protocol;
 mod reader;
 mod refusals;

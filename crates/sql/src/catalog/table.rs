@@ -57,6 +57,11 @@ impl Table {
         Ok(&self.columns[self.get_column_index(id)?])
     }
 
+    /// Returns `None` if `key` is an expression.
+    pub(crate) fn find_key_column(&self, key: &IndexKey) -> Option<&Column> {
+        self.get_column(key.get_column_id()?).ok()
+    }
+
     pub(crate) fn get_column_mut(&mut self, id: ColumnId) -> SqlResult<&mut Column> {
         let index = self.get_column_index(id)?;
         Ok(&mut self.columns[index])

@@ -6,7 +6,7 @@
 
 use celldb_sql_types::Type;
 
-use crate::catalog::{Column, ColumnDefault, Index, IndexKey, Table};
+use crate::catalog::{Column, ColumnDefault, Index, Table};
 
 /// A longer value stays only in the table. This fits a UUID as text, with a prefix.
 const MAX_VALUE_BYTES: usize = 48;
@@ -62,19 +62,21 @@ fn should_cover_table(table: &Table, index: &Index) -> bool {
 ///
 /// Carried values must not reorder its entries. Timestamps have ties, which only a rowid can break.
 fn is_history_index(table: &Table, index: &Index) -> bool {
-    let find_column = |key: &IndexKey| table.get_column(key.get_column_id()?).ok();
-    let is_serial =
-        |column: &Column| table.rowid_column_id == Some(column.id) || has_sequence(column);
-    let is_time = |column: &Column| {
-        matches!(column.data_type, Type::Timestamptz | Type::Timestamp | Type::Date)
-    };
     let [first, .., last] = &index.keys[..] else { return false };
-    !index.is_unique
-        && index.predicate.is_none()
-        && find_column(first).is_some_and(|first| !is_serial(first) && !is_time(first))
-        && find_column(last).is_some_and(|last| {
-            is_serial(last) || (is_time(last) && table.rowid_column_id.is_some())
-        })
+    let [Some(first), Some(last)] = [first, last].map(|key| table.find_key_column(key)) else {
+        return false;
+    };
+    let is_in_order = match table.rowid_column_id {
+        Some(id) => first.id != id && (last.id == id || is_chronological(last)),
+        None => has_sequence(last),
+    };
+    is_in_order && !is_chronological(first) && !index.is_unique && index.predicate.is_none()
+}
+
+/// Returns whether later rows are likely to have higher values.
+pub(crate) fn is_chronological(column: &Column) -> bool {
+    matches!(column.data_type, Type::Timestamptz | Type::Timestamp | Type::Date)
+        || has_sequence(column)
 }
 
 fn has_sequence(column: &Column) -> bool {

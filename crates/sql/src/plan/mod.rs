@@ -1,5 +1,6 @@
 //! Compiled statements.
 
+mod key_search;
 mod preparation;
 mod row_insert;
 
@@ -10,6 +11,8 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::{CopyTarget, Deferral, Definition, QualifiedName, Statement};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
+use self::key_search::AccessHints;
+pub use self::key_search::{KeyField, KeySearch};
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::bind::{Binder, Parameters, Recording, TableUse};
 use crate::catalog::{Catalog, Oid, TypeDescriptor};
@@ -92,6 +95,7 @@ pub struct Plan {
     tables: TableUse,
     /// The locks on the relations that DDL or `LOCK TABLE` names.
     named_locks: Vec<TableLock>,
+    hints: AccessHints,
     returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
@@ -153,6 +157,7 @@ impl Plan {
             columns: Vec::new(),
             tables: TableUse::default(),
             named_locks: Vec::new(),
+            hints: AccessHints::default(),
             returns_rows: false,
             writes_rows,
             locks_rows: false,
@@ -211,6 +216,7 @@ impl Plan {
         let Binder { parameters, findings, .. } = binder;
         let (parameter_types, columns) =
             (parameters.get_types()?, bound.main.get_columns().to_vec());
+        let hints = AccessHints::new(&bound, catalog);
         let mut program = Program::new(bound, findings.eager_calls, catalog)?;
         if !findings.calls_user_function && !findings.tables.scans_written_table() {
             program.allow_streaming();
@@ -222,6 +228,7 @@ impl Plan {
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
             tables: findings.tables,
+            hints,
             locks_rows: findings.locks_rows,
             calls_locking_function: findings.calls_locking_function,
             has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),

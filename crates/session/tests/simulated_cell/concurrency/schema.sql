@@ -17,6 +17,8 @@ CREATE TABLE cards (
 );
 CREATE UNIQUE INDEX ON cards (account_id) WHERE is_default;
 CREATE UNIQUE INDEX ON cards (lower(code));
+-- It carries the other columns.
+CREATE INDEX ON cards (account_id, id);
 
 CREATE TABLE entries (id int UNIQUE, account_id int NOT NULL REFERENCES accounts ON DELETE CASCADE);
 CREATE INDEX ON entries (account_id, id DESC);

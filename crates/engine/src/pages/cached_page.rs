@@ -1,0 +1,96 @@
+//! The newest version of one page, and the record of its use.
+
+use std::rc::Rc;
+
+use celldb_protocol::{Lsn, PAGE_SIZE, Page};
+
+use super::buffer::recycle_page;
+use super::packed_page::PackedPage;
+use super::{BTreePage, PageCache};
+
+/// An unused page survives at most this many attempts to evict it.
+const MAX_USE_COUNT: u8 = 3;
+/// An entry in a hash table that is about two thirds full.
+const ENTRY_BYTES: usize = 72;
+/// Allocators round a size up to one of this many classes between two powers of two.
+const SIZE_CLASS_COUNT: usize = 4;
+
+enum Content {
+    Unpacked(Rc<Page>),
+    Packed(PackedPage),
+}
+
+pub(super) struct CachedPage {
+    content: Content,
+    /// The commit that produced this version, or zero if it was fetched.
+    pub lsn: Lsn,
+    /// The uses after the first, which may come long after a read-ahead has fetched the page.
+    use_count: u8,
+    last_use_time: Option<u32>,
+}
+
+impl CachedPage {
+    pub fn new(page: Rc<Page>, lsn: Lsn) -> Self {
+        // An interior page serves many leaves, so it passes probation without a second use.
+        let use_count = BTreePage::parse(&page).is_some_and(|page| !page.is_leaf).into();
+        Self { content: Content::Unpacked(page), lsn, use_count, last_use_time: None }
+    }
+
+    pub fn is_packed(&self) -> bool {
+        matches!(self.content, Content::Packed(_))
+    }
+
+    /// Returns the page, as a copy if it is packed.
+    pub fn read_page(&self) -> Rc<Page> {
+        match &self.content {
+            Content::Unpacked(page) => page.clone(),
+            Content::Packed(packed) => packed.unpack(),
+        }
+    }
+
+    pub fn set_page(&mut self, page: Rc<Page>) {
+        self.replace_content(Content::Unpacked(page));
+    }
+
+    pub fn pack(&mut self) {
+        if let Content::Unpacked(page) = &self.content {
+            self.replace_content(Content::Packed(PackedPage::new(page)));
+        }
+    }
+
+    fn replace_content(&mut self, content: Content) {
+        if let Content::Unpacked(page) = std::mem::replace(&mut self.content, content) {
+            recycle_page(page);
+        }
+    }
+
+    /// Returns the memory that the page occupies, including the overhead of the allocator.
+    pub fn get_size(&self) -> usize {
+        let size = match &self.content {
+            Content::Unpacked(_) => PAGE_SIZE + size_of::<[usize; 2]>(),
+            Content::Packed(packed) => packed.get_size(),
+        };
+        ENTRY_BYTES + size.next_multiple_of(size.next_power_of_two().div_ceil(2 * SIZE_CLASS_COUNT))
+    }
+
+    pub fn record_use(&mut self, cache: &PageCache) {
+        match self.last_use_time {
+            Some(time) if !cache.is_new_use(time) => return,
+            Some(_) => self.use_count = MAX_USE_COUNT.min(self.use_count + 1),
+            None => {}
+        }
+        self.last_use_time = Some(cache.get_time());
+    }
+
+    /// Forgets one use, and returns whether there was one.
+    pub fn take_use(&mut self) -> bool {
+        let was_used = self.use_count > 0;
+        self.use_count = self.use_count.saturating_sub(1);
+        was_used
+    }
+
+    /// Such a page is cheap to keep, and is most likely a root or the last leaf of a table.
+    pub fn is_sparse(&self) -> bool {
+        matches!(&self.content, Content::Packed(packed) if packed.get_size() <= PAGE_SIZE / 2)
+    }
+}

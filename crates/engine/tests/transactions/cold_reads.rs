@@ -1,0 +1,137 @@
+//! The pages that statements fetch, and the round trips that they wait for.
+
+use std::time::Duration;
+
+use celldb_engine::{Engine, EngineOptions};
+
+use crate::harness::{Fixture, run_test, run_test_with_options};
+
+/// Each account has one row in every 199, so a page of the table rarely has two of them.
+const ENTRIES: &str = "
+    CREATE TABLE entries (id bigserial, account int, key varchar(40) UNIQUE, note text,
+        created_at timestamptz DEFAULT now());
+    INSERT INTO entries (account, key, note)
+    SELECT n * (n / 199 + 1) % 199, md5(n::text), 'note ' || n FROM generate_series(1, 6000) n";
+
+/// Returns the numbers of fetches and of fetched pages.
+fn count_fetches(fixture: &Fixture, statements: &str) -> (u64, u64) {
+    let before = fixture.log.get_statistics();
+    fixture.connect().run_all(statements);
+    let after = fixture.log.get_statistics();
+    (after.fetch_count - before.fetch_count, after.fetched_page_count - before.fetched_page_count)
+}
+
+/// Returns the next owner, which has the roots of `entries` and its indexes, and their last leaves.
+fn create_entries(fixture: &Fixture, indexes: &str) -> Fixture {
+    fixture.connect().run_all(&format!("{ENTRIES}; {indexes}"));
+    let successor = fixture.take_over();
+    successor.connect().run_all("INSERT INTO entries (account, key, note) VALUES (999, 'z', 'z')");
+    successor
+}
+
+#[test]
+fn reads_history_from_covering_index_alone() {
+    run_test(|fixture| {
+        let fixture = create_entries(&fixture, "CREATE INDEX ON entries (account, id)");
+        for account in (10..190).step_by(10) {
+            let query = format!(
+                "SELECT * FROM entries WHERE account = {account} ORDER BY id DESC LIMIT 20"
+            );
+            let (_, page_count) = count_fetches(&fixture, &query);
+            // One or two leaves, and perhaps their parent.
+            assert!((1..=3).contains(&page_count), "{page_count} pages for account {account}");
+        }
+    });
+}
+
+#[test]
+fn fetches_rows_of_index_range_together() {
+    // A leaf of the index, the first row, and then the others, in two windows without a limit.
+    for (clauses, fetch_count, row_count) in
+        [("ORDER BY created_at DESC LIMIT 20", 3, 20), ("LIMIT 1", 2, 1), ("", 4, 31)]
+    {
+        run_test(move |fixture| {
+            let fixture = create_entries(&fixture, "CREATE INDEX ON entries (account, created_at)");
+            let query = format!("SELECT * FROM entries WHERE account = 100 {clauses}");
+            let counts = count_fetches(&fixture, &query);
+            assert!(counts.0 <= fetch_count && counts.1 <= row_count + 4, "{query}: {counts:?}");
+        });
+    }
+}
+
+#[test]
+fn fetches_leaves_of_all_indexes_together() {
+    run_test(|fixture| {
+        // The deletion leaves room in every leaf.
+        let indexes = "CREATE INDEX ON entries (account, created_at DESC);
+            CREATE INDEX ON entries (note); DELETE FROM entries WHERE id % 7 = 0";
+        let fixture = create_entries(&fixture, indexes);
+        let insert = "INSERT INTO entries (account, key, note)
+            VALUES (50, '5', 'note 2'), (150, 'b', 'note 4')";
+        assert_eq!(count_fetches(&fixture, insert), (1, 6));
+    });
+}
+
+#[test]
+fn fetches_siblings_of_full_leaf_together() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE codes AS SELECT md5(n::text) AS code FROM generate_series(1, 5000) n;
+             CREATE INDEX ON codes (code)",
+        );
+        let fixture = fixture.take_over();
+        let [_, counts] = ["3", "8"].map(|digit| {
+            let insert = format!("INSERT INTO codes VALUES ('{}')", digit.repeat(32));
+            count_fetches(&fixture, &vec![insert; 10].join(";"))
+        });
+        assert_eq!(counts, (2, 3));
+    });
+}
+
+#[test]
+fn fetches_listed_keys_together_and_then_their_rows() {
+    run_test(|fixture| {
+        let fixture = create_entries(&fixture, "CREATE UNIQUE INDEX ON entries (id)");
+        let keys = "SELECT id FROM entries WHERE id IN (1000, 2000, 3000)";
+        assert_eq!(count_fetches(&fixture, keys), (1, 3));
+        let update = "UPDATE entries SET account = 9 WHERE id IN (1500, 2500, 3500)";
+        assert_eq!(count_fetches(&fixture, update), (2, 6));
+    });
+}
+
+#[test]
+fn keeps_reused_pages_through_a_scan() {
+    let options = EngineOptions {
+        page_cache_bytes: 1 << 20,
+        time_slice: Duration::MAX,
+        ..EngineOptions::default()
+    };
+    run_test_with_options(options, |fixture| {
+        let documents = "CREATE TABLE documents AS
+            SELECT n, repeat(md5(n::text), 100) AS body FROM generate_series(1, 1000) n";
+        let fixture = create_entries(&fixture, documents);
+        let (query, scan) = ("SELECT max(note) FROM entries", "SELECT max(body) FROM documents");
+        for _ in 0..3 {
+            fixture.run(query);
+        }
+        assert!(count_fetches(&fixture, scan).1 >= 1000);
+        // The table has about 100 pages. The last few have had no independent second use.
+        let (_, page_count) = count_fetches(&fixture, query);
+        assert!(page_count < 25, "the scan has evicted {page_count} pages");
+    });
+}
+
+#[test]
+fn caches_small_databases_in_a_fraction_of_their_pages() {
+    run_test(|_| {
+        // Each database has five pages.
+        let page_cache_bytes = 100 * celldb_protocol::PAGE_SIZE;
+        let engine = Engine::new(EngineOptions { page_cache_bytes, ..EngineOptions::default() });
+        let fixtures: Vec<_> = (0..100).map(|_| Fixture::create(&engine)).collect();
+        for fixture in &fixtures {
+            assert_eq!(count_fetches(fixture, "UPDATE accounts SET balance = id"), (0, 0));
+            assert_eq!(fixture.get_balances(), "1, 2, 3");
+        }
+        assert!(engine.get_statistics().page_cache_bytes <= page_cache_bytes);
+    });
+}
