@@ -40,6 +40,8 @@ pub(crate) struct DatabaseState {
     pub header: RefCell<Header>,
     /// The last record of this database, be it a transaction or a sequence reservation.
     pub last_lsn: Cell<Lsn>,
+    /// The last record that has changed `header`.
+    pub header_lsn: Cell<Lsn>,
     loaded: OnceCell<()>,
 }
 
@@ -61,6 +63,7 @@ impl Database {
             recent_commits: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),
+            header_lsn: Cell::default(),
             loaded: OnceCell::new(),
         }))
     }
@@ -232,6 +235,7 @@ impl DatabaseState {
         let lsn = self.store.commit_overlay(overlay, replaced, encoded_header.as_deref())?;
         if let Some(header) = header {
             self.header.replace(header);
+            self.header_lsn.set(lsn);
         }
         self.last_lsn.set(lsn);
         self.engine.commit_count.update(|count| count + 1);
@@ -265,6 +269,9 @@ impl DatabaseState {
 
     fn append_header(&self, header: &[u8]) -> SqlResult<()> {
         self.tenant.cancellation.check()?;
-        self.store.commit_header(header).map(|lsn| self.last_lsn.set(lsn))
+        let lsn = self.store.commit_header(header)?;
+        self.last_lsn.set(lsn);
+        self.header_lsn.set(lsn);
+        Ok(())
     }
 }

@@ -159,6 +159,11 @@ impl SessionState {
         self.visible_lsn.set(self.database.last_lsn.get());
     }
 
+    /// Records that the session has seen the position of a sequence, which depends on no later commit.
+    pub fn observe_header(&self) {
+        self.visible_lsn.update(|lsn| lsn.max(self.database.header_lsn.get()));
+    }
+
     /// Returns [`Acquisition::Blocked`] only if `should_wait` is false.
     pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
         let locks = &self.database.locks;

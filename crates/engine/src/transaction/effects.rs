@@ -207,7 +207,7 @@ impl Effects {
             private.position.value
         } else {
             let result = session.database.advance_sequence(sequence);
-            session.observe_database();
+            session.observe_header();
             result.inspect(|&next| self.session_changes.add_sequence_move(next))?.to.value
         };
         self.session_changes.update_values(session, |values| {

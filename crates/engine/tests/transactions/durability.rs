@@ -63,6 +63,20 @@ fn sequence_ignores_rollback_and_never_repeats_after_takeover() {
 }
 
 #[test]
+fn nextval_waits_for_its_reservation_but_not_for_later_commits() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE SEQUENCE counter");
+        let [client] = fixture.begin("BEGIN; SELECT count(*) FROM accounts");
+        assert_eq!(fixture.run("SELECT nextval('counter')"), "1");
+        let reservation_lsn = fixture.database.get_last_lsn();
+        fixture.connect().run_all(CREDIT);
+        assert!(fixture.database.get_last_lsn() > reservation_lsn);
+        assert_eq!(client.run("SELECT nextval('counter')"), "2");
+        assert_eq!(client.session.get_visible_lsn(), reservation_lsn);
+    });
+}
+
+#[test]
 fn sequence_observes_bounds_and_direction() {
     run_test(|fixture| {
         fixture.connect().run_all(
