@@ -113,6 +113,11 @@ impl DatabaseLog for DatabaseLogHandle {
         self.arrival_round.get()
     }
 
+    fn expedite_round(&self) {
+        self.group_log.client.pacer.expedite_round();
+        self.group_log.client.wake_driver();
+    }
+
     async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {
         self.group_log.wait_for_quorum(lsn, round).await
     }

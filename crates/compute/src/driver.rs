@@ -1,5 +1,6 @@
 //! The task that connects the [`Owner`](celldb_replication::Owner) to sockets and timers.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use anyhow::Context;
@@ -9,7 +10,7 @@ use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::Role;
 use celldb_protocol::transfer::TransferMessage;
-use celldb_replication::{HEARTBEAT_TICKS, Message, OwnerEvent, TICK_INTERVAL};
+use celldb_replication::{HEARTBEAT_TICKS, Message, Outbox, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
 use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender, set_problem};
 
@@ -17,6 +18,7 @@ use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
 use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
+use crate::pacing::RoundKind;
 
 /// A served group counts as stalled after this long without a completed round.
 const MAX_UNCONFIRMED_TICKS: u64 = 20 * HEARTBEAT_TICKS;
@@ -79,8 +81,15 @@ impl Driver {
     fn send_round(&self, schedule: &mut Schedule) {
         let mut owner = self.client.borrow_owner();
         let is_needed = owner.list_writers().any(|(_, writer)| writer.needs_flush());
-        if self.client.pacer.try_start_round(is_needed, || self.sessions.is_saturated(), schedule) {
-            owner.flush(&mut self.client.borrow_outbox());
+        let is_saturated = || self.sessions.is_saturated();
+        let Some(kind) = self.client.pacer.try_start_round(is_needed, is_saturated, schedule)
+        else {
+            return;
+        };
+        let mut outbox = self.client.borrow_outbox();
+        owner.flush(&mut outbox);
+        if kind == RoundKind::Expedited {
+            expedite_flushes(&mut outbox);
         }
     }
 
@@ -182,4 +191,14 @@ impl Driver {
             }
         }
     }
+}
+
+/// Asks each recipient of an append in `outbox` for an immediate group commit.
+fn expedite_flushes(outbox: &mut Outbox) {
+    let appends = outbox.messages.iter().filter(|(_, message)| {
+        matches!(message, Message::Log(LogMessage { body: LogBody::Append(_), .. }))
+    });
+    let replicas: BTreeSet<_> = appends.map(|(replica, _)| *replica).collect();
+    let request = Message::Log(LogMessage { group: GroupId::MAP, body: LogBody::ExpediteFlush });
+    outbox.messages.extend(replicas.into_iter().map(|replica| (replica, request.clone())));
 }

@@ -8,10 +8,17 @@ use std::time::Duration;
 
 use celldb_event_loop::{Load, MAX_BATCH_PERIOD, Schedule};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RoundKind {
+    Regular,
+    Expedited,
+}
+
 #[derive(Default)]
 pub(crate) struct RoundPacer {
     period: Cell<Option<Duration>>,
     is_round_deferred: Cell<bool>,
+    is_round_expedited: Cell<bool>,
 }
 
 impl RoundPacer {
@@ -29,18 +36,29 @@ impl RoundPacer {
         self.is_round_deferred.get()
     }
 
-    /// Returns whether a round that `is_needed` may leave now, and otherwise defers it.
+    /// Makes the next round leave at once, in addition to that of its period.
+    pub fn expedite_round(&self) {
+        self.is_round_expedited.set(true);
+    }
+
+    /// Returns `None` unless a round `is_needed` and may leave now.
     pub fn try_start_round(
         &self,
         is_needed: bool,
         is_saturated: impl FnOnce() -> bool,
         schedule: &mut Schedule,
-    ) -> bool {
-        // An early round would take time from a saturated node's backlog, and shorten nothing.
-        let get_period =
-            || self.period.get().or_else(|| is_saturated().then_some(MAX_BATCH_PERIOD));
-        let may_start = is_needed && schedule.try_start_batch(get_period());
-        self.is_round_deferred.set(is_needed && !may_start);
-        may_start
+    ) -> Option<RoundKind> {
+        let kind = match (is_needed, self.is_round_expedited.take()) {
+            (false, _) => None,
+            (true, true) => Some(RoundKind::Expedited),
+            (true, false) => {
+                // An early round would take time from a saturated node's backlog, and shorten nothing.
+                let period =
+                    self.period.get().or_else(|| is_saturated().then_some(MAX_BATCH_PERIOD));
+                schedule.try_start_batch(period).then_some(RoundKind::Regular)
+            }
+        };
+        self.is_round_deferred.set(is_needed && kind.is_none());
+        kind
     }
 }

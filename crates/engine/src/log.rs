@@ -58,6 +58,9 @@ pub trait DatabaseLog {
     /// Returns the first quorum round that has not been sent yet.
     fn get_round(&self) -> Round;
 
+    /// Exempts the next round from the delays of batching.
+    fn expedite_round(&self) {}
+
     /// Waits until `lsn` is committed and a quorum has confirmed the epoch in `round` or later.
     /// Nothing that depends on database state may leave the node before that. Zero is no condition.
     async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError>;

@@ -118,6 +118,11 @@ impl Session {
         self.0.advisory_locks.borrow().list_session_locks().next().is_some()
     }
 
+    /// Returns whether another session waits for one of this session's locks.
+    pub fn holds_contended_lock(&self) -> bool {
+        self.0.database.locks.holds_contended_lock(&self.0.lock_owner)
+    }
+
     /// Marks the state of sequences and advisory locks from which a transaction may run again.
     pub fn set_restart_point(&self) {
         self.0.changes.take();

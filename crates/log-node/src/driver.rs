@@ -118,7 +118,7 @@ impl Driver {
                 self.tick(tick_count)?;
             }
             self.process_output(due_tick.is_some());
-            if self.server.needs_flush() && schedule.try_start_batch(self.pacer.get_period()) {
+            if self.server.needs_flush() && self.pacer.try_start_flush(&mut schedule) {
                 self.start_flush().await;
             }
         }

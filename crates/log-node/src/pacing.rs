@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use celldb_event_loop::{POLLS_PER_BATCH, Phase, adapt_to_load, record_request, stop_spinning};
+use celldb_event_loop::{
+    POLLS_PER_BATCH, Phase, Schedule, adapt_to_load, record_request, stop_spinning,
+};
 use celldb_protocol::NodeId;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::transfer::TransferMessage;
@@ -18,6 +20,7 @@ pub(crate) struct FlushPacer {
     /// A round has a message per group, but counts once.
     last_round_sender: Option<NodeId>,
     period: Option<Duration>,
+    is_flush_expedited: bool,
 }
 
 impl FlushPacer {
@@ -25,6 +28,7 @@ impl FlushPacer {
         match message {
             Message::Log(LogMessage { body, .. }) => match body {
                 LogBody::ThinkTime(time) => _ = self.think_times.insert(sender, *time),
+                LogBody::ExpediteFlush => self.is_flush_expedited = true,
                 LogBody::Barrier { .. } => self.record_round(sender),
                 LogBody::Append(append) if !append.records.is_empty() => {
                     self.record_round(sender);
@@ -51,9 +55,9 @@ impl FlushPacer {
         self.period = batch_period.map(|period| period / flushes_per_period);
     }
 
-    /// Returns the interval of group commits, or `None` if each should start at once.
-    pub fn get_period(&self) -> Option<Duration> {
-        self.period
+    /// Returns whether a group commit may start now. If not, `schedule` wakes the caller for it.
+    pub fn try_start_flush(&mut self, schedule: &mut Schedule) -> bool {
+        std::mem::take(&mut self.is_flush_expedited) || schedule.try_start_batch(self.period)
     }
 
     fn record_round(&mut self, sender: NodeId) {

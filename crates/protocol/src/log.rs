@@ -80,6 +80,8 @@ pub enum LogBody {
     /// The mean think time of the sender's clients, whatever the group. It bounds the delays with
     /// which a log node batches the sender's requests.
     ThinkTime(Duration),
+    /// A lock holder waits for the preceding appends, so their group commit should start at once.
+    ExpediteFlush,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -161,6 +161,9 @@ impl Attachment {
     ) -> SqlResult<()> {
         let expiry = Expiry::NoQuorum { may_have_committed };
         self.signals.deadline.set(Some((expiry, count_ticks(HOLD_TIMEOUT))));
+        if self.engine.holds_contended_lock() {
+            self.database.get_log().expedite_round();
+        }
         tokio::select! {
             biased;
             result = self.database.get_log().wait_for_quorum(condition.lsn, condition.round) => {

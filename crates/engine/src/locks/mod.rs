@@ -17,7 +17,7 @@ use std::time::Duration;
 use celldb_sql::catalog::Oid;
 use celldb_sql::{AdvisoryKey, KeyId, RowId, TableLock};
 use celldb_sql_types::{SqlResult, sql_error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -100,6 +100,8 @@ pub(crate) struct LockTable {
     queues: RefCell<FxHashMap<LockTarget, LockQueue>>,
     /// Increases with each change that can close a cycle of the wait-for graph.
     graph_version: Cell<u64>,
+    /// The targets for which a session waits.
+    contended_targets: RefCell<FxHashSet<LockTarget>>,
     /// The total length of the owners' `revoked_locks`.
     revoked_count: Cell<usize>,
 }
@@ -135,6 +137,14 @@ impl LockTable {
         holders.map(|(owner, mode)| (owner.clone(), mode)).collect()
     }
 
+    /// Returns whether `owner` holds a target for which a session waits.
+    pub fn holds_contended_lock(&self, owner: &Rc<LockOwner>) -> bool {
+        let (queues, targets) = (self.queues.borrow(), self.contended_targets.borrow());
+        let queues = targets.iter().filter_map(|target| queues.get(target));
+        let mut holders = queues.flat_map(LockQueue::list_holders);
+        holders.any(|(holder, _)| Rc::ptr_eq(holder, owner))
+    }
+
     pub fn try_acquire(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {
         self.request_lock(owner, lock, |_, _| {})
     }
@@ -148,6 +158,7 @@ impl LockTable {
     fn begin_wait(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {
         self.request_lock(owner, lock, |queue, request| {
             owner.awaited.replace(Rc::downgrade(queue.add_waiter(request)));
+            self.contended_targets.borrow_mut().insert(lock.target);
             self.graph_version.update(|version| version + 1);
         })
     }
@@ -248,7 +259,10 @@ impl LockTable {
         queue.remove_entry(owner, lock.mode);
         if queue.has_waiters() {
             self.graph_version.update(|version| version + 1);
-        } else if !queue.has_holders() {
+            return;
+        }
+        self.contended_targets.borrow_mut().remove(&lock.target);
+        if !queue.has_holders() {
             queues.remove(&lock.target);
             if queues.is_empty() {
                 queues.shrink_to(IDLE_CAPACITY);

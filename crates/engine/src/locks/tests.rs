@@ -47,6 +47,22 @@ fn cycle_search_does_not_visit_the_other_waiters_of_a_row() {
     assert_eq!(count_search_edges(&table, &late_writer), WAITER_COUNT as u64 + 3);
 }
 
+#[test]
+fn holder_knows_whether_a_session_waits_for_it() {
+    let table = LockTable::default();
+    let [lock, other_lock] = [1, 2].map(|rowid| create_row_lock(rowid, LockMode::Update));
+    let first = Rc::default();
+    table.try_acquire(&first, lock);
+    assert!(!table.holds_contended_lock(&first));
+    let (second, third) = (add_waiter(&table, &[other_lock], lock), add_waiter(&table, &[], lock));
+    let check_owners = || [&first, &second, &third].map(|owner| table.holds_contended_lock(owner));
+    assert_eq!(check_owners(), [true, false, false]);
+    table.release(&first, lock);
+    assert_eq!(check_owners(), [false, true, false]);
+    table.release(&second, lock);
+    assert_eq!(check_owners(), [false, false, false]);
+}
+
 /// Owners request random locks and end at random. They must never hold conflicting locks, and never
 /// all stay blocked.
 #[test]
