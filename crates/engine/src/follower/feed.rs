@@ -12,6 +12,8 @@ use crate::pages::Version;
 
 /// With more changes than this between two updates, the follower drops its pages instead.
 const MAX_PENDING_BYTES: usize = 4 << 20;
+/// Bounds the time of one call of [`Feed::add_pages`] (I11).
+const MAX_COPIED_PAGE_COUNT: usize = 128;
 
 pub(super) enum Change {
     /// The payload of a log record.
@@ -97,7 +99,7 @@ impl Feed {
 
     /// Adds those of `page_numbers` to the next update that are in the page cache.
     pub fn add_pages(&self, page_numbers: impl IntoIterator<Item = PageNumber>) {
-        for page_number in page_numbers {
+        for page_number in page_numbers.into_iter().take(MAX_COPIED_PAGE_COUNT) {
             if let Ok(Some(page)) = self.database.0.store.open_snapshot().find_page(page_number) {
                 let change = Change::Page(page_number, Box::new(*page));
                 self.pending.borrow_mut().add_change(change, PAGE_SIZE);
