@@ -1,6 +1,6 @@
 //! Turns an overlay into a log record and into the newest version of the database.
 
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::page::stamp_page;
@@ -68,9 +68,7 @@ impl Snapshot {
         overlay: &EncodedOverlay,
         interrupt: &Interrupt,
     ) -> SqlResult<PageMap> {
-        let reader_count: usize =
-            self.store.snapshots.borrow().iter().map(Weak::strong_count).sum();
-        if reader_count == 1 {
+        if !self.has_other_reader_before(self.lsn.next()) {
             return Ok(PageMap::default());
         }
         let page_numbers = overlay.pages.iter().map(|(page_number, ..)| *page_number);
@@ -109,18 +107,18 @@ impl PageStore {
         replaced: PageMap,
         header: Option<&[u8]>,
     ) -> SqlResult<Lsn> {
-        let lsn = self.append_overlay(overlay, replaced, header, |_| true)?;
+        let lsn = self.append_overlay(overlay, replaced, header, self.get_head().lsn.next())?;
         self.head.update(|head| Version { lsn, ..head });
         Ok(lsn)
     }
 
-    /// Appends `overlay` and caches its pages. The snapshots that satisfy `is_reader` keep `replaced`.
+    /// Appends `overlay` and caches its pages. The snapshots before `end_lsn` keep `replaced`.
     pub(super) fn append_overlay(
         self: &Rc<Self>,
         overlay: EncodedOverlay,
         replaced: PageMap,
         header: Option<&[u8]>,
-        is_reader: impl Fn(&Snapshot) -> bool,
+        end_lsn: Lsn,
     ) -> SqlResult<Lsn> {
         let EncodedOverlay { mut encoder, page_count, mut pages } = overlay;
         let first_lsn = self.log.get_next_lsn();
@@ -130,8 +128,7 @@ impl PageStore {
         }
         let lsn = self.append_with_header(encoder, header)?;
 
-        self.preserve_pages(&replaced, is_reader);
-        drop(replaced);
+        self.preserve_pages(replaced, end_lsn);
         for (page_number, page, _) in pages {
             self.fetches.borrow_mut().remove(&page_number);
             self.cache_page(page_number, page, lsn);
@@ -166,21 +163,5 @@ impl PageStore {
         let lsn = self.log.append(encoder.finish())?;
         self.has_header.set(true);
         Ok(lsn)
-    }
-
-    fn preserve_pages(&self, replaced: &PageMap, is_reader: impl Fn(&Snapshot) -> bool) {
-        if replaced.is_empty() {
-            return;
-        }
-        let mut snapshots: Vec<_> =
-            self.snapshots.borrow().iter().filter_map(Weak::upgrade).collect();
-        snapshots.retain(|snapshot| is_reader(snapshot));
-        let cached_pages = self.pages.borrow();
-        for (page_number, page) in replaced {
-            // A snapshot from before this version of the page has already kept an older one.
-            let page_lsn = cached_pages.get(page_number).map_or(Lsn::ZERO, |cached| cached.lsn);
-            let readers = snapshots.iter().rev().take_while(|reader| reader.lsn >= page_lsn);
-            readers.for_each(|reader| reader.preserve_page(*page_number, page));
-        }
     }
 }

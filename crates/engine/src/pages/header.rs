@@ -31,6 +31,3 @@ pub(super) fn join_header(pages: &[Rc<Page>]) -> Option<Vec<u8>> {
     let (length, header) = content.split_first_chunk::<LENGTH_SIZE>()?;
     header.get(..u32::from_le_bytes(*length) as usize).map(<[u8]>::to_vec)
 }
-use super::{PageStore, Version, copy_page};
-#[path = "mirror.rs"]
-mod mirror;

@@ -5,7 +5,7 @@
 //! - PAGE-1: a page changed by an uncommitted record stays in the cache.
 //! - PAGE-2: a fetch names the newest LSN of any evicted page, so the reply has every change.
 //! - PAGE-3: a fetched page that was changed while the fetch was in flight is not cached.
-//! - PAGE-4: before a commit replaces a page, each open snapshot that sees it receives a reference.
+//! - PAGE-4: before a commit replaces a page, its version is kept for each open snapshot that sees it.
 //!
 //! The first [`HEADER_PAGE_COUNT`] pages hold the engine's header, and SQLite's pages follow.
 
@@ -17,6 +17,8 @@ mod commit;
 mod commit_lock;
 mod ghost_table;
 mod header;
+mod mirror;
+mod old_versions;
 mod overlay;
 mod packed_page;
 mod prefetch;

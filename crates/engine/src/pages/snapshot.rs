@@ -1,6 +1,5 @@
 //! A read-only view of a database's pages at one version.
 
-use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
@@ -17,16 +16,13 @@ pub(crate) struct Snapshot {
     pub(super) store: Rc<PageStore>,
     pub lsn: Lsn,
     page_count: u32,
-    /// This version's content of the pages that later commits have replaced.
-    preserved: RefCell<PageMap>,
-    is_expired: Cell<bool>,
 }
 
 impl Snapshot {
     pub(super) fn new(store: Rc<PageStore>) -> Self {
         let Version { lsn, page_count } = store.get_head();
-        let (preserved, is_expired) = Default::default();
-        Self { store, lsn, page_count, preserved, is_expired }
+        store.old_versions.borrow_mut().add_snapshot(store.get_head());
+        Self { store, lsn, page_count }
     }
 
     pub fn get_page_count(&self) -> u32 {
@@ -102,37 +98,43 @@ impl Snapshot {
     }
 
     fn find_preserved_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
-        if self.is_expired.get() {
+        let old_versions = self.store.old_versions.borrow();
+        if old_versions.is_expired(self.lsn) {
             return Err(sql_error!(SERIALIZATION_FAILURE, "snapshot too old")
                 .with_detail("The node has reached its memory limit for old page versions."));
         }
-        Ok(self.preserved.borrow().get(&page_number).cloned())
+        Ok(old_versions.find_page(page_number, self.lsn).cloned())
     }
 
-    /// Keeps `page`, which a commit is about to replace, unless an older version is already kept.
-    pub(super) fn preserve_page(&self, page_number: PageNumber, page: &Rc<Page>) {
-        if self.is_expired.get() || page_number >= self.get_page_count() {
-            return;
+    /// Returns whether a snapshot before `end_lsn` is in use, other than through `self`.
+    pub(super) fn has_other_reader_before(self: &Rc<Self>, end_lsn: Lsn) -> bool {
+        let old_versions = self.store.old_versions.borrow();
+        let mut readers = old_versions.list_snapshots().take_while(|&lsn| lsn < end_lsn);
+        readers.any(|lsn| lsn != self.lsn || Rc::strong_count(self) > 1)
+    }
+}
+
+impl PageStore {
+    /// Keeps `replaced`, which a commit is about to replace, for the snapshots before `end_lsn`.
+    pub(super) fn preserve_pages(&self, replaced: PageMap, end_lsn: Lsn) {
+        let mut old_versions = self.old_versions.borrow_mut();
+        let (total_count, max_count) =
+            (&self.cache.preserved_page_count, self.cache.max_preserved_page_count);
+        for (page_number, page) in replaced {
+            let is_kept = old_versions.preserve_page(page_number, &page, end_lsn);
+            total_count.update(|count| count + usize::from(is_kept));
         }
-        let cache = &self.store.cache;
-        let mut preserved = self.preserved.borrow_mut();
-        preserved.entry(page_number).or_insert_with(|| {
-            cache.preserved_page_count.update(|count| count + 1);
-            page.clone()
-        });
-        if cache.preserved_page_count.get() > cache.max_preserved_page_count
-            && preserved.len() > cache.max_preserved_page_count / EXPIRY_DIVISOR
+        while total_count.get() > max_count
+            && let Some(freed_count) = old_versions.expire_snapshot(max_count / EXPIRY_DIVISOR)
         {
-            cache.preserved_page_count.update(|count| count - preserved.len());
-            *preserved = PageMap::default();
-            self.is_expired.set(true);
+            total_count.update(|count| count - freed_count);
         }
     }
 }
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
-        let released_count = self.preserved.get_mut().len();
+        let released_count = self.store.old_versions.borrow_mut().remove_snapshot(self.lsn);
         self.store.cache.preserved_page_count.update(|count| count - released_count);
     }
 }

@@ -9,9 +9,9 @@
 //!
 //! See `journal/large-transactions.md`.
 
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 
-use celldb_protocol::{Lsn, PAGE_SIZE, PageNumber};
+use celldb_protocol::{PAGE_SIZE, PageNumber};
 use celldb_sql_types::SqlResult;
 
 use super::reservation::Reservation;
@@ -101,16 +101,6 @@ impl Snapshot {
         let head = store.open_snapshot();
         let batch = head.encode_overlay(batch, interrupt)?;
         assert!(head.is_head(), "the head has moved past LSN {} within a batch", head.lsn);
-        store.append_overlay(batch, replaced, None, |reader| reader.lsn < reuse_lsn).map(drop)
-    }
-
-    /// Returns whether a snapshot before `lsn` is in use, other than through `self`.
-    fn has_other_reader_before(self: &Rc<Self>, lsn: Lsn) -> bool {
-        let is_other_reader = |snapshot: &Weak<Self>| {
-            let own_count = usize::from(snapshot.as_ptr() == Rc::as_ptr(self));
-            snapshot.strong_count() > own_count
-                && snapshot.upgrade().is_some_and(|snapshot| snapshot.lsn < lsn)
-        };
-        self.store.snapshots.borrow().iter().any(is_other_reader)
+        store.append_overlay(batch, replaced, None, reuse_lsn).map(drop)
     }
 }

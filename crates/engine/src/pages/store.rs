@@ -14,6 +14,7 @@ use super::buffer::prefetch_page;
 use super::cached_page::CachedPage;
 use super::commit_lock::CommitLock;
 use super::header::join_header;
+use super::old_versions::OldVersions;
 use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, Version, copy_page};
 use crate::log::{DatabaseLog, LogError};
 
@@ -39,8 +40,8 @@ pub(crate) struct PageStore {
     cached_bytes: Cell<usize>,
     /// The fetches in flight whose reply is still the newest version of the page.
     pub(super) fetches: RefCell<FxHashMap<PageNumber, Rc<Fetch>>>,
-    /// Oldest first.
-    pub(super) snapshots: RefCell<Vec<Weak<Snapshot>>>,
+    pub(super) old_versions: RefCell<OldVersions>,
+    newest_snapshot: RefCell<Weak<Snapshot>>,
     newest_evicted_lsn: Cell<Lsn>,
     pub commit_lock: CommitLock,
     /// Whether the reserved list may belong to a transaction that has ended.
@@ -62,7 +63,8 @@ impl PageStore {
             pages: RefCell::default(),
             cached_bytes: Cell::new(0),
             fetches: RefCell::default(),
-            snapshots: RefCell::default(),
+            old_versions: RefCell::default(),
+            newest_snapshot: RefCell::default(),
             newest_evicted_lsn: Cell::new(Lsn::ZERO),
             commit_lock: CommitLock::default(),
             may_have_abandoned_pages: Cell::new(true),
@@ -110,24 +112,17 @@ impl PageStore {
     }
 
     pub fn open_snapshot(self: &Rc<Self>) -> Rc<Snapshot> {
-        let mut snapshots = self.snapshots.borrow_mut();
-        let newest = snapshots.last().and_then(Weak::upgrade);
+        let newest = self.newest_snapshot.borrow().upgrade();
         newest.filter(|newest| newest.is_head()).unwrap_or_else(|| {
             let snapshot = Rc::new(Snapshot::new(self.clone()));
-            snapshots.retain(|snapshot| snapshot.strong_count() > 0);
-            snapshots.push(Rc::downgrade(&snapshot));
+            self.newest_snapshot.replace(Rc::downgrade(&snapshot));
             snapshot
         })
     }
 
     /// Returns the LSN of the oldest open snapshot.
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
-        let mut snapshots = self.snapshots.borrow_mut();
-        let oldest = snapshots.iter().find_map(Weak::upgrade);
-        if oldest.is_none() {
-            snapshots.clear();
-        }
-        oldest.map(|oldest| oldest.lsn)
+        self.old_versions.borrow().list_snapshots().next()
     }
 
     pub(super) fn get_cached_page(self: &Rc<Self>, page_number: PageNumber) -> Option<Rc<Page>> {

@@ -167,6 +167,24 @@ async fn shares_one_fetch_between_readers() {
 }
 
 #[tokio::test]
+async fn counts_a_version_once_however_many_snapshots_see_it() {
+    run_test(|fixture| {
+        let write_after_snapshot = |page_number| {
+            let snapshot = fixture.store.open_snapshot();
+            fixture.write_pages([page_number], 2);
+            snapshot
+        };
+        let page_numbers = COLD_PAGE..COLD_PAGE + SNAPSHOT_PAGE_COUNT as u32;
+        let snapshots: Vec<_> = page_numbers.map(write_after_snapshot).collect();
+        assert_eq!(fixture.cache.get_preserved_page_count(), SNAPSHOT_PAGE_COUNT);
+        for (index, snapshot) in snapshots.iter().enumerate() {
+            assert_eq!(read_page(snapshot, COLD_PAGE + 5), Ok(if index <= 5 { 1 } else { 2 }));
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn expires_snapshot_beyond_memory_limit() {
     run_test(|fixture| {
         let snapshot = fixture.store.open_snapshot();
