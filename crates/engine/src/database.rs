@@ -147,6 +147,8 @@ impl DatabaseState {
             let header = self.store.load().await.inspect_err(close_if_fenced)?;
             if let Some(bytes) = header.filter(|bytes| !bytes.is_empty()) {
                 self.header.replace(Header::decode(&bytes)?);
+                let roots = self.engine.pool.find_root_pages(self.header.borrow().schema);
+                self.store.adapt_initial_fetch(roots.as_deref());
             }
             Ok(())
         };

@@ -218,9 +218,14 @@ impl Workload {
         options: TransactionOptions,
         round_trip: Option<Duration>,
     ) -> SqlResult<()> {
-        let statements = self.list_statements(payment);
+        let statements = self.list_statements(payment).map(|(plan, values)| (plan.clone(), values));
+        let statements = &statements[round_trip.is_none().into()..];
         let mut transaction = session.begin(options);
-        for (plan, parameters) in &statements[round_trip.is_none().into()..] {
+        if round_trip.is_none() && session.should_prefetch() {
+            transaction.get_catalog()?;
+            session.prefetch_pages(statements)?;
+        }
+        for (plan, parameters) in statements {
             assert_ne!(run(&mut transaction, plan, parameters)?, 0);
             if let Some(round_trip) = round_trip {
                 block_on(tokio::time::sleep(round_trip));

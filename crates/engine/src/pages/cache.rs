@@ -13,6 +13,7 @@ use celldb_protocol::{PAGE_SIZE, PageNumber};
 
 use super::PageStore;
 use super::ghost_table::GhostTable;
+use super::store::MAX_INITIAL_PAGE_COUNT;
 
 /// Bounds the pause of one insertion. The cache exceeds its capacity until later insertions have
 /// moved past a longer run of pinned or recently used pages.
@@ -53,6 +54,8 @@ pub(crate) struct PageCache {
     /// The number of pages that have been added, which serves as a clock.
     admission_count: Cell<u32>,
     pub(super) store_count: Cell<usize>,
+    /// The SQLite pages that the first fetch of the next database includes.
+    pub(super) initial_page_count: Cell<u32>,
     pub(super) hit_counter: metrics::Counter,
     pub(super) miss_counter: metrics::Counter,
     pub(super) max_preserved_page_count: usize,
@@ -69,6 +72,7 @@ impl PageCache {
             ghosts: GhostTable::new(capacity_bytes / PAGE_SIZE),
             admission_count: Cell::new(0),
             store_count: Cell::new(0),
+            initial_page_count: Cell::new(MAX_INITIAL_PAGE_COUNT),
             hit_counter: metrics::counter!("celldb_compute_page_hits_total"),
             miss_counter: metrics::counter!("celldb_compute_page_misses_total"),
             max_preserved_page_count: snapshot_bytes / PAGE_SIZE,

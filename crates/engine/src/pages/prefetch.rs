@@ -33,6 +33,9 @@ impl PageStore {
             for search in searches {
                 descent.follow_search(search, roots);
             }
+            if searches.iter().any(|search| search.is_insert) {
+                roots.receipt_roots.iter().for_each(|&root| descent.add_page_if_missing(root));
+            }
             let page_numbers = descent.missing_pages;
             self.start_fetch(page_numbers.iter().copied());
             for page_number in &page_numbers {
@@ -91,7 +94,7 @@ impl<'a> Descent<'a> {
         let (mut page_number, mut parent) = (root, None);
         for _ in 0..MAX_BTREE_DEPTH {
             let Some(bytes) = self.store.get_cached_page(page_number) else {
-                self.add_missing_page(page_number);
+                self.add_page_if_missing(page_number);
                 return None;
             };
             let page = BTreePage::parse(&bytes)?;
@@ -124,14 +127,13 @@ impl<'a> Descent<'a> {
         for sibling in
             parent.get_balanced_children(index).filter_map(|index| parent.get_child(index))
         {
-            if !self.store.pages.borrow().contains_key(&sibling) {
-                self.add_missing_page(sibling);
-            }
+            self.add_page_if_missing(sibling);
         }
     }
 
-    fn add_missing_page(&mut self, page_number: PageNumber) {
+    fn add_page_if_missing(&mut self, page_number: PageNumber) {
         if page_number < self.store.get_head().page_count
+            && !self.store.pages.borrow().contains_key(&page_number)
             && !self.missing_pages.contains(&page_number)
         {
             self.missing_pages.push(page_number);

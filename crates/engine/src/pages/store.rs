@@ -15,12 +15,12 @@ use super::cached_page::CachedPage;
 use super::commit_lock::CommitLock;
 use super::header::join_header;
 use super::old_versions::OldVersions;
-use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, Version, copy_page};
+use super::{HEADER_PAGE_COUNT, PageCache, PageMap, RootPages, Snapshot, Version, copy_page};
 use crate::log::{DatabaseLog, LogError};
 
-/// The SQLite pages that the first fetch includes. SQLite allocates the schema and the root of each
+/// The SQLite pages that the first fetch may include. SQLite allocates the schema and the root of each
 /// table and index first, so they spare the first statements one serial fetch per B-tree.
-const INITIAL_PAGE_COUNT: u32 = 16;
+pub(super) const MAX_INITIAL_PAGE_COUNT: u32 = 16;
 
 /// A database that has this many hits in a row is cached, so that a prefetch would waste time.
 const WARM_HIT_COUNT: u32 = 512;
@@ -75,7 +75,8 @@ impl PageStore {
     /// Fetches the size and the first pages of the database. It must precede any other use.
     /// Returns the header, or `None` if the database has never been written.
     pub async fn load(self: &Rc<Self>) -> SqlResult<Option<Vec<u8>>> {
-        let first_pages = HEADER_PAGE_COUNT..HEADER_PAGE_COUNT + INITIAL_PAGE_COUNT;
+        let first_pages =
+            HEADER_PAGE_COUNT..HEADER_PAGE_COUNT + self.cache.initial_page_count.get();
         let (page_count, mut pages) =
             self.fetch_pages([0].into_iter().chain(first_pages).collect()).await?;
         let Some(first_page) = pages.remove(&0) else { return Ok(None) };
@@ -92,6 +93,15 @@ impl PageStore {
             self.cache_page(page_number, page, Lsn::ZERO);
         }
         Ok(Some(header))
+    }
+
+    /// Sizes the first fetch of the next database after this one, because the databases of a node
+    /// tend to share a schema. Behind the roots of a large one lie leaves that it rarely needs.
+    pub fn adapt_initial_fetch(&self, roots: Option<&RootPages>) {
+        let is_large = self.get_head().page_count > HEADER_PAGE_COUNT + 2 * MAX_INITIAL_PAGE_COUNT;
+        let page_count =
+            roots.filter(|_| is_large).map_or(u32::MAX, RootPages::count_leading_pages);
+        self.cache.initial_page_count.set(page_count.min(MAX_INITIAL_PAGE_COUNT));
     }
 
     async fn fetch_long_header(&self) -> SqlResult<Vec<u8>> {

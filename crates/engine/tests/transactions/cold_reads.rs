@@ -100,6 +100,17 @@ fn fetches_listed_keys_together_and_then_their_rows() {
 }
 
 #[test]
+fn opens_large_databases_of_a_known_schema_with_their_roots_alone() {
+    run_test(|fixture| {
+        fixture.run("INSERT INTO accounts SELECT n, n FROM generate_series(4, 20000) n");
+        let first = fixture.take_over();
+        assert_eq!(count_fetches(&first, "SELECT 1"), (1, 17));
+        // The header, a trunk of the free list, and five roots.
+        assert_eq!(count_fetches(&first.take_over(), "SELECT 1"), (1, 7));
+    });
+}
+
+#[test]
 fn keeps_reused_pages_through_a_scan() {
     let options = EngineOptions {
         page_cache_bytes: 1 << 20,
@@ -124,7 +135,7 @@ fn keeps_reused_pages_through_a_scan() {
 #[test]
 fn caches_small_databases_in_a_fraction_of_their_pages() {
     run_test(|_| {
-        // Each database has five pages.
+        // Each database uses five pages.
         let page_cache_bytes = 100 * celldb_protocol::PAGE_SIZE;
         let engine = Engine::new(EngineOptions { page_cache_bytes, ..EngineOptions::default() });
         let fixtures: Vec<_> = (0..100).map(|_| Fixture::create(&engine)).collect();
