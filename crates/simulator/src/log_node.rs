@@ -76,7 +76,8 @@ impl LogProcess {
         };
         let page_options = PageOptions {
             checkpoint_interval_ticks: environment.options.checkpoint_interval_ticks,
-            copy_pages_per_tick: 2,
+            table_bytes: 2 << 10,
+            background_pages_per_tick: 8,
             scrub_pages_per_tick: 4,
             scrub_pause_ticks: 100,
             ..PageOptions::from_limits(128 << 10, environment.options.log_limit_bytes)

@@ -14,16 +14,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::StorageError;
 
-const FORMAT_VERSION: u32 = 1;
 const PREFIX_SIZE: usize = 16;
 
 pub(crate) trait Header: Serialize + DeserializeOwned {
     const MAGIC: [u8; 8];
+    const VERSION: u32 = 1;
 
     fn encode(&self) -> Vec<u8> {
         let body = encode(self);
         let mut output = Self::MAGIC.to_vec();
-        output.put_u32_le(FORMAT_VERSION);
+        output.put_u32_le(Self::VERSION);
         output.put_u32_le(body.len() as u32);
         output.put_slice(&body);
         output.put_u64_le(xxh3_64(&output));
@@ -34,11 +34,11 @@ pub(crate) trait Header: Serialize + DeserializeOwned {
     fn decode(file_name: &str, bytes: &[u8]) -> Result<Option<Self>, StorageError> {
         match open_envelope(Self::MAGIC, bytes) {
             None => Ok(None),
-            Some((FORMAT_VERSION, body)) => Ok(decode(body).ok()),
+            Some((version, body)) if version == Self::VERSION => Ok(decode(body).ok()),
             Some((actual, _)) => Err(StorageError::UnsupportedVersion {
                 file_name: file_name.to_owned(),
                 actual,
-                supported: FORMAT_VERSION,
+                supported: Self::VERSION,
             }),
         }
     }

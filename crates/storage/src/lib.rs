@@ -17,6 +17,6 @@ pub use log::{
     MaintenanceResult, OpenReport, ReadJob, ReadResult, RecordRead, inspect_log,
 };
 pub use pages::{
-    CopyProgress, Direction, FetchToken, PageCommand, PageEvent, PageInspection, PageJob,
-    PageOptions, PageProgress, PageService, Transfer,
+    CopyProgress, Direction, FetchToken, ForegroundWork, PageCommand, PageEvent, PageInspection,
+    PageJob, PageOptions, PageProgress, PageService, Transfer,
 };

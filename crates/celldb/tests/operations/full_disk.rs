@@ -15,6 +15,7 @@ use rustix::mount::{
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tempfile::TempDir;
 use tokio_postgres::Client;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{TestRegion, connect, get_sqlstate, wait_until};
 use crate::metrics::read_metric;
@@ -92,6 +93,14 @@ impl Drop for SmallDisk {
     }
 }
 
+/// 960 bytes that differ from those of the other rows of a page, so that it does not compress.
+const ROW_DATA: &str =
+    "decode(md5(id::text), 'hex') || substr($1::bytea, 1 + (id % 8)::integer * 944, 944)";
+
+pub fn generate_incompressible_bytes() -> Vec<u8> {
+    (0..1024u64).flat_map(|index| xxh3_64(&index.to_le_bytes()).to_le_bytes()).collect()
+}
+
 /// A table whose rows are numbered from 1.
 struct Table {
     client: Client,
@@ -101,7 +110,7 @@ struct Table {
 impl Table {
     async fn create(region: &TestRegion) -> Self {
         let client = connect(&region.create_database("shop").await).await.unwrap();
-        client.batch_execute("CREATE TABLE item (id bigint, data text)").await.unwrap();
+        client.batch_execute("CREATE TABLE item (id bigint, data bytea)").await.unwrap();
         Self { client, acknowledged_row_count: 0 }
     }
 
@@ -110,20 +119,27 @@ impl Table {
         let (first_id, last_id) =
             (self.acknowledged_row_count + 1, self.acknowledged_row_count + row_count);
         let sql = format!(
-            "INSERT INTO item SELECT id, repeat(md5(id::text), 30)
+            "INSERT INTO item SELECT id, {ROW_DATA}
              FROM generate_series({first_id}, {last_id}) AS id"
         );
-        match self.client.batch_execute(&sql).await.map_err(get_sqlstate) {
-            Ok(()) => self.acknowledged_row_count = last_id,
+        match self
+            .client
+            .execute(&sql, &[&generate_incompressible_bytes()])
+            .await
+            .map_err(get_sqlstate)
+        {
+            Ok(_) => self.acknowledged_row_count = last_id,
             Err(sqlstate) => assert_eq!(sqlstate, DISK_FULL),
         }
         self.acknowledged_row_count == last_id
     }
 
     async fn check_rows(&self) {
-        let sql = "SELECT count(*), count(DISTINCT id), max(id),
-            count(*) FILTER (WHERE data = repeat(md5(id::text), 30)) FROM item";
-        let row = self.client.query_one(sql, &[]).await.unwrap();
+        let sql = format!(
+            "SELECT count(*), count(DISTINCT id), max(id),
+            count(*) FILTER (WHERE data = {ROW_DATA}) FROM item"
+        );
+        let row = self.client.query_one(&sql, &[&generate_incompressible_bytes()]).await.unwrap();
         assert_eq!(
             [0, 1, 2, 3].map(|index| row.get::<_, i64>(index)),
             [self.acknowledged_row_count; 4]
@@ -179,7 +195,8 @@ async fn refuses_commit_that_does_not_fit_and_accepts_smaller_one() {
     let filler = File::options().write(true).open(disk.get_path("filler")).unwrap();
     filler.set_len(filler.metadata().unwrap().len().saturating_sub(152 << 20)).unwrap();
     wait_until("writes are accepted", async || table.try_insert_rows(1).await).await;
-    let result = table.client.batch_execute("UPDATE item SET data = repeat('z', 960)").await;
+    let result =
+        table.client.batch_execute("UPDATE item SET data = decode(repeat('7a', 960), 'hex')").await;
     assert_eq!(result.map_err(get_sqlstate), Err(DISK_FULL.to_owned()));
     table.check_rows().await;
 }

@@ -15,7 +15,9 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use crate::full_disk::{DISK_FULL, SmallDisk, enter_mount_namespace};
+use crate::full_disk::{
+    DISK_FULL, SmallDisk, enter_mount_namespace, generate_incompressible_bytes,
+};
 use crate::harness::{TestRegion, connect, get_sqlstate, replace_hosts, wait_until};
 use crate::restore::enable_archive;
 
@@ -27,6 +29,7 @@ const LOG_LIMIT_MIB: u64 = 48;
 const TENANT_COUNT: usize = 6;
 /// Each row fills a page, so a tenant has 24 MiB.
 const ROW_COUNT: i64 = 6000;
+const DOCUMENT_BODY: &str = "decode(md5(id::text), 'hex') || substr($1::bytea, 1, 3824)";
 const ROWS_PER_COMMIT: usize = 100;
 /// Per tenant. 24 hours fill three eighths of the log limit.
 const BYTES_PER_HOUR: usize = 128 << 10;
@@ -43,7 +46,7 @@ impl Tenant {
         let url = test.create_database(name).await;
         let url = replace_hosts(&url, gateway.client_address.as_ref().unwrap());
         let client = connect(&url).await.unwrap();
-        let sql = "CREATE TABLE documents (id bigint, body text);
+        let sql = "CREATE TABLE documents (id bigint, body bytea);
             CREATE TABLE state (write_count integer, body text);
             INSERT INTO state VALUES (0, '')";
         client.batch_execute(sql).await.unwrap();
@@ -53,10 +56,10 @@ impl Tenant {
     async fn load_documents(&self) {
         for first_id in (1..=ROW_COUNT).step_by(ROWS_PER_COMMIT) {
             let sql = format!(
-                "INSERT INTO documents SELECT id, repeat(md5(id::text), 120)
+                "INSERT INTO documents SELECT id, {DOCUMENT_BODY}
                  FROM generate_series({first_id}, {first_id} + {ROWS_PER_COMMIT} - 1) AS id"
             );
-            self.client.batch_execute(&sql).await.unwrap();
+            self.client.execute(&sql, &[&generate_incompressible_bytes()]).await.unwrap();
         }
     }
 
@@ -72,9 +75,11 @@ impl Tenant {
     }
 
     async fn check_rows(&self) {
-        let sql = "SELECT count(DISTINCT id), (SELECT write_count FROM state)
-            FROM documents WHERE body = repeat(md5(id::text), 120)";
-        let row = self.client.query_one(sql, &[]).await.unwrap();
+        let sql = format!(
+            "SELECT count(DISTINCT id), (SELECT write_count FROM state)
+            FROM documents WHERE body = {DOCUMENT_BODY}"
+        );
+        let row = self.client.query_one(&sql, &[&generate_incompressible_bytes()]).await.unwrap();
         assert_eq!((row.get(0), row.get(1)), (ROW_COUNT, self.acknowledged_write_count));
     }
 }

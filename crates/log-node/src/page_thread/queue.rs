@@ -89,7 +89,7 @@ fn get_group(command: &PageCommand) -> Option<GroupId> {
         | PageCommand::StartCopy { group, .. }
         | PageCommand::Fetch { group, .. }
         | PageCommand::ReadDatabase { group, .. } => Some(*group),
-        PageCommand::Peer { .. } | PageCommand::Tick => None,
+        PageCommand::Peer { .. } | PageCommand::ReportLatency(..) | PageCommand::Tick => None,
     }
 }
 

@@ -4,7 +4,9 @@ use std::io;
 use std::sync::mpsc::{self as std_mpsc, TryRecvError};
 use std::time::Instant;
 
-use celldb_storage::{FetchToken, PageCommand, PageEvent, PageJob, PageService, StorageError};
+use celldb_storage::{
+    FetchToken, ForegroundWork, PageCommand, PageEvent, PageJob, PageService, StorageError,
+};
 use metrics::Counter;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -123,7 +125,9 @@ impl Runner {
             has_reply = true;
             if let Some(start_time) = self.fetch_start_times.remove(token) {
                 self.fetch_counter.increment(1);
-                self.fetch_time_counter.increment(start_time.elapsed().as_micros() as u64);
+                let latency = start_time.elapsed();
+                self.fetch_time_counter.increment(latency.as_micros() as u64);
+                self.service.handle(PageCommand::ReportLatency(ForegroundWork::Fetch, latency))?;
             }
         }
         Ok(has_reply)

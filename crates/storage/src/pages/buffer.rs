@@ -26,11 +26,14 @@ impl WriteBuffer {
         result
     }
 
+    pub fn has_change(&self, key: PageKey) -> bool {
+        self.list_changes(key).next().is_some()
+    }
+
     /// Returns all buffered changes of the page as one.
     pub fn get_change(&self, key: PageKey) -> Change {
         let mut result = Change::default();
-        let maps = self.frozen.iter().map(|(changes, _)| &**changes).chain([&self.active]);
-        maps.filter_map(|changes| changes.get(&key)).for_each(|change| result.add_change(change));
+        self.list_changes(key).for_each(|change| result.add_change(change));
         result
     }
 
@@ -46,6 +49,10 @@ impl WriteBuffer {
         self.frozen = None;
     }
 
+    pub fn discard_active_changes(&mut self) {
+        (self.active, self.active_bytes) = Default::default();
+    }
+
     pub fn is_flushing(&self) -> bool {
         self.frozen.is_some()
     }
@@ -56,5 +63,11 @@ impl WriteBuffer {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.active_bytes + self.frozen.as_ref().map_or(0, |(_, byte_count)| *byte_count)
+    }
+
+    /// Oldest first.
+    fn list_changes(&self, key: PageKey) -> impl Iterator<Item = &Change> {
+        let maps = self.frozen.iter().map(|(changes, _)| &**changes).chain([&self.active]);
+        maps.filter_map(move |changes| changes.get(&key))
     }
 }

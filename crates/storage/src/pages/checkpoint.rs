@@ -1,122 +1,172 @@
-//! Checkpoints, one group at a time and spread over the interval so that each sync is small.
+//! Checkpoints, which let the log be truncated and the extents of merged tables be reused.
 //!
-//! A checkpoint notes the group's manifest, flushes its buffer while applying continues, syncs the
-//! page file, and then overwrites the older manifest.
+//! A checkpoint flushes the group's buffer while applying continues, syncs the table file, and then
+//! overwrites the manifests. They are spread over the interval.
 
-use std::io;
 use std::sync::Arc;
 
 use celldb_protocol::{GroupId, Lsn};
 
 use super::PageService;
-use super::files::{Manifest, PageFileHeader, format_manifest_name, write_manifest};
+use super::files::Manifest;
 use super::group::GroupPages;
-use super::layout::get_slot_offset;
-use crate::header::Header;
-use crate::{AlignedBuffer, Disk};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum CheckpointStage {
-    Idle,
-    /// It waits for the end of a flush.
-    Requested,
-    Running,
+/// The tables that wait for a checkpoint may take this share of a node's stored bytes, within
+/// these limits. Twice the upper one fits in the disk's reserve.
+const RETIRED_DIVISOR: u64 = 32;
+const MIN_RETIRED_TABLE_COUNT: u64 = 8;
+const MAX_RETIRED_BYTES: u64 = 32 << 20;
+
+#[derive(Default)]
+pub struct CheckpointState {
+    next_tick: u64,
+    /// The size of the records applied since the last checkpoint started.
+    pub applied_bytes: u64,
+    /// It starts when no other flush of the group runs.
+    pub is_flush_requested: bool,
+    is_flushing: bool,
+    /// It starts when no other sync of the group runs.
+    is_sync_requested: bool,
+    is_syncing: bool,
+}
+
+impl CheckpointState {
+    fn is_running(&self) -> bool {
+        self.is_flush_requested || self.is_flushing || self.is_sync_requested || self.is_syncing
+    }
 }
 
 impl PageService {
-    pub(super) fn request_checkpoint(&mut self) {
-        if self.list_groups().any(|group| group.checkpoint_stage != CheckpointStage::Idle) {
+    pub(super) fn count_retired_bytes(&self) -> u64 {
+        self.list_groups().map(|group| group.store.get_retired_bytes()).sum()
+    }
+
+    pub(super) fn get_retired_limit(&self) -> u64 {
+        let stored_bytes: u64 =
+            self.list_groups().map(|group| group.store.count_table_bytes()).sum();
+        (stored_bytes / RETIRED_DIVISOR)
+            .min(MAX_RETIRED_BYTES)
+            .max(MIN_RETIRED_TABLE_COUNT * self.context.options.table_bytes)
+    }
+
+    /// Call it once per tick.
+    pub(super) fn request_checkpoints(&mut self) {
+        self.request_sync_for_space();
+        if self.list_groups().any(|group| group.checkpoint.is_flushing) {
             return;
         }
         let Some(group) = self.select_checkpoint_group() else { return };
-        let mut group = self.groups[&group].borrow_mut();
+        let checkpoint = &mut self.groups[&group].borrow_mut().checkpoint;
         let tick = self.context.tick.get();
         let interval = self.context.options.checkpoint_interval_ticks;
-        if group.next_checkpoint_tick <= tick {
+        if checkpoint.next_tick <= tick {
             self.next_checkpoint_tick = tick + interval / self.groups.len() as u64;
         }
-        group.next_checkpoint_tick = tick + interval;
-        group.checkpoint_stage = CheckpointStage::Requested;
+        (checkpoint.next_tick, checkpoint.applied_bytes) = (tick + interval, 0);
+        checkpoint.is_flush_requested = true;
     }
 
-    pub(super) fn start_requested_checkpoint(&mut self) -> io::Result<()> {
-        for mut group in self.groups.values().map(|group| group.borrow_mut()) {
-            if group.checkpoint_stage == CheckpointStage::Requested && !group.buffer.is_flushing() {
-                group.checkpoint_stage = CheckpointStage::Idle;
-                if group.can_checkpoint() {
-                    group.start_checkpoint(self.disk.clone())?;
-                }
-            }
+    /// Frees retired tables if they are many, or if nothing is being written, as on a full disk.
+    /// That needs no flush, which may itself be waiting for space.
+    fn request_sync_for_space(&self) {
+        let is_over_limit = self.count_retired_bytes() >= self.get_retired_limit();
+        let groups = self.list_groups().filter(|group| {
+            group.store.has_changed()
+                && group.store.get_retired_bytes() > 0
+                && (is_over_limit || group.is_idle())
+        });
+        let group =
+            groups.max_by_key(|group| group.store.get_retired_bytes()).map(|group| group.id);
+        if let Some(group) = group
+            && self.list_groups().all(|group| !group.checkpoint.is_syncing)
+        {
+            self.groups[&group].borrow_mut().checkpoint.is_sync_requested = true;
         }
-        Ok(())
     }
 
     /// Returns the group with the largest part of a long log, or the next one in the schedule, or one
     /// without a complete checkpoint, which prevents all truncation.
     fn select_checkpoint_group(&self) -> Option<GroupId> {
         let tick = self.context.tick.get();
-        let mut groups = self.list_groups().filter(|group| group.can_checkpoint());
-        let group = if groups.clone().map(|group| group.applied_bytes).sum::<u64>()
+        let mut groups = self.list_groups().filter(|group| {
+            (group.has_unflushed_changes || group.store.has_changed())
+                && !group.checkpoint.is_running()
+        });
+        let group = if groups.clone().map(|group| group.checkpoint.applied_bytes).sum::<u64>()
             >= self.context.options.checkpoint_bytes
         {
-            groups.max_by_key(|group| group.applied_bytes)
+            groups.max_by_key(|group| group.checkpoint.applied_bytes)
         } else if self.next_checkpoint_tick <= tick
-            && let Some(group) = groups.clone().min_by_key(|group| group.next_checkpoint_tick)
-            && group.next_checkpoint_tick <= tick
+            && let Some(group) = groups.clone().min_by_key(|group| group.checkpoint.next_tick)
+            && group.checkpoint.next_tick <= tick
         {
             Some(group)
         } else {
-            groups.find(|group| group.checkpoint_lsn == Lsn::ZERO && group.state.is_complete())
+            groups
+                .find(|group| group.get_checkpoint_lsn() == Lsn::ZERO && group.state.is_complete())
         };
-        group.map(|group| group.state.group)
+        group.map(|group| group.id)
     }
 }
 
 impl GroupPages {
-    fn start_checkpoint(&mut self, disk: Arc<dyn Disk>) -> io::Result<()> {
-        let (checkpoint_lsn, applied_lsn) = (self.checkpoint_lsn, self.state.applied_lsn);
+    pub fn get_checkpoint_lsn(&self) -> Lsn {
+        self.manifest.store.state.get_checkpoint_lsn()
+    }
+
+    pub fn advance_checkpoint(&mut self) {
+        if self.checkpoint.is_flush_requested && !self.buffer.is_flushing() {
+            (self.checkpoint.is_flush_requested, self.checkpoint.is_flushing) = (false, true);
+            // After a halt, the buffer is not that of `applied_lsn`.
+            let flush = (!self.is_halted).then(|| self.start_flush());
+            self.spawn_task(async |group| {
+                if let Some(flush) = flush {
+                    flush.await?;
+                }
+                let checkpoint = &mut group.borrow_mut().checkpoint;
+                (checkpoint.is_flushing, checkpoint.is_sync_requested) = (false, true);
+                Ok(())
+            });
+        }
+        if self.checkpoint.is_sync_requested && !self.checkpoint.is_syncing {
+            (self.checkpoint.is_sync_requested, self.checkpoint.is_syncing) = (false, true);
+            self.start_sync();
+        }
+    }
+
+    fn start_sync(&mut self) {
+        let (checkpoint_lsn, applied_lsn) =
+            (self.get_checkpoint_lsn(), self.store.state.applied_lsn);
         // The log may be truncated up to `checkpoint_lsn`, so an older state could not be replayed.
         assert!(
             checkpoint_lsn <= applied_lsn,
             "PAGE-1 violated: checkpoint_lsn={checkpoint_lsn}, applied_lsn={applied_lsn}"
         );
-        self.checkpoint_stage = CheckpointStage::Running;
-        self.applied_bytes = 0;
-        self.has_unsynced_changes = false;
-        self.state.sequence += 1;
-
-        let removed_extents = std::mem::take(&mut self.removed_extents);
-        let mut manifest = self.state.clone();
-        manifest.layout.free_extents(&removed_extents);
-        manifest.layout.assert_disjoint_extents();
-        let checkpoint_lsn = manifest.get_checkpoint_lsn();
-        let Manifest { group, sequence, .. } = manifest;
-        let manifest_file = disk.open_file(&format_manifest_name(group, sequence))?;
-        let (context, file) = (self.context.clone(), self.file.clone());
-        let sync_files = move || {
-            let header = PageFileHeader { group, sequence }.encode();
-            file.write_at(0, &AlignedBuffer::from_slice(&header))?;
-            file.sync_data()?;
-            write_manifest(&*manifest_file, &manifest)?;
-            if sequence == 1 {
-                disk.sync_directory()?;
+        let (sequence, store) = (self.manifest.sequence + 1, self.store.take_snapshot());
+        let manifest = Manifest { group: self.id, sequence, store };
+        let has_finished_migration =
+            self.manifest.store.migration.is_some() && manifest.store.migration.is_none();
+        let migrated_extents = self.store.take_migrated_extents();
+        let (writer, legacy_file) =
+            (Arc::clone(&self.manifest_writer), self.store.files.legacy.clone());
+        let write_checkpoint = move || {
+            writer.write_checkpoint(&manifest)?;
+            if has_finished_migration {
+                writer.remove_legacy_file(manifest.group)?;
+            } else if let Some(file) = legacy_file {
+                for extent in migrated_extents {
+                    file.discard_range(extent.start, extent.end - extent.start)?;
+                }
             }
-            for extent in &removed_extents {
-                let length = get_slot_offset(extent.slot_count);
-                file.discard_range(get_slot_offset(extent.first_slot), length)?;
-            }
-            Ok(removed_extents)
+            Ok(manifest)
         };
-        let flush = self.start_flush();
+        let context = self.context.clone();
         self.spawn_task(async move |group| {
-            flush.await?;
-            let removed_extents = context.device.run_blocking(sync_files).await?;
+            let manifest = context.device.run_blocking(write_checkpoint).await?;
             let mut group = group.borrow_mut();
-            group.checkpoint_lsn = checkpoint_lsn;
-            group.checkpoint_stage = CheckpointStage::Idle;
-            group.state.layout.free_extents(&removed_extents);
+            (group.manifest, group.checkpoint.is_syncing) = (manifest, false);
+            group.store.free_retired_tables(&context.indexes);
             Ok(())
         });
-        Ok(())
     }
 }

@@ -1,15 +1,22 @@
 //! The inputs and outputs of the page service.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{DatabaseId, GroupId, Lsn, NodeId, PageNumber, Record};
+use serde::{Deserialize, Serialize};
+
+use super::pacer::ForegroundWork;
 
 /// Times are counts of [`PageCommand::Tick`]. `from_limits` assumes a tick every 10 ms.
 #[derive(Clone, Debug)]
 pub struct PageOptions {
-    /// The memory for buffered changes and cached pages, which all groups share.
+    /// The memory for buffered changes, indexes and cached pages, which all groups share.
     pub memory_bytes: usize,
+    /// The usual size of a table, which is also the unit of compaction.
+    pub table_bytes: u64,
     /// Time between two checkpoints of one group.
     pub checkpoint_interval_ticks: u64,
     /// Once the records applied since the groups' checkpoints reach this size in total, the group
@@ -19,9 +26,10 @@ pub struct PageOptions {
     pub request_timeout_ticks: u64,
     /// How long to wait for a peer before asking the next one.
     pub peer_timeout_ticks: u64,
-    /// The rate at which all copies together request pages.
-    pub copy_pages_per_tick: u32,
-    pub scrub_pages_per_tick: u32,
+    /// The highest rate of all copies, in both directions, and of scrubbing together.
+    pub background_pages_per_tick: u32,
+    /// The highest rate of scrubbing after the first pass.
+    pub scrub_pages_per_tick: usize,
     /// Time between the end of one scrubbing pass and the start of the next.
     pub scrub_pause_ticks: u64,
 }
@@ -31,11 +39,14 @@ impl PageOptions {
     pub fn from_limits(memory_bytes: usize, log_limit_bytes: u64) -> PageOptions {
         PageOptions {
             memory_bytes,
+            table_bytes: (memory_bytes as u64 / 32)
+                .clamp(256 << 10, 4 << 20)
+                .min(log_limit_bytes / 64),
             checkpoint_interval_ticks: 2000,
             checkpoint_bytes: (log_limit_bytes / 16).min(128 << 20),
             request_timeout_ticks: 100,
             peer_timeout_ticks: 30,
-            copy_pages_per_tick: 128,
+            background_pages_per_tick: 2048,
             scrub_pages_per_tick: 16,
             scrub_pause_ticks: 6000,
         }
@@ -87,6 +98,8 @@ pub enum PageCommand {
         from: NodeId,
         message: Bytes,
     },
+    /// Copies and scrubbing slow down while they raise these latencies.
+    ReportLatency(ForegroundWork, Duration),
     Tick,
 }
 
@@ -134,7 +147,7 @@ pub struct PageProgress {
     pub is_scrubbed: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CopyProgress {
     pub copied_page_count: u64,
     pub total_page_count: u64,

@@ -9,12 +9,22 @@ use metrics::Counter;
 
 use super::cache::PageCache;
 use super::device::Device;
+use super::message::RangeRequest;
+use super::pacer::Pacer;
+use super::store::IndexCache;
 use super::{PageEvent, PageOptions};
+
+/// How far the records for which fetches wait may take the write buffers past their memory.
+const MAX_EXCESS_BYTES: usize = 64 << 20;
 
 pub struct Context {
     pub options: PageOptions,
     pub device: Device,
     pub cache: RefCell<PageCache>,
+    pub indexes: IndexCache,
+    pub pacer: RefCell<Pacer>,
+    /// The size of all write buffers at the last poll.
+    pub buffered_bytes: Cell<usize>,
     pub tick: Cell<u64>,
     pub events: RefCell<Vec<PageEvent>>,
     /// The first error of a task.
@@ -27,6 +37,9 @@ pub struct Context {
 impl Context {
     pub fn new(options: PageOptions, spawner: LocalSpawner) -> Context {
         Context {
+            indexes: IndexCache::new(options.memory_bytes / 2),
+            pacer: Pacer::new(options.background_pages_per_tick).into(),
+            buffered_bytes: Cell::new(0),
             options,
             device: Device::new(),
             cache: PageCache::new().into(),
@@ -37,6 +50,21 @@ impl Context {
             miss_counter: metrics::counter!("celldb_log_page_misses_total"),
             spawner,
         }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.buffered_bytes.get() > self.options.memory_bytes / 2
+    }
+
+    pub fn is_out_of_memory(&self) -> bool {
+        self.buffered_bytes.get() > self.options.memory_bytes + MAX_EXCESS_BYTES
+    }
+
+    /// Unchanged pages were charged with `request`, but cost next to nothing.
+    pub fn refund_omitted_pages(&self, request: RangeRequest, sent_page_count: usize) {
+        self.pacer
+            .borrow_mut()
+            .charge_pages(sent_page_count as i64 - i64::from(request.page_count));
     }
 
     pub fn emit_event(&self, event: PageEvent) {

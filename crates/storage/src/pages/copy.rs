@@ -2,118 +2,135 @@
 //!
 //! The copy takes a peer's list of databases at some LSN, then reads the pages that changed after
 //! its own `applied_lsn`, normally at that LSN or later. This satisfies PAGE-1 for the lowest LSN,
-//! so applying continues from there. A crash in between returns to the previous checkpoint, for which
-//! the copied pages are merely newer content.
+//! so applying continues from there. Until then the copied pages are merely newer content, and
+//! checkpoints store them together with the list of what remains.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use celldb_protocol::{DatabaseId, Lsn, NodeId, PageNumber};
+use celldb_protocol::{Lsn, NodeId, PageNumber};
+use serde::{Deserialize, Serialize};
 
 use super::CopyProgress;
 use super::change::Change;
 use super::group::GroupPages;
-use super::message::{DatabaseListing, MAX_RANGE_PAGE_COUNT, PageBody, RangeRequest};
+use super::message::{MAX_RANGE_PAGE_COUNT, PageBody, RangeRequest};
 use super::read::find_page_version;
+use super::state::DatabaseListing;
 
-/// Per group.
+/// Per group and source.
 const MAX_OUTSTANDING_REQUEST_COUNT: usize = 8;
+/// This many of the first peers are asked whether they have the pages too, once in
+/// `PROBE_TIMEOUT_COUNT` peer timeouts.
+const PROBED_PEER_COUNT: usize = 3;
+const PROBE_TIMEOUT_COUNT: u64 = 10;
 
-pub struct PageCopy {
+/// The durable part of a copy.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CopyPlan {
     pub progress: CopyProgress,
-    source: NodeId,
-
-    /// Timeouts since the last reply.
-    timeout_count: usize,
-    /// `None` until the first request is sent to `source`.
-    deadline_tick: Option<u64>,
-    /// The lowest LSN of any reply; `None` until the list of databases has arrived.
-    target_lsn: Option<Lsn>,
+    /// The lowest LSN of any reply.
+    target_lsn: Lsn,
     /// One range per database, from which requests are cut.
     unrequested_ranges: VecDeque<RangeRequest>,
-    outstanding_requests: Vec<RangeRequest>,
+    unanswered_requests: Vec<UnansweredRequest>,
 }
 
-impl PageCopy {
-    fn new(source: NodeId) -> PageCopy {
-        PageCopy {
-            progress: CopyProgress::default(),
-            source,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct UnansweredRequest {
+    request: RangeRequest,
+    /// `None` if the request must be sent.
+    #[serde(skip)]
+    source: Option<NodeId>,
+}
 
-            timeout_count: 0,
-            deadline_tick: None,
-            target_lsn: None,
-            unrequested_ranges: VecDeque::new(),
-            outstanding_requests: Vec::new(),
-        }
+pub struct PageCopy {
+    /// Orders the copies of one node.
+    pub sequence: u64,
+    /// The peers that are believed to have the pages, each with the deadline of its next reply.
+    sources: BTreeMap<NodeId, u64>,
+    /// The peer that was last tried for lack of sources.
+    candidate: NodeId,
+    /// Timeouts since the last range arrived.
+    timeout_count: usize,
+    next_probe_tick: u64,
+}
+
+impl CopyPlan {
+    fn count_requests(&self, source: NodeId) -> usize {
+        self.unanswered_requests.iter().filter(|entry| entry.source == Some(source)).count()
     }
 
-    fn cut_request(&mut self, max_page_count: u32) -> Option<RangeRequest> {
+    fn assign_request(&mut self, source: NodeId, max_page_count: u32) -> Option<RangeRequest> {
+        if let Some(entry) =
+            self.unanswered_requests.iter_mut().find(|entry| entry.source.is_none())
+        {
+            entry.source = Some(source);
+            return Some(entry.request);
+        }
         let range = self.unrequested_ranges.front_mut()?;
-        let page_count = range.page_count.min(max_page_count).min(MAX_RANGE_PAGE_COUNT);
+        let page_count = range.page_count.min(max_page_count);
         let request = RangeRequest { page_count, ..*range };
         range.first_page += page_count;
         range.page_count -= page_count;
         self.unrequested_ranges.pop_front_if(|range| range.page_count == 0);
-        self.outstanding_requests.push(request);
+        self.unanswered_requests.push(UnansweredRequest { request, source: Some(source) });
         Some(request)
     }
 }
 
 impl GroupPages {
-    pub fn start_copy(&mut self, source: NodeId) {
-        self.partial_payloads.clear();
+    /// Resumes the copy that a restart has interrupted, if there is one.
+    pub fn start_copy(&mut self, source: NodeId, sequence: u64) {
+        if self.is_halted {
+            return;
+        }
+        self.discard_unapplied_records();
         self.repairs.clear();
-        self.copy.get_or_insert_with(|| PageCopy::new(source));
+        let sources = BTreeMap::from([(source, self.get_reply_deadline())]);
+        let copy =
+            PageCopy { sequence, sources, candidate: source, timeout_count: 0, next_probe_tick: 0 };
+        self.copy.get_or_insert(copy);
     }
 
-    /// Sends requests, and subtracts the newly requested pages from `page_budget`.
-    pub fn advance_copy(&mut self, page_budget: &mut u32) {
+    /// Call it once per tick.
+    pub fn advance_copy(&mut self) {
         let Some(mut copy) = self.copy.take() else { return };
-        let is_waiting = copy.target_lsn.is_none() || !copy.outstanding_requests.is_empty();
-        let deadline_tick = self.context.tick.get() + self.context.options.peer_timeout_ticks;
-        if !is_waiting {
-            copy.deadline_tick = Some(deadline_tick);
-        } else if copy
-            .deadline_tick
-            .is_none_or(|deadline_tick| deadline_tick <= self.context.tick.get())
-        {
-            if copy.deadline_tick.is_some() {
-                self.switch_source(&mut copy);
+        let tick = self.context.tick.get();
+        self.replace_silent_sources(&mut copy);
+        if copy.next_probe_tick <= tick {
+            copy.next_probe_tick =
+                tick + PROBE_TIMEOUT_COUNT * self.context.options.peer_timeout_ticks;
+            let peers = self.peers.iter().copied().take(PROBED_PEER_COUNT).chain([copy.candidate]);
+            for peer in BTreeSet::from_iter(peers) {
+                if self.state.copy_plan.is_none() || !copy.sources.contains_key(&peer) {
+                    let min_lsn = self.state.applied_lsn.next();
+                    self.send_message(peer, PageBody::ListDatabases { min_lsn });
+                }
             }
-            copy.deadline_tick = Some(deadline_tick);
-            if copy.target_lsn.is_none() {
-                let min_lsn = self.state.applied_lsn.next();
-                self.send_message(copy.source, PageBody::ListDatabases { min_lsn });
-            }
-            for request in &copy.outstanding_requests {
-                self.send_message(copy.source, PageBody::ReadRange(*request));
-            }
-        }
-        while *page_budget > 0
-            && copy.outstanding_requests.len() < MAX_OUTSTANDING_REQUEST_COUNT
-            && let Some(request) = copy.cut_request(*page_budget)
-        {
-            *page_budget -= request.page_count;
-            self.send_message(copy.source, PageBody::ReadRange(request));
         }
         self.copy = Some(copy);
+        self.send_copy_requests();
     }
 
-    pub fn handle_databases(&mut self, lsn: Lsn, databases: &[DatabaseListing]) {
-        let min_lsn = self.state.applied_lsn.next();
-        let Some(mut copy) = self.copy.take_if(|copy| copy.target_lsn.is_none() && lsn >= min_lsn)
-        else {
+    pub fn handle_databases(&mut self, source: NodeId, lsn: Lsn, databases: &[DatabaseListing]) {
+        let (changed_after, deadline_tick) = (self.state.applied_lsn, self.get_reply_deadline());
+        let Some(copy) = self.copy.as_mut().filter(|_| lsn > changed_after) else { return };
+        if self.state.copy_plan.is_some() {
+            copy.sources.entry(source).or_insert(deadline_tick);
             return;
-        };
-        let mut deleted_databases: BTreeSet<DatabaseId> =
-            self.state.layout.databases.keys().copied().collect();
-        let changed_after = self.state.applied_lsn;
-        for &DatabaseListing { database, page_count, changed_lsn } in databases {
+        }
+        (copy.sources, copy.timeout_count) = (BTreeMap::from([(source, deadline_tick)]), 0);
+        let catalog = &mut self.state.catalog;
+        let mut deleted_databases =
+            BTreeSet::from_iter(catalog.list_databases().map(|listing| listing.database));
+        let mut plan = CopyPlan { target_lsn: lsn, ..CopyPlan::default() };
+        for &listing in databases {
+            let DatabaseListing { database, page_count, changed_lsn } = listing;
             deleted_databases.remove(&database);
-            self.resize_database(database, page_count, changed_lsn);
+            catalog.update_database(listing);
             if changed_lsn > changed_after {
-                copy.progress.total_page_count += u64::from(page_count);
+                plan.progress.total_page_count += u64::from(page_count);
                 let range = RangeRequest {
                     database,
                     first_page: 0,
@@ -121,27 +138,29 @@ impl GroupPages {
                     changed_after,
                     min_lsn: lsn,
                 };
-                copy.unrequested_ranges.push_back(range);
+                plan.unrequested_ranges.push_back(range);
             }
         }
         deleted_databases.into_iter().for_each(|database| self.remove_database(database));
-        (copy.target_lsn, copy.timeout_count) = (Some(lsn), 0);
-        // The layout is now that of `lsn`, even if applying continues from an older LSN.
+        // The catalog is now that of `lsn`, even if applying continues from an older LSN.
         self.state.complete_lsn = self.state.complete_lsn.max(lsn);
-        self.copy = Some(copy);
-        self.finish_copy_if_complete();
+        self.state.copy_plan = Some(plan);
+        self.continue_copy();
     }
 
     pub fn handle_copy_reply(
         &mut self,
+        source: NodeId,
         request: RangeRequest,
         lsn: Lsn,
         pages: &[(PageNumber, Bytes)],
     ) {
-        let database = request.database;
-        let Some(copy) = &mut self.copy else { return };
+        let (database, deadline_tick) = (request.database, self.get_reply_deadline());
+        let Some((copy, plan)) = self.copy.as_mut().zip(self.state.copy_plan.as_mut()) else {
+            return;
+        };
         let Some(index) =
-            copy.outstanding_requests.iter().position(|outstanding| *outstanding == request)
+            plan.unanswered_requests.iter().position(|entry| entry.request == request)
         else {
             return;
         };
@@ -151,36 +170,79 @@ impl GroupPages {
         }
         // The peer omits the pages that it has truncated since the list's LSN.
         self.state.complete_lsn = self.state.complete_lsn.max(lsn);
-        copy.target_lsn = copy.target_lsn.min(Some(lsn));
-        copy.outstanding_requests.remove(index);
+        plan.target_lsn = plan.target_lsn.min(lsn);
+        plan.unanswered_requests.remove(index);
+        plan.progress.copied_page_count += u64::from(request.page_count);
         copy.timeout_count = 0;
-        copy.progress.copied_page_count += u64::from(request.page_count);
-        copy.deadline_tick =
-            Some(self.context.tick.get() + self.context.options.peer_timeout_ticks);
+        copy.sources.insert(source, deadline_tick);
+        self.context.refund_omitted_pages(request, pages.len());
         for (page_number, page) in pages {
             self.replace_page((database, *page_number), Change::from_page(page));
         }
-        self.finish_copy_if_complete();
+        self.continue_copy();
     }
 
-    /// Once every peer has failed to supply a range, accepts it at an older LSN: the only intact
-    /// copy may be on a former member, whose pages no longer advance.
-    fn switch_source(&self, copy: &mut PageCopy) {
-        copy.timeout_count += 1;
-        if copy.timeout_count > self.peers.len() {
-            let min_lsn = self.state.applied_lsn.next();
-            copy.outstanding_requests.iter_mut().for_each(|request| request.min_lsn = min_lsn);
+    fn get_reply_deadline(&self) -> u64 {
+        self.context.tick.get() + self.context.options.peer_timeout_ticks
+    }
+
+    /// Takes their requests from the sources that have missed their deadline.
+    fn replace_silent_sources(&mut self, copy: &mut PageCopy) {
+        let (tick, next_deadline_tick) = (self.context.tick.get(), self.get_reply_deadline());
+        let plan = &mut self.state.copy_plan;
+        copy.sources.retain(|&source, deadline_tick| {
+            if plan.as_ref().is_some_and(|plan| plan.count_requests(source) == 0) {
+                *deadline_tick = next_deadline_tick;
+            }
+            copy.timeout_count += usize::from(*deadline_tick <= tick);
+            *deadline_tick > tick
+        });
+        for entry in plan.iter_mut().flat_map(|plan| &mut plan.unanswered_requests) {
+            // Once every peer has failed to supply a range, accept it at an older LSN: the only
+            // intact copy may be on a former member, whose pages no longer advance.
+            if entry.source.take_if(|source| !copy.sources.contains_key(source)).is_some()
+                && copy.timeout_count > self.peers.len()
+            {
+                entry.request.min_lsn = self.state.applied_lsn.next();
+            }
         }
-        copy.source = self.find_next_peer(Some(copy.source)).unwrap_or(copy.source);
+        if copy.sources.is_empty() {
+            copy.candidate = self.find_next_peer(Some(copy.candidate)).unwrap_or(copy.candidate);
+            copy.sources.insert(copy.candidate, next_deadline_tick);
+            if self.state.copy_plan.is_none() {
+                copy.next_probe_tick = tick;
+            }
+        }
     }
 
-    fn finish_copy_if_complete(&mut self) {
-        let is_complete = |copy: &mut PageCopy| {
-            copy.unrequested_ranges.is_empty() && copy.outstanding_requests.is_empty()
+    /// Gives each request to the source with the fewest, so faster sources supply more.
+    fn send_copy_requests(&mut self) {
+        let max_page_count =
+            MAX_RANGE_PAGE_COUNT.min(self.context.options.background_pages_per_tick);
+        while self.context.pacer.borrow().has_budget()
+            && !self.context.has_backlog()
+            && let Some((copy, plan)) = self.copy.as_ref().zip(self.state.copy_plan.as_mut())
+            && let Some((request_count, source)) =
+                copy.sources.keys().map(|&source| (plan.count_requests(source), source)).min()
+            && request_count < MAX_OUTSTANDING_REQUEST_COUNT
+            && let Some(request) = plan.assign_request(source, max_page_count)
+        {
+            self.context.pacer.borrow_mut().charge_pages(request.page_count.into());
+            self.send_message(source, PageBody::ReadRange(request));
+        }
+    }
+
+    fn continue_copy(&mut self) {
+        self.has_unflushed_changes = true;
+        let is_complete = |plan: &mut CopyPlan| {
+            plan.unrequested_ranges.is_empty() && plan.unanswered_requests.is_empty()
         };
-        if let Some(target_lsn) = self.copy.take_if(is_complete).and_then(|copy| copy.target_lsn) {
-            self.state.applied_lsn = target_lsn;
-            (self.has_unsynced_changes, self.next_checkpoint_tick) = (true, 0);
+        match self.state.copy_plan.take_if(is_complete) {
+            Some(plan) => {
+                (self.state.applied_lsn, self.copy) = (plan.target_lsn, None);
+                self.checkpoint.is_flush_requested = true;
+            }
+            None => self.send_copy_requests(),
         }
     }
 }

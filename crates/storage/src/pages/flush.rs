@@ -1,83 +1,120 @@
-//! Moves buffered changes into the page files, so that the buffers stay within their memory.
+//! Writes buffered changes as a new run, so that the buffers stay within their memory.
 
 use std::io;
+use std::sync::Arc;
 
-use celldb_protocol::PAGE_SIZE;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use celldb_protocol::{Lsn, PAGE_SIZE};
+use futures_util::{StreamExt, stream};
 
 use super::PageService;
-use super::change::Change;
+use super::buffer::Changes;
+use super::change::PageKey;
 use super::device::Cause;
-use super::group::GroupPages;
-use super::layout::get_slot_offset;
+use super::group::{GroupPages, SharedGroup};
+use super::store::{EncodedTable, MAX_RECORD_COUNT, Table, TableBuilder};
 
-const CONCURRENT_PAGE_COUNT: usize = 32;
 const MAX_FLUSH_COUNT: usize = 2;
+/// Compression limits a bulk load or a copy, so one flush uses several threads.
+const CONCURRENT_TABLE_COUNT: usize = 4;
 
 impl PageService {
     /// Returns whether changes arrive faster than they are written. The caller should then pass on
     /// only the records for which a fetch waits.
     pub fn has_backlog(&self) -> bool {
-        self.count_buffered_bytes() > self.context.options.memory_bytes / 2
+        self.context.has_backlog()
     }
 
-    pub(super) fn count_buffered_bytes(&self) -> usize {
-        self.list_groups().map(|group| group.buffer.get_memory_bytes()).sum()
-    }
-
-    /// Flushes the largest buffer if all together are large, and gives the cache what they leave.
+    /// Flushes the largest buffer if all together are large, and gives the cache the memory that
+    /// buffers and indexes leave.
     pub(super) fn balance_memory(&mut self) {
-        let memory_bytes = self.context.options.memory_bytes;
-        let buffered_bytes = self.count_buffered_bytes();
-        let cache_bytes = memory_bytes - buffered_bytes.min(memory_bytes / 2);
-        self.context.cache.borrow_mut().set_capacity(cache_bytes);
-        if buffered_bytes > memory_bytes / 4
-            && self.list_groups().filter(|group| group.buffer.is_flushing()).count()
-                < MAX_FLUSH_COUNT
-            && let Some(group) = (self.groups.values())
-                .filter(|group| !group.borrow().buffer.is_flushing())
-                .max_by_key(|group| group.borrow().buffer.get_active_bytes())
-            && group.borrow().buffer.get_active_bytes() > 0
+        let context = &self.context;
+        let memory_bytes = context.options.memory_bytes;
+        let buffered_bytes = self.list_groups().map(|group| group.buffer.get_memory_bytes()).sum();
+        context.buffered_bytes.set(buffered_bytes);
+        let unused_bytes =
+            memory_bytes.saturating_sub(buffered_bytes + context.indexes.get_memory_bytes());
+        context.cache.borrow_mut().set_capacity(unused_bytes.max(memory_bytes / 8));
+        if buffered_bytes <= memory_bytes / 4
+            || self.list_groups().filter(|group| group.buffer.is_flushing()).count()
+                >= MAX_FLUSH_COUNT
         {
-            let flush = group.borrow_mut().start_flush();
-            group.borrow().spawn_task(async |_| flush.await);
+            return;
+        }
+        let active_bytes: usize =
+            self.list_groups().map(|group| group.buffer.get_active_bytes()).sum();
+        let groups = self.groups.values().map(|group| group.borrow_mut());
+        if active_bytes > memory_bytes / 4
+            && let Some(mut group) = groups.max_by_key(|group| group.buffer.get_active_bytes())
+            && !group.buffer.is_flushing()
+            && !group.store.has_backlog(context.options.table_bytes)
+        {
+            let flush = group.start_flush();
+            group.spawn_task(async |_| flush.await);
         }
     }
 }
 
 impl GroupPages {
-    /// Freezes the buffer. The result writes its pages in place.
+    /// Freezes the buffer and notes the state. The result adds both to the store.
     pub fn start_flush(&mut self) -> impl Future<Output = io::Result<()>> + use<> {
-        let changes = self.buffer.start_flush();
-        let layout = &self.state.layout;
-        let slots = changes.keys().filter_map(|key| Some((layout.find_slot(key.0, key.1)?, *key)));
-        let mut slots: Vec<_> = slots.collect();
-        slots.sort_unstable();
-        // A direct write that extends a file excludes all reads of it.
-        let extension = self.extend_file();
-        let (group, context, file) = (self.share(), self.context.clone(), self.file.clone());
+        let (changes, state) = (self.buffer.start_flush(), Arc::new(self.state.clone()));
+        self.has_unflushed_changes = false;
+        let (group, context) = (self.share(), self.context.clone());
         async move {
-            extension?;
-            let write_page = async |(slot, key)| {
-                let (offset, device) = (get_slot_offset(slot), &context.device);
-                let mut change = Change::default();
-                if !changes[&key].is_image() {
-                    let range = offset..offset + PAGE_SIZE as u64;
-                    let page = device.read_range(&file, range, Cause::Flush.into()).await?;
-                    change = Change::from_page(&page);
-                }
-                change.add_change(&changes[&key]);
-                device.write_bytes(&file, offset, &*change.into_page(), Cause::Flush).await
+            let write_chunk = async |keys: Vec<PageKey>| {
+                let (changes, max_lsn) = (changes.clone(), state.get_max_lsn());
+                write_table(&group, Cause::Flush, move || encode_table(&changes, &keys, max_lsn))
+                    .await
             };
-            let slots = stream::iter(slots).map(Ok);
-            slots.try_for_each_concurrent(CONCURRENT_PAGE_COUNT, write_page).await?;
-            group.borrow_mut().buffer.finish_flush();
+            let mut keys = Vec::from_iter(changes.keys().copied());
+            keys.retain(|key| state.catalog.has_page(*key));
+            keys.sort_unstable();
+            let chunks = stream::iter(split_keys(&keys, &changes, context.options.table_bytes));
+            let results: Vec<_> =
+                chunks.map(write_chunk).buffered(CONCURRENT_TABLE_COUNT).collect().await;
+            let tables =
+                results.into_iter().filter_map(Result::transpose).collect::<io::Result<_>>()?;
+            let mut group = group.borrow_mut();
+            group.store.add_run(tables, state);
+            group.buffer.finish_flush();
             Ok(())
         }
     }
+}
 
-    fn extend_file(&self) -> io::Result<()> {
-        let length = self.state.layout.get_file_length();
-        if self.file.get_length()? < length { self.file.set_length(length) } else { Ok(()) }
-    }
+/// Runs `encode` as a job, and writes its result to a free extent.
+pub async fn write_table(
+    group: &SharedGroup,
+    cause: Cause,
+    encode: impl FnOnce() -> Option<EncodedTable> + Send + 'static,
+) -> io::Result<Option<Arc<Table>>> {
+    let (context, file) =
+        (group.borrow().context.clone(), group.borrow().store.files.tables.clone());
+    let Some(encoded) = context.device.run_blocking(|| Ok(encode())).await? else {
+        return Ok(None);
+    };
+    let (table, bytes) = group.borrow_mut().store.allocate_table(encoded, &context.indexes)?;
+    context.device.write_bytes(&file, table.offset, &bytes, cause).await?;
+    group.borrow_mut().compaction.last_write_tick = context.tick.get();
+    Ok(Some(table))
+}
+
+/// Splits `keys` into the keys of tables of about `table_bytes`.
+fn split_keys(keys: &[PageKey], changes: &Changes, table_bytes: u64) -> Vec<Vec<PageKey>> {
+    let mut byte_count = 0;
+    let chunks = keys.split_inclusive(|key| {
+        byte_count += changes[key].get_memory_bytes().min(PAGE_SIZE / 2) as u64;
+        let is_full = byte_count >= table_bytes;
+        if is_full {
+            byte_count = 0;
+        }
+        is_full
+    });
+    chunks.flat_map(|keys| keys.chunks(MAX_RECORD_COUNT)).map(<[_]>::to_vec).collect()
+}
+
+fn encode_table(changes: &Changes, keys: &[PageKey], max_lsn: Lsn) -> Option<EncodedTable> {
+    let mut builder = TableBuilder::new(max_lsn);
+    keys.iter().for_each(|key| builder.add_change(*key, &changes[key]));
+    builder.finish()
 }

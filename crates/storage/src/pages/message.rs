@@ -7,6 +7,8 @@ use bytes::Bytes;
 use celldb_protocol::{DatabaseId, GroupId, Lsn, PageNumber};
 use serde::{Deserialize, Serialize};
 
+use super::state::DatabaseListing;
+
 /// The most pages in one [`RangeRequest`]: 256 KiB, which delays a fetch behind it very little.
 pub const MAX_RANGE_PAGE_COUNT: u32 = 64;
 
@@ -32,13 +34,6 @@ pub enum PageBody {
         lsn: Lsn,
         pages: Vec<(PageNumber, Bytes)>,
     },
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct DatabaseListing {
-    pub database: DatabaseId,
-    pub page_count: u32,
-    pub changed_lsn: Lsn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

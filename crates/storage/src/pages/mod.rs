@@ -4,29 +4,34 @@
 //! awaits [`PageJob`]s. The order of commands and of job completions determines everything.
 //!
 //! - **PAGE-1** Every byte of a page either has its value at `applied_lsn`, or is overwritten by a
-//!   later committed record. Pages may thus be written in place, torn, and ahead of the checkpoint:
-//!   replaying every record after the checkpoint mends them.
+//!   later committed record. Pages may thus be ahead of `applied_lsn`, as after a copy: replaying
+//!   every later record makes them current.
 //! - **PAGE-2** A page is served only if its checksum is valid and its LSN is at most
 //!   `applied_lsn`. By PAGE-1 it is then the version at `applied_lsn`.
-//! - **PAGE-3** An extent is reused only after a checkpoint that does not refer to it.
+//! - **PAGE-3** An extent is reused only once neither a manifest nor a read refers to it.
 
+mod apply;
 mod buffer;
 mod cache;
 mod change;
 mod checkpoint;
 mod command;
+mod compaction;
 mod context;
 mod copy;
 mod device;
 mod files;
 mod flush;
 mod group;
-mod layout;
+mod inspection;
 mod message;
+mod pacer;
 mod read;
 mod repair;
 mod request;
 mod scrub;
+mod state;
+mod store;
 
 use std::cell::Ref;
 use std::collections::BTreeMap;
@@ -44,9 +49,10 @@ pub use self::command::{
 };
 use self::context::Context;
 pub use self::device::{Direction, PageJob, Transfer};
-pub use self::files::PageInspection;
 use self::group::{GroupPages, SharedGroup};
+pub use self::inspection::PageInspection;
 use self::message::{PageBody, PageMessage};
+pub use self::pacer::ForegroundWork;
 use self::request::Request;
 use crate::{Disk, StorageError};
 
@@ -56,6 +62,9 @@ pub struct PageService {
     context: Rc<Context>,
     executor: LocalPool,
     next_checkpoint_tick: u64,
+    next_scrub_tick: u64,
+    copy_count: u64,
+    merge_step_count: u64,
     has_failed: bool,
 }
 
@@ -71,6 +80,9 @@ impl PageService {
             context: Rc::new(Context::new(options, executor.spawner())),
             executor,
             next_checkpoint_tick: 0,
+            next_scrub_tick: 0,
+            copy_count: 0,
+            merge_step_count: 0,
             has_failed: false,
         })
     }
@@ -89,7 +101,8 @@ impl PageService {
     ) -> Result<(), StorageError> {
         self.run_unless_failed(|service| {
             service.run_tasks()?;
-            service.start_requested_checkpoint()?;
+            service.groups.values().for_each(|group| group.borrow_mut().advance_checkpoint());
+            service.start_merge_step();
             service.balance_memory();
             Ok(service.run_tasks()?)
         })?;
@@ -124,10 +137,13 @@ impl PageService {
             PageCommand::Apply { group, records } => {
                 self.update_group(group, |pages| pages.apply_records(records));
             }
-            PageCommand::StartCopy { group, source } => self.update_group(group, |pages| {
-                pages.reported_progress = None;
-                pages.start_copy(source);
-            }),
+            PageCommand::StartCopy { group, source } => {
+                self.copy_count += 1;
+                self.update_group(group, |pages| {
+                    pages.reported_progress = None;
+                    pages.start_copy(source, self.copy_count);
+                });
+            }
             PageCommand::Fetch { token, group, database, pages, min_lsn } => {
                 let request = Request::Fetch { token, database, pages };
                 match self.groups.get(&group) {
@@ -142,6 +158,9 @@ impl PageService {
                 Ok(message) => self.handle_peer_message(from, message),
                 Err(error) => tracing::warn!(%from, %error, "ignored a page service message"),
             },
+            PageCommand::ReportLatency(work, latency) => {
+                self.context.pacer.borrow_mut().record_latency(work, latency)
+            }
             PageCommand::Tick => self.handle_tick(),
         }
         Ok(())
@@ -149,9 +168,7 @@ impl PageService {
 
     fn add_group(&mut self, group: GroupId, peers: Vec<NodeId>) -> Result<(), StorageError> {
         if let Entry::Vacant(entry) = self.groups.entry(group) {
-            let (manifest, file) = files::load_group_files(&*self.disk, group)?;
-            file.enable_direct_io();
-            entry.insert(GroupPages::create_shared(self.context.clone(), manifest, file));
+            entry.insert(GroupPages::load(self.context.clone(), &self.disk, group)?);
         }
         self.update_group(group, |pages| (pages.peers, pages.reported_progress) = (peers, None));
         Ok(())
@@ -189,25 +206,34 @@ impl PageService {
             PageBody::ReadRange(request) => {
                 pages.submit_request(Request::ReadRange { from, request }, request.min_lsn);
             }
-            PageBody::Databases { lsn, databases } => pages.handle_databases(lsn, &databases),
+            PageBody::Databases { lsn, databases } => pages.handle_databases(from, lsn, &databases),
             PageBody::Range { request, lsn, pages: range } => {
                 pages.handle_repair_reply(request, &range);
-                pages.handle_copy_reply(request, lsn, &range);
+                pages.handle_copy_reply(from, request, lsn, &range);
             }
         });
     }
 
     fn handle_tick(&mut self) {
         self.context.tick.update(|tick| tick + 1);
-        self.context.device.remove_expired_transfers(self.context.tick.get());
-        self.advance_scrub();
-        let mut copy_page_budget = self.context.options.copy_pages_per_tick;
-        for &group in self.groups.keys() {
+        let tick = self.context.tick.get();
+        self.context.device.remove_expired_transfers(tick);
+        self.context.pacer.borrow_mut().start_tick(tick);
+        // The budget goes to the peers' copies, in rotation, and then to this node's, in order.
+        let mut groups = Vec::from_iter(self.groups.keys().copied());
+        groups.rotate_left(tick as usize % self.groups.len().max(1));
+        groups.sort_by_cached_key(|group| {
+            self.groups[group].borrow().copy.as_ref().map(|copy| copy.sequence)
+        });
+        for group in groups {
             self.update_group(group, |pages| {
+                pages.apply_queued_records();
                 pages.advance_repairs();
-                pages.advance_copy(&mut copy_page_budget);
+                pages.advance_copy();
             });
         }
-        self.request_checkpoint();
+        self.advance_scrub();
+        self.plan_compaction();
+        self.request_checkpoints();
     }
 }

@@ -1,29 +1,48 @@
-//! Assembles verified pages from the cache, the write buffer and the file.
+//! Assembles verified pages from the cache, the write buffer and the store.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use celldb_protocol::page::{get_page_lsn, verify_page};
-use celldb_protocol::{Lsn, PAGE_SIZE, PageNumber};
+use celldb_protocol::{Lsn, PageNumber};
 
 use super::cache::Reservation;
 use super::change::{Change, PageKey};
 use super::device::{Cause, ReadError, Requester};
 use super::group::{GroupPages, SharedGroup};
-use super::layout::get_slot_offset;
+use super::store::{Locator, RecordBatch};
+
+/// More records are decoded in a job, so that they do not delay other fetches.
+const MAX_INLINE_RECORD_COUNT: usize = 32;
+/// A fetch that needs this many records for a page stores the result as a new image.
+const MIN_REWRITTEN_RECORD_COUNT: usize = 3;
 
 /// Pages of one database, as of `lsn`.
 pub struct PageSet {
     pub lsn: Lsn,
     pub page_count: u32,
-    /// `None` for a page at or past `page_count`.
+    /// `None` for a page that is at or past `page_count`, or has not changed.
     pub pages: Vec<Option<Bytes>>,
 }
 
 enum PageSource {
-    Absent,
+    Omitted,
     Cached(Bytes),
-    Buffered(Change),
-    /// The stored page with a patch on top.
-    Stored(Change, Option<Reservation>),
+    Assembled {
+        /// Indexes in the batch.
+        records: Range<usize>,
+        /// The buffered change, and then its sum with `records`.
+        change: Change,
+        reservation: Option<Reservation>,
+    },
+}
+
+/// Where some pages are at one `applied_lsn`.
+struct ReadPlan {
+    lsn: Lsn,
+    page_count: u32,
+    sources: Vec<(PageKey, PageSource)>,
+    batch: RecordBatch,
 }
 
 /// Returns the LSN of the version of the page that `bytes` is, if it is intact.
@@ -38,78 +57,122 @@ pub async fn read_pages(
     page_numbers: &[PageNumber],
     requester: Requester,
 ) -> Option<PageSet> {
-    let database = requester.database;
-    let keys = page_numbers.iter().map(|&page_number| (database, page_number));
-    let (context, file, lsn, page_count, sources, ranges) = {
-        let group = Some(group.borrow()).filter(|group| group.is_readable())?;
-        let sources: Vec<_> = keys.clone().map(|key| group.find_source(key, requester)).collect();
-        let stored_keys = keys
-            .clone()
-            .zip(&sources)
-            .filter(|(_, source)| matches!(source, PageSource::Stored(..)));
-        let ranges: Vec<_> = stored_keys
-            .filter_map(|(key, _)| group.state.layout.find_slot(key.0, key.1).map(get_slot_offset))
-            .map(|offset| offset..offset + PAGE_SIZE as u64)
-            .collect();
-        let page_count = group.state.layout.get_page_count(database);
-        let (context, file) = (group.context.clone(), group.file.clone());
-        (context, file, group.state.applied_lsn, page_count, sources, ranges)
-    };
-    if requester.cause == Cause::Fetch {
-        context.miss_counter.increment(ranges.len() as u64);
-        context.hit_counter.increment((sources.len() - ranges.len()) as u64);
-    }
-    let mut results = context.device.read_ranges(&file, &ranges, requester).await.into_iter();
+    read_changed_pages(group, page_numbers, Lsn::ZERO, requester).await
+}
 
-    let mut group = group.borrow_mut();
-    let (mut pages, mut is_current) = (Vec::with_capacity(sources.len()), true);
-    for (key, source) in keys.zip(sources) {
-        let page = match source {
-            PageSource::Absent => {
-                pages.push(None);
-                continue;
-            }
-            PageSource::Cached(page) => Some(page),
-            PageSource::Buffered(image) => group.verify_page(key, image, lsn),
-            PageSource::Stored(patch, reservation) => {
-                let mut image = match results.next()? {
-                    Ok(bytes) => Change::from_page(&bytes),
-                    Err(ReadError::Expired) => return None,
-                    Err(error) => {
-                        tracing::warn!(group = %group.state.group, "{error}");
-                        Change::default()
-                    }
-                };
-                image.add_change(&patch);
-                let page = group.verify_page(key, image, lsn);
-                if let Some((page, reservation)) = page.as_ref().zip(reservation) {
-                    let mut cache = context.cache.borrow_mut();
-                    cache.insert_page(group.state.group, key, reservation, page);
-                }
-                page
-            }
-        };
-        is_current &= page.is_some();
-        pages.push(page);
+/// Like [`read_pages`], but skips pages that are known not to have changed after `changed_after`.
+pub async fn read_changed_pages(
+    group: &SharedGroup,
+    page_numbers: &[PageNumber],
+    changed_after: Lsn,
+    requester: Requester,
+) -> Option<PageSet> {
+    let (context, files) = (group.borrow().context.clone(), group.borrow().store.files.clone());
+    let keys = page_numbers.iter().map(|&page_number| (requester.database, page_number));
+    let mut locator = Locator::new(&context.indexes);
+    let mut plan = loop {
+        let plan =
+            group.borrow().plan_read(keys.clone(), changed_after, requester, &mut locator)?;
+        if locator.is_complete() {
+            break plan;
+        }
+        tolerate_damage(locator.load_missing_indexes(&context.device, &files, requester).await)?;
+    };
+    tolerate_damage(plan.batch.read_records(&context.device, &files, requester).await)?;
+    let plan = if plan.batch.get_record_count() > MAX_INLINE_RECORD_COUNT {
+        context.device.run_blocking(|| Ok(plan.decode_records())).await.ok()?
+    } else {
+        plan.decode_records()
+    };
+    group.borrow_mut().finish_read(plan, requester.cause)
+}
+
+/// What cannot be read fails verification later, and is repaired.
+fn tolerate_damage(result: Result<(), ReadError>) -> Option<()> {
+    match result {
+        Err(ReadError::Expired) => return None,
+        Err(error) => tracing::warn!("{error}"),
+        Ok(()) => {}
     }
-    is_current.then_some(PageSet { lsn, page_count, pages })
+    Some(())
+}
+
+impl ReadPlan {
+    fn decode_records(mut self) -> ReadPlan {
+        let batch = std::mem::take(&mut self.batch);
+        for (_, source) in &mut self.sources {
+            if let PageSource::Assembled { records, change, .. } = source
+                && !change.is_image()
+            {
+                let patch = std::mem::replace(change, batch.decode_change(records.clone()));
+                change.add_change(&patch);
+            }
+        }
+        self
+    }
 }
 
 impl GroupPages {
-    fn find_source(&self, key: PageKey, requester: Requester) -> PageSource {
-        if key.1 >= self.state.layout.get_page_count(key.0) {
-            return PageSource::Absent;
+    fn plan_read(
+        &self,
+        keys: impl Iterator<Item = PageKey>,
+        changed_after: Lsn,
+        requester: Requester,
+        locator: &mut Locator<'_>,
+    ) -> Option<ReadPlan> {
+        if !self.is_readable() {
+            return None;
         }
+        let page_count = self.state.catalog.get_page_count(requester.database);
         // Other readers would displace useful pages, and scrubbing must reach the disk.
         let mut cache = (requester.cause == Cause::Fetch).then(|| self.context.cache.borrow_mut());
-        if let Some(page) = cache.as_mut().and_then(|cache| cache.get_page(self.state.group, key)) {
-            return PageSource::Cached(page);
+        let mut batch = RecordBatch::default();
+        let mut find_source = |key: PageKey| {
+            if key.1 >= page_count
+                || (changed_after > Lsn::ZERO
+                    && !self.buffer.has_change(key)
+                    && !locator.may_have_changed(&self.store, key, changed_after))
+            {
+                return PageSource::Omitted;
+            }
+            if let Some(page) = cache.as_mut().and_then(|cache| cache.get_page(self.id, key)) {
+                return PageSource::Cached(page);
+            }
+            let change = self.buffer.get_change(key);
+            if change.is_image() {
+                return PageSource::Assembled { records: 0..0, change, reservation: None };
+            }
+            let records = locator.locate_page(&self.store, key, &mut batch);
+            let reservation = cache.as_mut().map(|cache| cache.reserve_page(self.id, key));
+            PageSource::Assembled { records, change, reservation }
+        };
+        let sources = keys.map(|key| (key, find_source(key))).collect();
+        Some(ReadPlan { lsn: self.state.applied_lsn, page_count, sources, batch })
+    }
+
+    fn finish_read(&mut self, plan: ReadPlan, cause: Cause) -> Option<PageSet> {
+        let ReadPlan { lsn, page_count, sources, .. } = plan;
+        let (mut pages, mut is_current, mut miss_count) = (Vec::new(), true, 0);
+        for (key, source) in sources {
+            pages.push(match source {
+                PageSource::Omitted => None,
+                PageSource::Cached(page) => Some(page),
+                PageSource::Assembled { records, change, reservation } => {
+                    let page = self.verify_page(key, change, lsn);
+                    is_current &= page.is_some();
+                    miss_count += u64::from(!records.is_empty());
+                    if let Some((page, reservation)) = page.as_ref().zip(reservation) {
+                        self.keep_fetched_page(key, page, reservation, records.len());
+                    }
+                    page
+                }
+            });
         }
-        let change = self.buffer.get_change(key);
-        if change.is_image() {
-            return PageSource::Buffered(change);
+        if cause == Cause::Fetch {
+            self.context.miss_counter.increment(miss_count);
+            self.context.hit_counter.increment(pages.len() as u64 - miss_count);
         }
-        PageSource::Stored(change, cache.map(|mut cache| cache.reserve_page(self.state.group, key)))
+        is_current.then_some(PageSet { lsn, page_count, pages })
     }
 
     /// Returns `image` if it is the page's version at `lsn`.
@@ -119,8 +182,22 @@ impl GroupPages {
             self.start_repair(key);
             return None;
         };
-        // After a restart, replay mends torn pages without help.
+        // Replay mends a page that was ahead of it without help.
         self.repairs.remove(&key);
         (version <= lsn).then(|| page.into())
+    }
+
+    fn keep_fetched_page(
+        &mut self,
+        key: PageKey,
+        page: &Bytes,
+        reservation: Reservation,
+        record_count: usize,
+    ) {
+        let is_current =
+            self.context.cache.borrow_mut().insert_page(self.id, key, reservation, page);
+        if is_current && record_count >= MIN_REWRITTEN_RECORD_COUNT && !self.context.has_backlog() {
+            self.replace_page(key, Change::from_page(page));
+        }
     }
 }

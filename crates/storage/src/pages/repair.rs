@@ -71,14 +71,14 @@ impl GroupPages {
     /// Returns whether the repair has ended.
     fn advance_repair(&mut self, key: PageKey, repair: &mut PageRepair) -> bool {
         let (database, page_number) = key;
-        if page_number >= self.state.layout.get_page_count(database) {
+        if !self.state.catalog.has_page(key) {
             return true;
         }
         if let Some((page, _)) = repair.reply.take_if(|(_, lsn)| *lsn <= self.state.applied_lsn) {
             let mut image = Change::from_page(&page);
             image.add_change(&repair.change);
             self.replace_page(key, image);
-            let group = self.state.group;
+            let group = self.id;
             tracing::warn!(%group, %database, page_number, "repaired a page from a peer");
             return true;
         }

@@ -7,8 +7,8 @@ use celldb_protocol::{DatabaseId, Lsn, NodeId, PageNumber};
 use super::command::FetchToken;
 use super::device::{Cause, Requester};
 use super::group::{GroupPages, SharedGroup};
-use super::message::{DatabaseListing, MAX_RANGE_PAGE_COUNT, PageBody, RangeRequest};
-use super::read::{PageSet, read_pages};
+use super::message::{MAX_RANGE_PAGE_COUNT, PageBody, RangeRequest};
+use super::read::{PageSet, read_changed_pages, read_pages};
 use super::{Context, PageEvent};
 
 /// Per group. A replica with more waiting requests lags, and its callers should use another.
@@ -16,6 +16,7 @@ const MAX_WAITING_REQUEST_COUNT: usize = 1024;
 /// Bounds the memory for one reply, at 16 MiB.
 const MAX_FETCH_PAGE_COUNT: usize = 4096;
 
+#[derive(PartialEq)]
 pub enum Request {
     Fetch { token: FetchToken, database: DatabaseId, pages: Vec<PageNumber> },
     ListDatabases { from: NodeId },
@@ -50,9 +51,11 @@ impl GroupPages {
         let deadline_tick = self.context.tick.get() + self.context.options.request_timeout_ticks;
         if !self.is_readable() || request.is_oversized() {
             request.refuse(&self.context);
-        } else if min_lsn <= self.state.applied_lsn {
+        } else if self.can_serve(&request, min_lsn) {
             self.serve_request(request, deadline_tick);
-        } else if self.waiting_requests.len() < MAX_WAITING_REQUEST_COUNT {
+        } else if self.waiting_requests.len() < MAX_WAITING_REQUEST_COUNT
+            && !self.is_repetition(&request)
+        {
             self.waiting_requests.push(WaitingRequest { request, min_lsn, deadline_tick });
         } else {
             request.refuse(&self.context);
@@ -62,7 +65,7 @@ impl GroupPages {
     /// Serves the requests that have become possible, and refuses those past their deadline.
     pub fn resume_requests(&mut self) {
         for waiting in std::mem::take(&mut self.waiting_requests) {
-            if self.is_readable() && waiting.min_lsn <= self.state.applied_lsn {
+            if self.is_readable() && self.can_serve(&waiting.request, waiting.min_lsn) {
                 self.serve_request(waiting.request, waiting.deadline_tick);
             } else if waiting.deadline_tick <= self.context.tick.get() {
                 waiting.request.refuse(&self.context);
@@ -77,6 +80,18 @@ impl GroupPages {
         }
     }
 
+    /// The requests of copies are paced, unlike those of repairs, which are for one page.
+    fn can_serve(&self, request: &Request, min_lsn: Lsn) -> bool {
+        let is_paced =
+            matches!(request, Request::ReadRange { request, .. } if request.page_count > 1);
+        min_lsn <= self.state.applied_lsn && (!is_paced || self.context.pacer.borrow().has_budget())
+    }
+
+    fn is_repetition(&self, request: &Request) -> bool {
+        !matches!(request, Request::Fetch { .. })
+            && self.waiting_requests.iter().any(|waiting| waiting.request == *request)
+    }
+
     fn serve_request(&self, request: Request, deadline_tick: u64) {
         match request {
             Request::Fetch { token, database, pages } => self.spawn_read(async move |group| {
@@ -85,36 +100,33 @@ impl GroupPages {
                     .map(|PageSet { page_count, pages, .. }| FetchedPages { page_count, pages });
                 group.borrow().context.emit_event(PageEvent::Fetched { token, pages });
             }),
-            Request::ListDatabases { from } => self.send_databases(from),
-            Request::ReadRange { from, request } => self.spawn_read(async move |group| {
-                if let Some(body) = read_range(group, request, deadline_tick).await {
-                    group.borrow().send_message(from, body);
-                }
-            }),
+            Request::ListDatabases { from } => {
+                let databases = self.state.catalog.list_databases().collect();
+                self.send_message(
+                    from,
+                    PageBody::Databases { lsn: self.state.applied_lsn, databases },
+                );
+            }
+            Request::ReadRange { from, request } => {
+                self.context.pacer.borrow_mut().charge_pages(request.page_count.into());
+                self.spawn_read(async move |group| {
+                    if let Some(body) = read_range(group, request, deadline_tick).await {
+                        group.borrow().send_message(from, body);
+                    }
+                });
+            }
         }
-    }
-
-    fn send_databases(&self, to: NodeId) {
-        let databases =
-            self.state.layout.databases.iter().map(|(&database, layout)| DatabaseListing {
-                database,
-                page_count: layout.page_count,
-                changed_lsn: layout.changed_lsn,
-            });
-        let body =
-            PageBody::Databases { lsn: self.state.applied_lsn, databases: databases.collect() };
-        self.send_message(to, body);
     }
 }
 
 async fn read_database(group: &SharedGroup, database: DatabaseId) {
-    let expected_page_count = group.borrow().state.layout.get_page_count(database);
+    let expected_page_count = group.borrow().state.catalog.get_page_count(database);
     let requester = Requester { database, ..Cause::Fetch.into() };
     let result = read_pages(group, &Vec::from_iter(0..expected_page_count), requester).await;
     let mut group = group.borrow_mut();
     match result.filter(|result| result.page_count == expected_page_count) {
         Some(PageSet { lsn, pages, .. }) => group.context.emit_event(PageEvent::Database {
-            group: group.state.group,
+            group: group.id,
             database,
             lsn,
             pages: pages.into_iter().flatten().collect(),
@@ -131,10 +143,13 @@ async fn read_range(
     let RangeRequest { database, first_page, page_count, changed_after, .. } = request;
     let page_numbers = Vec::from_iter(first_page..first_page.saturating_add(page_count));
     let requester = Requester { cause: Cause::Copy, database, deadline_tick };
-    let PageSet { lsn, pages, .. } = read_pages(group, &page_numbers, requester).await?;
+    let PageSet { lsn, pages, .. } =
+        read_changed_pages(group, &page_numbers, changed_after, requester).await?;
     let is_changed =
         |page: &Bytes| page.as_array().is_some_and(|page| get_page_lsn(page) > changed_after);
-    let pages = (page_numbers.into_iter().zip(pages))
-        .filter_map(|(page_number, page)| Some((page_number, page.filter(is_changed)?)));
-    Some(PageBody::Range { request, lsn, pages: pages.collect() })
+    let pages: Vec<_> = (page_numbers.into_iter().zip(pages))
+        .filter_map(|(page_number, page)| Some((page_number, page.filter(is_changed)?)))
+        .collect();
+    group.borrow().context.refund_omitted_pages(request, pages.len());
+    Some(PageBody::Range { request, lsn, pages })
 }

@@ -1,61 +1,76 @@
 //! Reads every page in turn, so that damage is repaired before a second copy fails.
-
-use std::ops::Range;
+//!
+//! The cursor is in the manifest, so frequent restarts do not keep the last pages from being read.
 
 use celldb_protocol::{DatabaseId, PageNumber};
 
 use super::PageService;
+use super::change::PageKey;
 use super::device::{Cause, Requester};
 use super::group::{GroupPages, SharedGroup};
 use super::read::read_pages;
 
-/// Damage is most likely after a restart, so the first pass is this many times faster.
-const FIRST_PASS_RATE_FACTOR: u32 = 4;
+/// Damage is most likely after a restart, so the first pass may be this many times faster.
+const FIRST_PASS_RATE_FACTOR: u64 = 16;
+/// A group without other changes stores its cursor after this many pages.
+const PAGES_PER_CHECKPOINT: u64 = 1 << 16;
 
 #[derive(Default)]
 pub struct ScrubState {
     /// When the next pass may start; `None` during the first pass.
     next_pass_tick: Option<u64>,
+    /// A pass goes from here to the last page, and then from the first page to here.
+    start_key: PageKey,
+    has_wrapped: bool,
     is_reading: bool,
-    database: DatabaseId,
-    page_number: PageNumber,
+    unsaved_page_count: u64,
 }
 
 impl ScrubState {
+    pub fn new(start_key: PageKey) -> ScrubState {
+        ScrubState { start_key, ..ScrubState::default() }
+    }
+
     pub fn has_finished_first_pass(&self) -> bool {
         self.next_pass_tick.is_some()
     }
 }
 
 impl PageService {
-    /// Continues with the group whose pass has been due the longest.
+    /// Continues with the group whose pass has been due the longest, if copies have left budget.
     pub(super) fn advance_scrub(&mut self) {
-        if self.list_groups().any(|group| group.scrub.is_reading) {
+        let tick = self.context.tick.get();
+        if !self.context.pacer.borrow().has_budget()
+            || self.list_groups().any(|group| group.scrub.is_reading)
+        {
             return;
         }
         let due_groups = self.groups.values().map(|group| group.borrow_mut()).filter(|group| {
-            group.scrub.next_pass_tick <= Some(self.context.tick.get())
+            group.scrub.next_pass_tick <= Some(tick)
                 && group.is_readable()
                 && group.has_repair_capacity()
         });
-        if let Some(mut group) = due_groups.min_by_key(|group| group.scrub.next_pass_tick) {
-            let factor =
-                if group.scrub.has_finished_first_pass() { 1 } else { FIRST_PASS_RATE_FACTOR };
-            let page_budget = self.context.options.scrub_pages_per_tick * factor;
+        if let Some(mut group) = due_groups.min_by_key(|group| group.scrub.next_pass_tick)
+            && (!group.scrub.has_finished_first_pass() || self.next_scrub_tick <= tick)
+        {
+            // Few large reads cost the device less than many small ones.
+            self.next_scrub_tick = tick + FIRST_PASS_RATE_FACTOR;
+            let page_count =
+                self.context.options.scrub_pages_per_tick * FIRST_PASS_RATE_FACTOR as usize;
             group.scrub.is_reading = true;
-            group.spawn_read(async move |group| scrub_pages(group, page_budget).await);
+            group.spawn_read(async move |group| scrub_pages(group, page_count).await);
         }
     }
 }
 
-async fn scrub_pages(group: &SharedGroup, mut page_budget: u32) {
-    while page_budget > 0 {
-        let Some((database, range)) = group.borrow_mut().advance_scrub_cursor(page_budget) else {
+async fn scrub_pages(group: &SharedGroup, mut page_count: usize) {
+    while page_count > 0 && group.borrow().has_repair_capacity() {
+        let Some((database, page_numbers)) = group.borrow_mut().advance_scrub_cursor(page_count)
+        else {
             break;
         };
-        page_budget -= range.end - range.start;
-        let requester = Requester { database, ..Cause::Scrub.into() };
-        read_pages(group, &Vec::from_iter(range), requester).await;
+        page_count -= page_numbers.len();
+        read_pages(group, &page_numbers, Requester { database, ..Cause::Scrub.into() }).await;
     }
     group.borrow_mut().scrub.is_reading = false;
 }
@@ -64,22 +79,33 @@ impl GroupPages {
     /// Returns the next pages of the pass, or ends it.
     fn advance_scrub_cursor(
         &mut self,
-        max_page_count: u32,
-    ) -> Option<(DatabaseId, Range<PageNumber>)> {
-        let cursor = &self.scrub;
-        let mut databases = self.state.layout.databases.range(cursor.database..);
-        let next_range = databases.find_map(|(&database, layout)| {
-            let start = if database == cursor.database { cursor.page_number } else { 0 };
-            let end = layout.page_count.min(start.saturating_add(max_page_count));
-            (start < end).then_some((database, start..end))
-        });
-        if let Some((database, range)) = &next_range {
-            (self.scrub.database, self.scrub.page_number) = (*database, range.end);
-        } else {
-            let next_pass_tick = self.context.tick.get() + self.context.options.scrub_pause_ticks;
-            self.scrub =
-                ScrubState { next_pass_tick: Some(next_pass_tick), ..ScrubState::default() };
+        max_page_count: usize,
+    ) -> Option<(DatabaseId, Vec<PageNumber>)> {
+        let (scrub, state) = (&mut self.scrub, &mut self.state);
+        if !scrub.has_wrapped && state.catalog.list_pages(state.scrub_key).next().is_none() {
+            (scrub.has_wrapped, state.scrub_key) = (true, PageKey::default());
         }
-        next_range
+        let end_key = scrub.has_wrapped.then_some(scrub.start_key);
+        let mut keys = (state.catalog.list_pages(state.scrub_key))
+            .take_while(|key| end_key.is_none_or(|end_key| *key < end_key))
+            .take(max_page_count)
+            .peekable();
+        let Some(&(database, _)) = keys.peek() else {
+            let next_pass_tick = self.context.tick.get() + self.context.options.scrub_pause_ticks;
+            *scrub = ScrubState {
+                next_pass_tick: Some(next_pass_tick),
+                ..ScrubState::new(state.scrub_key)
+            };
+            return None;
+        };
+        let page_numbers =
+            Vec::from_iter(keys.take_while(|key| key.0 == database).map(|key| key.1));
+        state.scrub_key = (database, page_numbers.last()? + 1);
+        self.context.pacer.borrow_mut().charge_pages(page_numbers.len() as i64);
+        scrub.unsaved_page_count += page_numbers.len() as u64;
+        if scrub.unsaved_page_count >= PAGES_PER_CHECKPOINT {
+            (scrub.unsaved_page_count, self.has_unflushed_changes) = (0, true);
+        }
+        Some((database, page_numbers))
     }
 }

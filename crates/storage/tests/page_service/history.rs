@@ -19,6 +19,8 @@ pub struct History {
     pub states: BTreeMap<Lsn, Databases>,
     /// Includes the deleted ones.
     pub database_count: u64,
+    /// Whether new pages compress to about half, instead of being mostly zeros.
+    has_hexadecimal_pages: bool,
     random: SmallRng,
 }
 
@@ -28,6 +30,7 @@ impl History {
             records: Vec::new(),
             states: BTreeMap::from([(Lsn::ZERO, Databases::new())]),
             database_count: 0,
+            has_hexadecimal_pages: false,
             random: SmallRng::seed_from_u64(seed),
         }
     }
@@ -35,6 +38,12 @@ impl History {
     pub fn generate(seed: u64, commit_count: usize) -> History {
         let mut history = History::new(seed);
         (0..commit_count).for_each(|_| history.add_random_commit());
+        history
+    }
+
+    pub fn with_hexadecimal_pages(database: DatabaseId, page_count: u32) -> History {
+        let mut history = History { has_hexadecimal_pages: true, ..History::new(0) };
+        history.add_commit(database, page_count, &[]);
         history
     }
 
@@ -77,6 +86,9 @@ impl History {
                 old_page => {
                     let before: Option<&Page> = old_page.and_then(|page| page.as_array());
                     let mut after = before.copied().unwrap_or([0; PAGE_SIZE]);
+                    if before.is_none() && self.has_hexadecimal_pages {
+                        after.fill_with(|| b"0123456789abcdef"[self.random.random_range(0..16)]);
+                    }
                     for _ in 0..3 {
                         let offset = self.random.random_range(0..PAGE_SIZE - 64);
                         self.random.fill(&mut after[offset..offset + 20]);

@@ -1,7 +1,11 @@
 //! The page service against a model, with a fault at every disk operation.
 
+mod copies;
 mod history;
+mod migration;
 mod replica;
+mod scheduling;
+mod storage;
 
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, RecordKind};
@@ -12,13 +16,29 @@ use rand::{Rng, SeedableRng};
 use replica::Replica;
 
 const DATABASE: DatabaseId = DatabaseId(0);
-const PAGE_FILE: &str = "00001.pages";
+const TABLE_FILE: &str = "00001.tables";
 const PAGE_SIZE: u64 = 4096;
 
 fn build_one_database(page_count: u32) -> History {
     let mut history = History::new(0);
     history.add_commit(DATABASE, page_count, &[]);
     history
+}
+
+fn read_table_file(disk: &SimulatedDisk) -> Vec<u8> {
+    let file = disk.open_file(TABLE_FILE).unwrap();
+    let mut content = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    content
+}
+
+/// Flips a bit in the newest record of a page of `DATABASE`, and returns its offset. It finds the
+/// record by the page's checksum, which compression leaves as it is.
+fn damage_page(disk: &SimulatedDisk, history: &History, page_number: usize) -> u64 {
+    let checksum = history.get_last_state()[&DATABASE][page_number].last_chunk::<8>().unwrap();
+    let offset = read_table_file(disk).windows(8).position(|bytes| bytes == checksum).unwrap();
+    disk.flip_bit(TABLE_FILE, offset as u64, 0);
+    offset as u64
 }
 
 /// Applies `history` until an operation fails. Returns the last reported checkpoint.
@@ -131,7 +151,7 @@ fn repairs_page_that_changes_faster_than_peer_answers() {
         let mut history = build_one_database(4);
         let (mut replica, mut peer) =
             (Replica::from_history(0, &history), Replica::from_history(1, &history));
-        replica.disk.flip_bit(PAGE_FILE, 2 * PAGE_SIZE - 20, 0);
+        damage_page(&replica.disk, &history, 0);
         replica = Replica::open(0, &replica.disk).unwrap();
         assert_eq!(replica.fetch_page(DATABASE, 0), None);
         (0..100).for_each(|_| history.add_commit(DATABASE, 4, &[0]));
@@ -155,7 +175,7 @@ fn scrubbing_repairs_different_pages_on_two_replicas() {
     let history = build_one_database(30);
     let mut replicas = [0, 1].map(|node| {
         let disk = Replica::from_history(node, &history).disk;
-        disk.flip_bit(PAGE_FILE, (3 + u64::from(node) * 20) * PAGE_SIZE, 5);
+        damage_page(&disk, &history, 2 + node as usize * 20);
         Replica::open(node, &disk).unwrap()
     });
     let [first, second] = &mut replicas;
@@ -173,18 +193,17 @@ fn starts_empty_if_page_file_is_missing_short_or_old() {
     let mut history = build_one_database(8);
     let mut replica = Replica::from_history(0, &history);
     let disk = replica.disk.clone();
-    let mut old_content = vec![0; 9 * PAGE_SIZE as usize];
-    disk.open_file(PAGE_FILE).unwrap().read_at(0, &mut old_content).unwrap();
+    let old_content = read_table_file(&disk);
     history.add_commit(DATABASE, 8, &[3]);
     replica.apply(&history, usize::MAX).unwrap();
     replica.wait_for_checkpoint();
 
     let snapshot = disk.take_snapshot();
     let faults: [&dyn Fn() -> std::io::Result<()>; 4] = [
-        &|| disk.remove_file(PAGE_FILE),
+        &|| disk.remove_file(TABLE_FILE),
         &|| disk.remove_file("00001.manifest0"),
-        &|| disk.open_file(PAGE_FILE)?.set_length(8 * PAGE_SIZE),
-        &|| disk.open_file(PAGE_FILE)?.write_at(0, &old_content),
+        &|| disk.open_file(TABLE_FILE)?.set_length(2 * PAGE_SIZE - 1),
+        &|| disk.open_file(TABLE_FILE)?.write_at(0, &old_content),
     ];
     for inject_fault in faults {
         disk.restore_snapshot(&snapshot);
@@ -306,7 +325,7 @@ fn reads_database_at_one_lsn_during_replay() {
 
 #[test]
 fn reuses_space_of_deleted_database() {
-    let mut history = History::new(0);
+    let mut history = History::with_hexadecimal_pages(DATABASE, 0);
     let mut replica = Replica::open(0, &SimulatedDisk::new()).unwrap();
     for database in (0..10).map(DatabaseId) {
         for page_count in [32, 0] {
@@ -317,7 +336,7 @@ fn reuses_space_of_deleted_database() {
             assert!(replica.disk.get_allocated_bytes() <= u64::from(page_count + 3) * PAGE_SIZE);
         }
     }
-    assert_eq!(replica.disk.open_file(PAGE_FILE).unwrap().get_length().unwrap(), 33 * PAGE_SIZE);
+    assert!(read_table_file(&replica.disk).len() as u64 <= 33 * PAGE_SIZE);
 }
 
 #[test]
@@ -381,7 +400,7 @@ fn checkpoints_early_after_many_applied_bytes() {
 fn scrubs_group_as_soon_as_it_is_added() {
     let history = build_one_database(100);
     let disk = Replica::from_history(0, &history).disk;
-    disk.flip_bit(PAGE_FILE, 100 * PAGE_SIZE, 0);
+    damage_page(&disk, &history, 99);
     let options = PageOptions::from_limits(32 << 20, 1 << 30);
     let mut replica = Replica::open_with_options(0, &disk, options).unwrap();
     assert!(!replica.progress.is_scrubbed);

@@ -7,11 +7,12 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
 use celldb_storage::{
-    PageCommand, PageEvent, PageJob, PageOptions, PageProgress, PageService, SimulatedDisk,
-    StorageError,
+    Direction, PageCommand, PageEvent, PageJob, PageOptions, PageProgress, PageService,
+    SimulatedDisk, StorageError,
 };
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::seq::IndexedRandom;
 
 use crate::history::{GROUP, History};
 
@@ -21,11 +22,12 @@ const JOBS_PER_TICK: usize = 24;
 pub fn build_small_options() -> PageOptions {
     PageOptions {
         memory_bytes: 128 << 10,
+        table_bytes: 16 << 10,
         checkpoint_interval_ticks: 6,
         checkpoint_bytes: 20_000,
         request_timeout_ticks: 5,
         peer_timeout_ticks: 3,
-        copy_pages_per_tick: 5,
+        background_pages_per_tick: 5,
         scrub_pages_per_tick: 4,
         scrub_pause_ticks: 5,
     }
@@ -41,7 +43,9 @@ pub struct Replica {
     /// Jobs end in random order, and only when a test waits for a result or a tick passes.
     pub jobs: Vec<PageJob>,
     random: SmallRng,
-    service: PageService,
+    /// A write of a table that would take the disk past this size waits.
+    pub max_disk_bytes: u64,
+    pub service: PageService,
 }
 
 impl Replica {
@@ -63,12 +67,13 @@ impl Replica {
             databases: Vec::new(),
             outbox: Vec::new(),
             jobs: Vec::new(),
+            max_disk_bytes: u64::MAX,
             random: SmallRng::seed_from_u64(node.into()),
             service: PageService::open(Arc::new(disk.clone()), options)?,
         };
         // A log node ticks before it has read the cell map.
         replica.handle(PageCommand::Tick)?;
-        replica.handle(PageCommand::AddGroup { group: GROUP, peers: vec![NodeId(1 - node)] })?;
+        replica.handle(PageCommand::AddGroup { group: GROUP, peers: vec![NodeId(node ^ 1)] })?;
         Ok(replica)
     }
 
@@ -88,13 +93,18 @@ impl Replica {
     /// Runs up to `job_count` jobs, including those that they cause.
     pub fn run_jobs(&mut self, job_count: usize) -> Result<(), StorageError> {
         for _ in 0..job_count {
-            if self.jobs.is_empty() {
-                break;
-            }
-            self.jobs.swap_remove(self.random.random_range(0..self.jobs.len())).run();
+            let indexes =
+                (0..self.jobs.len()).filter(|index| !self.needs_space(&self.jobs[*index]));
+            let Some(&index) = Vec::from_iter(indexes).choose(&mut self.random) else { break };
+            self.jobs.swap_remove(index).run();
             self.poll_service()?;
         }
         Ok(())
+    }
+
+    fn needs_space(&self, job: &PageJob) -> bool {
+        matches!(job, PageJob::Transfer(transfer) if transfer.direction == Direction::Write
+            && self.disk.get_allocated_bytes() + transfer.buffer.len() as u64 > self.max_disk_bytes)
     }
 
     fn poll_service(&mut self) -> Result<(), StorageError> {
@@ -125,6 +135,7 @@ impl Replica {
     }
 
     pub fn wait_for_checkpoint(&mut self) {
+        self.run_jobs(usize::MAX).unwrap();
         (0..20).for_each(|_| self.run_tick().unwrap());
         assert_eq!(self.progress.checkpoint_lsn, self.progress.applied_lsn);
     }

@@ -30,12 +30,14 @@ const MAX_GAP_BYTES: u64 = 16 << 10;
 pub enum Cause {
     Fetch,
     Flush,
+    Compaction,
     Scrub,
     Copy,
 }
 
 /// The metric label and the slot count of each [`Cause`].
-const CAUSES: [(&str, usize); 4] = [("fetch", 64), ("flush", 32), ("scrub", 8), ("copy", 16)];
+const CAUSES: [(&str, usize); 5] =
+    [("fetch", 64), ("flush", 16), ("compaction", 16), ("scrub", 8), ("copy", 16)];
 
 /// On whose behalf a transfer runs.
 #[derive(Clone, Copy, Debug)]

@@ -1,0 +1,80 @@
+//! Which runs to merge. See `journal/page-store.md` for the ratios.
+
+use super::Store;
+use super::run::Run;
+
+/// The newest runs are merged once they total this many times the largest of them, so a record is
+/// rewritten once for each such factor between a flush and the whole group.
+const GROWTH_FACTOR: f64 = 6.0;
+/// With this many runs, the best of the possible merges starts, whatever its growth.
+const MAX_RUN_COUNT: usize = 20;
+/// All runs are merged once their garbage reaches this percentage of the remainder.
+const ACTIVE_GARBAGE_PERCENT: u64 = 40;
+const IDLE_GARBAGE_PERCENT: u64 = 5;
+/// A small, busy group would otherwise compress all its pages again after every flush.
+const MIN_ACTIVE_GARBAGE_TABLE_COUNT: u64 = 4;
+/// From these sizes on, compaction is too far behind.
+const BACKLOG_RUN_COUNT: usize = 3 * MAX_RUN_COUNT;
+const BACKLOG_GARBAGE_TABLE_COUNT: u64 = 128;
+
+impl Store {
+    /// Starts a merge of the runs that are in none, if one is due.
+    pub fn plan_merge(&mut self, table_bytes: u64, is_idle: bool) {
+        let first_index = (self.runs.iter().rposition(|run| run.input_count > 0))
+            .map_or(usize::from(self.migration.is_some()), |index| index + 1);
+        let (garbage_bytes, live_bytes) = self.estimate_garbage();
+        let max_garbage_bytes = match is_idle {
+            true => live_bytes * IDLE_GARBAGE_PERCENT / 100,
+            false => (live_bytes * ACTIVE_GARBAGE_PERCENT / 100)
+                .max(table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT),
+        };
+        let input_count = if first_index == 0 && garbage_bytes > max_garbage_bytes {
+            Some(self.runs.len())
+        } else {
+            count_runs_to_merge(&self.runs[first_index..])
+        };
+        if let Some(input_count) = input_count {
+            let mut output = Run::default();
+            output.input_count = input_count;
+            self.runs.push(output);
+        }
+    }
+
+    /// Returns whether flushes must wait for compaction.
+    pub fn has_backlog(&self, table_bytes: u64) -> bool {
+        let (garbage_bytes, live_bytes) = self.estimate_garbage();
+        // No merge can remove the garbage before a migration has ended.
+        let has_excess_garbage = self.migration.is_none()
+            && garbage_bytes > live_bytes.max(table_bytes * BACKLOG_GARBAGE_TABLE_COUNT);
+        has_excess_garbage || self.runs.len() >= BACKLOG_RUN_COUNT
+    }
+
+    /// Returns the bytes that a merge of all runs would remove, and those that it would keep. The
+    /// former are the patches and the surplus images, which are mostly in the largest run.
+    fn estimate_garbage(&self) -> (u64, u64) {
+        let total = self.sum_usage();
+        let usages = self.runs.iter().map(Run::get_usage);
+        let largest = usages.max_by_key(|usage| usage.image_bytes).unwrap_or_default();
+        let mean_image_bytes = largest.image_bytes / largest.image_count.max(1);
+        let surplus_count =
+            total.image_count.saturating_sub(self.state.catalog.get_total_page_count());
+        let surplus_bytes = (surplus_count * mean_image_bytes).min(total.image_bytes);
+        (total.patch_bytes + surplus_bytes, total.image_bytes - surplus_bytes)
+    }
+}
+
+/// Returns how many of the newest of `runs` should be merged.
+fn count_runs_to_merge(runs: &[Run]) -> Option<usize> {
+    let sizes = runs.iter().rev().map(|run| run.get_usage().extent_bytes.max(1));
+    let growths = sizes.scan((0, 0), |(total, largest), size| {
+        (*total, *largest) = (*total + size, size.max(*largest));
+        Some(*total as f64 / *largest as f64)
+    });
+    let candidates = (1..).zip(growths);
+    let selection = if runs.len() >= MAX_RUN_COUNT {
+        candidates.max_by(|left, right| left.1.total_cmp(&right.1))
+    } else {
+        candidates.filter(|(_, growth)| *growth >= GROWTH_FACTOR).last()
+    };
+    selection.map(|(run_count, _)| run_count)
+}

@@ -1,0 +1,100 @@
+//! Which work waits for the disk, and in what order.
+
+use celldb_protocol::{DatabaseId, Lsn};
+use celldb_storage::{PageOptions, SimulatedDisk};
+
+use crate::history::History;
+use crate::replica::{Replica, build_small_options};
+use crate::{DATABASE, build_one_database, damage_page};
+
+const OTHER_DATABASE: DatabaseId = DatabaseId(1);
+
+/// Returns a replica with a fetch for each of 500 pages, none of whose reads has ended.
+fn start_scan() -> Replica {
+    let mut history = build_one_database(500);
+    history.add_commit(OTHER_DATABASE, 1, &[]);
+    let mut replica = Replica::from_history(0, &history);
+    replica.run_jobs(usize::MAX).unwrap();
+    (0..500).for_each(|page_number| replica.start_fetch(DATABASE, vec![page_number], Lsn::ZERO));
+    replica
+}
+
+fn count_fetch_reads(replica: &mut Replica, page_number: u32) -> u64 {
+    replica.run_jobs(usize::MAX).unwrap();
+    let initial_count = replica.disk.get_operation_count();
+    replica.fetch_page(DATABASE, page_number).unwrap();
+    replica.disk.get_operation_count() - initial_count
+}
+
+#[test]
+fn fetch_overtakes_scan_of_other_database() {
+    let mut replica = start_scan();
+    replica.start_fetch(OTHER_DATABASE, vec![0], Lsn::ZERO);
+    assert_eq!(replica.jobs.len(), 64);
+    let _stalled_reads = replica.jobs.split_off(1);
+    replica.run_jobs(3).unwrap();
+    assert!(replica.fetch_results.iter().flatten().any(|reply| reply.page_count == 1));
+}
+
+#[test]
+fn refuses_fetches_that_wait_too_long_for_the_disk() {
+    let mut replica = start_scan();
+    let stalled_reads = std::mem::take(&mut replica.jobs);
+    (0..5).for_each(|_| replica.run_tick().unwrap());
+    assert_eq!(replica.fetch_results, vec![None; 500 - stalled_reads.len()]);
+}
+
+#[test]
+fn applies_records_while_disk_stalls_and_reports_backlog() {
+    let mut history = build_one_database(500);
+    let mut replica = Replica::from_history(0, &history);
+    for (pages, has_backlog) in [(0..10, false), (10..500, true)] {
+        history.add_commit(DATABASE, 500, &Vec::from_iter(pages));
+        replica.apply(&history, usize::MAX).unwrap();
+        assert_eq!(replica.progress.applied_lsn, history.get_last_lsn());
+        assert_eq!(replica.service.has_backlog(), has_backlog);
+    }
+    replica.run_jobs(usize::MAX).unwrap();
+    assert!(!replica.service.has_backlog());
+}
+
+#[test]
+fn page_that_changes_after_its_fetch_stays_one_read() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 200);
+    let mut replica = Replica::from_history(0, &history);
+    assert_eq!([10, 10].map(|number| count_fetch_reads(&mut replica, number)), [1, 0]);
+    history.add_commit(DATABASE, 200, &[10, 20]);
+    replica.apply(&history, usize::MAX).unwrap();
+    replica.wait_for_checkpoint();
+    assert_eq!([10, 20].map(|number| count_fetch_reads(&mut replica, number)), [1, 2]);
+}
+
+#[test]
+fn serves_pages_with_less_memory_than_one_index() {
+    let history = History::generate(7, 150);
+    let options = PageOptions { memory_bytes: 16, ..build_small_options() };
+    let mut replica = Replica::open_with_options(0, &SimulatedDisk::new(), options).unwrap();
+    while replica.progress.applied_lsn < history.get_last_lsn() {
+        replica.apply(&history, 4).unwrap();
+        replica.run_tick().unwrap();
+        assert_eq!(replica.verify_pages(&history), 0);
+    }
+}
+
+#[test]
+fn scrubbing_reaches_last_page_despite_restarts() {
+    let mut history = build_one_database(1000);
+    let disk = Replica::from_history(0, &history).disk;
+    damage_page(&disk, &history, 999);
+    let options = PageOptions { background_pages_per_tick: 64, ..build_small_options() };
+    let has_found_damage = (0..20).any(|_| {
+        let mut replica = Replica::open_with_options(0, &disk, options.clone()).unwrap();
+        replica.run_tick().unwrap();
+        history.add_commit(DATABASE, 1000, &[0]);
+        replica.apply(&history, usize::MAX).unwrap();
+        (0..3).for_each(|_| replica.run_tick().unwrap());
+        assert!(!replica.progress.is_scrubbed);
+        replica.progress.damaged_page_count == 1
+    });
+    assert!(has_found_damage);
+}

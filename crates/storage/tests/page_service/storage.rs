@@ -1,0 +1,137 @@
+//! Tables, merges and the space that they take.
+
+use celldb_protocol::{DatabaseId, Lsn};
+use celldb_storage::{Disk, PageInspection};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::history::{GROUP, History};
+use crate::replica::Replica;
+use crate::{DATABASE, PAGE_SIZE, TABLE_FILE, build_one_database, damage_page, exchange_messages};
+
+/// Changes random pages of `DATABASE` from `first_page` on, three per commit and tick.
+fn change_pages(
+    replica: &mut Replica,
+    history: &mut History,
+    first_page: u32,
+    commit_count: usize,
+) {
+    let page_count = history.get_last_state()[&DATABASE].len() as u32;
+    let mut random = SmallRng::seed_from_u64(history.get_last_lsn().0);
+    for _ in 0..commit_count {
+        let pages = [(); 3].map(|()| random.random_range(first_page..page_count));
+        history.add_commit(DATABASE, page_count, &pages);
+        replica.apply(history, usize::MAX).unwrap();
+        replica.run_tick().unwrap();
+    }
+}
+
+#[test]
+fn compresses_pages() {
+    let replica = Replica::from_history(0, &History::with_hexadecimal_pages(DATABASE, 200));
+    assert!(replica.disk.get_allocated_bytes() < 200 * PAGE_SIZE * 7 / 10);
+}
+
+#[test]
+fn garbage_stays_bounded_and_leaves_idle_group() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 300);
+    let mut replica = Replica::from_history(0, &history);
+    let live_bytes = replica.disk.get_allocated_bytes();
+    for round in 0..1500 {
+        // The next change of this page is stored as an image.
+        replica.fetch_page(DATABASE, round % 300).unwrap();
+        history.add_commit(DATABASE, 300, &[round % 300]);
+        change_pages(&mut replica, &mut history, 0, 1);
+        assert!(replica.disk.get_allocated_bytes() < live_bytes * 9 / 4, "round={round}");
+    }
+    (0..100).for_each(|_| replica.run_tick().unwrap());
+    let live_bytes = Replica::from_history(1, &history).disk.get_allocated_bytes();
+    assert!(replica.disk.get_allocated_bytes() < live_bytes * 11 / 10);
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
+fn merge_frees_space_on_nearly_full_disk() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 4);
+    (1..300).for_each(|id| history.add_commit(DatabaseId(id), 4, &[]));
+    let mut replica = Replica::from_history(0, &history);
+    let initial_bytes = replica.disk.get_allocated_bytes();
+    replica.max_disk_bytes = initial_bytes + 8 * PAGE_SIZE;
+    // Every table keeps some pages, so only a merge can free space.
+    (0..300).step_by(2).for_each(|id| history.add_commit(DatabaseId(id), 0, &[]));
+    replica.apply(&history, usize::MAX).unwrap();
+    (0..600).for_each(|_| replica.run_tick().unwrap());
+    replica.wait_for_checkpoint();
+    assert!(replica.disk.get_allocated_bytes() < initial_bytes * 2 / 3);
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
+fn restart_reads_no_tables() {
+    let operation_counts = [1, 500].map(|page_count| {
+        let disk = Replica::from_history(0, &build_one_database(page_count)).disk;
+        let initial_count = disk.get_operation_count();
+        assert!(Replica::open(0, &disk).unwrap().progress.is_readable);
+        disk.get_operation_count() - initial_count
+    });
+    assert_eq!(operation_counts[0], operation_counts[1]);
+}
+
+#[test]
+fn second_copy_of_index_replaces_damaged_one() {
+    let history = build_one_database(6);
+    let disk = Replica::from_history(0, &history).disk;
+    disk.flip_bit(TABLE_FILE, PAGE_SIZE, 0);
+    assert_eq!(Replica::open(0, &disk).unwrap().verify_pages(&history), 0);
+}
+
+#[test]
+fn merge_does_not_revive_version_below_damaged_table() {
+    for is_table_lost in [false, true] {
+        let mut history = History::with_hexadecimal_pages(DATABASE, 60);
+        let mut replica = Replica::from_history(0, &history);
+        history.add_commit(DATABASE, 60, &[2, 4]);
+        replica.apply(&history, usize::MAX).unwrap();
+        replica.wait_for_checkpoint();
+        let offset = damage_page(&replica.disk, &history, 4);
+        if is_table_lost {
+            let file = replica.disk.open_file(TABLE_FILE).unwrap();
+            file.write_zeros(offset - offset % PAGE_SIZE, PAGE_SIZE).unwrap();
+        }
+        let mut replica = Replica::open(0, &replica.disk).unwrap();
+        change_pages(&mut replica, &mut history, 5, 500);
+        assert_eq!(replica.verify_pages(&history), if is_table_lost { 3 } else { 1 });
+
+        let mut peer = Replica::from_history(1, &history);
+        (0..10).for_each(|_| _ = exchange_messages(&mut replica, &mut peer).unwrap());
+        assert_eq!(replica.verify_pages(&history), 0);
+    }
+}
+
+#[test]
+fn slow_read_keeps_its_extent_from_being_reused() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 20);
+    let mut replica = Replica::from_history(0, &history);
+    replica.run_jobs(usize::MAX).unwrap();
+    let expected = history.get_last_state()[&DATABASE][7].clone();
+    replica.start_fetch(DATABASE, vec![7], Lsn::ZERO);
+    let read = replica.jobs.pop().unwrap();
+    change_pages(&mut replica, &mut history, 0, 500);
+    replica.jobs.push(read);
+    replica.run_jobs(usize::MAX).unwrap();
+    assert!(replica.fetch_results.pop().unwrap().unwrap().pages == [Some(expected)]);
+    // The old version must not have entered the cache.
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
+fn inspection_reads_pages_of_checkpoint() {
+    let mut history = build_one_database(20);
+    let mut replica = Replica::from_history(0, &history);
+    change_pages(&mut replica, &mut history, 0, 20);
+    replica.wait_for_checkpoint();
+    assert_eq!(PageInspection::list_groups(&replica.disk).unwrap(), [GROUP]);
+    let inspection = PageInspection::open(&replica.disk, GROUP).unwrap().unwrap();
+    let pages = (0..).map_while(|number| inspection.read_page(DATABASE, number).unwrap());
+    assert!(pages.map(Vec::from).eq(history.get_last_state()[&DATABASE].iter().cloned()));
+}
