@@ -20,6 +20,8 @@ use crate::{Ticket, Violation};
 
 const HEARTBEAT_TICKS: Tick = 10;
 const HANDOFF_TICKS: Tick = 25;
+/// Like `MapSubscription`, which asks the log nodes in turn, every 50 ms.
+const MAP_POLL_TICKS: Tick = HEARTBEAT_TICKS / 2;
 const MAX_QUEUED_REQUEST_COUNT: usize = 8;
 
 pub(crate) struct Request {
@@ -142,8 +144,12 @@ impl ComputeProcess {
                 .into_iter()
                 .flat_map(|role| environment.initial_map.list_nodes(role));
             self.outbox.messages.extend(recipients.map(|node| (node, heartbeat.clone())));
+        }
+        if self.now.is_multiple_of(MAP_POLL_TICKS) {
+            let log_nodes = Vec::from_iter(environment.initial_map.list_nodes(Role::Log));
+            let log_node = log_nodes[(self.now / MAP_POLL_TICKS) as usize % log_nodes.len()];
             let request = MapMessage::GetMap { known_version: self.owner.get_map().version };
-            self.outbox.messages.push((environment.choose_log_node(), Message::Map(request)));
+            self.outbox.messages.push((log_node, Message::Map(request)));
         }
         if self.now.is_multiple_of(HANDOFF_TICKS)
             && let Some(group) = { self.owner.list_due_handoffs().next() }
