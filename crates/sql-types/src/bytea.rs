@@ -126,6 +126,10 @@ fn get_byte(bytes: &[u8], index: i64) -> SqlResult<u8> {
 
 pub(crate) fn register_functions(registry: &mut Registry) {
     define_functions! { registry;
+        "int2send"(value: Int2) -> Bytea = value.to_be_bytes()[6..].to_vec();
+        "int4send"(value: Int4) -> Bytea = value.to_be_bytes()[4..].to_vec();
+        "int8send"(value: Int8) -> Bytea = value.to_be_bytes().to_vec();
+        "uuid_send"(value: Uuid) -> Bytea = value.to_vec();
         "||"(left: Bytea, right: Bytea) -> Bytea = {
             check_value_size(left.len() + right.len())?;
             [left, right].concat()

@@ -144,10 +144,11 @@ fn apply_cast(value: Value, source: Type, target: Type, context: &dyn Context) -
     }
 }
 
-/// Returns `value::text`, which differs from the text format only for booleans.
+/// Returns `value::text`, which differs from the text format only for `boolean` and `inet`.
 pub(crate) fn cast_to_text(value: &Value, context: &dyn Context) -> String {
     match value {
         Value::Bool(boolean) => boolean.to_string(),
+        Value::Inet(address) => address.format_with_prefix(),
         _ => format_text(value, &context.get_time_zone()),
     }
 }

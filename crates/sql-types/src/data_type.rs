@@ -64,6 +64,8 @@ pub enum Type {
     Xid8,
     /// The result of a trigger function.
     Trigger,
+    Inet,
+    Regprocedure,
 }
 
 /// The OID of an array's element type, which keeps [`Type`] `Copy`.
@@ -78,6 +80,7 @@ pub enum Category {
     Boolean = b'B',
     DateTime = b'D',
     Enum = b'E',
+    Network = b'I',
     Number = b'N',
     Pseudo = b'P',
     String = b'S',
@@ -150,6 +153,7 @@ define_built_in_types! {
     Float4 700 1021 "float4" "real" 4 Number;
     Float8 701 1022 "float8" "double precision" 8 Number;
     Unknown 705 0 "unknown" "unknown" -2 Unknown;
+    Inet 869 1041 "inet" "inet" -1 Network;
     Bpchar 1042 1014 "bpchar" "character" -1 String;
     Varchar 1043 1015 "varchar" "character varying" -1 String;
     Date 1082 1182 "date" "date" 4 DateTime;
@@ -158,6 +162,7 @@ define_built_in_types! {
     Timestamptz 1184 1185 "timestamptz" "timestamp with time zone" 8 DateTime;
     Interval 1186 1187 "interval" "interval" 16 Timespan;
     Numeric 1700 1231 "numeric" "numeric" -1 Number;
+    Regprocedure 2202 2207 "regprocedure" "regprocedure" 4 Number;
     Regclass 2205 2210 "regclass" "regclass" 4 Number;
     Regtype 2206 2211 "regtype" "regtype" 4 Number;
     Record 2249 2287 "record" "record" -1 Pseudo;
@@ -178,9 +183,9 @@ define_built_in_types! {
 
 /// PostgreSQL's other built-in types, which are refused with 0A000 instead of 42704.
 const UNSUPPORTED_TYPE_NAMES: &str = "aclitem bit box cid cidr circle datemultirange daterange \
-    inet int4multirange int4range int8multirange int8range jsonpath line lseg macaddr \
+    int4multirange int4range int8multirange int8range jsonpath line lseg macaddr \
     macaddr8 money nummultirange numrange path pg_lsn pg_node_tree pg_snapshot point \
-    polygon refcursor regcollation regconfig regdictionary regoper regoperator regprocedure \
+    polygon refcursor regcollation regconfig regdictionary regoper regoperator \
     regrole timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector \
     txid_snapshot varbit xid xml";
 
@@ -231,7 +236,7 @@ impl Type {
     /// Returns `pg_type.typispreferred`.
     pub const fn is_preferred(self) -> bool {
         use Type::*;
-        matches!(self, Bool | Float8 | Oid | Text | Timestamptz | Interval)
+        matches!(self, Bool | Float8 | Oid | Text | Timestamptz | Interval | Inet)
     }
 
     /// Returns the type of an array of `self`, or `None` for an array or a pseudo-type.
@@ -254,7 +259,7 @@ impl Type {
     /// Returns whether `self` is `oid` or one of its `reg*` aliases.
     pub const fn is_object_id(self) -> bool {
         use Type::*;
-        matches!(self, Oid | Regclass | Regtype | Regproc | Regnamespace)
+        matches!(self, Oid | Regclass | Regtype | Regproc | Regprocedure | Regnamespace)
     }
 
     /// Returns whether values can be compared, and therefore sorted, grouped and indexed.

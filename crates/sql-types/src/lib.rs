@@ -28,6 +28,7 @@ mod data_type;
 mod datetime;
 mod enumeration;
 mod float;
+mod inet;
 mod integer;
 mod interrupt;
 mod json;
@@ -51,7 +52,7 @@ pub use codec::text::{decode_utf8, format_text, parse_text, write_text};
 pub use compare::{compare_values, hash_value};
 pub use context::{Context, FixedTimeContext, TimeContext};
 pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
-pub use datetime::{Date, Interval, TimeZone, Timestamp};
+pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp};
 pub use enumeration::{EnumLabel, EnumType, LabelPosition};
 pub use error::{ErrorFields, SqlError, SqlResult};
 pub use function::registry::{find_overloads, list_functions};
@@ -59,6 +60,7 @@ pub use function::resolve::{ResolvedCall, resolve_function, resolve_operator, se
 pub use function::{
     Function, Implementation, RowIterator, ScalarFunction, SetFunction, Volatility,
 };
+pub use inet::Inet;
 pub use interrupt::{
     BYTES_PER_STEP, check_interrupt, count_steps, reset_step_count, set_interrupt_handler,
 };

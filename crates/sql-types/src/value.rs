@@ -5,7 +5,7 @@ use std::mem::discriminant;
 
 use crate::compare::compare_untyped;
 use crate::json::JsonbDocument;
-use crate::{Date, Interval, Numeric, SqlError, SqlResult, Timestamp, Type, hash_value};
+use crate::{Date, Inet, Interval, Numeric, SqlError, SqlResult, Timestamp, Type, hash_value};
 
 /// The largest string that a function may build. It bounds the memory of one call.
 pub const MAX_VALUE_BYTES: usize = 64 << 20;
@@ -29,6 +29,7 @@ pub enum Value {
     Text(String),
     Bytea(Vec<u8>),
     Uuid([u8; 16]),
+    Inet(Inet),
     Date(Date),
     /// Microseconds since midnight.
     Time(i64),
@@ -124,6 +125,7 @@ impl Hash for Value {
             Value::Float4(float) => float.to_bits().hash(hasher),
             Value::Float8(float) => float.to_bits().hash(hasher),
             Value::Interval(interval) => interval.hash(hasher),
+            Value::Inet(address) => address.hash(hasher),
             Value::Jsonb(json) => json.to_string().hash(hasher),
             Value::Array(elements) => elements.hash(hasher),
             Value::Record(fields) => fields.hash(hasher),

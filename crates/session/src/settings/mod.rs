@@ -12,7 +12,7 @@ use celldb_sql::settings::{
     parse_timeout,
 };
 pub use celldb_sql::settings::{create_unknown_setting_error, format_bool, parse_bool};
-use celldb_sql_types::{SqlResult, TimeZone, sql_error};
+use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 
 /// The limit on the names and values that one session sets.
 const MAX_SETTING_BYTES: usize = 1 << 20;
@@ -52,8 +52,13 @@ impl Values {
         let get_timeout =
             |name| parse_timeout(get_value(name)).filter(|timeout| !timeout.is_zero());
         let isolation_level = parse_isolation_level(get_value("default_transaction_isolation"));
+        let interval_style = match get_value("intervalstyle") {
+            "iso_8601" => IntervalStyle::Iso8601,
+            _ => IntervalStyle::Postgres,
+        };
         Ok(Rc::new(Self {
-            time_zone: TimeZone::parse_setting(get_value("timezone"))?,
+            time_zone: TimeZone::parse_setting(get_value("timezone"))?
+                .with_interval_style(interval_style),
             statement_timeout: get_timeout("statement_timeout"),
             lock_timeout: get_timeout("lock_timeout"),
             idle_in_transaction_timeout: get_timeout("idle_in_transaction_session_timeout"),

@@ -267,6 +267,8 @@ pub struct FunctionCall {
     pub named_arguments: Vec<(String, Expr)>,
     /// `count(*)`.
     pub is_star: bool,
+    /// The last argument has the keyword `VARIADIC`.
+    pub is_variadic: bool,
     pub is_distinct: bool,
     /// `ORDER BY` inside the parentheses.
     pub order_by: Vec<OrderKey>,
@@ -284,6 +286,7 @@ impl FunctionCall {
             arguments,
             named_arguments: Vec::new(),
             is_star: false,
+            is_variadic: false,
             is_distinct: false,
             order_by: Vec::new(),
             within_group: Vec::new(),

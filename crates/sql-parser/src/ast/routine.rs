@@ -41,15 +41,17 @@ pub enum ParameterMode {
     InOut,
     /// A column of `RETURNS TABLE`.
     Table,
+    /// An array, which a call may write as several arguments.
+    Variadic,
 }
 
 impl ParameterMode {
     pub fn is_input(self) -> bool {
-        matches!(self, Self::In | Self::InOut)
+        matches!(self, Self::In | Self::InOut | Self::Variadic)
     }
 
     pub fn is_output(self) -> bool {
-        self != Self::In
+        !matches!(self, Self::In | Self::Variadic)
     }
 }
 

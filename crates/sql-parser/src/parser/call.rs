@@ -52,7 +52,10 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_argument(&mut self, call: &mut FunctionCall) -> SqlResult<()> {
-        self.refuse(&["variadic"], "VARIADIC")?;
+        if call.is_variadic {
+            return Err(self.create_syntax_error());
+        }
+        call.is_variadic = self.accept("variadic");
         if matches!(self.peek_symbol(1), "=>" | ":=") && self.is_at_function_name() {
             let name = self.parse_label()?;
             self.advance();

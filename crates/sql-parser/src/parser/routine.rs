@@ -13,6 +13,7 @@ const PARAMETER_MODES: &[(&[&str], ParameterMode)] = &[
     (&["inout"], ParameterMode::InOut),
     (&["in"], ParameterMode::In),
     (&["out"], ParameterMode::Out),
+    (&["variadic"], ParameterMode::Variadic),
 ];
 
 const VOLATILITIES: &[(&[&str], Volatility)] = &[
@@ -62,12 +63,12 @@ impl Parser<'_> {
     }
 
     fn parse_parameter(&mut self) -> SqlResult<ParameterDefinition> {
-        self.refuse(&["variadic"], "VARIADIC")?;
         let mode = self.accept_choice(PARAMETER_MODES);
         let has_name = self.is_at_function_name()
             && !self.is_at_sequence(&["double", "precision"])
             && self.peek_category(1).is_some_and(|category| {
-                category != KeywordCategory::Reserved || self.peek_symbol(1) == "in"
+                category != KeywordCategory::Reserved
+                    || matches!(self.peek_symbol(1), "in" | "variadic")
             });
         let name = if has_name { self.parse_label()? } else { String::new() };
         let mode =

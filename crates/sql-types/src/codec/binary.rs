@@ -65,6 +65,10 @@ fn read_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
         Type::Char if reader.0 == [0] => reader.read_slice(1).map(|_| "".into())?,
         Type::Bytea => Value::Bytea(reader.read_remainder().to_vec()),
         Type::Uuid => Value::Uuid(reader.read_array()?),
+        Type::Inet => Value::Inet(
+            crate::Inet::parse_binary(reader.read_remainder())
+                .ok_or_else(|| create_format_error(data_type))?,
+        ),
         Type::Date => match Date(reader.read_i32()?) {
             date if date.is_finite() => Value::Date(Date::new(date.0.into())?),
             infinity => Value::Date(infinity),
@@ -146,6 +150,7 @@ fn write_value(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResul
         }
         (Value::Bytea(bytes), _) => output.extend(bytes),
         (Value::Uuid(bytes), _) => output.extend(bytes),
+        (Value::Inet(address), _) => address.write_binary(output),
         (Value::Date(date), _) => output.extend(date.0.to_be_bytes()),
         (Value::Time(micros), _) => output.extend(micros.to_be_bytes()),
         (Value::Timestamp(time) | Value::Timestamptz(time), _) => {

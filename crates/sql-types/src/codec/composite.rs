@@ -56,6 +56,7 @@ fn infer_type(value: &Value) -> Type {
         Value::Float8(_) => Type::Float8,
         Value::Bytea(_) => Type::Bytea,
         Value::Uuid(_) => Type::Uuid,
+        Value::Inet(_) => Type::Inet,
         Value::Date(_) => Type::Date,
         Value::Time(_) => Type::Time,
         Value::Timestamp(_) => Type::Timestamp,

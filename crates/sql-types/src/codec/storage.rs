@@ -59,6 +59,7 @@ pub fn encode_storage<'a>(
         },
         Value::Bytea(bytes) => Blob(bytes.into()),
         Value::Uuid(bytes) => Blob(bytes.into()),
+        Value::Inet(address) => Blob(address.encode().into()),
         Value::Date(date) => Integer(date.0.into()),
         Value::Timestamp(time) | Value::Timestamptz(time) => Integer(time.0),
         Value::Interval(Interval { months, days, micros }) => {
@@ -101,6 +102,9 @@ pub fn decode_storage(
         (Blob(_), Type::Float4) => Value::Float4(f32::NAN),
         (Blob(_), Type::Float8) => Value::Float8(f64::NAN),
         (Blob(bytes), Type::Bytea) => Value::Bytea(bytes.into_owned()),
+        (Blob(bytes), Type::Inet) => {
+            Value::Inet(crate::Inet::decode(&bytes).ok_or_else(create_error)?)
+        }
         (Blob(bytes), Type::Uuid) => Value::Uuid(bytes[..].try_into().map_err(|_| create_error())?),
         (Text(text), Type::Interval) => {
             Value::Interval(decode_interval(&text).ok_or_else(create_error)?)

@@ -50,7 +50,7 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
             Ok(id @ 0..) => Value::Int(id),
             _ => return Err(SqlError::unsupported(format_args!("\"{input}\" as an xid8"))),
         },
-        Regclass | Regtype | Regproc | Regnamespace => {
+        Regclass | Regtype | Regproc | Regprocedure | Regnamespace => {
             integer::parse(input, Oid).map_or_else(|_| input.into(), Value::Int)
         }
         Numeric => Value::Numeric(self::Numeric::parse(input)?),
@@ -64,6 +64,7 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
         Void => "".into(),
         Bytea => Value::Bytea(bytea::parse(input)?),
         Uuid => Value::Uuid(uuid::parse(input)?),
+        Inet => Value::Inet(crate::Inet::parse(input)?),
         Date => Value::Date(datetime::parse_date(input, context)?),
         Time => Value::Time(datetime::parse_time(input, context)?),
         Timestamp => Value::Timestamp(datetime::parse_timestamp(input, context)?),
@@ -102,7 +103,8 @@ fn write_value(value: &Value, time_zone: &TimeZone, output: &mut Vec<u8>) {
         Value::Time(micros) => datetime::write_time(*micros, output),
         Value::Timestamp(local) => LocalTime::from_timestamp(*local).write_iso(output),
         Value::Timestamptz(instant) => time_zone.localize(*instant).write_iso(output),
-        Value::Interval(interval) => write_display(interval, output),
+        Value::Interval(interval) => interval.write(time_zone.interval_style, output),
+        Value::Inet(address) => write_display(address, output),
         Value::Jsonb(json) => write_display(&**json, output),
         Value::Array(elements) => array::write(elements, time_zone, output),
         Value::Record(fields) => record::write(fields, time_zone, output),

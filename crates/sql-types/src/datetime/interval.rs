@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use super::{MICROS_PER_DAY, create_range_error, write_time};
-use crate::codec::text::collect_text;
+use super::{MICROS_PER_DAY, MICROS_PER_MINUTE, create_range_error, write_time};
+use crate::codec::text::{collect_text, write_display};
 use crate::{SqlError, SqlResult};
 
 pub(super) const DAYS_PER_MONTH: i64 = 30;
@@ -112,6 +112,38 @@ fn carry(high: i128, low: i128, ratio: i64) -> (i128, i128) {
 
 pub(super) fn create_infinity_error() -> SqlError {
     SqlError::unsupported("an infinite interval")
+}
+
+/// The supported values of the setting `IntervalStyle`.
+#[derive(Clone, Copy, Debug)]
+pub enum IntervalStyle {
+    Postgres,
+    Iso8601,
+}
+
+impl Interval {
+    pub(crate) fn write(self, style: IntervalStyle, output: &mut Vec<u8>) {
+        match style {
+            IntervalStyle::Postgres => write_display(self, output),
+            IntervalStyle::Iso8601 => write_display(self.format_iso_8601(), output),
+        }
+    }
+
+    fn format_iso_8601(self) -> String {
+        let Self { months, days, micros } = self;
+        let format_part = |(value, unit): (i64, char)| {
+            if value == 0 { String::new() } else { format!("{value}{unit}") }
+        };
+        let date_parts = [(months / 12, 'Y'), (months % 12, 'M'), (days, 'D')];
+        let date = date_parts.map(|(value, unit)| format_part((value.into(), unit))).concat();
+        let (minutes, micros) = (micros / MICROS_PER_MINUTE, micros % MICROS_PER_MINUTE);
+        let mut time = [(minutes / 60, 'H'), (minutes % 60, 'M')].map(format_part).concat();
+        if micros != 0 || date.is_empty() && time.is_empty() {
+            // Eight digits are few enough to be printed exactly.
+            time += &format!("{}S", micros as f64 / 1e6);
+        }
+        format!("P{date}{}{time}", if time.is_empty() { "" } else { "T" })
+    }
 }
 
 /// Writes the text format under `IntervalStyle = postgres`.

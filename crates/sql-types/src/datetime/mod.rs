@@ -18,7 +18,7 @@ mod time_zone;
 use calendar::CivilDate;
 pub(crate) use functions::register_functions;
 pub(crate) use input::{parse_date, parse_time, parse_timestamp, parse_timestamptz};
-pub use interval::Interval;
+pub use interval::{Interval, IntervalStyle};
 pub(crate) use interval_input::parse_interval;
 pub(crate) use output::{LocalTime, write_date, write_time};
 pub use time_zone::TimeZone;

@@ -7,7 +7,7 @@ use jiff::tz::{self, AmbiguousOffset};
 use super::calendar::{CivilDate, DAYS_PER_CYCLE};
 use super::{EPOCH_UNIX_SECONDS, LocalTime, MICROS_PER_DAY, MICROS_PER_SECOND, parse_interval};
 use crate::codec::text::{split_sign, split_while};
-use crate::{Interval, SqlError, SqlResult, Timestamp};
+use crate::{Interval, IntervalStyle, SqlError, SqlResult, Timestamp};
 
 static DATABASE: LazyLock<tz::TimeZoneDatabase> = LazyLock::new(tz::TimeZoneDatabase::bundled);
 
@@ -61,7 +61,11 @@ const UNSUPPORTED_ABBREVIATIONS: &str = "\
 
 /// A time zone. Cloning is cheap, and the default is UTC.
 #[derive(Clone, Debug)]
-pub struct TimeZone(Rules);
+pub struct TimeZone {
+    rules: Rules,
+    /// The only other setting on which the text of a value depends, so it is passed with the zone.
+    pub(crate) interval_style: IntervalStyle,
+}
 
 #[derive(Clone, Debug)]
 enum Rules {
@@ -80,8 +84,16 @@ impl Default for TimeZone {
 }
 
 impl TimeZone {
+    const fn new(rules: Rules) -> Self {
+        Self { rules, interval_style: IntervalStyle::Postgres }
+    }
+
+    pub fn with_interval_style(self, interval_style: IntervalStyle) -> Self {
+        Self { interval_style, ..self }
+    }
+
     pub(super) const fn from_offset(offset: i64) -> Self {
-        Self(Rules::Fixed { offset, name: None })
+        Self::new(Rules::Fixed { offset, name: None })
     }
 
     /// Parses a value of the `TimeZone` setting.
@@ -107,12 +119,12 @@ impl TimeZone {
         let magnitude = &super::output::format_offset(offset, false)[1..];
         let (iso_sign, posix_sign) = if offset >= 0 { ('+', '-') } else { ('-', '+') };
         let name = format!("<{iso_sign}{magnitude}>{posix_sign}{magnitude}");
-        Ok(Self(Rules::Fixed { offset, name: Some(name.into()) }))
+        Ok(Self::new(Rules::Fixed { offset, name: Some(name.into()) }))
     }
 
     /// Returns the name that `SHOW TimeZone` reports.
     pub fn get_name(&self) -> &str {
-        match &self.0 {
+        match &self.rules {
             Rules::Fixed { name, .. } => name.as_deref(),
             Rules::Iana(zone) => zone.iana_name(),
         }
@@ -158,7 +170,7 @@ impl TimeZone {
             return Ok(Some(Self::default()));
         }
         if let Some(zone) = DATABASE.get(text).ok().filter(|zone| !zone.is_unknown()) {
-            return Ok(Some(Self(Rules::Iana(zone))));
+            return Ok(Some(Self::new(Rules::Iana(zone))));
         }
         let (is_negative, rest) = split_sign(split_posix_abbreviation(text).1);
         let (offset, rest) = split_while(rest, |c| c.is_ascii_digit() || c == ':');
@@ -175,19 +187,19 @@ impl TimeZone {
             return Err(SqlError::unsupported(format_args!("the POSIX time zone \"{text}\"")));
         }
         let offset = if is_negative { seconds } else { -seconds };
-        Ok(Some(Self(Rules::Fixed { offset, name: Some(text.to_ascii_uppercase().into()) })))
+        Ok(Some(Self::new(Rules::Fixed { offset, name: Some(text.to_ascii_uppercase().into()) })))
     }
 
     /// Returns the seconds east of UTC at `instant`.
     pub(super) fn get_offset(&self, instant: Timestamp) -> i64 {
-        match &self.0 {
+        match &self.rules {
             Rules::Fixed { offset, .. } => *offset,
             Rules::Iana(zone) => zone.to_offset(to_jiff_timestamp(instant)).seconds().into(),
         }
     }
 
     pub(super) fn get_abbreviation(&self, instant: Timestamp) -> String {
-        match &self.0 {
+        match &self.rules {
             Rules::Fixed { .. } => split_posix_abbreviation(self.get_name()).0.to_owned(),
             Rules::Iana(zone) => {
                 zone.to_offset_info(to_jiff_timestamp(instant)).abbreviation().to_owned()
@@ -217,7 +229,7 @@ impl TimeZone {
     /// before the transition, and a repeated one takes the offset after it.
     pub(super) fn convert_parts_to_utc(&self, days: i64, micros: i64) -> SqlResult<Timestamp> {
         let local = Timestamp(days.saturating_mul(MICROS_PER_DAY).saturating_add(micros));
-        let offset = match &self.0 {
+        let offset = match &self.rules {
             Rules::Fixed { offset, .. } => *offset,
             Rules::Iana(zone) => {
                 let datetime = tz::Offset::UTC.to_datetime(to_jiff_timestamp(local));

@@ -21,6 +21,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Oid,
         Tid,
         Xid8,
+        Inet,
         AnyArray,
         AnyEnum,
     ];

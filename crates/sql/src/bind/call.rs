@@ -111,6 +111,9 @@ impl Binder<'_> {
         mut arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
         let name = call.name.name.as_str();
+        if call.is_variadic {
+            return Err(SqlError::unsupported(format!("VARIADIC in this call of {name}")));
+        }
         if call.name.schema.as_deref() == Some(USER_SCHEMA) {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
         }

@@ -5,7 +5,10 @@ use celldb_sql_types::{
     CastContext, SqlError, SqlResult, Type, resolve_function, select_overload, sql_error,
 };
 
-use super::call::{check_plain_call, create_undefined_error, find_built_in_signature, get_types};
+use super::call::{
+    check_plain_call, create_internal_call, create_undefined_error, find_built_in_signature,
+    get_types,
+};
 use super::expression::get_declared_columns;
 use super::{Binder, Clause};
 use crate::catalog::{
@@ -21,6 +24,8 @@ struct Candidate<'a> {
     /// For each argument, the index of its parameter among the inputs, and the type of that.
     input_indexes: Vec<usize>,
     types: Vec<Type>,
+    /// The index of the `VARIADIC` input, if the arguments from there on are its elements.
+    expanded_index: Option<usize>,
 }
 
 impl<'a> Candidate<'a> {
@@ -28,18 +33,35 @@ impl<'a> Candidate<'a> {
         let inputs: Vec<_> = function.get_inputs().collect();
         let find_input =
             |(name, _): &(String, _)| inputs.iter().position(|input| input.name == *name);
-        let indexes =
-            (0..call.arguments.len()).map(Some).chain(call.named_arguments.iter().map(find_input));
-        let input_indexes: Vec<_> = indexes.collect::<Option<_>>()?;
-        let types = input_indexes
+        let variadic_index = inputs
             .iter()
-            .map(|&index| Some(inputs.get(index)?.value_type.get_type()))
+            .position(|input| input.mode == ast::ParameterMode::Variadic)
+            .filter(|_| !call.is_variadic);
+        if variadic_index.is_some() && !call.named_arguments.is_empty() {
+            return None;
+        }
+        let expanded_index = variadic_index.filter(|&index| index < call.arguments.len());
+        let positional_indexes =
+            (0..call.arguments.len()).map(|index| Some(index.min(expanded_index.unwrap_or(index))));
+        let input_indexes: Vec<_> = positional_indexes
+            .chain(call.named_arguments.iter().map(find_input))
             .collect::<Option<_>>()?;
+        let get_type = |&index: &usize| {
+            let data_type = inputs.get(index)?.value_type.get_type();
+            if Some(index) == expanded_index {
+                data_type.get_element_type()
+            } else {
+                Some(data_type)
+            }
+        };
+        let types = input_indexes.iter().map(get_type).collect::<Option<_>>()?;
         let is_complete = inputs.iter().enumerate().all(|(index, input)| {
             let argument_count = input_indexes.iter().filter(|&&other| other == index).count();
-            argument_count == 1 || (argument_count == 0 && input.default.is_some())
+            argument_count == 1
+                || Some(index) == expanded_index
+                || (argument_count == 0 && input.default.is_some())
         });
-        is_complete.then_some(Self { function, input_indexes, types })
+        is_complete.then_some(Self { function, input_indexes, types, expanded_index })
     }
 
     fn describe_call(&self, argument_types: &[Type]) -> BoundCall {
@@ -86,6 +108,15 @@ impl<'a> Binder<'a> {
         let types = get_types(&arguments);
         let mut candidates: Vec<_> =
             functions.into_iter().filter_map(|function| Candidate::new(function, call)).collect();
+        // A function without `VARIADIC` hides one that has the same types after the expansion.
+        let fixed_signatures: Vec<_> = candidates
+            .iter()
+            .filter(|other| other.expanded_index.is_none())
+            .map(|other| other.types.clone())
+            .collect();
+        candidates.retain(|other| {
+            other.expanded_index.is_none() || !fixed_signatures.contains(&other.types)
+        });
         let signatures: Vec<_> = candidates.iter().map(|candidate| &candidate.types[..]).collect();
         let index = select_overload(&signatures, &types);
         let may_be_built_in =
@@ -140,12 +171,20 @@ impl<'a> Binder<'a> {
     fn create_user_call(
         &mut self,
         candidate: Candidate<'a>,
-        arguments: Vec<Expr>,
+        mut arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
-        let Candidate { function, input_indexes, .. } = candidate;
+        let Candidate { function, input_indexes, types, expanded_index } = candidate;
         if function.result == FunctionResult::Trigger {
             return Err(SqlError::unsupported(
                 "calling a trigger function other than as a trigger",
+            ));
+        }
+        if let Some((index, input)) = expanded_index.zip(function.get_inputs().last()) {
+            let elements = self.coerce_all(arguments.split_off(index), &types[index..])?;
+            arguments.push(create_internal_call(
+                &internal::ARRAY,
+                elements,
+                input.value_type.get_type(),
             ));
         }
         let mut values = vec![None; function.get_inputs().count()];

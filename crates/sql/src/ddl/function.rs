@@ -303,6 +303,14 @@ fn check_parameters(parameters: &[Parameter], language: Language) -> SqlResult<(
     if has_duplicate(ParameterMode::is_input) || has_duplicate(ParameterMode::is_output) {
         return Err(create_definition_error("a parameter name is used more than once"));
     }
+    let mut inputs = parameters.iter().filter(|parameter| parameter.mode.is_input());
+    if let Some(variadic) = inputs.find(|input| input.mode == ParameterMode::Variadic)
+        && (inputs.next().is_some() || variadic.value_type.get_type().get_element_type().is_none())
+    {
+        return Err(create_definition_error(
+            "a VARIADIC parameter must be an array and the last input",
+        ));
+    }
     let mut optional_parameters =
         parameters.iter().skip_while(|parameter| parameter.default.is_none());
     if optional_parameters.any(|parameter| parameter.mode.is_input() != parameter.default.is_some())

@@ -130,8 +130,9 @@ impl<'a> BoundText<'a> {
         let arguments = editor.split_list(editor.find_name_end(start) + 1);
         for (tokens, cast) in arguments.into_iter().zip(argument_casts) {
             let Some(target) = *cast else { continue };
-            let is_named = matches!(editor.get_symbol(tokens.start + 1), "=>" | ":=");
-            editor.insert_before(tokens.start + if is_named { 2 } else { 0 }, "(");
+            let start = tokens.start + usize::from(editor.get_symbol(tokens.start) == "variadic");
+            let is_named = matches!(editor.get_symbol(start + 1), "=>" | ":=");
+            editor.insert_before(start + if is_named { 2 } else { 0 }, "(");
             editor.insert_after(tokens.end - 1, &format!(")::{}", format_target(target, catalog)));
         }
     }

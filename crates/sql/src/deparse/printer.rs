@@ -176,6 +176,9 @@ impl Style {
                         self.format(value)?
                     ));
                 }
+                if let Some(last) = arguments.last_mut().filter(|_| call.is_variadic) {
+                    last.insert_str(0, "VARIADIC ");
+                }
                 let schema = call.name.schema.iter().filter(|&schema| schema == USER_SCHEMA);
                 let names = schema.chain([&call.name.name]).map(|name| quote_identifier(name));
                 format!("{}({})", names.collect::<Vec<_>>().join("."), arguments.join(", "))

@@ -30,6 +30,7 @@ fn format_parameter(parameter: &Parameter, catalog: &Catalog, has_default: bool)
     let mode = match parameter.mode {
         ParameterMode::In | ParameterMode::Table => "",
         ParameterMode::Out => "OUT ",
+        ParameterMode::Variadic => "VARIADIC ",
         ParameterMode::InOut => "INOUT ",
     };
     let name = if parameter.name.is_empty() {

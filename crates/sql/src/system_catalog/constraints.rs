@@ -21,6 +21,7 @@ const OPERATOR_CLASSES: &[(Oid, &str, Type)] = &[
     (10069, "enum_ops", Type::AnyEnum),
     (10012, "float4_ops", Type::Float4),
     (3123, "float8_ops", Type::Float8),
+    (10015, "inet_ops", Type::Inet),
     (1979, "int2_ops", Type::Int2),
     (1978, "int4_ops", Type::Int4),
     (3124, "int8_ops", Type::Int8),

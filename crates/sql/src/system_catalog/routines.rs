@@ -51,12 +51,22 @@ fn list_parameters<'a, T>(
         .then(|| function.parameters.iter().map(get_value).collect())
 }
 
+fn find_variadic_type(function: &Function) -> Option<Type> {
+    let input = function.get_inputs().find(|input| input.mode == ParameterMode::Variadic)?;
+    input.value_type.get_type().get_element_type()
+}
+
+fn has_mode(parameter: &Parameter) -> bool {
+    parameter.mode != ParameterMode::In
+}
+
 fn get_mode_code(parameter: &Parameter) -> &'static str {
     match parameter.mode {
         ParameterMode::In => "i",
         ParameterMode::Out => "o",
         ParameterMode::InOut => "b",
         ParameterMode::Table => "t",
+        ParameterMode::Variadic => "v",
     }
 }
 
@@ -109,7 +119,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         prolang: Oid = get_language_oid(function.body.language),
         procost: Float4 = 100.0,
         prorows: Float4 = if function.returns_set { 1000.0 } else { 0.0 },
-        provariadic: Oid = 0,
+        provariadic: Oid = find_variadic_type(function).map_or(0, Type::get_oid),
         prosupport: Regproc = 0,
         prokind: Char = "f",
         prosecdef: Bool = false,
@@ -128,8 +138,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         proargtypes: OidVector =
             format_vector(function.get_input_types().into_iter().map(get_type_oid)),
         proallargtypes: [Oid] =
-            list_parameters(function, |p| p.mode.is_output(), |p| get_type_oid(p.value_type)),
-        proargmodes: [Char] = list_parameters(function, |p| p.mode.is_output(), get_mode_code),
+            list_parameters(function, has_mode, |p| get_type_oid(p.value_type)),
+        proargmodes: [Char] = list_parameters(function, has_mode, get_mode_code),
         proargnames: [Text] = list_parameters(function, |p| !p.name.is_empty(), |p| &p.name),
         proargdefaults: Text,
         protrftypes: [Oid],

@@ -87,7 +87,7 @@ pub(super) fn get_alignment(data_type: Type) -> &'static str {
 
 pub(super) fn get_storage(data_type: Type) -> &'static str {
     match (data_type, data_type.get_size()) {
-        (Type::Numeric, _) => "m",
+        (Type::Numeric | Type::Inet, _) => "m",
         (_, -1) => "x",
         _ => "p",
     }
@@ -111,7 +111,7 @@ pub(super) fn get_type_functions() -> impl Iterator<Item = (Oid, String)> {
             AnyEnum => "enum",
             _ => data_type.get_name(),
         };
-        let has_separator = matches!(data_type, Json | Jsonb | Numeric | Uuid | Interval)
+        let has_separator = matches!(data_type, Json | Jsonb | Numeric | Uuid | Interval | Inet)
             || matches!(data_type.get_category(), Category::DateTime | Category::Pseudo);
         format!("{name}{}", if has_separator { "_" } else { "" })
     });
