@@ -13,6 +13,7 @@ use crate::bind::TableUse;
 use crate::catalog::Catalog;
 use crate::execute::{CallHistory, GroupTable};
 use crate::hash_table::HashTable;
+use crate::sqlite::decoded_values::DecodedValues;
 use crate::{Host, RowId, SqlConnection};
 
 pub(crate) type StoredRows = Rc<Vec<Vec<Value>>>;
@@ -25,6 +26,7 @@ pub(crate) struct Environment<'a> {
     /// Absent outside a query, `INSERT`, `UPDATE` or `DELETE`.
     pub tables: Option<&'a TableUse>,
     pub call_history: CallHistory,
+    pub decoded_values: DecodedValues,
     /// The rows of each [`StoredTable`](crate::tree::StoredTable) that has run, by its index.
     pub stored_rows: RefCell<Vec<StoredRows>>,
     /// The tables of the hash joins of all open cursors. A cursor removes its own when it closes.
@@ -47,6 +49,7 @@ impl<'a> Environment<'a> {
             connection,
             tables: None,
             call_history: CallHistory::default(),
+            decoded_values: DecodedValues::default(),
             stored_rows: RefCell::default(),
             hash_tables: RefCell::default(),
             locked_rows: RefCell::default(),

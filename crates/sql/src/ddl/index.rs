@@ -48,6 +48,11 @@ impl SchemaEditor<'_> {
         let table = self.get_table(table_id)?;
         self.check_index(table, &index)?;
         self.create_sqlite_index(table, &index)?;
+        if !index.is_built() {
+            let warning =
+                sql_error!(WARNING, "the GIN index \"{}\" is recorded but not built", index.name);
+            self.host.send_notice(warning.with_hint("Its queries scan the table. Index an expression such as details ->> 'key' instead."));
+        }
         self.catalog.update_table(table_id, |table| {
             table.indexes.push(index);
             Ok(())

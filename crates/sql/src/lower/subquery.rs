@@ -155,16 +155,30 @@ impl Writer<'_> {
     /// After a miss, SQLite scans all rows of a subquery with several columns for nulls, unless it is
     /// in a condition, where null counts as false.
     pub(super) fn write_in_query(&mut self, operands: &[Expr], query: &Query) -> SqlResult<()> {
-        let is_never_null = operands.len() > 1
-            && matches!(&query.body, QueryBody::Select(select) if !operands.iter().chain(&select.outputs).any(Expr::is_nullable));
-        if !is_never_null {
+        let is_never_null = matches!(&query.body, QueryBody::Select(select) if !operands.iter().chain(&select.outputs).any(Expr::is_nullable));
+        let is_repeatable = || {
+            !operands
+                .iter()
+                .chain(query.get_expressions())
+                .any(|expr| expr.is_volatile() || expr.has_subquery())
+        };
+        if operands.len() == 1 || !(is_never_null || is_repeatable()) {
             return self.write_membership_test(operands, query);
         }
-        self.write_between(
-            "(CASE WHEN ",
-            |writer| writer.write_membership_test(operands, query),
-            " THEN 1 ELSE 0 END)",
-        )
+        let write_test = |writer: &mut Self| writer.write_membership_test(operands, query);
+        if is_never_null {
+            return self.write_between("(CASE WHEN ", write_test, " THEN 1 ELSE 0 END)");
+        }
+        self.write_between("(CASE WHEN ", write_test, " THEN 1")?;
+        for (index, operand) in operands.iter().enumerate() {
+            self.write_wrapped(if index == 0 { " WHEN (" } else { " OR (" }, operand, ") IS NULL")?;
+        }
+        self.write_between(" THEN ", write_test, " ELSE ")?;
+        // Without a null operand, only the rows that have a null can make the result null.
+        let null_tests = (1..=operands.len()).map(|number| format!("column{number} IS NULL"));
+        let suffix = format!(") WHERE {}) END)", null_tests.collect::<Vec<_>>().join(" OR "));
+        self.write_list("(", operands, Self::write_key)?;
+        self.write_between(") IN (SELECT * FROM (", |writer| writer.write_query(query), &suffix)
     }
 
     pub(super) fn write_membership_test(

@@ -77,7 +77,9 @@ pub static LEAST: Builtin = define_scalar("least", Immutable, |callee, values, c
 });
 pub static ARRAY: Builtin =
     define_scalar("array", Immutable, |_, elements, _| Ok(Value::Array(elements.to_vec())));
-pub static SUBSCRIPT: Builtin = define_strict("subscript", Immutable, get_element);
+/// It takes constant time, so it is never worth a copy of the array to a worker thread.
+pub static SUBSCRIPT: Builtin =
+    Builtin { is_strict: true, ..define_hosted("subscript", Immutable, get_element) };
 /// Arguments: an array, the new element and its subscript.
 pub static ASSIGN_ELEMENT: Builtin = define_scalar("assign_element", Immutable, assign_element);
 /// Arguments: a `jsonb` document, the new value and its subscripts.
@@ -313,7 +315,7 @@ pub(super) fn find_extreme<'a>(
     Ok(extreme.clone())
 }
 
-fn get_element(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
+fn get_element(callee: &Callee, arguments: &[Value], _: &Environment) -> SqlResult<Value> {
     let [Value::Array(elements), Value::Int(subscript)] = arguments else {
         return Err(callee.create_misuse_error());
     };

@@ -11,6 +11,7 @@ use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
 use super::SqlConnection;
 use super::callback::{CallbackState, read_bytes, read_value, read_value_into, set_result};
+use super::decoded_values::CACHED_SIZES;
 use crate::environment::Environment;
 use crate::routine::{
     AggregateState, CallStep, Callee, collect_arguments, find_callee, find_nested_call,
@@ -130,6 +131,21 @@ impl Arguments<'_> {
                     read_value_into(values[0], only_type, environment, &mut arguments[0])?;
                     consume(&arguments)?;
                     arguments[0].discard_long_array();
+                    Ok(())
+                }
+                [left_type @ (Type::Array(_) | Type::Jsonb), right_type]
+                    if CACHED_SIZES.contains(&read_bytes(values[0]).len()) =>
+                {
+                    let bytes = read_bytes(values[0]);
+                    let cache = &environment.decoded_values;
+                    let (key, left) = cache.take_or_decode(bytes, left_type, || {
+                        read_value(values[0], left_type, environment)
+                    })?;
+                    let mut arguments = [left, read_value(values[1], right_type, environment)?];
+                    consume(&arguments)?;
+                    arguments[1].discard_long_array();
+                    let [left, _] = arguments;
+                    cache.insert(key, left);
                     Ok(())
                 }
                 [left_type, right_type] => {

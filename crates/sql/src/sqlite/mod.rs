@@ -4,6 +4,7 @@ mod call_rows;
 mod callback;
 mod compilation;
 mod cursor;
+pub(crate) mod decoded_values;
 mod function;
 mod hash_join;
 mod table_function;
