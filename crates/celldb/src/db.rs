@@ -1,12 +1,14 @@
 //! `celldb db`: operations on databases, through control.
 
 use std::io::{Write, stdout};
+use std::time::Duration;
 
 use anyhow::ensure;
 use celldb_config::RegionConfig;
 use celldb_control::{
     MAX_NAMES_PER_REQUEST, Operation, apply_operation, lift_quarantine, list_databases,
 };
+use celldb_protocol::credentials::Access;
 
 use crate::config_option::ConfigOption;
 use crate::export;
@@ -44,9 +46,17 @@ enum DbCommand {
     /// Delete databases and their data
     Delete(Names),
     /// Print the connection URLs of existing databases
-    Url(Names),
+    Url(Users),
     /// Replace the passwords of databases and print their new URLs
-    RotatePassword(Names),
+    RotatePassword {
+        /// Accept the old password for this long
+        #[arg(long, value_name = "SECONDS")]
+        overlap_seconds: Option<u32>,
+        #[command(flatten)]
+        users: Users,
+    },
+    /// Refuse all but the current passwords, and end the connections that have used others
+    RevokeOldPasswords(Users),
     /// Move databases to another cell while they serve, and print their new URLs
     Move(MoveArgs),
     /// Let a database that has crashed its owners serve again; works while control is down
@@ -72,6 +82,21 @@ struct Names {
     names: Vec<String>,
 }
 
+#[derive(clap::Args)]
+struct Users {
+    /// Select the read-only user of each database instead of its owner
+    #[arg(long)]
+    read_only: bool,
+    #[command(flatten)]
+    names: Names,
+}
+
+impl Users {
+    fn get_access(&self) -> Access {
+        if self.read_only { Access::ReadOnly } else { Access::ReadWrite }
+    }
+}
+
 pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     let (operation, Names { names }) = match arguments.command {
@@ -86,8 +111,15 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
         DbCommand::Unquarantine { name } => return lift_quarantine(&config, &name).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
         DbCommand::Delete(names) => (Operation::Delete, names),
-        DbCommand::Url(names) => (Operation::GetUrl, names),
-        DbCommand::RotatePassword(names) => (Operation::RotatePassword, names),
+        DbCommand::Url(Users { read_only: false, names }) => (Operation::GetUrl, names),
+        DbCommand::Url(Users { read_only: true, names }) => (Operation::GetReadOnlyUrl, names),
+        DbCommand::RotatePassword { overlap_seconds, users } => {
+            let overlap = overlap_seconds.map(|seconds| Duration::from_secs(seconds.into()));
+            (Operation::RotatePassword { access: users.get_access(), overlap }, users.names)
+        }
+        DbCommand::RevokeOldPasswords(users) => {
+            (Operation::RevokeOldPasswords(users.get_access()), users.names)
+        }
     };
     // Printing each batch at once keeps the URLs of completed batches if a later one fails.
     for names in names.chunks(MAX_NAMES_PER_REQUEST) {

@@ -1,7 +1,9 @@
 //! The messages of the admin API (the `Control` channel).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use celldb_protocol::credentials::Access;
 use celldb_protocol::moves::DatabaseAddress;
 use celldb_protocol::{DatabaseId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -49,7 +51,14 @@ pub enum Operation {
     },
     Delete,
     GetUrl,
-    RotatePassword,
+    /// Creates the read-only user if the database has none.
+    GetReadOnlyUrl,
+    /// The old password is accepted for `overlap`.
+    RotatePassword {
+        access: Access,
+        overlap: Option<Duration>,
+    },
+    RevokeOldPasswords(Access),
     CancelMove,
     DropForwards,
 }

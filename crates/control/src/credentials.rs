@@ -1,7 +1,7 @@
 //! Database passwords, their SCRAM verifiers, and connection URLs.
 //!
-//! A password is an HMAC of the verifier's random salt under the control secret. Nothing stores it,
-//! yet control can print a database's URL again, and a new salt rotates it.
+//! A password is an HMAC of its number and its random salt under the control secret. Nothing stores
+//! it, yet control can print a database's URL again.
 
 use std::num::NonZeroU32;
 use std::sync::Mutex;
@@ -9,6 +9,7 @@ use std::thread;
 
 use celldb_config::{CellConfig, RegionConfig, Secret};
 use celldb_protocol::DatabaseId;
+use celldb_protocol::credentials::{Access, Password};
 use celldb_protocol::map::{DatabaseEntry, Role, ScramVerifier};
 use ring::{digest, hmac, pbkdf2};
 
@@ -23,20 +24,36 @@ const TLS_URL_PARAMETER: &str = "&sslmode=require";
 
 type Salt = [u8; 16];
 
-/// Returns the verifier for each of `salts`. It blocks, and uses all cores.
-pub(crate) fn compute_verifiers(secret: &Secret, salts: &[Salt]) -> Vec<ScramVerifier> {
-    let compute_chunk = |chunk: &[Salt]| -> Vec<_> {
-        chunk.iter().map(|salt| compute_verifier(&derive_password(secret, salt), *salt)).collect()
+/// What a password is derived from.
+#[derive(Clone, Copy)]
+pub(crate) struct PasswordSeed {
+    pub number: u32,
+    pub salt: Salt,
+}
+
+impl From<&Password> for PasswordSeed {
+    fn from(password: &Password) -> Self {
+        Self { number: password.number, salt: password.verifier.salt }
+    }
+}
+
+/// Returns the verifier for each of `seeds`. It blocks, and uses all cores.
+pub(crate) fn compute_verifiers(secret: &Secret, seeds: &[PasswordSeed]) -> Vec<ScramVerifier> {
+    let compute_chunk = |chunk: &[PasswordSeed]| -> Vec<_> {
+        chunk
+            .iter()
+            .map(|&seed| compute_verifier(&derive_password(secret, seed), seed.salt))
+            .collect()
     };
-    if salts.len() == 1 {
-        return compute_chunk(salts);
+    if seeds.len() == 1 {
+        return compute_chunk(seeds);
     }
     // Concurrent calls would each start a thread per core, and starve control's event loop.
     static ALL_CORES: Mutex<()> = Mutex::new(());
     let _guard = ALL_CORES.lock();
     let thread_count = thread::available_parallelism().map_or(1, usize::from);
     thread::scope(|scope| {
-        let chunks = salts.chunks(salts.len().div_ceil(thread_count).max(1));
+        let chunks = seeds.chunks(seeds.len().div_ceil(thread_count).max(1));
         let threads: Vec<_> =
             chunks.map(|chunk| scope.spawn(move || compute_chunk(chunk))).collect();
         threads
@@ -46,13 +63,26 @@ pub(crate) fn compute_verifiers(secret: &Secret, salts: &[Salt]) -> Vec<ScramVer
     })
 }
 
-/// Returns a URL that lists one gateway per zone. The first zone, and the gateway within each zone,
-/// rotate with `database`, which spreads the connections of many databases evenly.
+/// Returns the URL of the owner of `database`.
 pub(crate) fn build_url(
     config: &RegionConfig,
     cell: &CellConfig,
     database: DatabaseId,
     entry: &DatabaseEntry,
+) -> String {
+    let password = &entry.credentials.read_write.current;
+    build_user_url(config, cell, database, entry, Access::ReadWrite, password)
+}
+
+/// Returns a URL that lists one gateway per zone. The first zone, and the gateway within each zone,
+/// rotate with `database`, which spreads the connections of many databases evenly.
+pub(crate) fn build_user_url(
+    config: &RegionConfig,
+    cell: &CellConfig,
+    database: DatabaseId,
+    entry: &DatabaseEntry,
+    access: Access,
+    password: &Password,
 ) -> String {
     let (zone_count, rotation) = (config.zones.len(), database.0.saturating_sub(1) as usize);
     let pick_gateway = |zone: &String| {
@@ -62,8 +92,8 @@ pub(crate) fn build_url(
     };
     let mut hosts: Vec<_> = config.zones.iter().map(pick_gateway).collect();
     hosts.rotate_left(rotation % zone_count);
-    let password = derive_password(&config.control.secret, &entry.verifier.salt);
-    let DatabaseEntry { user, name, .. } = entry;
+    let password = derive_password(&config.control.secret, password.into());
+    let (user, name) = (access.format_user_name(&entry.user), &entry.name);
     let tls_parameter = if config.security.tls_dir.is_some() { TLS_URL_PARAMETER } else { "" };
     format!(
         "postgresql://{user}:{password}@{}/{name}?{URL_PARAMETERS}{tls_parameter}",
@@ -71,8 +101,10 @@ pub(crate) fn build_url(
     )
 }
 
-fn derive_password(secret: &Secret, salt: &Salt) -> String {
-    let tag = compute_hmac(secret.as_bytes(), &[b"database password", &salt[..]].concat());
+fn derive_password(secret: &Secret, PasswordSeed { number, salt }: PasswordSeed) -> String {
+    // The passwords of release 0.1.0 have the number 0, which was no part of the message.
+    let suffix = if number == 0 { &[][..] } else { &number.to_le_bytes() };
+    let tag = compute_hmac(secret.as_bytes(), &[b"database password", &salt[..], suffix].concat());
     tag[..PASSWORD_BYTES].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
@@ -106,15 +138,22 @@ mod tests {
     use celldb_protocol::GroupId;
 
     use super::*;
+    use celldb_protocol::credentials::Credentials;
 
     #[test]
     fn rotates_zones_and_gateways_by_database() {
         let layout = LocalLayout { gateways_per_zone: 2, ..LocalLayout::default() };
         let config = layout.build_config(Path::new("data"), 7000);
-        let verifier = compute_verifiers(&config.control.secret, &[[1; 16]]).remove(0);
-        let password = derive_password(&config.control.secret, &verifier.salt);
-        let entry =
-            DatabaseEntry { name: "shop".into(), group: GroupId(1), user: "shop".into(), verifier };
+        let seed = PasswordSeed { number: 0, salt: [1; 16] };
+        let credentials =
+            Credentials::new(compute_verifiers(&config.control.secret, &[seed]).remove(0));
+        let password = derive_password(&config.control.secret, seed);
+        let entry = DatabaseEntry {
+            name: "shop".into(),
+            group: GroupId(1),
+            user: "shop".into(),
+            credentials,
+        };
         for (database, ports) in
             [(1, [7000, 7004, 7008]), (2, [7004, 7008, 7000]), (4, [7002, 7006, 7010])]
         {

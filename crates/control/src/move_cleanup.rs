@@ -30,7 +30,7 @@ impl RegionMaps<'_> {
             } else {
                 let entry =
                     map.databases.get(database).filter(|entry| entry.name == forward.entry.name);
-                resolved.entry.verifier = entry.unwrap_or(&forward.entry).verifier.clone();
+                resolved.entry.credentials = entry.unwrap_or(&forward.entry).credentials.clone();
                 break;
             }
         }

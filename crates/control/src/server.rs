@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use celldb_config::RegionConfig;
+use celldb_protocol::credentials::Access;
 use celldb_transport::{Channel, Event, Network};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
@@ -73,8 +74,14 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         Operation::Delete => databases.delete_databases(&names).await.map(|()| Vec::new()),
         Operation::DropForwards => databases.drop_forwards(&names).await.map(|()| Vec::new()),
         Operation::CancelMove => databases.cancel_moves(&names).await.map(|()| Vec::new()),
-        Operation::GetUrl => databases.get_urls(&names).await,
-        Operation::RotatePassword => databases.rotate_passwords(&names).await,
+        Operation::GetUrl => databases.get_urls(&names, Access::ReadWrite).await,
+        Operation::GetReadOnlyUrl => databases.get_read_only_urls(&names).await,
+        &Operation::RotatePassword { access, overlap } => {
+            databases.rotate_passwords(&names, access, overlap).await
+        }
+        &Operation::RevokeOldPasswords(access) => {
+            databases.revoke_old_passwords(&names, access).await.map(|()| Vec::new())
+        }
     };
     info!(?operation, ?names, is_success = urls.is_ok(), "handled a request");
     urls.map(Reply::Urls)

@@ -5,9 +5,10 @@ use std::rc::Rc;
 
 use celldb_config::CellSettings;
 use celldb_protocol::DatabaseId;
+use celldb_protocol::credentials::Login;
 use celldb_protocol::session::{CancelKey, SessionId};
 use celldb_quota::{Account, Pool};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 
 use crate::mailbox::Mailbox;
@@ -21,6 +22,7 @@ const SMALL_REPLY_BYTES: usize = 128 << 10;
 
 pub struct Client {
     pub database: DatabaseId,
+    pub login: Login,
     pub cancel_key: CancelKey,
     pub mailbox: Rc<Mailbox>,
 }
@@ -116,6 +118,14 @@ impl ClientTable {
             .filter(|(_, client)| is_selected(client.database))
             .map(|(id, client)| (*id, client.database))
             .collect()
+    }
+
+    /// Returns the sessions whose clients fail `check`, with the errors.
+    pub fn list_refusals(
+        &self,
+        check: impl Fn(&Client) -> SqlResult<()>,
+    ) -> Vec<(SessionId, SqlError)> {
+        self.clients.iter().filter_map(|(&id, client)| Some((id, check(client).err()?))).collect()
     }
 
     /// Charges the data of `delivery` to the client's database, until it has been written.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_protocol::credentials::Login;
 use celldb_protocol::map::DatabaseEntry;
 use celldb_protocol::moves::Forward;
 use celldb_protocol::{CellMap, DatabaseId};
@@ -100,8 +101,16 @@ pub fn find_entry(map: &CellMap, id: DatabaseId) -> Option<&DatabaseEntry> {
     map.databases.get(&id).or_else(|| Some(&map.moves.forwards.get(&id)?.entry))
 }
 
+/// Fails if a session with `login` may not use the database `id`.
+pub fn check_session(map: &CellMap, id: DatabaseId, login: Login) -> SqlResult<()> {
+    if find_entry(map, id).is_some_and(|entry| entry.credentials.is_revoked(login)) {
+        return Err(sql_error!(ADMIN_SHUTDOWN, "the password of this connection was revoked"));
+    }
+    check_quarantine(map, id)
+}
+
 /// Fails with 55000, which PostgreSQL gives for a database that accepts no connections.
-pub fn check_quarantine(map: &CellMap, id: DatabaseId) -> SqlResult<()> {
+fn check_quarantine(map: &CellMap, id: DatabaseId) -> SqlResult<()> {
     let Some(cause) = map.find_quarantine(id) else { return Ok(()) };
     Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the database is quarantined")
         .with_detail(format!("Two compute nodes failed in its requests, the second by {cause}."))

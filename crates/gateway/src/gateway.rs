@@ -9,6 +9,7 @@ use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_event_loop::{Phase, adapt_to_load};
 use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_protocol::credentials::Login;
 use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
 };
@@ -22,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::cancellation::PendingLookups;
 use crate::clients::{Client, ClientTable};
-use crate::databases::{DatabaseIndex, check_quarantine, create_deletion_error, find_entry};
+use crate::databases::{DatabaseIndex, check_session, create_deletion_error, find_entry};
 use crate::forwarding::Forwarder;
 use crate::handshake::AuthenticatedClient;
 use crate::keepalive::Keepalive;
@@ -163,15 +164,12 @@ impl Gateway {
                 self.clients.borrow().deliver(id, Delivery::Fatal(error.into()));
             }
         }
-        self.end_quarantined_sessions(&map);
-    }
-
-    fn end_quarantined_sessions(&self, map: &CellMap) {
-        let sessions = self.clients.borrow().list_sessions(|id| map.find_quarantine(id).is_some());
-        for (id, database) in sessions {
-            if let Err(error) = check_quarantine(map, database) {
-                self.update_multiplexer(|multiplexer| multiplexer.abort_session(id, error));
-            }
+        let refusals = self
+            .clients
+            .borrow()
+            .list_refusals(|client| check_session(&map, client.database, client.login));
+        for (id, error) in refusals {
+            self.update_multiplexer(|multiplexer| multiplexer.abort_session(id, error));
         }
     }
 
@@ -187,20 +185,26 @@ impl Gateway {
 
     pub fn register_client(
         &self,
-        AuthenticatedClient { startup, database, .. }: AuthenticatedClient,
+        AuthenticatedClient { startup, database, login, .. }: AuthenticatedClient,
     ) -> SqlResult<Registration> {
         let keepalive = Keepalive::from_settings(&startup.settings)?;
-        self.register_session(database, keepalive, |multiplexer, group, lsn_offset, cancel_key| {
-            let state = SessionState {
-                user: startup.user,
-                database_name: startup.database,
-                process_id: cancel_key.process_id,
-                startup_settings: startup.settings,
-                lsn_offset,
-                ..SessionState::default()
-            };
-            multiplexer.open_session(group, database, state)
-        })
+        self.register_session(
+            database,
+            login,
+            keepalive,
+            |multiplexer, group, lsn_offset, cancel_key| {
+                let state = SessionState {
+                    user: startup.user,
+                    login,
+                    database_name: startup.database,
+                    process_id: cancel_key.process_id,
+                    startup_settings: startup.settings,
+                    lsn_offset,
+                    ..SessionState::default()
+                };
+                multiplexer.open_session(group, database, state)
+            },
+        )
     }
 
     pub fn register_imported_session(
@@ -209,29 +213,35 @@ impl Gateway {
         mut session: ExportedSession,
     ) -> SqlResult<Registration> {
         let keepalive = Keepalive::from_settings(&session.state.startup_settings)?;
-        self.register_session(database, keepalive, |multiplexer, group, lsn_offset, _| {
-            session.state.lsn_offset = lsn_offset;
-            multiplexer.import_session(group, database, session)
-        })
+        self.register_session(
+            database,
+            session.state.login,
+            keepalive,
+            |multiplexer, group, lsn_offset, _| {
+                session.state.lsn_offset = lsn_offset;
+                multiplexer.import_session(group, database, session)
+            },
+        )
     }
 
     fn register_session(
         &self,
         database: DatabaseId,
+        login: Login,
         keepalive: Keepalive,
         open_session: impl FnOnce(&mut Multiplexer, GroupId, u64, CancelKey) -> SessionId,
     ) -> SqlResult<Registration> {
         self.check_admission(database)?;
         let map = self.databases.get_map().ok_or_else(create_deletion_error)?;
         let group = find_entry(&map, database).ok_or_else(create_deletion_error)?.group;
-        check_quarantine(&map, database)?;
+        check_session(&map, database, login)?;
         let mut random = rand::rng();
         let cancel_key =
             CancelKey { process_id: random.random_range(1..=i32::MAX), secret: random.random() };
         let lsn_offset = map.moves.get_lsn_offset(database);
         let id = open_session(&mut self.multiplexer.borrow_mut(), group, lsn_offset, cancel_key);
         let mailbox = Rc::<Mailbox>::default();
-        let client = Client { database, cancel_key, mailbox: Rc::clone(&mailbox) };
+        let client = Client { database, login, cancel_key, mailbox: Rc::clone(&mailbox) };
         let (throttle, accounts) = {
             let mut clients = self.clients.borrow_mut();
             let shared = clients.insert(id, client);

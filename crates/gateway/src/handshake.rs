@@ -1,11 +1,14 @@
 //! The start of a connection: TLS, the startup packet and authentication.
 
+use std::time::SystemTime;
+
 use celldb_postgres_wire::backend::{self, Authentication};
 use celldb_postgres_wire::startup::{Startup, StartupPacket};
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_protocol::DatabaseId;
+use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::session::CancelKey;
-use celldb_sql_types::{decode_utf8, sql_error};
+use celldb_sql_types::{SqlError, decode_utf8, sql_error};
 
 use crate::gateway::Gateway;
 use crate::scram::{self, ScramExchange};
@@ -17,6 +20,7 @@ const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 pub struct AuthenticatedClient {
     pub startup: Startup,
     pub database: DatabaseId,
+    pub login: Login,
 
     /// The last authentication messages, which are not sent yet.
     pub output: Vec<u8>,
@@ -46,23 +50,36 @@ pub async fn authenticate_client(
         );
     }
     let client_first = decode_utf8(reader.read_value()?.unwrap_or_default())?;
-    let exchange = ScramExchange::new(&entry.verifier, client_first, &scram::generate_nonce())?;
+    let access =
+        Access::ALL.into_iter().find(|access| access.format_user_name(&entry.user) == startup.user);
+    let user = access.and_then(|access| Some((access, entry.credentials.find_credential(access)?)));
+    // An unknown user gets the same exchange as a wrong password.
+    let (access, credential) = user.unwrap_or((Access::ReadWrite, &entry.credentials.read_write));
+    let exchange =
+        ScramExchange::new(&credential.current.verifier, client_first, &scram::generate_nonce())?;
 
     let server_first = exchange.get_server_first().as_bytes();
     backend::write_authentication(&mut output, Authentication::SaslContinue, server_first);
     let client_final = exchange_message(stream, &mut output).await?;
-    let server_final = exchange.verify_proof(decode_utf8(&client_final)?)?;
-    let Some(server_final) = server_final.filter(|_| startup.user == entry.user) else {
-        let user = &startup.user;
-        return Err(sql_error!(
-            INVALID_PASSWORD,
-            "password authentication failed for user \"{user}\""
-        )
-        .into());
-    };
-    backend::write_authentication(&mut output, Authentication::SaslFinal, server_final.as_bytes());
-    backend::write_authentication(&mut output, Authentication::Ok, &[]);
-    Ok(AuthenticatedClient { startup, database, output })
+    for password in credential.list_passwords(SystemTime::now()) {
+        let server_final =
+            exchange.verify_proof(&password.verifier, decode_utf8(&client_final)?)?;
+        if let Some(server_final) = server_final.filter(|_| user.is_some()) {
+            backend::write_authentication(
+                &mut output,
+                Authentication::SaslFinal,
+                server_final.as_bytes(),
+            );
+            backend::write_authentication(&mut output, Authentication::Ok, &[]);
+            let login = Login { access, password_number: password.number };
+            return Ok(AuthenticatedClient { startup, database, login, output });
+        }
+    }
+    Err(create_password_error(&startup.user).into())
+}
+
+pub fn create_password_error(user: &str) -> SqlError {
+    sql_error!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"")
 }
 
 async fn receive_startup(

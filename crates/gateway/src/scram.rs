@@ -10,17 +10,17 @@ use subtle::ConstantTimeEq;
 pub const MECHANISM: &str = "SCRAM-SHA-256";
 
 /// An exchange after the client's first message.
-pub struct ScramExchange<'a> {
-    verifier: &'a ScramVerifier,
+pub struct ScramExchange {
     /// The start that the client's final message must have.
     expected_prefix: String,
     client_first_bare: String,
     server_first: String,
 }
 
-impl<'a> ScramExchange<'a> {
+impl ScramExchange {
+    /// Sends the salt and the iteration count of `verifier`.
     pub fn new(
-        verifier: &'a ScramVerifier,
+        verifier: &ScramVerifier,
         client_first: &str,
         server_nonce: &str,
     ) -> SqlResult<Self> {
@@ -34,7 +34,6 @@ impl<'a> ScramExchange<'a> {
         let nonce = format!("{client_nonce}{server_nonce}");
         let salt = BASE64_STANDARD.encode(verifier.salt);
         Ok(Self {
-            verifier,
             expected_prefix: format!("c={},r={nonce},", BASE64_STANDARD.encode(header)),
             client_first_bare: client_first_bare.to_owned(),
             server_first: format!("r={nonce},s={salt},i={}", verifier.iteration_count),
@@ -46,7 +45,11 @@ impl<'a> ScramExchange<'a> {
     }
 
     /// Returns the server's final message, or `None` if the password is wrong.
-    pub fn verify_proof(&self, client_final: &str) -> SqlResult<Option<String>> {
+    pub fn verify_proof(
+        &self,
+        verifier: &ScramVerifier,
+        client_final: &str,
+    ) -> SqlResult<Option<String>> {
         if !client_final.starts_with(&self.expected_prefix) {
             return Err(create_format_error("the channel binding or the nonce does not match"));
         }
@@ -59,12 +62,11 @@ impl<'a> ScramExchange<'a> {
 
         let message = format!("{},{},{without_proof}", self.client_first_bare, self.server_first);
         let sign = |key| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message.as_bytes());
-        let client_signature = sign(&self.verifier.stored_key);
+        let client_signature = sign(&verifier.stored_key);
         client_key.iter_mut().zip(client_signature.as_ref()).for_each(|(byte, mask)| *byte ^= mask);
         let stored_key = digest::digest(&digest::SHA256, &client_key);
-        let is_valid: bool = stored_key.as_ref().ct_eq(&self.verifier.stored_key).into();
-        Ok(is_valid
-            .then(|| format!("v={}", BASE64_STANDARD.encode(sign(&self.verifier.server_key)))))
+        let is_valid: bool = stored_key.as_ref().ct_eq(&verifier.stored_key).into();
+        Ok(is_valid.then(|| format!("v={}", BASE64_STANDARD.encode(sign(&verifier.server_key)))))
     }
 }
 
@@ -113,7 +115,7 @@ mod tests {
     }
 
     fn run_exchange(verifier: &ScramVerifier, nonce: &str) -> SqlResult<Option<String>> {
-        ScramExchange::new(verifier, CLIENT_FIRST, nonce)?.verify_proof(CLIENT_FINAL)
+        ScramExchange::new(verifier, CLIENT_FIRST, nonce)?.verify_proof(verifier, CLIENT_FINAL)
     }
 
     #[test]
@@ -142,7 +144,7 @@ mod tests {
                 _ => message.insert(index, random.random()),
             }
             let result = ScramExchange::new(&verifier, &messages[0], SERVER_NONCE)
-                .and_then(|exchange| exchange.verify_proof(&messages[1]));
+                .and_then(|exchange| exchange.verify_proof(&verifier, &messages[1]));
             assert!(!matches!(result, Ok(Some(_))), "accepted {messages:?}");
         }
     }

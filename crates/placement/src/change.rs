@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use celldb_protocol::map::{DatabaseEntry, GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
+use celldb_protocol::credentials::Credentials;
+use celldb_protocol::map::{DatabaseEntry, GroupPlacement, Member, NodeEntry, Role};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 
@@ -60,9 +61,9 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             set_page_replicas(placement, nodes)?;
             validate_members(map, &placement.members)?;
         }
-        MapChange::SetVerifier { database, previous_salt, verifier } => {
+        MapChange::SetCredentials { database, previous, credentials } => {
             require_no_move(map, *database)?;
-            set_verifier(&mut next, *database, previous_salt, verifier)?;
+            set_credentials(&mut next, *database, previous, credentials)?;
         }
         MapChange::SetDrained { nodes, is_drained } => set_drained(&mut next, nodes, *is_drained)?,
         MapChange::RecordCrash { database, crash } => record_crash(&mut next, *database, *crash),
@@ -152,8 +153,11 @@ pub(crate) fn create_databases(
     map: &CellMap,
     databases: &[NewDatabase],
 ) -> ChangeResult {
-    let mut verifiers: BTreeMap<_, _> =
-        map.databases.values().map(|entry| (&entry.name, &entry.verifier)).collect();
+    let mut verifiers: BTreeMap<_, _> = map
+        .databases
+        .values()
+        .map(|entry| (&entry.name, &entry.credentials.read_write.current.verifier))
+        .collect();
     let mut counts = count_databases(map);
     counts.retain(|group, _| !is_group_oversized(map, *group));
     let mut groups: BinaryHeap<_> =
@@ -175,7 +179,7 @@ pub(crate) fn create_databases(
             name: name.clone(),
             group,
             user: user.clone(),
-            verifier: verifier.clone(),
+            credentials: Credentials::new(verifier.clone()),
         };
         next.databases.insert(next.last_database_id, entry);
     }
@@ -194,18 +198,18 @@ pub(crate) fn count_databases(map: &CellMap) -> BTreeMap<GroupId, usize> {
     counts
 }
 
-fn set_verifier(
+fn set_credentials(
     map: &mut CellMap,
     database: DatabaseId,
-    previous_salt: &[u8; 16],
-    verifier: &ScramVerifier,
+    previous: &Credentials,
+    credentials: &Credentials,
 ) -> ChangeResult {
     let entry = map.databases.get_mut(&database);
     let entry = entry.ok_or_else(|| reject(format!("database {database} does not exist")))?;
-    require(entry.verifier.salt == *previous_salt || entry.verifier == *verifier, || {
+    require([previous, credentials].contains(&&entry.credentials), || {
         format!("the password of database {:?} was changed concurrently", entry.name)
     })?;
-    entry.verifier = verifier.clone();
+    entry.credentials = credentials.clone();
     Ok(())
 }
 

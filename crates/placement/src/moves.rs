@@ -59,7 +59,7 @@ pub(crate) fn apply_move_change(
         MoveChange::UpdateForward { database, forward: Some(forward) } => {
             if let Some(current) = next.moves.forwards.get_mut(database) {
                 current.target = forward.target.clone();
-                current.entry.verifier = forward.entry.verifier.clone();
+                current.entry.credentials = forward.entry.credentials.clone();
             }
         }
         MoveChange::UpdateForward { database, forward: None } => {

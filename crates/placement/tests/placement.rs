@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_placement::{apply_change, create_map, plan_repair};
+use celldb_protocol::credentials::Credentials;
 use celldb_protocol::map::{GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::moves::{DatabaseAddress, Forward, IncomingMove, MoveAttempt, MoveChange};
@@ -175,10 +176,10 @@ fn creates_idempotently_and_never_reuses_identifier() {
 
 #[test]
 fn delayed_password_change_does_not_undo_later_one() {
-    let rotate = |previous_salt, salt| MapChange::SetVerifier {
+    let rotate = |previous_salt, salt| MapChange::SetCredentials {
         database: DatabaseId(1),
-        previous_salt: [previous_salt; 16],
-        verifier: build_verifier(salt),
+        previous: Credentials::new(build_verifier(previous_salt)).into(),
+        credentials: Credentials::new(build_verifier(salt)).into(),
     };
     let changes = [build_creation(&["a"], 1), rotate(1, 2), rotate(1, 2), rotate(2, 3)];
     let map = changes.iter().try_fold(build_map(3, 1, 2), |map, change| apply_change(&map, change));

@@ -5,12 +5,14 @@
 pub mod admin;
 pub mod archive;
 pub mod commit;
+pub mod credentials;
 pub mod encoding;
 pub mod heartbeat;
 pub mod history;
 pub mod identity;
 mod ids;
 pub mod import;
+pub mod legacy_map;
 pub mod load;
 pub mod log;
 mod log_space;

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::Credentials;
 use crate::moves::{IncomingMove, Moves};
 use crate::quarantine::{CrashCause, CrashRecord};
 use crate::{DatabaseId, GroupId, NodeId, ZoneId};
@@ -78,7 +79,7 @@ pub struct DatabaseEntry {
     pub name: String,
     pub group: GroupId,
     pub user: String,
-    pub verifier: ScramVerifier,
+    pub credentials: Credentials,
 }
 
 /// What a server stores to check a SCRAM-SHA-256 proof (RFC 5802).

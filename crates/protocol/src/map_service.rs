@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::Credentials;
 use crate::heartbeat::Progress;
 use crate::history::EpochSpan;
 use crate::log::ReplicaState;
@@ -78,11 +79,11 @@ pub enum MapChange {
         generation: u32,
         nodes: Vec<NodeId>,
     },
-    /// Replaces the verifier of `database`, if the current one has `previous_salt`.
-    SetVerifier {
+    /// Replaces the credentials of `database`, if they are still `previous`.
+    SetCredentials {
         database: DatabaseId,
-        previous_salt: [u8; 16],
-        verifier: ScramVerifier,
+        previous: Box<Credentials>,
+        credentials: Box<Credentials>,
     },
     /// Sets `NodeEntry::is_drained` of compute nodes.
     SetDrained {

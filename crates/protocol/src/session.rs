@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::Login;
 use crate::heartbeat::HEARTBEAT_INTERVAL;
 use crate::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId};
 
@@ -301,6 +302,7 @@ pub struct SavedStatement {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionState {
     pub user: String,
+    pub login: Login,
     pub database_name: String,
     pub process_id: i32,
     pub startup_settings: Vec<(String, String)>,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use celldb_engine::{SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
+use celldb_protocol::credentials::Access;
 use celldb_protocol::session::SessionState;
 use celldb_sql::{RaiseLevel, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
@@ -19,6 +20,7 @@ pub struct Context {
     pub settings: RefCell<Settings>,
     /// Set when `set_config` changes `TimeZone`.
     pub has_new_time_zone: Cell<bool>,
+    pub access: Access,
     user: String,
     database_name: String,
     process_id: i32,
@@ -28,9 +30,14 @@ pub struct Context {
 impl Context {
     /// Fails if a startup setting is invalid.
     pub fn new(state: &SessionState) -> SqlResult<Self> {
+        let mut startup_settings = state.startup_settings.clone();
+        if state.login.access == Access::ReadOnly {
+            startup_settings.push(("default_transaction_read_only".into(), "on".into()));
+        }
         Ok(Self {
-            settings: RefCell::new(Settings::new(&state.user, &state.startup_settings)?),
+            settings: RefCell::new(Settings::new(&state.user, &startup_settings)?),
             has_new_time_zone: Cell::new(false),
+            access: state.login.access,
             user: state.user.clone(),
             database_name: state.database_name.clone(),
             process_id: state.process_id,

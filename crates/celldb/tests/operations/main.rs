@@ -5,6 +5,7 @@ mod certificates;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
+mod credentials;
 mod databases;
 mod dev;
 mod formats;

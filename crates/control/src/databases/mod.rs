@@ -2,12 +2,12 @@
 
 mod creation;
 mod moves;
+mod passwords;
 mod staging;
 mod term;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::identity;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,13 +19,12 @@ use celldb_protocol::map::{DatabaseEntry, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::{CellMap, DatabaseId};
 use futures_util::future::join_all;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use self::creation::{CreationQueue, PendingNames, Visibility};
 use self::term::TermClaim;
 use crate::cell::{CellHandle, MAP_TIMEOUT};
-use crate::credentials::{build_url, compute_verifiers};
+use crate::credentials::build_url;
 use crate::{DatabaseListing, DatabaseLocation, compute_database_limit};
 
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -139,38 +138,6 @@ impl Databases {
         Ok(())
     }
 
-    pub async fn rotate_passwords(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
-        let verifiers = self.generate_verifiers(names.len()).await?;
-        let changes =
-            self.locate_databases(names)?.into_iter().zip(verifiers).map(|(location, verifier)| {
-                let previous_salt = location.entry.verifier.salt;
-                (
-                    location.cell_index,
-                    MapChange::SetVerifier { database: location.id, previous_salt, verifier },
-                )
-            });
-        self.change_maps(changes, identity).await?;
-        self.clean_up_moves().await;
-        self.build_urls(names)
-    }
-
-    /// Returns the URLs of existing databases, after checking that their passwords are derivable.
-    pub async fn get_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
-        let locations = self.locate_databases(names)?;
-        let salts = locations.iter().map(|location| location.entry.verifier.salt).collect();
-        for (Location { entry, .. }, verifier) in
-            locations.iter().zip(self.compute_verifiers(salts).await?)
-        {
-            ensure!(
-                entry.verifier == verifier,
-                "the password of database {:?} was made with another control secret; \
-                 `celldb db rotate-password` sets a new one",
-                entry.name
-            );
-        }
-        self.build_urls(names)
-    }
-
     async fn claim_term(&self) -> anyhow::Result<()> {
         if let Some(cell) = self.list_unreachable_cells().first() {
             bail!(
@@ -252,15 +219,6 @@ impl Databases {
             .into_iter()
             .map(|(index, batch)| self.cells[index].change_map(build_changes(batch)));
         join_all(commits).await.into_iter().collect()
-    }
-
-    async fn generate_verifiers(&self, count: usize) -> anyhow::Result<Vec<ScramVerifier>> {
-        self.compute_verifiers((0..count).map(|_| rand::random()).collect()).await
-    }
-
-    async fn compute_verifiers(&self, salts: Vec<[u8; 16]>) -> anyhow::Result<Vec<ScramVerifier>> {
-        let secret = self.config.control.secret.clone();
-        Ok(spawn_blocking(move || compute_verifiers(&secret, &salts)).await?)
     }
 
     fn build_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {

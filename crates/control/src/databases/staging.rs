@@ -26,7 +26,9 @@ impl Databases {
         self.commit_creations(cell_name, names, &verifiers, Visibility::Staged).await?;
         let location = self.locate_any_databases(names)?.pop();
         let location = location
-            .filter(|location| location.entry.verifier == verifiers[0])
+            .filter(|location| {
+                location.entry.credentials.read_write.current.verifier == verifiers[0]
+            })
             .with_context(|| format!("another command is creating database {name:?}"))?;
         Ok(StagedDatabase {
             location: self.describe_location(&location),

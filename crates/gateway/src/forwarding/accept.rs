@@ -2,16 +2,19 @@
 
 use std::io;
 use std::rc::Rc;
+use std::time::SystemTime;
 
 use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_protocol::credentials::Login;
 use celldb_protocol::session::HOLD_TIMEOUT;
-use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState};
 use celldb_transport::{Stream, read_message, write_message};
 use tokio::time::timeout;
 
 use super::{ForwardRequest, Offer, OfferReply};
 use crate::connection::Connection;
 use crate::gateway::Gateway;
+use crate::handshake::create_password_error;
 use crate::stream::ClientStream;
 
 /// Serves a stream that a gateway of another cell has opened.
@@ -48,12 +51,15 @@ async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection
     let Offer { database, salt, session } = offer;
     let entry =
         gateway.databases.find_arrived_database(database, &session.state.database_name).await?;
-    if session.is_new() && salt != entry.verifier.salt {
-        let user = &session.state.user;
-        return Err(sql_error!(
-            INVALID_PASSWORD,
-            "password authentication failed for user \"{user}\""
-        ));
+    let Login { access, password_number } = session.state.login;
+    let is_valid = entry.credentials.find_credential(access).is_some_and(|credential| {
+        let mut passwords = credential.list_passwords(SystemTime::now());
+        passwords.any(|password| {
+            password.number == password_number && Some(password.verifier.salt) == salt
+        })
+    });
+    if session.is_new() && !is_valid {
+        return Err(create_password_error(&session.state.user));
     }
     let registration = gateway.register_imported_session(database, session)?;
     Ok(Connection { gateway, registration })
@@ -70,6 +76,8 @@ fn create_refusal(mut error: SqlError, is_in_doubt: bool) -> OfferReply {
 
 #[cfg(test)]
 mod tests {
+    use celldb_sql_types::sql_error;
+
     use super::*;
 
     #[test]

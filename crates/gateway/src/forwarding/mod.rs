@@ -28,8 +28,8 @@ enum ForwardRequest {
 #[derive(Serialize, Deserialize)]
 struct Offer {
     database: DatabaseId,
-    /// Identifies the password with which a new session has authenticated.
-    salt: [u8; 16],
+    /// The salt of the password with which a new session has authenticated.
+    salt: Option<[u8; 16]>,
     session: ExportedSession,
 }
 

@@ -95,7 +95,11 @@ impl Forwarder {
             tracing::error!(cell = forward.target.cell, "cannot forward a session: {error:#}");
             session.create_timeout_error()
         })?;
-        let (database, salt) = (forward.target.database, forward.entry.verifier.salt);
+        let credential = forward.entry.credentials.find_credential(session.state.login.access);
+        let (database, salt) = (
+            forward.target.database,
+            credential.map(|credential| credential.current.verifier.salt),
+        );
         let RemoteSession { gateway, stream, cancel_key } =
             match cell.offer_session(Offer { database, salt, session }).await {
                 Ok(remote_session) => remote_session,

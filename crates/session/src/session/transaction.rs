@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use celldb_engine::{Isolation, Transaction, TransactionOptions};
 use celldb_postgres_wire::backend::TransactionStatus;
+use celldb_protocol::credentials::Access;
 use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
 use celldb_sql::CursorPosition;
 use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
@@ -296,7 +297,7 @@ impl TransactionBlock {
         };
         TransactionOptions {
             isolation,
-            is_read_only: modes.is_read_only,
+            is_read_only: modes.is_read_only || self.context.access == Access::ReadOnly,
             is_exclusive: self.is_exclusive,
         }
     }

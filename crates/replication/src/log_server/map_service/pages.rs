@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use celldb_protocol::commit::CommitEncoder;
-use celldb_protocol::encoding::{DecodeError, decode, encode_into};
+use celldb_protocol::encoding::{decode, encode_into};
+use celldb_protocol::legacy_map::{decode_format_1, decode_format_2};
 use celldb_protocol::map::MAP_FORMAT_VERSION;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, stamp_page};
 use celldb_protocol::{CellMap, DatabaseId, Lsn, PAGE_SIZE, Page};
@@ -25,8 +26,7 @@ impl MapPages {
         match content.split_first() {
             None => Ok(None),
             Some((&MAP_FORMAT_VERSION, encoded_map)) => Ok(Some(decode(encoded_map)?)),
-            // Format 2 lacks the last fields, which are empty collections.
-            Some((2, encoded_map)) => Ok(Some(decode(&[encoded_map, &[0; 2]].concat())?)),
+            Some((2, encoded_map)) => Ok(Some(decode_format_2(encoded_map)?)),
             Some((1, encoded_map)) => Ok(Some(decode_format_1(encoded_map)?)),
             Some((&version, _)) => Err(LogServerError::UnsupportedMapVersion(version)),
         }
@@ -55,20 +55,4 @@ impl MapPages {
         }
         encoder.finish()
     }
-}
-
-/// The next change stores the map in the current format.
-fn decode_format_1(bytes: &[u8]) -> Result<CellMap, DecodeError> {
-    let (databases, deleted_databases, last_database_id, nodes, groups, version, history_id) =
-        decode(bytes)?;
-    Ok(CellMap {
-        databases,
-        deleted_databases,
-        last_database_id,
-        nodes,
-        groups,
-        version,
-        history_id,
-        ..CellMap::default()
-    })
 }

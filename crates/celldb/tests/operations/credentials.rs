@@ -1,0 +1,87 @@
+//! The read-only user, and the rotation and revocation of passwords.
+
+use celldb_protocol::map::Role;
+
+use crate::harness::{
+    TestRegion, connect, get_sqlstate, read_value, replace_hosts, wait_until, write_value,
+};
+
+/// Runs a command that prints a URL, and waits until the gateway has the new password.
+async fn create_url(region: &TestRegion, arguments: &str) -> String {
+    let url = region.run(arguments).await.unwrap().trim_end().to_owned();
+    wait_until("the URL works", async || read_value(&url).await == Ok(1)).await;
+    url
+}
+
+async fn is_refused(url: &str) -> bool {
+    read_value(url).await == Err("28P01".to_owned())
+}
+
+#[tokio::test]
+async fn read_only_user_cannot_write() {
+    let region = TestRegion::start(1).await;
+    let owner_url = region.create_database("shop").await;
+    write_value(&owner_url, 1).await;
+    let setup = "CREATE SEQUENCE numbers;
+        CREATE FUNCTION clear() RETURNS void LANGUAGE sql AS 'DELETE FROM item'";
+    connect(&owner_url).await.unwrap().batch_execute(setup).await.unwrap();
+    let url = create_url(&region, "db url --read-only shop").await;
+    assert_eq!(create_url(&region, "db url --read-only shop").await, url);
+    assert!(is_refused(&url.replace("shop_readonly", "shop")).await);
+
+    for prefix in ["", "SET default_transaction_read_only = off; COMMIT;", "BEGIN READ WRITE;"] {
+        for statement in [
+            "UPDATE item SET value = 2",
+            "SELECT FROM item FOR UPDATE",
+            "SELECT clear()",
+            "SELECT nextval('numbers')",
+            "DO $$ BEGIN DELETE FROM item; END $$",
+            "TRUNCATE item",
+            "ALTER DATABASE shop SET timezone = 'Asia/Tokyo'",
+        ] {
+            let result =
+                connect(&url).await.unwrap().batch_execute(&format!("{prefix}{statement}")).await;
+            assert_eq!(
+                result.map_err(get_sqlstate),
+                Err("25006".to_owned()),
+                "{prefix}{statement}"
+            );
+        }
+    }
+    create_url(&region, "db rotate-password --read-only shop").await;
+    assert!(is_refused(&url).await);
+    assert_eq!(read_value(&owner_url).await, Ok(1));
+}
+
+#[tokio::test]
+async fn old_password_works_until_its_overlap_ends_or_it_is_revoked() {
+    let region = TestRegion::start(2).await;
+    let first_url = region.create_database("--cell cell1 shop").await;
+    write_value(&first_url, 1).await;
+    let first_client = connect(&first_url).await.unwrap();
+    let second_url = create_url(&region, "db rotate-password --overlap-seconds 1 shop").await;
+    wait_until("the overlap ends", async || is_refused(&first_url).await).await;
+
+    let third_url = create_url(&region, "db rotate-password --overlap-seconds 3600 shop").await;
+    let read_only_url = create_url(&region, "db url --read-only shop").await;
+    // All passwords move with the database, and the sessions of the old cell are forwarded.
+    create_url(&region, "db move --cell cell2 shop").await;
+    let gateway = region.get_config().cells[1].list_nodes(Role::Gateway).next().unwrap();
+    let moved_url = replace_hosts(&second_url, gateway.client_address.as_ref().unwrap());
+    let old_clients =
+        [first_client, connect(&second_url).await.unwrap(), connect(&moved_url).await.unwrap()];
+    let current_clients =
+        [connect(&third_url).await.unwrap(), connect(&read_only_url).await.unwrap()];
+    for client in &old_clients {
+        client.batch_execute("BEGIN; TABLE item").await.unwrap();
+    }
+
+    region.run("db revoke-old-passwords shop").await.unwrap();
+    for client in &old_clients {
+        wait_until("the connection ends", async || client.is_closed()).await;
+    }
+    assert!(is_refused(&moved_url).await);
+    for client in &current_clients {
+        client.batch_execute("TABLE item").await.unwrap();
+    }
+}

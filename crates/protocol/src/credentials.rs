@@ -1,0 +1,116 @@
+//! The passwords of a database, and the rules for their rotation.
+
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::ScramVerifier;
+
+/// What the sessions of a user may do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Access {
+    #[default]
+    ReadWrite,
+    ReadOnly,
+}
+
+impl Access {
+    pub const ALL: [Self; 2] = [Self::ReadWrite, Self::ReadOnly];
+
+    pub fn format_user_name(self, owner_name: &str) -> String {
+        match self {
+            Self::ReadWrite => owner_name.to_owned(),
+            Self::ReadOnly => format!("{owner_name}_readonly"),
+        }
+    }
+}
+
+/// Identifies the password with which a session has authenticated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Login {
+    pub access: Access,
+    pub password_number: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Password {
+    /// The number of earlier passwords of the same user.
+    pub number: u32,
+    pub verifier: ScramVerifier,
+}
+
+/// The passwords of one user.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Credential {
+    pub current: Password,
+    /// Still accepted until the given time. It has the salt of `current`, because SCRAM sends the
+    /// salt before the server knows which password the client has.
+    overlap: Option<Box<(Password, SystemTime)>>,
+    /// The sessions of passwords with lower numbers end.
+    first_unrevoked_number: u32,
+}
+
+impl Credential {
+    pub fn new(current: Password) -> Self {
+        Self { current, overlap: None, first_unrevoked_number: 0 }
+    }
+
+    /// Returns the passwords with which a client may log in at `time`.
+    pub fn list_passwords(&self, time: SystemTime) -> impl Iterator<Item = &Password> {
+        let overlap = self.overlap.as_deref().filter(|(_, end_time)| time < *end_time);
+        [&self.current].into_iter().chain(overlap.map(|(password, _)| password))
+    }
+
+    /// Ends the overlap, and the sessions of all passwords but the current one.
+    pub fn revoke_old_passwords(&mut self) {
+        (self.overlap, self.first_unrevoked_number) = (None, self.current.number);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Credentials {
+    pub read_write: Credential,
+    /// Absent until its URL is first requested.
+    read_only: Option<Box<Credential>>,
+}
+
+impl Credentials {
+    pub fn new(verifier: ScramVerifier) -> Self {
+        Self { read_write: Credential::new(Password { number: 0, verifier }), read_only: None }
+    }
+
+    pub fn find_credential(&self, access: Access) -> Option<&Credential> {
+        match access {
+            Access::ReadWrite => Some(&self.read_write),
+            Access::ReadOnly => self.read_only.as_deref(),
+        }
+    }
+
+    pub fn find_credential_mut(&mut self, access: Access) -> Option<&mut Credential> {
+        match access {
+            Access::ReadWrite => Some(&mut self.read_write),
+            Access::ReadOnly => self.read_only.as_deref_mut(),
+        }
+    }
+
+    /// Makes `password` current. The one that it replaces is accepted until `overlap_end_time`.
+    pub fn set_password(
+        &mut self,
+        access: Access,
+        password: Password,
+        overlap_end_time: Option<SystemTime>,
+    ) {
+        match self.find_credential_mut(access) {
+            Some(credential) => {
+                let previous = std::mem::replace(&mut credential.current, password);
+                credential.overlap = overlap_end_time.map(|time| Box::new((previous, time)));
+            }
+            None => self.read_only = Some(Box::new(Credential::new(password))),
+        }
+    }
+
+    pub fn is_revoked(&self, login: Login) -> bool {
+        self.find_credential(login.access)
+            .is_some_and(|credential| login.password_number < credential.first_unrevoked_number)
+    }
+}

@@ -1,0 +1,59 @@
+//! Decoding of cell maps of formats 1 and 2. The next change stores the map in the current format.
+//!
+//! A struct is encoded as the tuple of its fields.
+
+use std::collections::BTreeMap;
+
+use crate::credentials::Credentials;
+use crate::encoding::{DecodeError, decode};
+use crate::map::{DatabaseEntry, ScramVerifier};
+use crate::moves::{Forward, IncomingMove, Moves};
+use crate::{CellMap, DatabaseId, GroupId};
+
+/// A [`DatabaseEntry`] with only one password.
+type LegacyEntry = (String, GroupId, String, ScramVerifier);
+
+fn convert_entry((name, group, user, verifier): LegacyEntry) -> DatabaseEntry {
+    DatabaseEntry { name, group, user, credentials: Credentials::new(verifier) }
+}
+
+fn convert_values<T, U>(
+    map: BTreeMap<DatabaseId, T>,
+    convert: impl Fn(T) -> U,
+) -> BTreeMap<DatabaseId, U> {
+    map.into_iter().map(|(id, value)| (id, convert(value))).collect()
+}
+
+pub fn decode_format_1(bytes: &[u8]) -> Result<CellMap, DecodeError> {
+    // Format 2 adds seven fields. A zero byte encodes each as empty.
+    decode_format_2(&[bytes, &[0; 7]].concat())
+}
+
+pub fn decode_format_2(bytes: &[u8]) -> Result<CellMap, DecodeError> {
+    let (
+        (databases, deleted_databases, last_database_id, nodes, groups, version, history_id),
+        (outgoing, incoming, forwards, lsn_offsets),
+        (control_term, crashes, capacity_plan),
+    ) = decode(bytes)?;
+    let incoming = convert_values(incoming, |(source_cell, attempt, entry)| IncomingMove {
+        source_cell,
+        attempt,
+        entry: convert_entry(entry),
+    });
+    let forwards =
+        convert_values(forwards, |(entry, target)| Forward { entry: convert_entry(entry), target });
+    Ok(CellMap {
+        databases: convert_values(databases, convert_entry),
+        deleted_databases,
+        last_database_id,
+        nodes,
+        groups,
+        version,
+        history_id,
+        moves: Moves { outgoing, incoming, forwards, lsn_offsets },
+        control_term,
+        crashes,
+        capacity_plan,
+        ..CellMap::default()
+    })
+}
