@@ -46,9 +46,12 @@ class Servers:
     def is_postgres(self, url: str) -> bool:
         return urlsplit(url).netloc == urlsplit(self.postgres_url).netloc
 
+    def run_pg_dump(self, url: str) -> str:
+        return run_command(self.postgres_bin / "pg_dump", "--no-owner", url)
+
     def export_database(self, url: str) -> str:
         if self.is_postgres(url):
-            return run_command(self.postgres_bin / "pg_dump", url)
+            return self.run_pg_dump(url)
         name = urlsplit(url).path.removeprefix("/")
         return run_command(self.celldb, "db", "export", "--config", self.config, name)
 
@@ -80,12 +83,22 @@ def restore_dump(servers: Servers, url: str) -> str:
 
 
 def export_database(servers: Servers, url: str) -> str:
-    """Copies the database into PostgreSQL with its server's own tool, and describes the copy."""
+    return describe_copy(servers, url, servers.export_database)
+
+
+def run_pg_dump(servers: Servers, url: str) -> str:
+    return describe_copy(servers, url, servers.run_pg_dump)
+
+
+def describe_copy(servers: Servers, url: str, create_dump: Callable[[str], str]) -> str:
+    """Fills the database, copies it into PostgreSQL, and describes the copy."""
     for file_name in ("payments_schema.sql", "export_cases.sql"):
         servers.run_psql(url, (DIRECTORY / file_name).read_text())
-    dump = servers.export_database(url)
+    dump = create_dump(url)
     with servers.create_postgres_database() as copy_url:
         servers.run_psql(copy_url, dump)
+        # celldb prints this view's query inside another. This fails if the name of its column is lost.
+        servers.run_psql(copy_url, "CREATE OR REPLACE VIEW older AS SELECT name AS renamed FROM newer")
         description = run_command(servers.postgres_bin / "pg_dump", copy_url)
     # pg_dump puts a random key on these lines.
     return re.sub(r"^\\(un)?restrict .*$", "", description, flags=re.MULTILINE)
@@ -138,7 +151,14 @@ def create_argument_parser(description: str) -> argparse.ArgumentParser:
 
 def main() -> int:
     servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
-    scenarios = (restore_dump, run_sqlalchemy, run_django, export_database, export_stateful_checks)
+    scenarios = (
+        restore_dump,
+        run_sqlalchemy,
+        run_django,
+        export_database,
+        export_stateful_checks,
+        run_pg_dump,
+    )
     results = [compare_outputs(servers, scenario) for scenario in scenarios]
     return 0 if all(results) else 1
 

@@ -83,3 +83,28 @@ CREATE TABLE fees (amount int);
 CREATE VIEW open_fees AS SELECT * FROM fees;
 CREATE FUNCTION list_fees() RETURNS SETOF open_fees LANGUAGE sql STABLE AS 'SELECT * FROM open_fees';
 CREATE VIEW fee_total AS SELECT sum(amount) FROM list_fees();
+
+-- Another schema, whose objects have the names of those in public.
+CREATE SCHEMA "Archive";
+COMMENT ON SCHEMA "Archive" IS 'Closed years';
+SET search_path = "Archive", public;
+CREATE TYPE no_labels AS ENUM ('old');
+CREATE DOMAIN currency_code AS text CHECK (VALUE <> format_code('x'));
+CREATE TYPE request AS (label no_labels, amount numeric(6, 2));
+CREATE FUNCTION count_requests(VARIADIC requests request[]) RETURNS int
+    LANGUAGE sql AS 'SELECT cardinality(requests)';
+CREATE FUNCTION get_label() RETURNS no_labels RETURN 'old'::no_labels;
+CREATE TABLE fees (
+    id serial PRIMARY KEY,
+    number int GENERATED ALWAYS AS IDENTITY,
+    parent_id int REFERENCES no_rows,
+    label no_labels DEFAULT get_label(),
+    currency currency_code,
+    address inet
+);
+INSERT INTO fees (address) VALUES ('192.0.2.1/24');
+CREATE INDEX ON fees (address) WHERE label = 'old';
+CREATE VIEW open_fees AS SELECT label, amount FROM fees, public.fees AS other;
+CREATE TRIGGER set_code BEFORE DELETE ON fees EXECUTE FUNCTION set_code();
+COMMENT ON COLUMN fees.label IS 'Archived';
+RESET search_path;

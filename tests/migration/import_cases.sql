@@ -22,3 +22,7 @@ CREATE TABLE lines (line text);
 INSERT INTO lines VALUES ('\.'), (''), (''), (NULL);
 INSERT INTO lines SELECT md5(number::text) FROM generate_series(1, 10000) number;
 CREATE SEQUENCE unused START 5;
+
+CREATE SCHEMA audit;
+CREATE TABLE audit.events (id serial, address inet);
+INSERT INTO audit.events (address) VALUES ('192.0.2.1'), ('2001:db8::/32');

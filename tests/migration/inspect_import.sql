@@ -18,3 +18,4 @@ FROM (SELECT code, chr(code) AS letter FROM generate_series(1, 131071) code
 WHERE code < 1024 OR code % 61 = 0 OR lower(letter) <> upper(letter)
 GROUP BY 1 ORDER BY 1;
 SELECT regexp_replace('élan Ünal, 東京 x', '\m(\w)', '<\1>', 'g'), 'café' ~ 'caf\y', 'É' SIMILAR TO '\w';
+SELECT *, (SELECT last_value FROM audit.events_id_seq) FROM audit.events ORDER BY id;

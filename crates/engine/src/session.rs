@@ -26,8 +26,6 @@ pub trait SessionContext {
     fn get_user_name(&self) -> String;
     fn get_backend_pid(&self) -> i32;
     fn get_lock_timeout(&self) -> Option<Duration>;
-    /// Returns whether `search_path` has the schema `public`.
-    fn searches_user_schema(&self) -> bool;
     /// Implements `current_setting`; `None` means that no setting is called `name`.
     fn get_setting(&self, name: &str) -> Option<String>;
     /// Returns the rows of `pg_settings`.

@@ -226,10 +226,6 @@ impl SessionContext for TestContext {
         self.lock_timeout.get()
     }
 
-    fn searches_user_schema(&self) -> bool {
-        true
-    }
-
     fn get_setting(&self, _name: &str) -> Option<String> {
         None
     }

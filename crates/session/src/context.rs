@@ -8,7 +8,7 @@ use celldb_engine::{SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
 use celldb_protocol::session::SessionState;
-use celldb_sql::{RaiseLevel, SettingDescription};
+use celldb_sql::{RaiseLevel, SearchPath, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::settings::Settings;
@@ -24,6 +24,8 @@ pub struct Context {
     user: String,
     database_name: String,
     process_id: i32,
+    /// The last value of the setting, and its meaning.
+    search_path: RefCell<Option<(String, SearchPath)>>,
     notices: RefCell<Vec<(Severity, SqlError)>>,
 }
 
@@ -41,8 +43,17 @@ impl Context {
             user: state.user.clone(),
             database_name: state.database_name.clone(),
             process_id: state.process_id,
+            search_path: RefCell::default(),
             notices: RefCell::default(),
         })
+    }
+
+    pub fn get_search_path(&self) -> SearchPath {
+        let (settings, mut cached) = (self.settings.borrow(), self.search_path.borrow_mut());
+        let setting = &settings.get_values().search_path;
+        cached.take_if(|(cached_setting, _)| cached_setting != setting);
+        let parse = || (setting.clone(), SearchPath::new(setting, &self.user, self.process_id));
+        cached.get_or_insert_with(parse).1.clone()
     }
 
     pub fn add_notice(&self, severity: Severity, notice: SqlError) {
@@ -79,10 +90,6 @@ impl SessionContext for Context {
 
     fn get_backend_pid(&self) -> i32 {
         self.process_id
-    }
-
-    fn searches_user_schema(&self) -> bool {
-        self.settings.borrow().get_values().searches_user_schema
     }
 
     fn get_setting(&self, name: &str) -> Option<String> {

@@ -205,6 +205,14 @@ fn join_elements(
     join_strings(array.iter().filter_map(format_element), separator)
 }
 
+/// Splits `name=value`.
+fn split_option(option: &Value) -> Vec<Value> {
+    match option.as_str().and_then(|text| text.split_once('=')) {
+        Some((name, value)) => vec![name.into(), value.into()],
+        None => vec![option.clone(), Value::Null],
+    }
+}
+
 pub(crate) fn register_functions(registry: &mut Registry) {
     define_functions! { registry, context;
         "@>"(left: AnyArray, right: AnyArray) -> Bool = !has_target(left, right, false)?;
@@ -246,6 +254,8 @@ pub(crate) fn register_functions(registry: &mut Registry) {
             -> Text = join_elements(array, separator, null_text, context)?;
     }
     define_set_functions! { registry, context;
+        "pg_options_to_table"(options: TextArray) -> Record [option_name: Text, option_value: Text] =
+            Box::new(options.iter().map(split_option).collect::<Vec<_>>().into_iter().map(Ok));
         "unnest"(array: AnyArray) -> AnyElement = into_rows(array.to_vec());
         "generate_subscripts"(array: AnyArray, dimension: Int4) -> Int4 =
             into_rows((1..=get_length(array, dimension).unwrap_or(0) as i64).map(Value::Int));

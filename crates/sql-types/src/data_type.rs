@@ -200,6 +200,7 @@ impl ElementOid {
 
 impl Type {
     pub const TEXT_ARRAY: Type = Type::Array(ElementOid(25));
+    pub const RECORD_ARRAY: Type = Type::Array(ElementOid(2249));
 
     /// Returns the built-in type whose `pg_type.typname` is `name`, such as `int4` or `_text`.
     pub fn from_name(name: &str) -> Option<Type> {

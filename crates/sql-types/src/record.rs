@@ -20,3 +20,25 @@ pub(crate) fn write(fields: &[(String, Value)], time_zone: &TimeZone, output: &m
     }
     output.push(b')');
 }
+
+/// Returns the text of each field of the record literal `input`, or `None` if it is malformed.
+pub fn split_record(input: &str) -> Option<Vec<Option<String>>> {
+    let mut characters = input.trim_matches(is_space).strip_prefix('(')?.chars().peekable();
+    let (mut fields, mut field, mut is_quoted) = (Vec::new(), None::<String>, false);
+    loop {
+        match (characters.next()?, is_quoted) {
+            (',', false) => fields.push(field.take()),
+            (')', false) => {
+                fields.push(field);
+                return characters.next().is_none().then_some(fields);
+            }
+            ('\\', _) => field.get_or_insert_default().push(characters.next()?),
+            ('"', _) => {
+                let escaped_quote = characters.next_if(|&next| is_quoted && next == '"');
+                is_quoted ^= escaped_quote.is_none();
+                field.get_or_insert_default().extend(escaped_quote);
+            }
+            (character, _) => field.get_or_insert_default().push(character),
+        }
+    }
+}

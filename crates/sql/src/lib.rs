@@ -37,6 +37,7 @@ pub use plan::{
     compile_row_insert_completion,
 };
 pub use plan_cache::PlanCache;
+pub use search_path::SearchPath;
 pub use sqlite::SqlConnection;
-pub use system_catalog::{needs_search_path, parse_object_name};
+pub use system_catalog::parse_object_name;
 pub use table_lock::{TableHost, TableLock, TableLockMode};

@@ -9,6 +9,7 @@ use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{
     SqlResult, TimeContext, Type, Value, check_interrupt, parse_text, sql_error,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Plan;
 use crate::catalog::Catalog;
@@ -40,6 +41,7 @@ type Entries = HashMap<u64, Entry>;
 
 struct Entry {
     catalog_hash: u128,
+    search_path: Rc<[String]>,
     text: Box<str>,
     declared_types: Box<[Type]>,
     /// Errors are cached too, so that a text that cannot be normalized is not compiled twice.
@@ -62,13 +64,17 @@ impl PlanCache {
         declared_types: &[Type],
         catalog: &Rc<Catalog>,
     ) -> SqlResult<Rc<Plan>> {
-        let catalog_hash = catalog.get_hash();
-        let seed = declared_types.iter().fold(catalog_hash as u64, |seed, data_type| {
+        let (catalog_hash, search_path) = (catalog.get_hash(), catalog.get_search_path());
+        let seed = search_path
+            .iter()
+            .fold(catalog_hash as u64, |seed, name| xxh3_64_with_seed(name.as_bytes(), seed));
+        let seed = declared_types.iter().fold(seed, |seed, data_type| {
             seed.wrapping_mul(31).wrapping_add(data_type.get_oid().into())
         });
-        let key = xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed);
+        let key = xxh3_64_with_seed(text.as_bytes(), seed);
         let is_match = |entry: &Entry| {
             entry.catalog_hash == catalog_hash
+                && entry.search_path == *search_path
                 && *entry.text == *text
                 && *entry.declared_types == *declared_types
         };
@@ -89,6 +95,7 @@ impl PlanCache {
                 }
                 Entry {
                     catalog_hash,
+                    search_path: Rc::clone(search_path),
                     text: text.into(),
                     declared_types: declared_types.into(),
                     result,

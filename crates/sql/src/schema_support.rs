@@ -11,13 +11,11 @@ use crate::bind::{Binder, Clause, Parameters, Recording};
 use crate::catalog::{Bindings, Catalog, Column, StoredBody, StoredExpr, Table, Trigger};
 use crate::deparse::{Style, add_conversions, format_expression};
 use crate::lower;
-use crate::search_path::SearchPathUsage;
 use crate::tree::Expr;
 
 /// What the query of a view or of `CREATE TABLE AS` returns.
 pub(crate) struct QueryDescription {
     pub columns: Vec<ResultColumn>,
-    pub search_path: SearchPathUsage,
     /// A column may be an array of a domain, which is described as one of the base type.
     pub has_nominal_array: bool,
 }
@@ -152,6 +150,5 @@ pub(crate) fn describe_query(query: &ast::Query, catalog: &Catalog) -> SqlResult
     let columns = binder.bind_typed_query(query)?.columns;
     let has_nominal_array =
         columns.iter().any(|column| binder.may_be_nominal_array(column.get_type()));
-    let search_path = binder.findings.usage.search_path;
-    Ok(QueryDescription { columns, search_path, has_nominal_array })
+    Ok(QueryDescription { columns, has_nominal_array })
 }

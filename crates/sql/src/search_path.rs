@@ -1,38 +1,58 @@
-//! Names are resolved as if `search_path` were `pg_catalog, public`, so that a plan serves every
-//! session. A statement is refused if the actual path would resolve one of its names differently.
+//! The schemas in which a session looks for a name without one.
 
-use celldb_sql_types::{SqlError, SqlResult};
+use std::sync::Arc;
 
-use crate::catalog::{USER_SCHEMA, check_search_path};
-use crate::settings::split_schemas;
+use crate::Host;
+use crate::catalog::{
+    PUBLIC_SCHEMA, TEMPORARY_SCHEMA, format_temporary_schema, parse_temporary_schema,
+};
 
-/// How the meaning of a statement depends on `search_path`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SearchPathUsage {
-    /// The name of a user's relation, type or function has no schema.
-    pub finds_user_object: bool,
-    /// A call without a schema matches a built-in function and a user's with the same signature.
-    pub hides_user_function: bool,
-}
+/// Names of schemas, which need not exist.
+#[derive(Clone, Debug)]
+pub struct SearchPath(pub(crate) Arc<[String]>);
 
-impl SearchPathUsage {
-    pub fn check_path(
-        self,
-        searches_user_schema: impl FnOnce() -> bool,
-        get_search_path: impl FnOnce() -> Option<String>,
-    ) -> SqlResult<()> {
-        if self.hides_user_function && get_search_path().as_deref().is_some_and(prefers_user_schema)
-        {
-            return Err(SqlError::unsupported(
-                "overriding a built-in function with public before pg_catalog in search_path",
-            ));
-        }
-        check_search_path(self.finds_user_object, searches_user_schema)
+impl Default for SearchPath {
+    fn default() -> Self {
+        Self([PUBLIC_SCHEMA.to_owned()].into())
     }
 }
 
-fn prefers_user_schema(search_path: &str) -> bool {
-    let find_index = |name| split_schemas(search_path).position(|schema| schema == name);
-    // Unless the path names it, pg_catalog comes first.
-    find_index(USER_SCHEMA).is_some_and(|index| index < find_index("pg_catalog").unwrap_or(0))
+impl SearchPath {
+    /// `setting` is the value of `search_path` in the session of `user` with `process_id`.
+    pub fn new(setting: &str, user: &str, process_id: i32) -> Self {
+        let mut names = split_schemas(setting);
+        names.retain(|name| parse_temporary_schema(name).is_none());
+        if !names.iter().any(|name| name == TEMPORARY_SCHEMA) {
+            names.insert(0, TEMPORARY_SCHEMA.to_owned());
+        }
+        let expand_alias = |name: String| match name.as_str() {
+            "$user" => user.to_owned(),
+            TEMPORARY_SCHEMA => format_temporary_schema(process_id),
+            _ => name,
+        };
+        Self(names.into_iter().map(expand_alias).collect())
+    }
+
+    pub(crate) fn from_setting(setting: &str, host: &dyn Host) -> Self {
+        Self::new(setting, &host.get_user_name(), host.get_backend_pid())
+    }
+
+    pub(crate) fn from_host(host: &dyn Host) -> Self {
+        host.get_setting("search_path")
+            .map_or_else(Self::default, |setting| Self::from_setting(&setting, host))
+    }
+}
+
+fn split_schemas(setting: &str) -> Vec<String> {
+    let mut is_quoted = false;
+    let names = setting.split(|character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    });
+    let unquote = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'))
+    {
+        Some(content) => content.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    };
+    names.map(str::trim).map(unquote).collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
 
 use crate::SettingDescription;
-use crate::catalog::{CASE_MAPPING_SETTING, USER_SCHEMA};
+use crate::catalog::CASE_MAPPING_SETTING;
 
 pub struct Definition {
     /// The spelling that `SHOW` and ParameterStatus use.
@@ -32,7 +32,6 @@ enum Kind {
     Fixed(&'static Kind),
     ClientEncoding,
     DateStyle,
-    SearchPath,
     TimeZone,
 }
 
@@ -71,7 +70,7 @@ pub static DEFINITIONS: &[Definition] = &[
     define("default_transaction_isolation", "serializable", ISOLATION_KIND),
     define("idle_in_transaction_session_timeout", "5min", Kind::Timeout),
     define("lock_timeout", "0", Kind::Timeout),
-    define("search_path", "\"$user\", public", Kind::SearchPath),
+    define("search_path", "\"$user\", public", Kind::Text),
     define("statement_timeout", "0", Kind::Timeout),
     define("transaction_isolation", "serializable", ISOLATION_KIND),
     define("transaction_read_only", "off", Kind::Bool),
@@ -273,28 +272,9 @@ impl Definition {
                 let is_supported = value.to_ascii_lowercase().split(',').all(is_default);
                 is_supported.then(|| self.default.to_owned()).ok_or_else(create_unsupported_error)
             }
-            Kind::SearchPath => {
-                // A dump empties the path, and then qualifies every name.
-                let is_empty =
-                    split_schemas(value).all(|schema| matches!(&*schema, "" | "pg_catalog"));
-                (is_empty || has_user_schema(value))
-                    .then(|| value.to_owned())
-                    .ok_or_else(create_unsupported_error)
-            }
             Kind::TimeZone => Ok(TimeZone::parse_setting(value)?.get_name().to_owned()),
         }
     }
-}
-
-pub(crate) fn split_schemas(search_path: &str) -> impl Iterator<Item = String> {
-    search_path.split(',').map(str::trim).map(|name| match name.strip_prefix('"') {
-        Some(quoted_name) => quoted_name.trim_end_matches('"').to_owned(),
-        None => name.to_ascii_lowercase(),
-    })
-}
-
-pub fn has_user_schema(search_path: &str) -> bool {
-    split_schemas(search_path).any(|schema| schema == USER_SCHEMA)
 }
 
 pub fn parse_bool(text: &str) -> Option<bool> {

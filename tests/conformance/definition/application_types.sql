@@ -43,3 +43,30 @@ SELECT describe('a', amounts => ARRAY[1.0]);
 -- error: 42P13
 CREATE FUNCTION invalid(VARIADIC int) RETURNS int RETURN 1;
 SELECT pg_get_function_arguments(oid), provariadic, proargmodes FROM pg_proc WHERE proname = 'describe' ORDER BY 1;
+
+-- kind: composite
+CREATE TYPE urgency AS ENUM ('low', 'high');
+CREATE TYPE request AS (account varchar(5), amount numeric(6, 2), urgency urgency, details jsonb);
+CREATE FUNCTION add_amounts(VARIADIC requests request[]) RETURNS numeric LANGUAGE plpgsql AS $$ DECLARE item request; copied request[] := '{}'; total numeric := 0; BEGIN FOREACH item IN ARRAY requests LOOP total := total + item.amount; copied := copied || item; END LOOP; RETURN total + (SELECT sum(amount) FROM unnest(copied)); END $$;
+SELECT add_amounts(('a', 1, 'low', '{}'), ('b', '2.345', NULL, NULL)), add_amounts(VARIADIC '{"(a,3,,)"}'), add_amounts('(a,4,,)');
+SELECT ('a', 1, 'low', NULL)::request::text, (('a', 1.005, 'low', '1')::request).amount, to_json(ROW('a', 1, 'low', '[]')::request), NULL::request IS NULL;
+SELECT * FROM unnest(ARRAY['("a,""b",1,high,"{""k"": 1}")', ' (\),,low,) ', NULL, '("",2,,)']::request[]) WITH ORDINALITY ORDER BY urgency, ordinality;
+SELECT (item).account, item.amount FROM unnest(ARRAY[ROW('a', 1, 'low', NULL)]::request[]) item;
+SELECT ((ARRAY[('a', 7, NULL, NULL)]::request[])[1]).amount, cardinality(ARRAY[]::request[]), pg_typeof('{}'::request[])::text;
+-- error: 22P02
+SELECT '(a,1)'::request;
+-- error: 42846
+SELECT ('a', 1)::request;
+-- error: 22001
+SELECT add_amounts(('too long', 1, NULL, NULL));
+SELECT attname, format_type(atttypid, atttypmod), typtype, typarray::regtype::text FROM pg_type JOIN pg_attribute ON attrelid = typrelid WHERE typname = 'request' ORDER BY attnum;
+-- error: 2BP01
+DROP TYPE request;
+DROP TYPE request CASCADE;
+
+-- kind: large_inputs
+SELECT a, b, (a, b) IN (VALUES (1, 1), (2, NULL)), (a, b) NOT IN (SELECT g, g FROM generate_series(1, 2) g), (a, b) IN (SELECT 1, NULL::int WHERE false), (a::numeric, b) IN (SELECT 2.0, NULL::int UNION SELECT NULL, 3) FROM unnest('{1,2,3,NULL}'::int[]) a, unnest('{1,3,NULL}'::int[]) b ORDER BY 1, 2;
+SELECT count(*) FROM generate_series(1, 200000) g WHERE (g, g) NOT IN (SELECT h + h % 2, h FROM generate_series(1, 200000) h);
+SELECT sum(a[g]), sum((o ->> g::text)::int) FROM (SELECT array_agg(g * k ORDER BY g) a, jsonb_object_agg(g, g * k) o FROM generate_series(1, 2000) g, generate_series(1, 6) k GROUP BY k) x, generate_series(1, 200) g;
+CREATE FUNCTION count_elements(element text, size int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE result int; BEGIN EXECUTE format('SELECT count(*) FROM unnest(ARRAY[%s%s])', repeat(element || ',', size - 1), element) INTO result; RETURN result; END $$;
+SELECT count_elements('1', 1000), count_elements('1', 1500), count_elements('now()', 3000);

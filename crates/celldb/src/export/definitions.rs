@@ -6,7 +6,7 @@ use anyhow::bail;
 use tokio_postgres::types::Oid;
 use tokio_postgres::{Client, Row};
 
-use super::queries;
+use super::{queries, query_catalog};
 
 /// A statement that creates the object `oid`.
 struct Definition {
@@ -23,7 +23,7 @@ pub struct Schema {
 
 pub async fn read_schema(client: &Client) -> anyhow::Result<Schema> {
     let mut dependencies: HashMap<Oid, Vec<Oid>> = HashMap::new();
-    for row in client.query(queries::DEPENDENCIES, &[]).await? {
+    for row in query_catalog(client, queries::DEPENDENCIES).await? {
         dependencies.entry(row.try_get(0)?).or_default().push(row.try_get(1)?);
     }
     let get_dependencies =
@@ -49,7 +49,7 @@ pub async fn read_schema(client: &Client) -> anyhow::Result<Schema> {
 async fn mark_violated_checks(client: &Client, members: &mut [Definition]) -> anyhow::Result<()> {
     let mut violated_oids = HashSet::<Oid>::new();
     client.batch_execute("SAVEPOINT search").await?;
-    for row in client.query(queries::VIOLATION_SEARCHES, &[]).await? {
+    for row in query_catalog(client, queries::VIOLATION_SEARCHES).await? {
         let (query, name): (&str, &str) = (row.try_get(0)?, row.try_get(2)?);
         // A function may reject a row by raising an error.
         let is_valid = client.query(query, &[]).await.is_ok_and(|rows| rows.is_empty());
@@ -73,7 +73,7 @@ async fn read_definitions(
 ) -> anyhow::Result<Vec<Definition>> {
     let mut definitions = Vec::new();
     for &query in queries {
-        for row in client.query(query, &[]).await? {
+        for row in query_catalog(client, query).await? {
             let (statement, oid) = (row.try_get(0)?, row.try_get(1)?);
             definitions.push(Definition {
                 oid,

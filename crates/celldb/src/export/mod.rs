@@ -14,7 +14,7 @@ use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_control::{Operation, apply_operation};
 use futures_util::TryStreamExt;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Row};
 
 use crate::progress::ProgressReporter;
 use crate::sql_client::connect_to_database;
@@ -74,6 +74,10 @@ async fn check_views(client: &Client) -> anyhow::Result<()> {
     Ok(())
 }
 
+async fn query_catalog(client: &Client, query: &str) -> anyhow::Result<Vec<Row>> {
+    Ok(client.query(&format!("{} {query}", queries::COMMON_TABLES), &[]).await?)
+}
+
 /// Returns the first column of every row of every query.
 async fn generate_statements(
     client: &Client,
@@ -81,7 +85,7 @@ async fn generate_statements(
 ) -> anyhow::Result<Vec<String>> {
     let mut statements = Vec::new();
     for query in queries {
-        for row in client.query(query.as_ref(), &[]).await? {
+        for row in query_catalog(client, query.as_ref()).await? {
             statements.push(row.try_get(0)?);
         }
     }

@@ -28,10 +28,12 @@ const TABLES: &str = "SELECT c.oid::regclass::text AS name,
             ORDER BY attgenerated <> '', attnum) AS columns,
         (SELECT count(*) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
             AND NOT attisdropped AND attgenerated = '') AS writable_column_count
-    FROM pg_class c WHERE relkind = 'r' AND relnamespace = to_regnamespace('public') ORDER BY 1";
+    FROM pg_class c WHERE relkind = 'r' AND relnamespace IN
+        (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)') ORDER BY 1";
 
 const SEQUENCES: &str = "SELECT oid::regclass::text AS name
-    FROM pg_class WHERE relkind = 'S' AND relnamespace = to_regnamespace('public') ORDER BY 1";
+    FROM pg_class WHERE relkind = 'S' AND relnamespace IN
+        (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)') ORDER BY 1";
 
 /// All names are quoted.
 #[derive(Deserialize, PartialEq)]
@@ -60,8 +62,7 @@ pub struct Digest {
     hash_sum: u128,
 }
 
-/// The open transaction of the source. It lists the schema `public` only, because the target
-/// refuses the creation of any other.
+/// The open transaction of the source.
 pub struct Snapshot {
     pub id: String,
     tables: Vec<Table>,

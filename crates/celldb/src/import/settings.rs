@@ -69,8 +69,8 @@ impl SourceSettings {
         let locale =
             source.query_rows(LOCALE).await?.pop().context("pg_database lacks the source")?;
         let shadowing_objects = match first_schema.as_str() {
-            "public" => source.query_rows(SHADOWING_OBJECTS).await?,
-            _ => Vec::new(),
+            "pg_catalog" => Vec::new(),
+            _ => source.query_rows(SHADOWING_OBJECTS).await?,
         };
         Ok(Self { settings, locale, shadowing_objects })
     }

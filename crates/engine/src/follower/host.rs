@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
-    AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SettingDescription,
-    TableHost, TableLock, TableLockMode, WaitPolicy,
+    AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SearchPath,
+    SettingDescription, TableHost, TableLock, TableLockMode, WaitPolicy,
 };
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
 use rand::RngCore;
@@ -19,7 +19,7 @@ use crate::interrupt::Interrupt;
 #[derive(Clone)]
 pub struct QuerySettings {
     pub time_zone: TimeZone,
-    pub searches_user_schema: bool,
+    pub search_path: SearchPath,
 }
 
 /// Enforces FOLLOW-2.
@@ -94,10 +94,6 @@ impl Host for FollowerHost {
 
     fn get_time_zone(&self) -> TimeZone {
         self.settings.time_zone.clone()
-    }
-
-    fn searches_user_schema(&self) -> bool {
-        self.settings.searches_user_schema
     }
 
     /// No commit is applied while a query runs.

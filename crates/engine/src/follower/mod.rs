@@ -129,8 +129,8 @@ pub struct FollowerQuery {
 }
 
 impl FollowerQuery {
-    pub fn get_catalog(&self) -> &Rc<Catalog> {
-        &self.connection.catalog
+    pub fn get_catalog(&self) -> Rc<Catalog> {
+        Rc::clone(&self.connection.catalog).with_search_path(&self.host.settings.search_path)
     }
 
     pub fn get_time_context(&self) -> FixedTimeContext {
@@ -148,8 +148,7 @@ impl FollowerQuery {
         if !plan.returns_rows() || !plan.is_read_only() {
             return Err(create_declined_error());
         }
-        plan.get_search_path_usage()
-            .check_path(|| host.searches_user_schema(), || host.get_setting("search_path"))?;
+
         celldb_sql::execute(plan, &connection.sql, parameters, host, sink)
     }
 }

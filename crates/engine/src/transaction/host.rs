@@ -152,10 +152,6 @@ impl Host for Run<'_> {
         self.transaction.session.context.get_backend_pid()
     }
 
-    fn searches_user_schema(&self) -> bool {
-        self.settings.borrow().searches_user_schema
-    }
-
     fn get_setting(&self, name: &str) -> Option<String> {
         let context = &self.transaction.session.context;
         let call = Call::GetSetting { name: name.to_owned() };

@@ -72,15 +72,11 @@ impl Reply for Vec<SettingDescription> {
 #[derive(Clone)]
 pub(super) struct AmbientSettings {
     pub time_zone: TimeZone,
-    pub searches_user_schema: bool,
 }
 
 impl AmbientSettings {
     pub fn from_context(context: &dyn SessionContext) -> Self {
-        Self {
-            time_zone: context.get_time_zone(),
-            searches_user_schema: context.searches_user_schema(),
-        }
+        Self { time_zone: context.get_time_zone() }
     }
 }
 

@@ -67,7 +67,7 @@ pub struct Lookup {
 impl Lookup {
     /// Returns the messages that precede ReadyForQuery. Any error declines the look-up.
     pub(super) fn run(&self, query: &FollowerQuery, plans: &PlanCache) -> SqlResult<Vec<u8>> {
-        let (catalog, context) = (query.get_catalog(), query.get_time_context());
+        let (catalog, context) = (&query.get_catalog(), query.get_time_context());
         let mut output = Vec::with_capacity(INITIAL_BUFFER_BYTES);
         let messages = LookupMessages::from_request(&self.request);
         let (plan, parameters, formats, needs_description) = match (messages, &self.statement) {

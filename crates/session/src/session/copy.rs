@@ -36,7 +36,6 @@ impl Session {
         options: &[CopyOption],
     ) -> SqlResult<Completion> {
         let plan = self.compile_statement(query)?;
-        self.check_search_path(&plan)?;
         if !plan.returns_rows() {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
@@ -64,7 +63,6 @@ impl Session {
     ) -> SqlResult<Completion> {
         let plan =
             self.compile_on_locked_schema(|_, catalog| compile_row_insert(target, catalog))?;
-        self.check_search_path(&plan)?;
         if self.block.get_modes().is_read_only {
             return Err(sql_error!(
                 READ_ONLY_SQL_TRANSACTION,

@@ -61,7 +61,7 @@ impl Session {
             }),
             settings: QuerySettings {
                 time_zone: self.context.get_time_zone(),
-                searches_user_schema: self.context.searches_user_schema(),
+                search_path: self.context.get_search_path(),
             },
         });
         Some((statement, receiver))

@@ -47,7 +47,10 @@ impl Session {
     }
 
     pub(super) fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {
-        self.block.access_database(&mut self.output.gate)?.get_catalog()
+        let catalog = self.block.access_database(&mut self.output.gate)?.get_catalog()?;
+        let catalog = catalog.with_search_path(&self.context.get_search_path());
+        self.track_temporary_objects(&catalog);
+        Ok(catalog)
     }
 
     /// Calls `compile`, and again if the schema has changed during the wait for the plan's lock.
@@ -131,9 +134,7 @@ impl Session {
         };
         let catalog = self.get_catalog()?;
         let cached_plan = statement.plan.borrow().clone();
-        if let Some(plan) =
-            cached_plan.filter(|plan| plan.get_catalog().get_hash() == catalog.get_hash())
-        {
+        if let Some(plan) = cached_plan.filter(|plan| plan.get_catalog().is_equivalent(&catalog)) {
             return Ok(Some(plan));
         }
         let plan = self.prepare_plan(text, &statement.parameter_types, &catalog)?;
@@ -219,7 +220,6 @@ impl Session {
         parameters: &[Value],
         destination: &mut Destination,
     ) -> SqlResult<CommandTag> {
-        self.check_search_path(plan)?;
         let transaction = self.block.access_database(&mut self.output.gate)?;
         let columns = plan.returns_rows().then(|| plan.get_columns());
         let mut sink =
@@ -229,13 +229,6 @@ impl Session {
             check_independent_of_time_zone(plan)?;
         }
         result.inspect(|_| sink.write_pending_description())
-    }
-
-    pub(super) fn check_search_path(&self, plan: &Plan) -> SqlResult<()> {
-        plan.get_search_path_usage().check_path(
-            || self.context.searches_user_schema(),
-            || self.context.get_setting("search_path"),
-        )
     }
 
     /// Returns a destination that sends `row_limit` rows to the client and spools the rest.

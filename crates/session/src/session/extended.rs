@@ -1,13 +1,11 @@
 //! The extended query protocol.
 
 use bytes::Bytes;
-use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, Parse, Target};
 use celldb_protocol::session::{ByteRange, Phase, StateChange};
-use celldb_sql::catalog::check_search_path;
-use celldb_sql::{CommandTag, needs_search_path, parse_object_name};
+use celldb_sql::{CommandTag, parse_object_name};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
@@ -98,13 +96,8 @@ impl Session {
             return Ok(Vec::new());
         }
         let (time_context, engine) = (self.get_time_context(), self.attachment.engine.clone());
-        let find_object = |name: &str, data_type| {
-            let oid = parse_object_name(name, data_type, &*self.get_catalog()?)?;
-            check_search_path(needs_search_path(name, oid), || {
-                self.context.searches_user_schema()
-            })?;
-            Ok(oid)
-        };
+        let find_object =
+            |name: &str, data_type| parse_object_name(name, data_type, &*self.get_catalog()?);
         engine.run_preemptible(|| decode_parameters(bind, types, &time_context, find_object))
     }
 

@@ -13,6 +13,7 @@ mod portals;
 mod prefetch;
 mod simple;
 mod statements;
+mod temporary;
 mod transaction;
 mod utility;
 
@@ -31,7 +32,7 @@ use celldb_protocol::{DatabaseId, Round};
 use celldb_quota::{Account, Pool, WorkingMemory};
 use celldb_sql::PlanCache;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::copy::CopyIn;
 use self::portals::PortalTable;
@@ -54,6 +55,8 @@ pub struct SharedState {
     pools: Quotas<Pool>,
     /// One entry per database that this process has served.
     accounts: RefCell<FxHashMap<DatabaseId, Rc<Quotas<Account>>>>,
+    /// The database and the process id of each session that has temporary objects.
+    temporary_owners: RefCell<FxHashSet<(DatabaseId, i32)>>,
     pub reader: RefCell<Weak<ReaderClient>>,
 }
 
@@ -63,6 +66,7 @@ impl SharedState {
             plans: PlanCache::new(PLAN_CACHE_BYTES),
             pools: Quotas::new(settings),
             accounts: RefCell::default(),
+            temporary_owners: RefCell::default(),
             reader: RefCell::default(),
         }
     }
@@ -114,6 +118,7 @@ pub struct Session {
     restart_point: Option<RestartPoint>,
     /// Whether the running statement shares its implicit transaction with others.
     is_multi_statement: bool,
+    has_temporary_objects: bool,
     /// The value that the gateway has.
     has_session_locks: bool,
     simple_query_backoff: Backoff,
@@ -142,6 +147,7 @@ impl Session {
             copy: None,
             restart_point: None,
             is_multi_statement: false,
+            has_temporary_objects: false,
             has_session_locks: false,
             simple_query_backoff: Backoff::default(),
         }
@@ -318,7 +324,7 @@ impl Session {
     /// Brings the pending progress up to date. It must precede anything that may send a reply.
     fn record_progress(&mut self) {
         self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
-        let has_locks = self.attachment.engine.has_session_locks();
+        let has_locks = self.attachment.engine.has_session_locks() || self.has_temporary_objects;
         if std::mem::replace(&mut self.has_session_locks, has_locks) != has_locks {
             self.output.progress.changes.push(StateChange::SessionLocks(has_locks));
         }
@@ -435,6 +441,12 @@ impl Session {
             std::mem::take(&mut state.settings),
         )?;
         self.statements.restore(std::mem::take(&mut state.statements))
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.set_temporary_objects(false);
     }
 }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
+use celldb_protocol::credentials::Access;
 use celldb_protocol::session::StateChange;
 use celldb_sql::{CommandTag, Plan, RowSink, compile};
 use celldb_sql_parser::ast::{
@@ -43,6 +44,15 @@ impl Session {
                     CopyDirection::Out(query) => self.run_copy_out(query, &copy.options),
                 };
             }
+            Statement::Lock(lock)
+                if lock.mode != ast::LockMode::AccessShare
+                    && self.context.access == Access::ReadOnly =>
+            {
+                return Err(sql_error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "a read-only user can lock a table only in ACCESS SHARE mode"
+                ));
+            }
             Statement::Lock(_) => self.require_block("LOCK TABLE")?,
             Statement::SetConstraints { .. } => self.warn_outside_block("SET CONSTRAINTS"),
             Statement::Definition(definition) => {
@@ -57,7 +67,16 @@ impl Session {
             | Statement::Merge(_) => {}
         }
         let plan = self.compile_statement(statement)?;
-        self.run_plan(&plan, &[], destination).map(Completion::Command)
+        let is_definition = matches!(statement, Statement::Definition(_));
+        if is_definition && plan.always_writes() {
+            self.drop_orphaned_objects()?;
+        }
+        let tag = self.run_plan(&plan, &[], destination)?;
+        if is_definition {
+            // This notices new temporary objects before another session can see them.
+            self.get_catalog()?;
+        }
+        Ok(Completion::Command(tag))
     }
 
     pub(super) fn compile_statement(&mut self, statement: &Statement) -> SqlResult<Rc<Plan>> {
@@ -247,14 +266,12 @@ impl Session {
         let cast_argument = |(argument, &data_type): (&Expr, &Type)| {
             let element_type = data_type.get_element_type();
             let base_type = element_type.unwrap_or(data_type);
-            let name = catalog
-                .find_enum(base_type.get_oid())
-                .map_or(base_type.get_name(), |enum_type| &enum_type.name);
-            let type_name = TypeName {
-                name: QualifiedName::new(name),
-                modifiers: Vec::new(),
-                is_array: element_type.is_some(),
+            let name = match catalog.find_enum(base_type.get_oid()) {
+                Some(enum_type) => catalog.qualify_name(base_type.get_oid(), &enum_type.name),
+                None => QualifiedName::new(base_type.get_name()),
             };
+            let type_name =
+                TypeName { name, modifiers: Vec::new(), is_array: element_type.is_some() };
             let kind = ExprKind::Cast {
                 operand: Box::new(argument.clone()),
                 type_name: Box::new(type_name),
@@ -295,7 +312,7 @@ impl Session {
     fn discard_state(&mut self, target: DiscardTarget) -> SqlResult<&'static str> {
         match target {
             DiscardTarget::Plans => Ok("DISCARD PLANS"),
-            DiscardTarget::Temporary => Ok("DISCARD TEMP"),
+            DiscardTarget::Temporary => self.drop_temporary_objects().map(|()| "DISCARD TEMP"),
             DiscardTarget::Sequences => Err(SqlError::unsupported("DISCARD SEQUENCES")),
             DiscardTarget::All => {
                 self.forbid_block("DISCARD ALL")?;
@@ -303,6 +320,7 @@ impl Session {
                 self.context.settings.borrow_mut().reset_values()?;
                 self.statements.remove_all_named(&mut self.output.progress.changes);
                 self.attachment.engine.reset();
+                self.drop_temporary_objects()?;
                 Ok("DISCARD ALL")
             }
         }

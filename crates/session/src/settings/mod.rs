@@ -8,8 +8,7 @@ use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::{IsolationLevel, TransactionModes};
 use celldb_sql::SettingDescription;
 use celldb_sql::settings::{
-    DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, has_user_schema, normalize_value,
-    parse_timeout,
+    DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, normalize_value, parse_timeout,
 };
 pub use celldb_sql::settings::{create_unknown_setting_error, format_bool, parse_bool};
 use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
@@ -34,7 +33,7 @@ pub struct Values {
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
-    pub searches_user_schema: bool,
+    pub search_path: String,
 }
 
 pub struct Settings {
@@ -66,7 +65,7 @@ impl Values {
                 isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
                 is_read_only: get_value("default_transaction_read_only") == "on",
             },
-            searches_user_schema: has_user_schema(get_value("search_path")),
+            search_path: get_value("search_path").to_owned(),
             startup,
             session,
             local,

@@ -60,9 +60,9 @@ fn refuses_call_that_search_path_resolves_to_override_of_built_in_function() {
             client.query(&format!("SET search_path = {search_path}")).await;
             for statement in [
                 "SELECT lower('A')",
-                "CREATE VIEW names AS SELECT lower('A')",
-                "CREATE TABLE names (name text DEFAULT lower('A'))",
-                "CREATE FUNCTION get_name() RETURNS text RETURN lower('A')",
+                "CREATE VIEW public.names AS SELECT lower('A')",
+                "CREATE TABLE public.names (name text DEFAULT lower('A'))",
+                "CREATE FUNCTION public.get_name() RETURNS text RETURN lower('A')",
                 "DO $$ BEGIN PERFORM lower('A'); END $$",
             ] {
                 let reply = client.query(&format!("BEGIN; {statement}")).await;

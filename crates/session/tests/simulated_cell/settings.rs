@@ -70,11 +70,11 @@ fn search_path_without_public_resolves_no_name_to_it() {
         Client::connect(&cell, 0)
             .await
             .check_queries(&[
-                ("SET search_path = tenant", "ERROR 0A000; idle"),
+                ("SET search_path = tenant", "SET; idle"),
                 ("SET search_path = ''", "SET; idle"),
-                ("CREATE TABLE notes (id integer)", "ERROR 0A000; idle"),
+                ("CREATE TABLE notes (id integer)", "ERROR 3F000; idle"),
                 ("CREATE TABLE public.notes (id integer)", "CREATE TABLE; idle"),
-                ("DELETE FROM notes", "ERROR 0A000; idle"),
+                ("DELETE FROM notes", "ERROR 42P01; idle"),
                 ("SET search_path = tenant, public; DELETE FROM notes", "SET; DELETE 0; idle"),
             ])
             .await;

@@ -25,6 +25,10 @@ pub enum Definition {
         name: QualifiedName,
         labels: Vec<String>,
     },
+    CreateComposite {
+        name: QualifiedName,
+        fields: Vec<(String, TypeName)>,
+    },
     /// The checks of the domain call its value `value`.
     CreateDomain {
         name: QualifiedName,
@@ -103,6 +107,7 @@ impl Definition {
             | Self::CreateSequence { name, .. }
             | Self::CreateView(CreateView { name, .. })
             | Self::CreateEnum { name, .. }
+            | Self::CreateComposite { name, .. }
             | Self::CreateDomain { name, .. }
             | Self::AddDomainCheck { name, .. }
             | Self::Reindex { name }

@@ -67,6 +67,12 @@ impl QualifiedName {
     pub fn new(name: impl Into<String>) -> Self {
         Self { schema: None, name: name.into(), position: Position::default() }
     }
+
+    /// Returns the name as SQL text.
+    pub fn quote(&self) -> String {
+        let parts = self.schema.iter().chain([&self.name]);
+        parts.map(|part| crate::quote_identifier(part)).collect::<Vec<_>>().join(".")
+    }
 }
 
 impl fmt::Display for QualifiedName {

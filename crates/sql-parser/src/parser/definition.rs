@@ -4,8 +4,8 @@ use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
 use crate::ast::{
-    CommentTarget, CreateIndex, CreateView, Definition, DropObjects, IndexKeyDefinition,
-    IndexMethod, IndexOptions, ObjectKind, SequenceOption,
+    CommentTarget, CreateIndex, CreateTable, CreateTableAs, CreateView, Definition, DropObjects,
+    IndexKeyDefinition, IndexMethod, IndexOptions, ObjectKind, SequenceOption,
 };
 
 const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
@@ -78,10 +78,32 @@ impl Parser<'_> {
     }
 
     fn parse_create(&mut self) -> SqlResult<Definition> {
-        if self.is_at_any(&["temp", "temporary", "global", "local"]) {
-            return Err(self.create_unsupported_error("a temporary table, view or sequence"));
-        }
         let is_replacing = self.accept_sequence(&["or", "replace"]);
+        if matches!(self.peek_symbol(1), "temp" | "temporary") {
+            self.accept_any(&["global", "local"]);
+        }
+        if !self.accept_any(&["temp", "temporary"]) {
+            return self.parse_created_object(is_replacing);
+        }
+        let mut definition = self.parse_created_object(is_replacing)?;
+        let (Definition::CreateTable(CreateTable { name, .. })
+        | Definition::CreateTableAs(CreateTableAs { name, .. })
+        | Definition::CreateView(CreateView { name, .. })
+        | Definition::CreateSequence { name, .. }) = &mut definition
+        else {
+            return Err(self.create_syntax_error());
+        };
+        if name.schema.get_or_insert_with(|| "pg_temp".to_owned()) != "pg_temp" {
+            return Err(sql_error!(
+                INVALID_TABLE_DEFINITION,
+                "cannot create temporary relation in non-temporary schema"
+            )
+            .with_position(name.position.0));
+        }
+        Ok(definition)
+    }
+
+    fn parse_created_object(&mut self, is_replacing: bool) -> SqlResult<Definition> {
         match self.peek_symbol(0) {
             "function" => {
                 return self.parse_create_function(is_replacing).map(Definition::CreateFunction);
@@ -120,8 +142,14 @@ impl Parser<'_> {
 
     fn parse_create_type(&mut self) -> SqlResult<Definition> {
         let name = self.parse_name()?;
+        if self.accept_sequence(&["as", "("]) {
+            let fields = self.parse_list_until(")", |parser| {
+                Ok((parser.parse_identifier()?, parser.parse_type_name()?))
+            })?;
+            return Ok(Definition::CreateComposite { name, fields });
+        }
         if !self.accept_sequence(&["as", "enum"]) {
-            return Err(self.create_unsupported_error("a user-defined type other than an enum"));
+            return Err(self.create_unsupported_error("a base type or a range type"));
         }
         self.expect("(")?;
         Ok(Definition::CreateEnum { name, labels: self.parse_list_until(")", Self::parse_string)? })

@@ -7,7 +7,7 @@ use celldb_sql_types::{
 };
 
 use super::{Binder, Clause};
-use crate::catalog::{BoundCall, USER_SCHEMA, check_schema_exists};
+use crate::catalog::{BoundCall, SYSTEM_SCHEMA};
 use crate::routine::enumeration::resolve_enum_function;
 use crate::routine::{Builtin, Callee, Routine, SESSION_FUNCTIONS, has_side_effect, internal};
 use crate::system_catalog;
@@ -32,6 +32,17 @@ pub(super) fn create_internal_call(
         Callee::from_builtin(builtin, get_types(&arguments), vec![result_type]),
         arguments,
     )
+}
+
+/// Returns `ARRAY[elements]`, as a tree of calls if SQLite would refuse so many arguments.
+pub(super) fn create_array(mut elements: Vec<Expr>, array_type: Type) -> Expr {
+    const MAX_ARGUMENT_COUNT: usize = 999;
+    if elements.len() <= MAX_ARGUMENT_COUNT {
+        return create_internal_call(&internal::ARRAY, elements, array_type);
+    }
+    let second_half = elements.split_off(elements.len() / 2);
+    let halves = [elements, second_half].map(|half| create_array(half, array_type));
+    create_internal_call(&internal::JOIN_ARRAYS, halves.into(), array_type)
 }
 
 pub(super) fn create_record<'a>(fields: impl Iterator<Item = (&'a str, Expr)>) -> Expr {
@@ -114,10 +125,11 @@ impl Binder<'_> {
         if call.is_variadic {
             return Err(SqlError::unsupported(format!("VARIADIC in this call of {name}")));
         }
-        if call.name.schema.as_deref() == Some(USER_SCHEMA) {
+        self.catalog.check_schema_exists(&call.name)?;
+        if !matches!(call.name.schema.as_deref(), None | Some(SYSTEM_SCHEMA | "information_schema"))
+        {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
         }
-        check_schema_exists(&call.name)?;
         if call.name.schema.is_none() {
             self.record_call(call.name.position, BoundCall::BuiltIn);
             let types = get_types(&arguments);

@@ -198,8 +198,6 @@ impl Binder<'_> {
                 if target.is_object_id() && target != Type::Oid =>
             {
                 let oid = system_catalog::parse_object_name(name, target, self.catalog)?;
-                self.findings.usage.search_path.finds_user_object |=
-                    system_catalog::needs_search_path(name, oid);
                 Value::Int(oid.into())
             }
             ExprKind::Constant(_) if is_object_name(target) => return Ok(expr),

@@ -12,7 +12,9 @@ use super::scope::{Range, RangeKind};
 use super::{Binder, Locate, get_with_clause};
 use crate::ResultColumn;
 use crate::routine::{Callee, internal};
-use crate::tree::{CommonTable, FromItem, Query, SourceId, Step, StoredTable};
+use crate::tree::{CommonTable, Expr, FromItem, Query, QueryBody, SourceId, Step, StoredTable};
+
+const MAX_INLINED_NODE_COUNT: usize = 128;
 
 pub(super) struct VisibleTable {
     name: String,
@@ -21,6 +23,8 @@ pub(super) struct VisibleTable {
     columns: Vec<ResultColumn>,
     size: SubtreeSize,
     is_counted: bool,
+    /// See [`Binder::count_inlined_nodes`].
+    output_node_count: usize,
     state: State,
 }
 
@@ -57,6 +61,7 @@ impl VisibleTable {
             columns: Vec::new(),
             size: SubtreeSize::default(),
             is_counted: false,
+            output_node_count: 1,
             state: State::Declared,
         }
     }
@@ -117,8 +122,12 @@ impl Binder<'_> {
             self.visible_tables[index].set_columns(step.get_columns())?;
             self.visible_tables[index].state = match step {
                 Step::Query(query) if !should_store(&step) || self.is_self_referencing(index) => {
+                    let node_count = self.count_inlined_nodes(&query);
+                    let is_inlinable = !query.is_volatile() && node_count <= MAX_INLINED_NODE_COUNT;
                     let is_materialized =
-                        if query.is_volatile() { Some(true) } else { table.is_materialized };
+                        if is_inlinable { table.is_materialized } else { Some(true) };
+                    self.visible_tables[index].output_node_count =
+                        if is_inlinable { node_count.max(1) } else { 1 };
                     if self.has_effects_per_row(&query) {
                         self.effectful_table_ids.push(id);
                     }
@@ -210,6 +219,33 @@ impl Binder<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Returns the most column references that an output of `query` has, once SQLite has replaced
+    /// each column of a common table by its expression. A chain of tables can double it each time.
+    fn count_inlined_nodes(&self, query: &Query) -> usize {
+        let QueryBody::Select(select) = &query.body else { return 0 };
+        let count_column = |source| {
+            let mut leaves = select.from.iter().flat_map(FromItem::get_leaves);
+            let &FromItem::CommonTable { common_table_id, .. } =
+                leaves.find(|item| item.get_id() == Some(source))?
+            else {
+                return None;
+            };
+            let table = self.visible_tables.iter().rfind(
+                |table| matches!(table.state, State::Defined(id) if id == common_table_id),
+            )?;
+            Some(table.output_node_count)
+        };
+        let count_output = |output: &Expr| {
+            let mut count = 0;
+            output.visit(&mut |node| {
+                count +=
+                    node.as_column().and_then(|column| count_column(column.source)).unwrap_or(0)
+            });
+            count
+        };
+        select.outputs.iter().map(count_output).max().unwrap_or(0)
     }
 
     /// Returns `None` if `name` is not a common table.

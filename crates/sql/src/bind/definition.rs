@@ -13,9 +13,7 @@ use celldb_sql_types::{SqlResult, Type, Value, parse_text};
 use super::Binder;
 use super::from::rename_columns;
 use super::scope::{NamedColumn, Range};
-use crate::catalog::{
-    Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange, Oid, Relation, USER_SCHEMA,
-};
+use crate::catalog::{Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange, Oid, Relation};
 use crate::environment::CompileContext;
 use crate::routine::internal::is_object_name;
 use crate::system_catalog::parse_object_name;
@@ -136,12 +134,10 @@ impl<'a> Binder<'a> {
         let (catalog, position) = (self.catalog, type_name.name.position);
         let bound_id = self.bindings.types.get(&position.0);
         if let Some(name) = bound_id.and_then(|&id| catalog.find_type_name(id)) {
-            let (schema, name) = (Some(USER_SCHEMA.to_owned()), name.to_owned());
-            let name = QualifiedName { schema, name, position };
+            let name = QualifiedName { position, ..name };
             return Cow::Owned(TypeName { name, ..type_name.clone() });
         }
         let usage = &mut self.findings.usage;
-        usage.search_path.finds_user_object |= catalog.needs_search_path(type_name);
         if let Some(recording) = &mut usage.recording
             && let Ok((value_type, _)) = catalog.resolve_value_type(type_name)
             && let Some(id) = value_type.get_object_id()

@@ -5,9 +5,10 @@ use celldb_sql_types::{
     CastContext, Category, Implementation, NO_TYPMOD, SqlError, SqlResult, Type, Value, sql_error,
 };
 
-use super::call::create_internal_call;
+use super::call::{create_array, create_internal_call};
 use super::coercion::check_comparable;
 use super::{Binder, Clause, Locate};
+use crate::catalog::{TypeDescriptor, ValueType};
 use crate::routine::{Builtin, Callee, Routine, internal};
 use crate::tree::{Expr, ExprKind, Query};
 
@@ -276,7 +277,7 @@ impl Binder<'_> {
         let constants = elements.iter().map(|element| element.as_constant().cloned()).collect();
         Ok(match constants {
             Some(values) => Expr::from_constant(Value::Array(values), array_type),
-            None => create_internal_call(&internal::ARRAY, elements, array_type),
+            None => create_array(elements, array_type),
         })
     }
 
@@ -308,6 +309,13 @@ impl Binder<'_> {
             return self.bind_json_subscript(array, index);
         }
         let mut index = self.bind_array_index(index)?;
+        if array.data_type == Type::Name {
+            return Ok(create_internal_call(
+                &internal::NAME_SUBSCRIPT,
+                vec![array, index],
+                Type::Char,
+            ));
+        }
         // The arguments of a trigger are numbered from 0, as the elements of a vector are.
         let is_trigger_arguments = matches!((&operand.kind, &array.kind), (Syntax::Column { name, .. }, ExprKind::Parameter(_)) if name == "tg_argv");
         if is_trigger_arguments || array.data_type.get_vector_element_type().is_some() {
@@ -316,9 +324,12 @@ impl Binder<'_> {
                 .apply_operator("+", vec![index, Expr::from_constant(Value::Int(1), Type::Int4)])?;
         }
         let (array, element_type) = Self::check_subscripted(array, operand)?;
-        let type_modifier = array.type_modifier;
-        let element = create_internal_call(&internal::SUBSCRIPT, vec![array, index], element_type);
-        Ok(element.with_type_modifier(type_modifier))
+        let descriptor = match self.catalog.find_element_composite(array.get_type()) {
+            Some(composite) => TypeDescriptor::from_relation(composite.id),
+            None => TypeDescriptor { type_modifier: array.type_modifier, ..element_type.into() },
+        };
+        Ok(create_internal_call(&internal::SUBSCRIPT, vec![array, index], element_type)
+            .with_type(descriptor))
     }
 
     fn bind_json_subscript(&mut self, document: Expr, key: &ast::Expr) -> SqlResult<Expr> {
@@ -364,13 +375,25 @@ impl Binder<'_> {
 
     fn bind_cast(&mut self, operand: &ast::Expr, type_name: &ast::TypeName) -> SqlResult<Expr> {
         let type_name = &*self.bind_type_name(type_name);
-        let (target, type_modifier) = self.catalog.resolve_base_type(type_name)?;
+        let (value_type, type_modifier) = self.catalog.resolve_value_type(type_name)?;
+        let target = value_type.get_type();
         let operand = match (&operand.kind, target.get_element_type()) {
+            (Syntax::Array(elements), _) if let ValueType::CompositeArray(_) = value_type => {
+                create_internal_call(&internal::ARRAY, self.bind_exprs(elements)?, target)
+            }
             (Syntax::Array(elements), element_type @ Some(_)) => {
                 self.bind_array(elements, element_type)?
             }
             _ => self.bind_expr(operand)?,
         };
+        if let ValueType::Row(id) | ValueType::CompositeArray(id) = value_type {
+            return self.cast_to_rows(
+                operand,
+                id,
+                value_type.describe(self.catalog),
+                CastContext::Explicit,
+            );
+        }
         let Some(domain) = self.catalog.find_domain(type_name) else {
             return self.cast(operand, target, type_modifier, CastContext::Explicit);
         };

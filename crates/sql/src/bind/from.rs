@@ -13,7 +13,8 @@ use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_name
 use super::{Binder, Clause, Locate, NameUse};
 use crate::ResultColumn;
 use crate::catalog::{
-    Oid, Relation, Sequence, Table, ValueType, View, get_row_type_oid, get_row_type_owner,
+    Oid, Relation, Sequence, Table, TypeDescriptor, ValueType, View, get_row_type_oid,
+    get_row_type_owner,
 };
 use crate::routine::{Callee, Routine, internal};
 use crate::system_catalog::{self, SystemRelation};
@@ -123,7 +124,6 @@ impl Binder<'_> {
                 columns,
             ));
         }
-        self.findings.usage.search_path.finds_user_object |= name.schema.is_none();
         self.bind_user_relation(self.catalog.resolve_relation(name)?, name)
     }
 
@@ -181,7 +181,10 @@ impl Binder<'_> {
             volatility: Volatility::Stable,
         });
         let id = self.allocate_source_id();
-        (FromItem::Computed { id, callee }, create_range(name, id, RangeKind::Computed, &columns))
+        (
+            FromItem::Computed { id, callee },
+            create_range(name, id, RangeKind::Computed(oid), &columns),
+        )
     }
 
     fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {
@@ -269,13 +272,27 @@ impl Binder<'_> {
             self.bind_call(call)?
         };
         check_no_set_call(expr.get_operands().into_iter(), "the arguments of a function in FROM")?;
-        let result_type = expr.get_type();
+        let composite = match &expr.kind {
+            ExprKind::Call { callee, arguments } if callee.get_name() == "unnest" => {
+                self.catalog.find_element_composite(arguments[0].get_type())
+            }
+            _ => None,
+        };
+        let result_type = composite
+            .map_or(expr.get_type(), |composite| TypeDescriptor::from_relation(composite.id));
         let scalar_name = alias.map_or(function_name, |alias| &alias.name);
         let user_function = expr.get_callee().and_then(|callee| self.find_user_function(callee));
 
         let (callee, arguments) = match expr.kind {
             ExprKind::Call { arguments, .. } if let Some(function) = user_function => {
                 (self.create_user_callee(function, get_types(&arguments), true), arguments)
+            }
+            ExprKind::Call { arguments, .. } if let Some(composite) = composite => {
+                let types = composite.fields.iter().map(|field| field.data_type).collect();
+                (
+                    Callee::from_builtin(&internal::UNNEST_RECORDS, get_types(&arguments), types),
+                    arguments,
+                )
             }
             ExprKind::Call { callee, arguments } if callee.returns_set() => {
                 (Rc::unwrap_or_clone(callee), arguments)
@@ -293,6 +310,7 @@ impl Binder<'_> {
         };
         let mut columns: Vec<_> =
             match (&self.get_result_fields(&callee)[..], &callee.result_types[..]) {
+                _ if let Some(composite) = composite => self.catalog.get_row_columns(composite.id),
                 ([], [_]) => vec![ResultColumn::from_type(scalar_name, result_type)],
                 ([], types) => types
                     .iter()

@@ -6,6 +6,7 @@ mod coercion;
 mod collation;
 mod common_table;
 mod comparison;
+mod composite;
 mod definition;
 mod distinct_on;
 mod domain;
@@ -57,7 +58,6 @@ pub(crate) use table::check_copied_column;
 pub(crate) use variable::{Shape, Variable};
 
 use crate::catalog::{Bindings, Catalog, ColumnId, Oid, TypeDescriptor};
-use crate::search_path::SearchPathUsage;
 use crate::tree::{ColumnRef, Expr, SourceId, Statement, Step, StoredTable};
 use crate::{TableLock, TableLockMode};
 
@@ -158,7 +158,6 @@ pub(crate) struct Usage {
     /// Relations, types, functions and extensions.
     pub object_ids: BTreeSet<Oid>,
     pub table_columns: BTreeSet<(Oid, ColumnId)>,
-    pub search_path: SearchPathUsage,
     /// The value of a literal depends on the time or the time zone.
     pub has_time_literals: bool,
     /// An argument does not have the type of its parameter, so a new overload could match better.

@@ -31,7 +31,6 @@ impl<'a> Binder<'a> {
         if system_catalog::find_relation(name)?.is_some() {
             return Err(SqlError::unsupported("modifying a system catalog"));
         }
-        self.findings.usage.search_path.finds_user_object |= name.schema.is_none();
         match self.catalog.resolve_relation(name)? {
             Relation::Table(table) => Ok(table),
             Relation::View(_) => Err(SqlError::unsupported("modifying a view")),

@@ -3,9 +3,9 @@
 //! As in PostgreSQL, an undeclared parameter takes the type that it is first cast to, and every
 //! later reference has that type from the start.
 
-use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, sql_error};
+use celldb_sql_types::{FIRST_USER_OID, SqlError, SqlResult, SqlState, Type, sql_error};
 
-use crate::catalog::{Catalog, Object, Oid, TypeDescriptor};
+use crate::catalog::{Catalog, Composite, Object, Oid, TypeDescriptor};
 use crate::tree::{Expr, ExprKind};
 
 /// The declared type of a parameter that replaces a string literal.
@@ -55,6 +55,14 @@ impl Parameters {
                 && let Some(Object::Domain(domain)) = catalog.get_object(id)
             {
                 (entry.data_type, entry.nominal_oid) = (domain.data_type, Some(id));
+            } else if entry.data_type.get_oid() >= FIRST_USER_OID
+                && catalog.get_composites().any(|composite| {
+                    (composite.id..=composite.id + Composite::ARRAY_OID_OFFSET)
+                        .contains(&entry.data_type.get_oid())
+                })
+            {
+                // A cast parses it.
+                entry.data_type = Type::Unknown;
             }
         }
         self

@@ -9,7 +9,6 @@ use celldb_sql_types::{
 
 use super::{Binder, Parameters};
 use crate::catalog::{Bindings, BoundLiteral, Catalog, Item};
-use crate::search_path::SearchPathUsage;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Recording {
@@ -23,7 +22,6 @@ pub(crate) struct Recording {
     has_ambiguous_literal: bool,
     /// The text has `(value).*`, for which no binding lists the fields.
     pub(super) expands_row_value: bool,
-    pub search_path: SearchPathUsage,
 }
 
 impl Recording {
@@ -42,7 +40,6 @@ impl Recording {
         let objects = usage.object_ids.into_iter().filter_map(|id| catalog.find_item(id));
         let columns = usage.table_columns.into_iter().map(|(id, column)| Item::Column(id, column));
         recording.bindings.dependencies = objects.chain(columns).collect();
-        recording.search_path = usage.search_path;
         recording.remove_ambiguous_literals();
         Ok(recording)
     }

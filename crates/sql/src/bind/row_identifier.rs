@@ -3,7 +3,7 @@
 //! compared, sorted and grouped, and every use that would show it or read it from text is refused.
 
 use celldb_sql_parser::ast::QualifiedName;
-use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
 use super::scope::{NamedColumn, Range, RangeKind};
 use super::{Binder, Clause};
@@ -50,6 +50,29 @@ impl Binder<'_> {
         let expr = Expr { data_type: Type::Tid, ..range.get_rowid() };
         self.has_row_identifier = true;
         Ok(NamedColumn { name: COLUMN_NAME.to_owned(), expr, origin: None })
+    }
+
+    /// Returns `tableoid` of a system relation that is `table`, or else the only range of the query.
+    pub(super) fn find_table_oid(&self, table: Option<&QualifiedName>) -> Option<Expr> {
+        let mut ranges = self.get_scope().get_ranges();
+        let range = match table {
+            Some(table) => self.find_range(table)?,
+            None => ranges.next().filter(|_| ranges.next().is_none())?,
+        };
+        let RangeKind::Computed(oid) = range.kind else { return None };
+        // The first column is null only where an outer join has found no row.
+        let is_missing =
+            Expr::from_condition(ExprKind::IsNull(Box::new(range.columns.first()?.expr.clone())));
+        let [null, oid] = [Value::Null, Value::Int(oid.into())]
+            .map(|value| Expr::from_constant(value, Type::Oid));
+        Some(Expr::new(
+            ExprKind::Case {
+                operand: None,
+                branches: vec![(is_missing, null)],
+                otherwise: Box::new(oid),
+            },
+            Type::Oid,
+        ))
     }
 
     /// Refuses `expr` if it passes a `ctid` to a function.

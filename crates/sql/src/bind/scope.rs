@@ -6,7 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::call::create_record;
 use super::{Binder, NameUse, row_identifier};
-use crate::catalog::{ColumnId, Oid, Table, USER_SCHEMA, get_row_type_oid};
+use crate::catalog::{ColumnId, Oid, Table, get_row_type_oid};
 use crate::tree::{Expr, ExprKind, Field, SourceId};
 
 /// The part of a statement that an expression is in, which decides what it may contain.
@@ -108,7 +108,7 @@ pub(super) enum RangeKind {
     /// A function with one column, for which the name of the range also stands.
     ScalarFunction,
     /// A system relation or a sequence.
-    Computed,
+    Computed(Oid),
     /// A common table or a function with several columns.
     Derived,
     /// A row variable of a function, with the parameter that says whether it is null.
@@ -146,7 +146,7 @@ impl Range {
     /// Changes what the text can name. A row type keeps its fields, as in PostgreSQL.
     pub fn replace_columns(&mut self, columns: Vec<NamedColumn>) {
         let keeps_fields = self.row_type_oid.is_some()
-            || self.kind == RangeKind::Computed
+            || matches!(self.kind, RangeKind::Computed(_))
             || columns.len() != self.columns.len();
         let old_columns = std::mem::replace(&mut self.columns, columns);
         self.row_fields = keeps_fields.then_some(old_columns);
@@ -266,11 +266,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn find_range(&self, name: &QualifiedName) -> Option<&Range> {
-        let is_known_schema =
-            |schema| [USER_SCHEMA, "pg_catalog", "information_schema"].contains(&schema);
+        let is_in_schema = |range: &Range| match (name.schema.as_deref(), range.relation_id) {
+            (None, _) => true,
+            (Some(_), Some(id)) => self.catalog.find_search_index(id, name).is_some(),
+            (Some(schema), None) => self.catalog.has_schema(schema),
+        };
         let mut ranges = self.scopes.iter().rev().flat_map(Scope::get_ranges);
-        let range = ranges.find(|range| range.name == name.name);
-        range.filter(|_| name.schema.as_deref().is_none_or(is_known_schema))
+        ranges.find(|range| range.name == name.name && is_in_schema(range))
     }
 
     fn resolve_range(&self, name: &QualifiedName) -> SqlResult<&Range> {
@@ -327,6 +329,11 @@ impl Binder<'_> {
                 Ok(NamedColumn { name: range_name.name, expr, origin: None })
             }
             _ if name == row_identifier::COLUMN_NAME => self.bind_row_identifier(table),
+            _ if name == "tableoid"
+                && let Some(oid) = self.find_table_oid(table) =>
+            {
+                Ok(NamedColumn { name: name.to_owned(), expr: oid, origin: None })
+            }
             _ if ["xmin", "xmax", "cmin", "cmax", "tableoid"].contains(&name) => {
                 Err(SqlError::unsupported(format!("the system column {name}")))
             }
@@ -364,7 +371,7 @@ impl Binder<'_> {
                     Expr::from_condition(ExprKind::IsNull(Box::new(range.get_rowid())));
                 Ok(record.replace_with_null_if(is_missing))
             }
-            RangeKind::Subquery | RangeKind::Computed | RangeKind::Derived => {
+            RangeKind::Subquery | RangeKind::Computed(_) | RangeKind::Derived => {
                 self.marked_sources.push(range.source);
                 let marker = Expr::from_column(
                     range.source,

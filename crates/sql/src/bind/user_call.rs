@@ -6,14 +6,14 @@ use celldb_sql_types::{
 };
 
 use super::call::{
-    check_plain_call, create_internal_call, create_undefined_error, find_built_in_signature,
-    get_types,
+    check_plain_call, create_array, create_internal_call, create_undefined_error,
+    find_built_in_signature, get_types,
 };
 use super::expression::get_declared_columns;
 use super::{Binder, Clause};
 use crate::catalog::{
-    ArgumentCasts, BoundCall, Function, FunctionResult, Object, Oid, TypeDescriptor, ValueType,
-    is_in_user_schema,
+    ArgumentCasts, BoundCall, Function, FunctionResult, Object, Oid, SYSTEM_SCHEMA, TypeDescriptor,
+    ValueType,
 };
 use crate::routine::{Callee, extension, internal, is_advisory_function};
 use crate::tree::Expr;
@@ -72,7 +72,8 @@ impl<'a> Candidate<'a> {
 
 fn list_casts(argument_types: &[Type], parameter_types: &[Type]) -> ArgumentCasts {
     let casts = argument_types.iter().zip(parameter_types).map(|(&source, &target)| {
-        (source != target && target != Type::Record).then_some(ValueType::Scalar(target))
+        (source != target && ![Type::Record, Type::RECORD_ARRAY].contains(&target))
+            .then_some(ValueType::Scalar(target))
     });
     casts.collect()
 }
@@ -81,7 +82,7 @@ impl<'a> Binder<'a> {
     /// Returns `None` if neither the user nor an extension has a function with the name of `call`.
     pub(super) fn bind_user_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
         let name = &call.name.name;
-        if !is_in_user_schema(&call.name) || (name == "count" && call.is_star) {
+        if name == "count" && call.is_star {
             return Ok(None);
         }
         let (functions, is_bound): (Vec<_>, _) =
@@ -91,10 +92,7 @@ impl<'a> Binder<'a> {
                 Some(BoundCall::User { function_id, .. }) => {
                     (vec![self.catalog.get_function(*function_id)?], true)
                 }
-                None => (
-                    self.catalog.get_functions().filter(|other| other.name == *name).collect(),
-                    false,
-                ),
+                None => (self.catalog.find_functions(&call.name), false),
             };
         if functions.is_empty() {
             let Some(extension) = self.find_extension_with(call) else { return Ok(None) };
@@ -122,8 +120,17 @@ impl<'a> Binder<'a> {
         let may_be_built_in =
             !is_bound && call.name.schema.is_none() && call.named_arguments.is_empty();
         let built_in = find_built_in_signature(name, &types).filter(|_| may_be_built_in);
-        self.findings.usage.search_path.hides_user_function |=
-            built_in.as_ref().is_some_and(|built_in| signatures.contains(&&built_in[..]));
+        if let Some(hidden) =
+            candidates.iter().find(|candidate| built_in.as_ref() == Some(&candidate.types))
+        {
+            let system_index =
+                self.catalog.get_search_path().iter().position(|name| name == SYSTEM_SCHEMA);
+            if self.catalog.find_search_index(hidden.function.id, &call.name) < system_index {
+                return Err(SqlError::unsupported(
+                    "overriding a built-in function with a schema before pg_catalog in search_path",
+                ));
+            }
+        }
         let extension_signature = self
             .find_extension_with(call)
             .filter(|_| !is_bound && call.named_arguments.is_empty())
@@ -147,7 +154,6 @@ impl<'a> Binder<'a> {
                 if signatures.iter().filter(|types| **types == signatures[index]).count() == 1 =>
             {
                 check_plain_call(call)?;
-                self.findings.usage.search_path.finds_user_object |= call.name.schema.is_none();
                 self.findings.usage.has_converted_arguments |= candidates[index].types != types;
                 self.record_call(call.name.position, candidates[index].describe_call(&types));
                 self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
@@ -180,12 +186,14 @@ impl<'a> Binder<'a> {
             ));
         }
         if let Some((index, input)) = expanded_index.zip(function.get_inputs().last()) {
-            let elements = self.coerce_all(arguments.split_off(index), &types[index..])?;
-            arguments.push(create_internal_call(
-                &internal::ARRAY,
-                elements,
-                input.value_type.get_type(),
-            ));
+            let (elements, array_type) = (arguments.split_off(index), input.value_type.get_type());
+            arguments.push(match input.value_type {
+                // The conversion to the input's type converts each element.
+                ValueType::CompositeArray(_) => {
+                    create_internal_call(&internal::ARRAY, elements, array_type)
+                }
+                _ => create_array(self.coerce_all(elements, &types[index..])?, array_type),
+            });
         }
         let mut values = vec![None; function.get_inputs().count()];
         for (index, argument) in input_indexes.into_iter().zip(arguments) {
@@ -227,6 +235,11 @@ impl<'a> Binder<'a> {
         let (catalog, target) = (self.catalog, input_type.describe(self.catalog));
         if let Some(domain) = catalog.find_type_domain(target) {
             return self.cast_to_domain(value, domain, CastContext::Assignment);
+        }
+        if let (ValueType::CompositeArray(id), _) | (ValueType::Row(id), Type::Unknown) =
+            (input_type, value.data_type)
+        {
+            return self.cast_to_rows(value, id, target, CastContext::Assignment);
         }
         if let ValueType::Row(id) = input_type
             && value.data_type == Type::Record
@@ -296,7 +309,11 @@ impl<'a> Binder<'a> {
             Some((installed.id, extension::find_extension(&installed.name)?))
         });
         extensions
-            .find(|(_, extension)| extension.has_function(name))
+            .find(|&(id, extension)| {
+                extension.has_function(name)
+                    && (self.bindings.calls.contains_key(&call.name.position.0)
+                        || self.catalog.find_search_index(id, &call.name).is_some())
+            })
             .filter(|_| call.name.schema.is_some() || resolve_function(name, &[]).is_err())
     }
 
@@ -319,7 +336,6 @@ impl<'a> Binder<'a> {
         self.record_call(call.name.position, BoundCall::Extension { argument_casts });
         self.findings.usage.has_converted_arguments |= function.signatures[index] != types;
         self.findings.usage.object_ids.insert(id);
-        self.findings.usage.search_path.finds_user_object |= call.name.schema.is_none();
         let arguments = self.coerce_all(arguments, function.signatures[index])?;
         let callee = Callee::from_builtin(
             &function.builtin,

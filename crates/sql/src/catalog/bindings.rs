@@ -142,13 +142,4 @@ impl Catalog {
         let columns = self.list_columns(fields.relation_id).into_iter();
         columns.filter(|(id, _)| fields.column_ids.contains(id)).map(|(_, name)| name).collect()
     }
-
-    /// Returns the name of the type that the object `id` defines.
-    pub(crate) fn find_type_name(&self, id: Oid) -> Option<&str> {
-        match self.get_object(id)? {
-            Object::Enum(user_enum) => Some(&user_enum.definition.name),
-            Object::Domain(domain) => Some(&domain.name),
-            object => Some(object.get_relations().next()?.get_name()),
-        }
-    }
 }

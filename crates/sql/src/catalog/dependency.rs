@@ -115,6 +115,21 @@ impl Catalog {
                     }
                     graph.add(item, [Item::Object(trigger.table_id)], true);
                 }
+                Object::Schema(schema) => {
+                    schema
+                        .member_ids
+                        .iter()
+                        .for_each(|&id| graph.add(Item::Object(id), [item], false));
+                }
+                Object::Composite(composite) => {
+                    let types =
+                        composite.fields.iter().map(|field| ValueType::Scalar(field.data_type));
+                    graph.add(
+                        item,
+                        types.filter_map(ValueType::get_object_id).map(Item::Object),
+                        false,
+                    );
+                }
                 Object::Enum(_) | Object::Extension(_) | Object::Settings(_) => {}
             }
         }

@@ -4,9 +4,7 @@ use celldb_sql_parser::ast::TypeName;
 use celldb_sql_types::{SqlResult, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Catalog, Check, Column, Object, Oid, StoredExpr, Table, TypeDescriptor, is_in_user_schema,
-};
+use super::{Catalog, Check, Column, Object, Oid, StoredExpr, Table, TypeDescriptor};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Domain {
@@ -53,10 +51,8 @@ impl Catalog {
     }
 
     pub fn find_domain(&self, type_name: &TypeName) -> Option<&Domain> {
-        let is_plain = is_in_user_schema(&type_name.name)
-            && !type_name.is_array
-            && type_name.modifiers.is_empty();
-        self.get_domains().find(|domain| is_plain && domain.name == type_name.name.name)
+        let is_plain = !type_name.is_array && type_name.modifiers.is_empty();
+        self.find_type(&type_name.name)?.as_domain().filter(|_| is_plain)
     }
 
     /// Like [`Catalog::resolve_type`], but a domain stands for its base type.

@@ -1,13 +1,15 @@
 //! The schema of one database: its tables, views, sequences, enums, functions and triggers.
 //!
 //! A [`Catalog`] is an immutable value. It is stored in the database that it describes, so it
-//! commits, rolls back and replicates with the data. Every object belongs to the schema `public`.
+//! commits, rolls back and replicates with the data. It also has a search path, which is not stored.
 
 mod bindings;
+mod composite;
 mod dependency;
 mod domain;
 mod object;
 mod routine;
+mod schema;
 mod settings;
 mod storage;
 mod stored_text;
@@ -15,20 +17,25 @@ mod table;
 mod type_descriptor;
 mod upgrade;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{QualifiedName, TypeName};
-use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
 pub(crate) use bindings::{
     ArgumentCasts, Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange,
 };
+pub use composite::Composite;
 pub(crate) use dependency::{Dependency, Item};
 pub use domain::Domain;
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 pub use routine::{Extension, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType};
+use schema::NameIndex;
+pub use schema::{
+    BUILT_IN_SCHEMAS, PUBLIC_SCHEMA, SYSTEM_SCHEMA, Schema, TEMPORARY_SCHEMA,
+    format_temporary_schema, parse_temporary_schema,
+};
 pub use settings::{CASE_MAPPING_SETTING, DatabaseSettings};
 pub use storage::CatalogCache;
 use storage::Entry;
@@ -44,13 +51,12 @@ pub type Oid = u32;
 /// Identifies a column within its table. Clients see it as `attnum`. It is never reused.
 pub type ColumnId = i16;
 
-pub const USER_SCHEMA: &str = "public";
-
 #[derive(Clone, Debug)]
 pub struct Catalog {
-    objects: BTreeMap<Oid, Rc<Entry>>,
-    /// The object that is, or has an index, called by each name.
-    relation_owners: HashMap<String, Oid>,
+    objects: Rc<BTreeMap<Oid, Rc<Entry>>>,
+    names: Rc<NameIndex>,
+    /// The existing schemas in which a name without one is looked up.
+    search_path: Rc<[String]>,
     /// See [`Catalog::restrict_enum_labels`].
     restricted_enums: BTreeMap<Oid, EnumType>,
     next_id: Oid,
@@ -61,10 +67,11 @@ pub struct Catalog {
 
 impl Default for Catalog {
     fn default() -> Self {
-        let (objects, relation_owners, restricted_enums) = Default::default();
+        let (objects, names, restricted_enums) = Default::default();
         Self {
             objects,
-            relation_owners,
+            names,
+            search_path: [PUBLIC_SCHEMA.to_owned()].into(),
             restricted_enums,
             next_id: FIRST_USER_OID,
             hash: 0,
@@ -148,16 +155,6 @@ impl Catalog {
         catalog
     }
 
-    pub fn find_enum_by_name(&self, name: &str) -> Option<&Enum> {
-        self.get_enums().find(|candidate| candidate.definition.name == name)
-    }
-
-    /// Returns the relation that is called `name` in the schema `public`.
-    pub fn find_relation(&self, name: &str) -> Option<Relation<'_>> {
-        let owner = self.get_object(*self.relation_owners.get(name)?)?;
-        owner.get_relations().find(|relation| relation.get_name() == name)
-    }
-
     pub fn find_relation_by_id(&self, id: Oid) -> Option<Relation<'_>> {
         match self.get_object(id) {
             Some(object) => object.get_relations().next(),
@@ -167,8 +164,7 @@ impl Catalog {
 
     /// Returns the user's relation that `name` refers to, or 42P01.
     pub fn resolve_relation(&self, name: &QualifiedName) -> SqlResult<Relation<'_>> {
-        let relation = self.find_relation(&name.name).filter(|_| is_in_user_schema(name));
-        relation.ok_or_else(|| {
+        self.find_relation(name).ok_or_else(|| {
             sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
                 .with_position(name.position.0)
         })
@@ -193,15 +189,17 @@ impl Catalog {
         resolve().map_err(|error: SqlError| error.with_position(type_name.name.position.0))
     }
 
-    /// Like [`Catalog::resolve_type`], but also accepts a domain, and the row type of a table or a
-    /// view.
+    /// Like [`Catalog::resolve_type`], but also accepts a domain, a row type, and an array of a
+    /// composite type.
     pub(crate) fn resolve_value_type(&self, type_name: &TypeName) -> SqlResult<(ValueType, i32)> {
-        match (self.resolve_type(type_name), self.resolve_relation(&type_name.name)) {
-            (Err(_), Ok(relation @ (Relation::Table(_) | Relation::View(_))))
-                if !type_name.is_array =>
-            {
-                Ok((ValueType::Row(relation.get_id()), NO_TYPMOD))
+        match (self.resolve_type(type_name), self.find_type(&type_name.name)) {
+            (Err(_), Some(Object::Composite(composite))) if type_name.is_array => {
+                Ok((ValueType::CompositeArray(composite.id), NO_TYPMOD))
             }
+            (
+                Err(_),
+                Some(object @ (Object::Table(_) | Object::View(_) | Object::Composite(_))),
+            ) if !type_name.is_array => Ok((ValueType::Row(object.get_id()), NO_TYPMOD)),
             (Err(_), _) if let Some(domain) = self.find_domain(type_name) => {
                 Ok((ValueType::Domain(domain.id, domain.data_type), domain.type_modifier))
             }
@@ -209,15 +207,6 @@ impl Catalog {
                 result.map(|(data_type, modifier)| (ValueType::Scalar(data_type), modifier))
             }
         }
-    }
-
-    /// Returns whether `type_name` refers to a user's type without naming its schema.
-    pub(crate) fn needs_search_path(&self, type_name: &TypeName) -> bool {
-        let QualifiedName { schema, name, .. } = &type_name.name;
-        schema.is_none()
-            && Type::from_name(name).is_none()
-            && (self.find_enum_by_name(name).is_some()
-                || self.resolve_value_type(type_name).is_ok())
     }
 
     fn resolve_type_name(&self, name: &QualifiedName) -> SqlResult<Type> {
@@ -229,28 +218,22 @@ impl Catalog {
                 return Err(SqlError::unsupported(format!("type {}", name.name)));
             }
         }
-        check_schema_exists(name)?;
-        if is_in_user_schema(name) {
-            if let Some(user_enum) = self.find_enum_by_name(&name.name) {
-                return Ok(Type::Enum(user_enum.id));
-            }
-            if self.get_domains().any(|domain| domain.name == name.name) {
-                return Err(SqlError::unsupported(
-                    "a domain in an array, in another domain, in a stored expression or in ALTER COLUMN",
-                ));
-            }
-            if let Some(Relation::Table(_) | Relation::View(_)) = self.find_relation(&name.name) {
-                return Err(SqlError::unsupported("the row type of a table"));
-            }
+        self.check_schema_exists(name)?;
+        match self.find_type(name) {
+            Some(Object::Enum(user_enum)) => Ok(Type::Enum(user_enum.id)),
+            Some(Object::Domain(_)) => Err(SqlError::unsupported(
+                "a domain in an array, in another domain, in a stored expression or in ALTER COLUMN",
+            )),
+            Some(_) => Err(SqlError::unsupported("this use of a row type")),
+            None => Err(sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
         }
-        Err(sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))
     }
 
     /// Returns the result of `format_type`: the name of a type as SQL writes it.
     pub fn format_type(&self, data_type: Type, type_modifier: i32) -> String {
         let suffix = if matches!(data_type, Type::Array(_)) { "[]" } else { "" };
-        match self.find_enum(data_type.get_element_type().unwrap_or(data_type).get_oid()) {
-            Some(definition) => format!("{}{suffix}", quote_identifier(&definition.name)),
+        match self.find_type_name(data_type.get_element_type().unwrap_or(data_type).get_oid()) {
+            Some(name) => name.quote() + suffix,
             None => data_type.format_with_typmod(type_modifier),
         }
     }
@@ -284,11 +267,9 @@ impl Catalog {
 
     fn put_entry(&mut self, entry: Rc<Entry>) {
         let id = entry.object.get_id();
-        self.remove_object(id);
-        for relation in entry.object.get_relations() {
-            self.relation_owners.insert(relation.get_name().to_owned(), id);
-        }
-        self.objects.insert(id, entry);
+        self.remove_entry(id);
+        Rc::make_mut(&mut self.names).insert(&entry.object);
+        Rc::make_mut(&mut self.objects).insert(id, entry);
     }
 
     /// Applies `change` to a copy of the table `id`, which then replaces the table.
@@ -304,39 +285,9 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn remove_object(&mut self, id: Oid) {
-        if let Some(entry) = self.objects.remove(&id) {
-            for relation in entry.object.get_relations() {
-                self.relation_owners.remove(relation.get_name());
-            }
+    fn remove_entry(&mut self, id: Oid) {
+        if let Some(entry) = Rc::make_mut(&mut self.objects).remove(&id) {
+            Rc::make_mut(&mut self.names).remove(&entry.object);
         }
     }
-}
-
-/// Returns whether `name` may refer to an object that the user created.
-pub(crate) fn is_in_user_schema(name: &QualifiedName) -> bool {
-    name.schema.as_deref().is_none_or(|schema| schema == USER_SCHEMA)
-}
-
-/// Returns 3F000 if `name` is qualified with an unknown schema.
-pub(crate) fn check_schema_exists(name: &QualifiedName) -> SqlResult<()> {
-    match name.schema.as_deref() {
-        None | Some(USER_SCHEMA | "pg_catalog" | "information_schema") => Ok(()),
-        Some("pg_temp") => Err(SqlError::unsupported("the schema pg_temp")),
-        Some(schema) => Err(sql_error!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist")),
-    }
-}
-
-/// Names are resolved as if `search_path` had the schema `public`. This refuses a name that
-/// `uses_search_path` if it has not.
-pub fn check_search_path(
-    uses_search_path: bool,
-    searches_user_schema: impl FnOnce() -> bool,
-) -> SqlResult<()> {
-    if uses_search_path && !searches_user_schema() {
-        return Err(SqlError::unsupported(
-            "a name without a schema while search_path lacks public",
-        ));
-    }
-    Ok(())
 }

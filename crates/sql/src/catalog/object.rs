@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::settings::SETTINGS_ID;
 use super::{
-    Bindings, ColumnId, DatabaseSettings, Domain, Extension, Function, Index, LegacyViewUsage, Oid,
-    StoredExpr, StoredQuery, Table, Trigger,
+    Bindings, ColumnId, Composite, DatabaseSettings, Domain, Extension, Function, Index,
+    LegacyViewUsage, Oid, Schema, StoredExpr, StoredQuery, Table, Trigger,
 };
 
 /// The unit in which a catalog is stored. The order of the variants is part of the disk format.
@@ -24,6 +24,8 @@ pub enum Object {
     Extension(Extension),
     Domain(Domain),
     Settings(DatabaseSettings),
+    Schema(Schema),
+    Composite(Composite),
 }
 
 impl Object {
@@ -36,6 +38,8 @@ impl Object {
             | Self::Function(Function { id, .. })
             | Self::Trigger(Trigger { id, .. })
             | Self::Extension(Extension { id, .. })
+            | Self::Schema(Schema { id, .. })
+            | Self::Composite(Composite { id, .. })
             | Self::Domain(Domain { id, .. }) => *id,
             Self::Settings(_) => SETTINGS_ID,
         }
@@ -63,6 +67,26 @@ impl Object {
 
     pub fn as_function(&self) -> Option<&Function> {
         if let Self::Function(function) = self { Some(function) } else { None }
+    }
+
+    pub fn as_schema(&self) -> Option<&Schema> {
+        if let Self::Schema(schema) = self { Some(schema) } else { None }
+    }
+
+    pub fn as_composite(&self) -> Option<&Composite> {
+        if let Self::Composite(composite) = self { Some(composite) } else { None }
+    }
+
+    /// Returns the name of the type that the object defines.
+    pub(crate) fn get_type_name(&self) -> Option<&str> {
+        match self {
+            Self::Table(Table { name, .. })
+            | Self::View(View { name, .. })
+            | Self::Domain(Domain { name, .. })
+            | Self::Composite(Composite { name, .. }) => Some(name),
+            Self::Enum(user_enum) => Some(&user_enum.definition.name),
+            _ => None,
+        }
     }
 
     pub fn as_trigger(&self) -> Option<&Trigger> {
@@ -111,6 +135,8 @@ impl Object {
             | Self::Trigger(_)
             | Self::Extension(_)
             | Self::Domain(_)
+            | Self::Schema(_)
+            | Self::Composite(_)
             | Self::Settings(_) => None,
         };
         let indexes = self
@@ -121,7 +147,7 @@ impl Object {
     }
 }
 
-/// Anything that has a row in `pg_class`. All relations share one namespace.
+/// The relations of a schema share one namespace.
 #[derive(Clone, Copy, Debug)]
 pub enum Relation<'a> {
     Table(&'a Table),
@@ -138,6 +164,11 @@ impl<'a> Relation<'a> {
             | Self::Sequence(Sequence { id, .. })
             | Self::Index(_, Index { id, .. }) => *id,
         }
+    }
+
+    /// Returns the id of the object that is or contains the relation.
+    pub fn get_object_id(self) -> Oid {
+        if let Self::Index(table, _) = self { table.id } else { self.get_id() }
     }
 
     pub fn get_name(self) -> &'a str {

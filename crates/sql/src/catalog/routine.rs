@@ -6,12 +6,13 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation};
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
-use celldb_sql_parser::parse_body;
+use celldb_sql_parser::{parse_body, quote_identifier};
 use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bindings, Catalog, ColumnId, LegacyConditionUsage, Object, Oid, StoredExpr, TypeDescriptor,
+    Bindings, Catalog, ColumnId, Composite, LegacyConditionUsage, Object, Oid, StoredExpr, Table,
+    TypeDescriptor,
 };
 use crate::ResultColumn;
 
@@ -43,10 +44,11 @@ pub struct Parameter {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ValueType {
     Scalar(#[serde(with = "super::storage::type_as_oid")] Type),
-    /// The row type of a table or a view.
+    /// A composite type, or the row type of a table or a view.
     Row(Oid),
     /// A domain and its base type.
     Domain(Oid, #[serde(with = "super::storage::type_as_oid")] Type),
+    CompositeArray(Oid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,12 +64,17 @@ impl ValueType {
         match self {
             Self::Scalar(data_type) | Self::Domain(_, data_type) => data_type,
             Self::Row(_) => Type::Record,
+            Self::CompositeArray(_) => Type::RECORD_ARRAY,
         }
     }
 
     pub(crate) fn describe(self, catalog: &Catalog) -> TypeDescriptor {
         match self {
             Self::Row(id) => TypeDescriptor::from_relation(id),
+            Self::CompositeArray(id) => TypeDescriptor {
+                nominal_oid: Some(id + Composite::ARRAY_OID_OFFSET),
+                ..Type::RECORD_ARRAY.into()
+            },
             Self::Domain(id, _) if let Some(Object::Domain(domain)) = catalog.get_object(id) => {
                 domain.get_type()
             }
@@ -78,7 +85,7 @@ impl ValueType {
     /// Returns the enum, the relation or the domain that defines the type.
     pub(crate) fn get_object_id(self) -> Option<Oid> {
         match self {
-            Self::Row(id) | Self::Domain(id, _) => Some(id),
+            Self::Row(id) | Self::Domain(id, _) | Self::CompositeArray(id) => Some(id),
             Self::Scalar(data_type) => match data_type.get_element_type().unwrap_or(data_type) {
                 Type::Enum(id) => Some(id),
                 _ => None,
@@ -107,6 +114,11 @@ impl Function {
             (FunctionResult::Outputs, [only]) => Some(only.value_type),
             _ => None,
         }
+    }
+
+    pub(crate) fn format_search_path(&self) -> Option<String> {
+        let names = self.search_path.as_ref()?.iter().map(|name| quote_identifier(name));
+        Some(names.collect::<Vec<_>>().join(", "))
     }
 
     pub fn returns_row(&self) -> bool {
@@ -242,11 +254,13 @@ impl Catalog {
         self.get_triggers().find(|trigger| trigger.table_id == table_id && trigger.name == name)
     }
 
-    /// Returns the fields of the row type of the table or view `id`.
+    /// Returns the fields of the row type of the object `id`.
     pub(crate) fn get_row_columns(&self, id: Oid) -> Vec<ResultColumn> {
         match self.get_object(id) {
-            Some(Object::Table(table)) => table
-                .columns
+            Some(
+                Object::Table(Table { columns, .. })
+                | Object::Composite(Composite { fields: columns, .. }),
+            ) => columns
                 .iter()
                 .map(|column| ResultColumn::from_type(&column.name, column.get_type()))
                 .collect(),

@@ -156,7 +156,7 @@ impl Catalog {
         }
         let (mut changed_rows, mut total_size) = (Vec::new(), 0);
         let mut content = self.next_id.to_le_bytes().to_vec();
-        for (&id, entry) in &self.objects {
+        for (&id, entry) in self.objects.iter() {
             let (hash, size) = match entry.fingerprint {
                 Some(fingerprint) => fingerprint,
                 None => {

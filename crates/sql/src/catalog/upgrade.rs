@@ -14,11 +14,8 @@ use celldb_sql_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Bindings, BoundLiteral, Catalog, ColumnId, Item, Object, Oid, StoredExpr, Table, Trigger, View,
-};
+use super::{Bindings, BoundLiteral, Catalog, ColumnId, Item, Object, Oid, Table, Trigger, View};
 use crate::bind::Recording;
-use crate::deparse::update_names;
 use crate::schema_support::{create_stored_expression, record_query, record_trigger_condition};
 
 /// What a view used in versions 1 and 2. It is empty after the upgrade.
@@ -88,9 +85,7 @@ impl Catalog {
                 continue;
             }
             for stored in object.get_expressions_mut() {
-                let text = update_names(&stored.text, &stored.bindings, self)?;
-                let bindings = Rc::new(stored.bindings.relocate(&stored.text, &text));
-                *stored = StoredExpr { bindings, ..text.try_into()? };
+                *stored = stored.update_names(&self.with_default_search_path())?;
             }
             self.put_object(object);
         }

@@ -6,8 +6,8 @@ use celldb_sql_parser::ast::{
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::column::resolve_column;
-use super::{SchemaEditor, create_missing_error, create_wrong_kind_error};
-use crate::catalog::{Item, Oid, Relation, USER_SCHEMA};
+use super::{SchemaEditor, create_wrong_kind_error};
+use crate::catalog::{Item, Oid, Relation};
 
 /// PostgreSQL runs the actions of one statement in this order, whatever their order in the text.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +30,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         match kind {
             ObjectKind::Schema
-                if name.name == USER_SCHEMA && actions == [AlterAction::SetOwner] =>
+                if self.catalog.has_schema(&name.name) && actions == [AlterAction::SetOwner] =>
             {
                 return Ok(());
             }
@@ -41,7 +41,7 @@ impl SchemaEditor<'_> {
             _ => {}
         }
         let Some(relation) = self.find_relation(name)? else {
-            return self.skip_or_fail(if_exists, create_missing_error("relation", name));
+            return self.skip_or_fail(if_exists, self.create_missing_error("relation", name));
         };
         // `ALTER TABLE` and `ALTER INDEX ... RENAME` accept relations of every kind.
         let is_index_rename =

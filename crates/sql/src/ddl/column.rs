@@ -18,9 +18,7 @@ impl SchemaEditor<'_> {
         match find_serial_type(type_name) {
             Some(_) if type_name.is_array => Err(SqlError::unsupported("an array of serial")),
             Some(data_type) => Ok((data_type, NO_TYPMOD)),
-            None => self
-                .check_type_search(type_name)
-                .and_then(|()| self.catalog.resolve_base_type(type_name)),
+            None => self.catalog.resolve_base_type(type_name),
         }
     }
 

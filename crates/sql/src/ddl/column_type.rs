@@ -49,7 +49,7 @@ impl SchemaEditor<'_> {
                 continue;
             };
             let old_column = resolve_column(table, name)?.clone();
-            self.check_type_search(type_name)?;
+
             let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
             check_column_type(name, data_type)?;
             let column = Column { data_type, type_modifier, domain_id: None, ..old_column.clone() };
@@ -155,7 +155,11 @@ impl SchemaEditor<'_> {
         let scope = table.clone();
         for stored in table.get_expressions_mut() {
             if scope.get_used_column_ids(stored).iter().any(|id| column_ids.contains(id)) {
-                *stored = self.store_expression(&stored.expr, &scope, Type::Text)?;
+                *stored = self.store_expression(
+                    &stored.create_syntax(&self.catalog)?,
+                    &scope,
+                    Type::Text,
+                )?;
             }
         }
         for check in &table.checks {

@@ -1,13 +1,13 @@
 //! `COMMENT ON`.
 
 use celldb_sql_parser::ast::{CommentTarget, ObjectKind, QualifiedName};
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::SqlResult;
 
 use super::column::resolve_column;
 use super::constraint::resolve_constraint;
 use super::naming::create_missing_column_error;
 use super::{SchemaEditor, create_wrong_kind_error};
-use crate::catalog::{Enum, Object, Relation, Sequence, Table, View};
+use crate::catalog::{Enum, Object, PUBLIC_SCHEMA, Relation, Schema, Sequence, Table, View};
 
 impl SchemaEditor<'_> {
     pub(super) fn set_comment(
@@ -17,9 +17,16 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let object = match target {
             // pg_dump writes an empty comment on the schema, which changes nothing.
-            CommentTarget::Object(ObjectKind::Schema, _) if comment.is_none() => return Ok(()),
-            CommentTarget::Object(ObjectKind::Schema, _) => {
-                return Err(SqlError::unsupported("COMMENT ON SCHEMA"));
+            CommentTarget::Object(ObjectKind::Schema, name)
+                if comment.is_none() && name.name == PUBLIC_SCHEMA =>
+            {
+                return Ok(());
+            }
+            CommentTarget::Object(ObjectKind::Schema, name) => {
+                let schema = self
+                    .find_schema(name)?
+                    .ok_or_else(|| self.create_missing_error("schema", name))?;
+                Object::Schema(Schema { comment, ..schema.clone() })
             }
             CommentTarget::Object(ObjectKind::Type, name) => {
                 Object::Enum(Enum { comment, ..self.resolve_enum(name)?.clone() })

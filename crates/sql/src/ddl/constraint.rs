@@ -86,7 +86,8 @@ impl SchemaEditor<'_> {
         let keys = column_ids.into_iter().map(create_key).collect();
         let column_names: Vec<_> =
             columns.iter().chain(included_columns).map(String::as_str).collect();
-        name.map(|name| self.check_relation_name(name)).transpose()?;
+        name.map(|name| self.check_relation_name(&self.catalog.qualify_name(table_id, name)))
+            .transpose()?;
         let index = Index {
             id,
             name: match is_primary {

@@ -7,7 +7,6 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
 use super::column::check_column_type;
-use super::naming::check_creation_schema;
 use crate::catalog::{Check, Domain, Object, Table};
 
 impl SchemaEditor<'_> {
@@ -17,13 +16,12 @@ impl SchemaEditor<'_> {
         column: &ColumnDefinition,
         constraints: &[ConstraintDefinition],
     ) -> SqlResult<()> {
-        check_creation_schema(name)?;
-        self.check_user_type_name(&name.name)?;
-        self.check_type_search(&column.type_name)?;
+        let name = &self.qualify_new_name(name)?;
+        self.check_user_type_name(name)?;
         let (data_type, type_modifier) = self.catalog.resolve_type(&column.type_name)?;
         check_column_type(&name.name, data_type)?;
         let mut domain = Domain {
-            id: self.catalog.allocate_id()?,
+            id: self.catalog.allocate_member_id(name)?,
             name: name.name.clone(),
             data_type,
             type_modifier,

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_sql_parser::ast::{CodeObject, DropObjects, ObjectKind, QualifiedName};
+use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
-use super::{SchemaEditor, create_missing_error, create_wrong_kind_error};
+use super::{SchemaEditor, create_wrong_kind_error};
 use crate::TableLockMode;
-use crate::catalog::{Dependency, Item, Object, Oid, Relation, Table, USER_SCHEMA};
+use crate::catalog::{Composite, Dependency, Item, Object, Oid, Relation, Table};
 
 impl SchemaEditor<'_> {
     pub(super) fn drop_objects(&mut self, definition: &DropObjects) -> SqlResult<()> {
@@ -15,12 +15,8 @@ impl SchemaEditor<'_> {
         for name in &definition.names {
             match self.find_dropped_item(definition.kind, name)? {
                 Some(item) => items.push(item),
-                None if definition.kind == ObjectKind::Schema => {
-                    let error = sql_error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist");
-                    self.skip_or_fail(definition.if_exists, error)?;
-                }
                 None => {
-                    let error = create_missing_error(definition.kind.get_name(), name);
+                    let error = self.create_missing_error(definition.kind.get_name(), name);
                     self.skip_or_fail(definition.if_exists, error)?;
                 }
             }
@@ -30,12 +26,9 @@ impl SchemaEditor<'_> {
 
     fn find_dropped_item(&self, kind: ObjectKind, name: &QualifiedName) -> SqlResult<Option<Item>> {
         let relation = match kind {
-            ObjectKind::Schema
-                if [USER_SCHEMA, "pg_catalog", "information_schema"].contains(&&*name.name) =>
-            {
-                return Err(SqlError::unsupported("DROP SCHEMA"));
+            ObjectKind::Schema => {
+                return Ok(self.find_schema(name)?.map(|schema| Item::Object(schema.id)));
             }
-            ObjectKind::Schema => None,
             ObjectKind::Type => return self.find_dropped_type(name),
             _ => self.find_relation(name)?,
         };
@@ -56,14 +49,7 @@ impl SchemaEditor<'_> {
             _ if name.schema.is_none() && Type::from_name(&name.name).is_some() => {
                 "the database system"
             }
-            _ => {
-                let domain_id = self.resolve_code_object(&CodeObject::Domain(name.clone())).ok();
-                return Ok(self
-                    .find_enum(name)
-                    .map(|found| found.id)
-                    .or(domain_id)
-                    .map(Item::Object));
-            }
+            _ => return Ok(self.catalog.find_type(name).map(|found| Item::Object(found.get_id()))),
         };
         Err(create_required_error(ObjectKind::Type, name, owner))
     }
@@ -86,6 +72,17 @@ impl SchemaEditor<'_> {
             return Err(error
                 .with_detail(format!("Dependent objects: {}.", cascaded_items.join(", ")))
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        // PostgreSQL would drop only the field.
+        let loses_field = |composite: &Composite| {
+            let (item, schema) =
+                (Item::Object(composite.id), self.catalog.find_object_schema(composite.id));
+            all_items.contains(&item)
+                && !items.contains(&item)
+                && schema.is_none_or(|schema| !items.contains(&Item::Object(schema.id)))
+        };
+        if self.catalog.get_composites().any(loses_field) {
+            return Err(SqlError::unsupported("dropping the type of a field of a composite type"));
         }
         for description in cascaded_items {
             self.send_notice(format!("drop cascades to {description}"));
@@ -160,6 +157,8 @@ impl SchemaEditor<'_> {
                 check.map(|check| format!("constraint {}", check.name))
             }
             (Some(Object::Domain(domain)), _) => Some(format!("type {}", domain.name)),
+            (Some(Object::Composite(composite)), _) => Some(format!("type {}", composite.name)),
+            (Some(Object::Schema(schema)), _) => Some(format!("schema {}", schema.name)),
             (Some(Object::Trigger(trigger)), _) => Some(format!("trigger {}", trigger.name)),
             (Some(Object::Extension(extension)), _) => {
                 Some(format!("extension {}", extension.name))

@@ -3,36 +3,31 @@
 use celldb_sql_parser::ast::{AlterAction, EnumNeighbor, QualifiedName};
 use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, Type};
 
-use super::naming::check_creation_schema;
-use super::{SchemaEditor, create_missing_error};
-use crate::catalog::{Enum, Object, is_in_user_schema};
+use super::SchemaEditor;
+use crate::catalog::{Enum, Object};
 
 impl SchemaEditor<'_> {
     pub(super) fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> SqlResult<()> {
-        check_creation_schema(name)?;
-        self.check_user_type_name(&name.name)?;
+        let name = &self.qualify_new_name(name)?;
+        self.check_user_type_name(name)?;
         let definition = EnumType::new(name.name.clone(), labels)?;
-        let id = self.catalog.allocate_id()?;
+        let id = self.catalog.allocate_member_id(name)?;
         self.catalog.put_object(Object::Enum(Enum { id, definition, comment: None }));
         Ok(())
     }
 
     /// Stored expressions name an enum without its schema, so a built-in type must not hide it.
-    pub(super) fn check_user_type_name(&self, name: &str) -> SqlResult<()> {
-        if Type::from_name(name).is_some() || Type::is_unsupported_name(name) {
-            return Err(SqlError::unsupported(
-                "an enum or a domain with the name of a built-in type",
-            ));
+    pub(super) fn check_user_type_name(&self, name: &QualifiedName) -> SqlResult<()> {
+        if Type::from_name(&name.name).is_some() || Type::is_unsupported_name(&name.name) {
+            return Err(SqlError::unsupported("a user's type with the name of a built-in type"));
         }
         self.check_type_name(name)
     }
 
-    pub(super) fn find_enum(&self, name: &QualifiedName) -> Option<&Enum> {
-        self.catalog.find_enum_by_name(&name.name).filter(|_| is_in_user_schema(name))
-    }
-
     pub(super) fn resolve_enum(&self, name: &QualifiedName) -> SqlResult<&Enum> {
-        self.find_enum(name).ok_or_else(|| create_missing_error("type", name))
+        let object =
+            self.catalog.find_type(name).ok_or_else(|| self.create_missing_error("type", name))?;
+        object.as_enum().ok_or_else(|| SqlError::unsupported("changing a type other than an enum"))
     }
 
     pub(super) fn alter_enum(
@@ -40,6 +35,9 @@ impl SchemaEditor<'_> {
         name: &QualifiedName,
         action: &AlterAction,
     ) -> SqlResult<()> {
+        if *action == AlterAction::SetOwner && self.catalog.find_type(name).is_some() {
+            return Ok(());
+        }
         let mut user_enum = self.resolve_enum(name)?.clone();
         match action {
             AlterAction::AddEnumLabel { label, if_not_exists, neighbor } => {
@@ -64,7 +62,7 @@ impl SchemaEditor<'_> {
                 user_enum.definition.rename_label(label, new_label)?;
             }
             AlterAction::Rename(new_name) => {
-                self.check_user_type_name(new_name)?;
+                self.check_user_type_name(&self.catalog.qualify_name(user_enum.id, new_name))?;
                 user_enum.definition.name.clone_from(new_name);
             }
             _ => {}

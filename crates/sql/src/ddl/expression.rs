@@ -5,7 +5,8 @@ use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, Volatility, sql_err
 
 use super::SchemaEditor;
 use crate::catalog::{Column, ColumnDefault, StoredExpr, Table};
-use crate::deparse::Canonicalizer;
+use crate::deparse::{Canonicalizer, qualify_names};
+use crate::environment::Environment;
 
 use crate::schema_support::{
     bind_column_value, bind_table_condition, bind_table_expression, record_expression,
@@ -19,9 +20,12 @@ impl SchemaEditor<'_> {
         table: &Table,
         literal_type: Type,
     ) -> SqlResult<StoredExpr> {
-        self.check_path_usage(record_expression(expr, table, &self.catalog)?.search_path)?;
-        let environment = &self.create_environment();
-        Canonicalizer { table, environment }.create_stored(expr, literal_type)
+        let catalog = &self.catalog.with_default_search_path();
+        let mut expr = expr.clone();
+        let bindings = record_expression(&expr, table, &self.catalog)?.bindings;
+        qualify_names(&mut expr, &bindings, catalog);
+        let environment = &Environment::new(catalog, self.host, self.connection);
+        Canonicalizer { table, environment }.create_stored(&expr, literal_type)
     }
 
     pub(super) fn store_condition(&self, expr: &Expr, table: &Table) -> SqlResult<StoredExpr> {

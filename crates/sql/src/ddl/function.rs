@@ -10,11 +10,11 @@ use celldb_sql_parser::ast::{
 use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, sql_error};
 
 use super::SchemaEditor;
-use super::naming::{check_creation_schema, find_duplicate};
+use super::naming::find_duplicate;
 use crate::bind::{Recording, check_not_row_identifier};
 use crate::catalog::{
     Bindings, Column, Domain, Extension, Function, FunctionResult, Item, Object, Oid, Parameter,
-    Table, Trigger, ValueType, is_in_user_schema,
+    Table, Trigger, ValueType,
 };
 use crate::execute::{check_sql_function, record_return_clause};
 use crate::routine::extension::find_extension;
@@ -28,7 +28,7 @@ fn create_definition_error(message: &str) -> SqlError {
 
 impl SchemaEditor<'_> {
     pub(super) fn create_function(&mut self, definition: &CreateFunction) -> SqlResult<()> {
-        check_creation_schema(&definition.name)?;
+        let name = &self.qualify_new_name(&definition.name)?;
         let parameters = definition
             .parameters
             .iter()
@@ -47,11 +47,9 @@ impl SchemaEditor<'_> {
             search_path: definition.search_path.clone(),
             comment: None,
         };
-        let is_same = |other: &&Function| {
-            other.name == function.name && other.get_input_types() == function.get_input_types()
-        };
+        let is_same = |other: &&Function| other.get_input_types() == function.get_input_types();
         self.check_overloads(&function)?;
-        let old_function = self.catalog.get_functions().find(is_same);
+        let old_function = self.catalog.find_functions(name).into_iter().find(is_same);
         (function.id, function.comment) = match old_function {
             Some(old_function) if definition.is_replacing => {
                 check_replacement(old_function, &function)?;
@@ -64,7 +62,7 @@ impl SchemaEditor<'_> {
                     function.name
                 ));
             }
-            None => (self.catalog.allocate_id()?, None),
+            None => (self.catalog.allocate_member_id(name)?, None),
         };
         if definition.has_return_clause {
             let recording = record_return_clause(&function, &self.create_environment());
@@ -90,7 +88,6 @@ impl SchemaEditor<'_> {
             error.position = None;
             error
         })?;
-        self.check_path_usage(recording.search_path)?;
         recording.finish(&self.create_environment())
     }
 
@@ -114,7 +111,6 @@ impl SchemaEditor<'_> {
     }
 
     fn resolve_function_type(&self, type_name: &TypeName) -> SqlResult<ValueType> {
-        self.check_type_search(type_name)?;
         match self.catalog.resolve_value_type(type_name)?.0 {
             ValueType::Scalar(data_type)
                 if matches!(
@@ -133,9 +129,7 @@ impl SchemaEditor<'_> {
     fn define_parameter(&self, definition: &ParameterDefinition) -> SqlResult<Parameter> {
         let ParameterDefinition { name, mode, type_name, default } = definition;
         let value_type = self.resolve_function_type(type_name)?;
-        if mode.is_output() && matches!(value_type, ValueType::Row(_)) {
-            return Err(SqlError::unsupported("an output parameter of a row type"));
-        }
+
         let column = Column::new(0, name, value_type.get_type(), NO_TYPMOD);
         let default = default
             .as_ref()
@@ -151,6 +145,13 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<FunctionResult> {
         let outputs: Vec<_> =
             parameters.iter().filter(|parameter| parameter.mode.is_output()).collect();
+        if outputs.iter().any(|output| matches!(output.value_type, ValueType::Row(_)))
+            && (outputs.len() == 1 || definition.language == Language::Sql)
+        {
+            return Err(SqlError::unsupported(
+                "an output parameter of a row type, other than beside another in PL/pgSQL,",
+            ));
+        }
         let Some(type_name) = &definition.result else {
             return if outputs.is_empty() {
                 Err(create_definition_error("function result type must be specified"))
@@ -205,11 +206,9 @@ impl SchemaEditor<'_> {
         let types = input_types
             .map(|names| names.iter().map(resolve_type).collect::<SqlResult<Vec<_>>>())
             .transpose()?;
-        self.check_name_search(name)?;
-        let mut functions = self.catalog.get_functions().filter(|function| {
-            is_in_user_schema(name)
-                && function.name == name.name
-                && types.as_ref().is_none_or(|types| function.get_input_types() == *types)
+        self.catalog.check_schema_exists(name)?;
+        let mut functions = self.catalog.find_functions(name).into_iter().filter(|function| {
+            types.as_ref().is_none_or(|types| function.get_input_types() == *types)
         });
         match (functions.next(), functions.next()) {
             (Some(function), None) => Ok(function),
@@ -227,11 +226,7 @@ impl SchemaEditor<'_> {
                 Ok(self.resolve_trigger(self.resolve_table(table)?, name)?.id)
             }
             CodeObject::Domain(name) => {
-                self.check_name_search(name)?;
-                let domain = self
-                    .catalog
-                    .get_domains()
-                    .find(|domain| is_in_user_schema(name) && domain.name == name.name);
+                let domain = self.catalog.find_type(name).and_then(Object::as_domain);
                 domain
                     .map(|domain| domain.id)
                     .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))

@@ -1,7 +1,7 @@
 //! `CREATE INDEX`.
 
 use celldb_sql_parser::ast::{
-    Collation, CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod, QualifiedName,
+    Collation, CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod,
 };
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
@@ -26,7 +26,10 @@ impl SchemaEditor<'_> {
             Some(name) => name.clone(),
             None => self.generate_index_name(table, definition),
         };
-        if !self.should_create_relation(&QualifiedName::new(&name), definition.if_not_exists)? {
+        if !self.should_create_relation(
+            &self.catalog.qualify_name(table.id, &name),
+            definition.if_not_exists,
+        )? {
             return Ok(());
         }
         let table_id = table.id;
@@ -142,11 +145,7 @@ impl SchemaEditor<'_> {
             let mut candidates = [base_name.to_owned()].into_iter().chain(numbered_names);
             names.extend(candidates.find(|candidate| !names.contains(candidate)));
         }
-        self.generate_name(
-            &table.name,
-            &names.iter().map(String::as_str).collect::<Vec<_>>(),
-            "idx",
-        )
+        self.generate_name(table, &names.iter().map(String::as_str).collect::<Vec<_>>(), "idx")
     }
 }
 

@@ -4,13 +4,14 @@ use celldb_sql_parser::ast::{
     self, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateIndex, Identity,
     IndexKeyDefinition, LikeProperty, QualifiedName, SequenceOption,
 };
-use celldb_sql_parser::{parse_type_name, quote_identifier};
+use celldb_sql_parser::parse_type_name;
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::SchemaEditor;
 use super::expression::create_column_reference;
 use crate::catalog::{
-    Column, ColumnDefault, ColumnId, Index, IndexKey, IndexKeyValue, Oid, Relation, Sequence, Table,
+    Catalog, Column, ColumnDefault, ColumnId, Index, IndexKey, IndexKeyValue, Oid, Relation,
+    Sequence, Table,
 };
 
 impl SchemaEditor<'_> {
@@ -29,7 +30,7 @@ impl SchemaEditor<'_> {
         let copy_column = |column: &Column| {
             self.host.check_interrupt()?;
             let type_name = match self.catalog.get_column_domain(column) {
-                Some(domain) => quote_identifier(&domain.name).into_owned(),
+                Some(domain) => self.catalog.qualify_name(domain.id, &domain.name).quote(),
                 None => self.catalog.format_type(column.data_type, column.type_modifier),
             };
             let default =
@@ -53,12 +54,14 @@ impl SchemaEditor<'_> {
         default: &ColumnDefault,
     ) -> SqlResult<(LikeProperty, ast::ColumnDefault)> {
         Ok(match default {
-            ColumnDefault::Expression(value) => {
-                (LikeProperty::Defaults, ast::ColumnDefault::Expression(value.expr.clone()))
-            }
-            ColumnDefault::Generated(value) => {
-                (LikeProperty::Generated, ast::ColumnDefault::Generated(value.expr.clone()))
-            }
+            ColumnDefault::Expression(value) => (
+                LikeProperty::Defaults,
+                ast::ColumnDefault::Expression(value.create_syntax(&self.catalog)?),
+            ),
+            ColumnDefault::Generated(value) => (
+                LikeProperty::Generated,
+                ast::ColumnDefault::Generated(value.create_syntax(&self.catalog)?),
+            ),
             &ColumnDefault::Identity { sequence_id, is_always } => {
                 let options = copy_sequence_options(self.get_sequence(sequence_id)?);
                 (
@@ -80,8 +83,10 @@ impl SchemaEditor<'_> {
         for check in
             source.checks.iter().filter(|_| properties.contains(&LikeProperty::Constraints))
         {
-            let (name, kind) =
-                (Some(check.name.clone()), ConstraintKind::Check(check.condition.expr.clone()));
+            let (name, kind) = (
+                Some(check.name.clone()),
+                ConstraintKind::Check(check.condition.create_syntax(&self.catalog)?),
+            );
             self.add_constraint(
                 table_id,
                 &ConstraintDefinition { name, kind, is_not_valid: false },
@@ -123,7 +128,7 @@ impl SchemaEditor<'_> {
         }
         self.create_index(&CreateIndex {
             name: None,
-            table: QualifiedName::new(&self.get_table(table_id)?.name),
+            table: self.catalog.qualify_name(table_id, &self.get_table(table_id)?.name),
             is_unique: index.is_unique,
             is_concurrent: false,
             if_not_exists: false,
@@ -131,18 +136,26 @@ impl SchemaEditor<'_> {
             keys: index
                 .keys
                 .iter()
-                .map(|key| copy_index_key(source, key))
+                .map(|key| copy_index_key(source, key, &self.catalog))
                 .collect::<SqlResult<_>>()?,
             included_columns,
-            predicate: index.predicate.as_ref().map(|predicate| predicate.expr.clone()),
+            predicate: index
+                .predicate
+                .as_ref()
+                .map(|predicate| predicate.create_syntax(&self.catalog))
+                .transpose()?,
         })
     }
 }
 
-fn copy_index_key(source: &Table, key: &IndexKey) -> SqlResult<IndexKeyDefinition> {
+fn copy_index_key(
+    source: &Table,
+    key: &IndexKey,
+    catalog: &Catalog,
+) -> SqlResult<IndexKeyDefinition> {
     let value = match &key.value {
         IndexKeyValue::Column(id) => create_column_reference(&source.get_column(*id)?.name),
-        IndexKeyValue::Expression(stored) => stored.expr.clone(),
+        IndexKeyValue::Expression(stored) => stored.create_syntax(catalog)?,
     };
     let IndexKey { is_descending, is_nulls_first, .. } = *key;
     Ok(IndexKeyDefinition {

@@ -125,7 +125,8 @@ impl SchemaEditor<'_> {
                     .is_some_and(|edited| std::ptr::eq(edited, object) || edited == object) => {}
                 Object::Table(_) | Object::Sequence(_) => self.lock_table(object.get_id(), mode)?,
                 Object::Trigger(trigger) => self.lock_table(trigger.table_id, mode)?,
-                Object::Settings(_) => {}
+                Object::Settings(_) | Object::Schema(_) => {}
+                _ if previous.is_temporary(object.get_id()) => {}
                 _ if matches!(definition, Definition::Comment { .. }) => {}
                 // Statements do not lock the views, functions and types that they use.
                 _ => self.host.lock_database()?,

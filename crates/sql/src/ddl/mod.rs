@@ -7,6 +7,7 @@ mod alter;
 mod column;
 mod column_type;
 mod comment;
+mod composite;
 mod constraint;
 mod database;
 mod domain;
@@ -22,6 +23,7 @@ mod locking;
 mod naming;
 mod physical;
 mod rename;
+mod schema;
 mod sequence;
 mod table;
 mod trigger;
@@ -30,17 +32,12 @@ mod view;
 
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{
-    CodeObject, Definition, ObjectKind, QualifiedName, Statement, TypeName,
-};
+use celldb_sql_parser::ast::{CodeObject, Definition, ObjectKind, QualifiedName, Statement};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 
 pub(crate) use self::locking::{list_explicit_locks, list_named_locks, lock_tables_explicitly};
-use crate::catalog::{
-    Catalog, Oid, Relation, Table, USER_SCHEMA, check_schema_exists, check_search_path,
-};
+use crate::catalog::{Catalog, Oid, Relation, Table};
 use crate::environment::Environment;
-use crate::search_path::SearchPathUsage;
 use crate::{CommandTag, Host, SqlConnection, system_catalog};
 
 /// Bounds the steps that compare each element of a statement with the others.
@@ -62,7 +59,7 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::CreateIndex(_) => "CREATE INDEX",
         Definition::CreateSequence { .. } => "CREATE SEQUENCE",
         Definition::CreateView(_) => "CREATE VIEW",
-        Definition::CreateEnum { .. } => "CREATE TYPE",
+        Definition::CreateComposite { .. } | Definition::CreateEnum { .. } => "CREATE TYPE",
         Definition::CreateFunction(_) => "CREATE FUNCTION",
         Definition::CreateTrigger(_) => "CREATE TRIGGER",
         Definition::CreateExtension { .. } => "CREATE EXTENSION",
@@ -134,6 +131,7 @@ pub(crate) fn execute(
             editor.create_sequence(name, options, *if_not_exists)?;
         }
         Definition::CreateView(view) => editor.create_view(view)?,
+        Definition::CreateComposite { name, fields } => editor.create_composite(name, fields)?,
         Definition::CreateEnum { name, labels } => editor.create_enum(name, labels)?,
         Definition::Alter { kind, name, if_exists, actions } => {
             editor.alter_object(*kind, name, *if_exists, actions)?;
@@ -165,6 +163,7 @@ pub(crate) fn execute(
         }
     }
     editor.lock_changed_objects(definition, catalog)?;
+    editor.check_temporary_dependencies()?;
     editor.catalog.save(catalog, connection.get_sqlite())?;
     Ok(tag)
 }
@@ -191,16 +190,6 @@ fn check_list_length(definition: &Definition) -> SqlResult<()> {
 }
 
 impl SchemaEditor<'_> {
-    fn create_schema(&self, name: &str, if_not_exists: bool) -> SqlResult<()> {
-        if name != USER_SCHEMA {
-            return Err(SqlError::unsupported("a schema other than public"));
-        }
-        self.skip_or_fail(
-            if_not_exists,
-            sql_error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"),
-        )
-    }
-
     /// Returns `error`, or sends it as a notice if the statement has `IF [NOT] EXISTS`.
     fn skip_or_fail(&self, should_skip: bool, mut error: SqlError) -> SqlResult<()> {
         if !should_skip {
@@ -245,29 +234,11 @@ impl SchemaEditor<'_> {
                 name.name
             ));
         }
-        self.check_name_search(name)?;
-        Ok(self.catalog.resolve_relation(name).ok())
-    }
-
-    fn check_name_search(&self, name: &QualifiedName) -> SqlResult<()> {
-        check_search_path(name.schema.is_none(), || self.host.searches_user_schema())
-    }
-
-    fn check_path_usage(&self, usage: SearchPathUsage) -> SqlResult<()> {
-        usage.check_path(
-            || self.host.searches_user_schema(),
-            || self.host.get_setting("search_path"),
-        )
-    }
-
-    fn check_type_search(&self, type_name: &TypeName) -> SqlResult<()> {
-        check_search_path(self.catalog.needs_search_path(type_name), || {
-            self.host.searches_user_schema()
-        })
+        Ok(self.catalog.find_relation(name))
     }
 
     fn resolve_relation(&self, name: &QualifiedName) -> SqlResult<Relation<'_>> {
-        self.find_relation(name)?.ok_or_else(|| create_missing_error("relation", name))
+        self.find_relation(name)?.ok_or_else(|| self.create_missing_error("relation", name))
     }
 
     fn resolve_table(&self, name: &QualifiedName) -> SqlResult<&Table> {
@@ -283,22 +254,27 @@ impl SchemaEditor<'_> {
         self.catalog.get_table(id)
     }
 
-    /// Runs `statement` against the edited catalog, and returns its tag and its rows.
-    fn run_statement(&self, statement: &Statement) -> SqlResult<(CommandTag, Vec<Vec<Value>>)> {
-        let plan = crate::compile(statement, &[], &Rc::new(self.catalog.clone()))?;
+    /// Runs `statement` against a copy of the edited `catalog`, and returns its tag and its rows.
+    fn run_statement(
+        &self,
+        statement: &Statement,
+        catalog: Catalog,
+    ) -> SqlResult<(CommandTag, Vec<Vec<Value>>)> {
+        let plan = crate::compile(statement, &[], &Rc::new(catalog))?;
         let mut rows = Vec::new();
         Ok((crate::execute(&plan, self.connection, &[], self.host, &mut rows)?, rows))
     }
-}
 
-/// Returns the error for a missing relation, table, index, sequence, view or type.
-fn create_missing_error(noun: &str, name: &QualifiedName) -> SqlError {
-    let state = match noun {
-        "index" | "type" => SqlState::UNDEFINED_OBJECT,
-        _ => SqlState::UNDEFINED_TABLE,
-    };
-    let error = SqlError::new(state, format!("{noun} \"{name}\" does not exist"));
-    check_schema_exists(name).err().unwrap_or(error)
+    /// Returns the error for a missing relation, table, index, sequence, view, type or schema.
+    fn create_missing_error(&self, noun: &str, name: &QualifiedName) -> SqlError {
+        let state = match noun {
+            "schema" => SqlState::INVALID_SCHEMA_NAME,
+            "index" | "type" => SqlState::UNDEFINED_OBJECT,
+            _ => SqlState::UNDEFINED_TABLE,
+        };
+        let error = SqlError::new(state, format!("{noun} \"{name}\" does not exist"));
+        self.catalog.check_schema_exists(name).err().unwrap_or(error)
+    }
 }
 
 fn create_wrong_kind_error(relation: Relation<'_>, expected_kind: ObjectKind) -> SqlError {

@@ -5,37 +5,35 @@ use celldb_sql_parser::lexer::MAX_IDENTIFIER_BYTES;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
-use crate::catalog::{Relation, Table, check_schema_exists, is_in_user_schema};
+use crate::catalog::Table;
 
 impl SchemaEditor<'_> {
-    /// Returns false if the relation `name` exists and `if_not_exists` skips the statement.
+    /// Returns false if the relation `name` exists and `if_not_exists` skips the statement. Like the
+    /// other checks here, it needs the name's schema.
     pub(super) fn should_create_relation(
         &self,
         name: &QualifiedName,
         if_not_exists: bool,
     ) -> SqlResult<bool> {
-        check_creation_schema(name)?;
-        match self.check_relation_name(&name.name) {
+        match self.check_relation_name(name) {
             Ok(()) => Ok(true),
             Err(error) => self.skip_or_fail(if_not_exists, error).map(|()| false),
         }
     }
 
-    pub(super) fn check_relation_name(&self, name: &str) -> SqlResult<()> {
+    pub(super) fn check_relation_name(&self, name: &QualifiedName) -> SqlResult<()> {
         match self.catalog.find_relation(name) {
-            Some(_) => Err(sql_error!(DUPLICATE_TABLE, "relation \"{name}\" already exists")),
+            Some(_) => {
+                Err(sql_error!(DUPLICATE_TABLE, "relation \"{}\" already exists", name.name))
+            }
             None => Ok(()),
         }
     }
 
     /// Tables and views have row types, so they share a namespace with enums.
-    pub(super) fn check_type_name(&self, name: &str) -> SqlResult<()> {
-        let relation = self.catalog.find_relation(name);
-        if matches!(relation, Some(Relation::Table(_) | Relation::View(_)))
-            || self.catalog.find_enum_by_name(name).is_some()
-            || self.catalog.get_domains().any(|domain| domain.name == name)
-        {
-            return Err(sql_error!(DUPLICATE_OBJECT, "type \"{name}\" already exists"));
+    pub(super) fn check_type_name(&self, name: &QualifiedName) -> SqlResult<()> {
+        if self.catalog.find_type(name).is_some() {
+            return Err(sql_error!(DUPLICATE_OBJECT, "type \"{}\" already exists", name.name));
         }
         Ok(())
     }
@@ -43,13 +41,18 @@ impl SchemaEditor<'_> {
     /// Returns a name such as `table_a_b_label` that no relation or constraint has.
     pub(super) fn generate_name(
         &self,
-        table_name: &str,
+        table: &Table,
         column_names: &[&str],
         label: &str,
     ) -> String {
+        let (catalog, table_name) = (&self.catalog, &table.name);
         let is_used = |name: &str| {
-            self.catalog.find_relation(name).is_some()
-                || self.catalog.get_tables().any(|table| table.find_constraint(name).is_some())
+            let qualified_name = catalog.qualify_name(table.id, name);
+            let mut owners =
+                catalog.get_tables().filter(|other| other.find_constraint(name).is_some());
+            catalog.find_relation(&qualified_name).is_some()
+                || owners
+                    .any(|owner| catalog.find_search_index(owner.id, &qualified_name).is_some())
         };
         let columns = column_names.join("_");
         let mut name = join_name(table_name, &columns, label);
@@ -71,17 +74,9 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<String> {
         match name {
             Some(name) => check_constraint_name(table, name).map(|()| name.to_owned()),
-            None => Ok(self.generate_name(&table.name, column_names, label)),
+            None => Ok(self.generate_name(table, column_names, label)),
         }
     }
-}
-
-pub(super) fn check_creation_schema(name: &QualifiedName) -> SqlResult<()> {
-    check_schema_exists(name)?;
-    if !is_in_user_schema(name) {
-        return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied to create \"{name}\""));
-    }
-    Ok(())
 }
 
 pub(super) fn check_constraint_name(table: &Table, name: &str) -> SqlResult<()> {

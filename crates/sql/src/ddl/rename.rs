@@ -1,7 +1,6 @@
 //! Renames relations, columns and constraints, in stored expressions too.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use celldb_sql_types::SqlResult;
 
@@ -11,23 +10,21 @@ use super::naming::{
     check_column_name, check_constraint_name, create_duplicate_column_error,
     create_missing_column_error,
 };
-use crate::catalog::{
-    ColumnId, Constraint, Object, Oid, Relation, Sequence, StoredExpr, Table, View,
-};
-use crate::deparse::update_names;
+use crate::catalog::{ColumnId, Constraint, Object, Oid, Relation, Sequence, Table, View};
 
 impl SchemaEditor<'_> {
     pub(super) fn rename_relation(&mut self, id: Oid, new_name: &str) -> SqlResult<()> {
-        self.check_relation_name(new_name)?;
         let Some(relation) = self.catalog.find_relation_by_id(id) else { return Ok(()) };
+        let qualified_name = &self.catalog.qualify_name(relation.get_object_id(), new_name);
+        self.check_relation_name(qualified_name)?;
         let name = new_name.to_owned();
         let object = match relation {
             Relation::Table(table) => {
-                self.check_type_name(new_name)?;
+                self.check_type_name(qualified_name)?;
                 Object::Table(Table { name, ..table.clone() })
             }
             Relation::View(view) => {
-                self.check_type_name(new_name)?;
+                self.check_type_name(qualified_name)?;
                 Object::View(View { name, ..view.clone() })
             }
             Relation::Sequence(sequence) => Object::Sequence(Sequence { name, ..sequence.clone() }),
@@ -110,9 +107,7 @@ impl SchemaEditor<'_> {
         for id in dependent_ids {
             let Some(mut dependent) = self.catalog.get_object(id).cloned() else { continue };
             for stored in dependent.get_expressions_mut() {
-                let text = update_names(&stored.text, &stored.bindings, &self.catalog)?;
-                let bindings = Rc::new(stored.bindings.relocate(&stored.text, &text));
-                *stored = StoredExpr { bindings, ..text.try_into()? };
+                *stored = stored.update_names(&self.catalog.with_default_search_path())?;
             }
             if self.catalog.get_object(id) != Some(&dependent) {
                 self.catalog.put_object(dependent);

@@ -23,8 +23,9 @@ impl SchemaEditor<'_> {
         options: &[SequenceOption],
         if_not_exists: bool,
     ) -> SqlResult<()> {
-        if self.should_create_relation(name, if_not_exists)? {
-            self.define_sequence(name.name.clone(), Type::Int8, None, options)?;
+        let name = self.qualify_new_name(name)?;
+        if self.should_create_relation(&name, if_not_exists)? {
+            self.define_sequence(name, Type::Int8, None, options)?;
         }
         Ok(())
     }
@@ -40,7 +41,6 @@ impl SchemaEditor<'_> {
         for option in options {
             match option {
                 SequenceOption::Name(explicit_name) => {
-                    self.should_create_relation(explicit_name, false)?;
                     name = Some(explicit_name.name.clone());
                 }
                 SequenceOption::Type(_) | SequenceOption::OwnedBy(_) => {
@@ -49,22 +49,24 @@ impl SchemaEditor<'_> {
                 _ => other_options.push(option.clone()),
             }
         }
-        let name = name.unwrap_or_else(|| self.generate_name(&table.name, &[&column.name], "seq"));
+        let name = name.unwrap_or_else(|| self.generate_name(table, &[&column.name], "seq"));
+        let name = self.catalog.qualify_name(table.id, &name);
+        self.check_relation_name(&name)?;
         self.define_sequence(name, column.data_type, Some(owner), &other_options)
     }
 
     fn define_sequence(
         &mut self,
-        name: String,
+        name: QualifiedName,
         data_type: Type,
         owner: Option<SequenceOwner>,
         options: &[SequenceOption],
     ) -> SqlResult<Oid> {
-        let id = self.catalog.allocate_id()?;
+        let id = self.catalog.allocate_member_id(&name)?;
         self.host.clear_session_sequence_value(id);
         let mut sequence = Sequence {
             id,
-            name,
+            name: name.name,
             state_id: id,
             data_type,
             start: 1,

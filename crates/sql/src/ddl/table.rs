@@ -10,13 +10,14 @@ use super::SchemaEditor;
 use super::column::append_column;
 use super::naming::find_duplicate;
 use crate::TableLockMode;
-use crate::catalog::{ColumnId, Object, Oid, Table, USER_SCHEMA};
+use crate::catalog::{ColumnId, Object, Oid, Table};
 use crate::execute::run_with_truncate_triggers;
 use crate::schema_support::{QueryDescription, describe_query};
 
 impl SchemaEditor<'_> {
     pub(super) fn create_table(&mut self, definition: &CreateTable) -> SqlResult<()> {
         let CreateTable { name, if_not_exists, elements, constraints } = definition;
+        let name = &self.qualify_new_name(name)?;
         if !self.should_create_relation(name, *if_not_exists)? {
             return Ok(());
         }
@@ -31,7 +32,7 @@ impl SchemaEditor<'_> {
             }
         }
         check_distinct_columns(columns.iter().map(|column| &column.name))?;
-        let mut table = self.create_empty_table(&name.name)?;
+        let mut table = self.create_empty_table(name)?;
         for column in &columns {
             let (data_type, type_modifier) = self.resolve_column_type(&column.type_name)?;
             append_column(&mut table, &column.name, data_type, type_modifier)?;
@@ -58,34 +59,41 @@ impl SchemaEditor<'_> {
         constraints.iter().try_for_each(|constraint| self.add_constraint(table_id, constraint))
     }
 
-    fn create_empty_table(&mut self, name: &str) -> SqlResult<Table> {
+    fn create_empty_table(&mut self, name: &QualifiedName) -> SqlResult<Table> {
         self.check_type_name(name)?;
-        Ok(Table { id: self.catalog.allocate_id()?, name: name.to_owned(), ..Table::default() })
+        Ok(Table {
+            id: self.catalog.allocate_member_id(name)?,
+            name: name.name.clone(),
+            ..Table::default()
+        })
     }
 
     /// Returns the number of rows if the query has run.
     pub(super) fn create_table_as(&mut self, definition: &CreateTableAs) -> SqlResult<Option<u64>> {
         let CreateTableAs { name, if_not_exists, column_names, query, has_data } = definition;
         let description = self.describe_named_query(query, column_names)?;
+        let name = &self.qualify_new_name(name)?;
         if !self.should_create_relation(name, *if_not_exists)? {
             return Ok(None);
         }
         if description.has_nominal_array {
             return Err(SqlError::unsupported("a column that is an array of a domain"));
         }
-        let mut table = self.create_empty_table(&name.name)?;
+        let mut table = self.create_empty_table(name)?;
         for (column, column_id) in description.columns.into_iter().zip(1..) {
             append_column(&mut table, &column.name, column.data_type, column.type_modifier)?;
             table.get_column_mut(column_id)?.domain_id = column.nominal_oid;
         }
         self.create_sqlite_table(&table)?;
-        self.catalog.put_object(Object::Table(table));
         if !has_data {
+            self.catalog.put_object(Object::Table(table));
             return Ok(None);
         }
+        // Under its own name, the table could hide one that the query reads from a later schema.
+        self.catalog.put_object(Object::Table(Table { name: String::new(), ..table.clone() }));
         let insert = Insert {
             with: None,
-            table: QualifiedName { schema: Some(USER_SCHEMA.to_owned()), ..name.clone() },
+            table: self.catalog.qualify_name(table.id, ""),
             alias: None,
             columns: Vec::new(),
             overriding: None,
@@ -94,7 +102,10 @@ impl SchemaEditor<'_> {
             on_conflict: None,
             returning: Vec::new(),
         };
-        Ok(self.run_statement(&Statement::Insert(Box::new(insert)))?.0.row_count)
+        let (tag, _) =
+            self.run_statement(&Statement::Insert(Box::new(insert)), self.catalog.clone())?;
+        self.catalog.put_object(Object::Table(table));
+        Ok(tag.row_count)
     }
 
     /// Describes `query` with `column_names` in place of its first column names.
@@ -104,7 +115,6 @@ impl SchemaEditor<'_> {
         column_names: &[String],
     ) -> SqlResult<QueryDescription> {
         let mut description = describe_query(query, &self.catalog)?;
-        self.check_path_usage(description.search_path)?;
         if column_names.len() > description.columns.len() {
             return Err(sql_error!(SYNTAX_ERROR, "too many column names were specified"));
         }

@@ -5,7 +5,7 @@ use celldb_sql_parser::{parse_query, quote_identifier};
 use celldb_sql_types::{SqlResult, Value, format_text, sql_error};
 
 use super::SchemaEditor;
-use crate::catalog::{Check, Column, Domain, ForeignKey, Table, USER_SCHEMA};
+use crate::catalog::{Check, Column, Domain, ForeignKey, Table};
 
 impl SchemaEditor<'_> {
     /// Returns `outputs` for the first row of `table`, aliased `checked`, that meets `condition`.
@@ -18,9 +18,15 @@ impl SchemaEditor<'_> {
         if !self.has_rows(table.id)? {
             return Ok(None);
         }
-        let table = format_table_name(table);
+        let table = self.format_table_name(table);
         let text = format!("SELECT {outputs} FROM {table} AS checked WHERE {condition} LIMIT 1");
-        Ok(self.run_statement(&Statement::Query(Box::new(parse_query(&text)?)))?.1.pop())
+        Ok(self
+            .run_statement(
+                &Statement::Query(Box::new(parse_query(&text)?)),
+                self.catalog.with_default_search_path(),
+            )?
+            .1
+            .pop())
     }
 
     /// Must run before `column` is marked not null in the catalog.
@@ -41,9 +47,9 @@ impl SchemaEditor<'_> {
         let Some(domain) = self.catalog.get_column_domain(column) else { return Ok(()) };
         // A cast checks only a value that does not have the domain, such as the result of `coalesce`.
         let outputs = format!(
-            "count(coalesce({}, NULL)::{USER_SCHEMA}.{})",
+            "count(coalesce({}, NULL)::{})",
             quote_identifier(&column.name),
-            quote_identifier(&domain.name)
+            self.catalog.qualify_name(domain.id, &domain.name).quote()
         );
         self.find_row(table, &outputs, "true").map(drop)
     }
@@ -99,7 +105,7 @@ impl SchemaEditor<'_> {
         let condition = format!(
             "({}) AND NOT EXISTS (SELECT 1 FROM {} AS parent WHERE {})",
             null_tests.join(if key.is_match_full { " OR " } else { " AND " }),
-            format_table_name(parent),
+            self.format_table_name(parent),
             matches.join(" AND "),
         );
         let Some(row) = self.find_row(table, &values.join(", "), &condition)? else {
@@ -121,8 +127,8 @@ impl SchemaEditor<'_> {
         );
         Err(error.with_detail(detail).with_table(&table.name).with_constraint(&key.name))
     }
-}
 
-fn format_table_name(table: &Table) -> String {
-    format!("{USER_SCHEMA}.{}", quote_identifier(&table.name))
+    fn format_table_name(&self, table: &Table) -> String {
+        self.catalog.qualify_name(table.id, &table.name).quote()
+    }
 }

@@ -28,6 +28,7 @@ impl SchemaEditor<'_> {
         let mut query = StoredQuery::try_from(text.clone())?;
         query.bindings =
             record_query(&query.query, &self.catalog)?.finish(&self.create_environment())?;
+        let name = &self.qualify_new_name(name)?;
         let (id, comment) = match self.catalog.resolve_relation(name).ok().filter(|_| *is_replacing)
         {
             Some(Relation::View(old_view)) => {
@@ -37,8 +38,8 @@ impl SchemaEditor<'_> {
             Some(relation) => return Err(create_wrong_kind_error(relation, ObjectKind::View)),
             None => {
                 self.should_create_relation(name, false)?;
-                self.check_type_name(&name.name)?;
-                (self.catalog.allocate_id()?, None)
+                self.check_type_name(name)?;
+                (self.catalog.allocate_member_id(name)?, None)
             }
         };
         let (name, legacy_usage) = (name.name.clone(), Default::default());

@@ -1,10 +1,16 @@
 //! Writes the [`Bindings`] of a text into it, so that it has the same meaning without them.
 
-use celldb_sql_parser::{quote_identifier, quote_literal};
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::Expr;
+use celldb_sql_parser::{parse_expression, quote_identifier, quote_literal};
 use celldb_sql_types::{NO_TYPMOD, SqlResult};
 
 use super::token_editor::TokenEditor;
-use crate::catalog::{Bindings, BoundCall, BoundLiteral, Catalog, USER_SCHEMA, ValueType};
+use super::{Style, format_expression};
+use crate::catalog::{
+    Bindings, BoundCall, BoundLiteral, Catalog, PUBLIC_SCHEMA, StoredExpr, ValueType,
+};
 use crate::system_catalog::format_object_name;
 
 pub(super) struct BoundText<'a> {
@@ -13,16 +19,29 @@ pub(super) struct BoundText<'a> {
     pub catalog: &'a Catalog,
 }
 
-/// Returns `text` with the current names of its fields, types, labels and objects. Only `*` is
-/// replaced by more than one token.
-pub(crate) fn update_names(
-    text: &str,
-    bindings: &Bindings,
-    catalog: &Catalog,
-) -> SqlResult<String> {
-    let mut text = BoundText::new(text, bindings, catalog)?;
-    text.write_names()?;
-    Ok(text.editor.apply_edits())
+impl StoredExpr {
+    /// Returns the text with the names that its fields, labels and objects have in `catalog`.
+    pub(crate) fn format(&self, catalog: &Catalog) -> SqlResult<String> {
+        let mut text = BoundText::new(&self.text, &self.bindings, catalog)?;
+        text.write_names()?;
+        Ok(text.editor.apply_edits())
+    }
+
+    /// Returns a syntax tree that has the same meaning in `catalog` without the bindings.
+    pub(crate) fn create_syntax(&self, catalog: &Catalog) -> SqlResult<Expr> {
+        parse_expression(&self.format(catalog)?)
+    }
+
+    pub(crate) fn format_in_style(&self, catalog: &Catalog, style: Style) -> SqlResult<String> {
+        format_expression(&self.create_syntax(catalog)?, style)
+    }
+
+    /// `catalog` must have the default search path, so that the number of tokens stays the same.
+    pub(crate) fn update_names(&self, catalog: &Catalog) -> SqlResult<Self> {
+        let text = self.format(catalog)?;
+        let bindings = Rc::new(self.bindings.relocate(&self.text, &text));
+        Ok(Self { bindings, ..text.try_into()? })
+    }
 }
 
 /// Returns `text` with the values of its time literals, and with explicit casts for the arguments
@@ -66,10 +85,21 @@ impl<'a> BoundText<'a> {
     fn write_names(&mut self) -> SqlResult<()> {
         let Self { editor, bindings, catalog } = self;
         for (&position, &id) in &bindings.types {
-            let end = editor.find_name_end(editor.find_token(position)?);
+            let start = editor.find_token(position)?;
             if let Some(name) = catalog.find_type_name(id) {
-                editor.replace_tokens(end..=end, quote_identifier(name).into());
+                editor.replace_tokens(start..=editor.find_name_end(start), name.quote());
             }
+        }
+        for (&position, call) in &bindings.calls {
+            let schema = match call {
+                BoundCall::BuiltIn => None,
+                BoundCall::Extension { .. } => Some(PUBLIC_SCHEMA.to_owned())
+                    .filter(|schema| !catalog.get_search_path().contains(schema)),
+                BoundCall::User { function_id, .. } => {
+                    catalog.get_function_name(catalog.get_function(*function_id)?).schema
+                }
+            };
+            editor.qualify_name(editor.find_token(position)?, schema);
         }
         for (&position, fields) in &bindings.fields {
             let start = editor.find_token(position)?;
@@ -138,7 +168,8 @@ impl<'a> BoundText<'a> {
     }
 }
 
+/// Returns a name that is valid under every search path.
 fn format_target(target: ValueType, catalog: &Catalog) -> String {
-    let name = catalog.format_type(target.get_type(), NO_TYPMOD);
-    if target.get_object_id().is_some() { format!("{USER_SCHEMA}.{name}") } else { name }
+    let unsearched_catalog = catalog.replace_search_path(&[]);
+    unsearched_catalog.as_ref().unwrap_or(catalog).format_type(target.get_type(), NO_TYPMOD)
 }

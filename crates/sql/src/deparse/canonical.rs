@@ -13,7 +13,7 @@ use celldb_sql_types::{
 
 use super::{Style, format_expression};
 use crate::bind::find_built_in_signature;
-use crate::catalog::{BoundCall, StoredExpr, Table};
+use crate::catalog::{Bindings, BoundCall, Catalog, PUBLIC_SCHEMA, StoredExpr, Table};
 use crate::environment::Environment;
 use crate::schema_support::{bind_table_expression, create_stored_expression, record_expression};
 use crate::system_catalog::{format_object_name, parse_object_name};
@@ -180,10 +180,10 @@ impl Canonicalizer<'_> {
 
     fn create_type_name(&self, data_type: Type) -> TypeName {
         let element_type = data_type.get_element_type().unwrap_or(data_type);
-        let user_enum = self.environment.catalog.find_enum(element_type.get_oid());
-        let name = user_enum.map_or(element_type.get_name(), |definition| &definition.name);
+        let name = self.environment.catalog.find_type_name(element_type.get_oid());
+        let name = name.unwrap_or_else(|| QualifiedName::new(element_type.get_name()));
         let is_array = element_type != data_type;
-        TypeName { name: QualifiedName::new(name), modifiers: Vec::new(), is_array }
+        TypeName { name, modifiers: Vec::new(), is_array }
     }
 
     fn coerce_all(
@@ -256,8 +256,10 @@ impl Canonicalizer<'_> {
         let arguments: Vec<_> = call.arguments.iter_mut().collect();
         let sources = self.get_types(&arguments)?;
         if !is_built_in {
-            // The schema is kept only where a built-in function would hide the one that is meant.
-            call.name.schema.take_if(|_| find_built_in_signature(name, &sources).is_none());
+            // `public` is kept only where a built-in function would hide the one that is meant.
+            call.name.schema.take_if(|schema| {
+                schema == PUBLIC_SCHEMA && find_built_in_signature(name, &sources).is_none()
+            });
             return Ok(());
         }
         let targets = match name {
@@ -283,6 +285,33 @@ impl Canonicalizer<'_> {
         let results = branches.iter_mut().map(|branch| &mut branch.result);
         self.unify([otherwise].into_iter().chain(results).collect())
     }
+}
+
+/// Rewrites the names in `expr`, so that they have the meaning of `bindings` in `catalog`.
+pub(crate) fn qualify_names(expr: &mut Expr, bindings: &Bindings, catalog: &Catalog) {
+    expr.visit_mut(&mut |node| match &mut node.kind {
+        ExprKind::Cast { type_name, .. } => {
+            let position = type_name.name.position;
+            if let Some(name) =
+                bindings.types.get(&position.0).and_then(|&id| catalog.find_type_name(id))
+            {
+                type_name.name = QualifiedName { position, ..name };
+            }
+        }
+        ExprKind::Function(call) => {
+            if let Some(BoundCall::User { function_id, .. }) =
+                bindings.calls.get(&call.name.position.0)
+            {
+                call.name.schema = Some(catalog.get_schema_name(*function_id).to_owned());
+            }
+        }
+        ExprKind::Literal(Literal::String(text)) => {
+            if let Some(literal) = bindings.literals.get(&node.position.0) {
+                *text = literal.format(catalog, |oid, kind| format_object_name(oid, kind, catalog));
+            }
+        }
+        _ => {}
+    });
 }
 
 /// Returns the types to which the arguments of `call` are converted, where `"any"` means none.

@@ -5,10 +5,10 @@ use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_parser::quote_identifier;
 use celldb_sql_types::SqlResult;
 
-use super::{Style, format_expression};
+use super::Style;
 use crate::catalog::{
     Catalog, Check, ColumnId, Constraint, Domain, ForeignKey, Index, IndexKey, IndexKeyValue,
-    Table, USER_SCHEMA,
+    Relation, Table,
 };
 
 pub(crate) fn format_constraint(
@@ -28,7 +28,7 @@ pub(crate) fn format_constraint(
             )
         }
         Constraint::Check(check) => {
-            let condition = format_expression(&check.condition.expr, style)?;
+            let condition = check.condition.format_in_style(catalog, style)?;
             format!("CHECK ({condition})")
         }
         Constraint::ForeignKey(key) => format_foreign_key(key, table, catalog)?,
@@ -36,12 +36,20 @@ pub(crate) fn format_constraint(
     Ok(if constraint.is_validated() { text } else { text + " NOT VALID" })
 }
 
+/// [`Style::Full`] has the schema even if the search path has it.
+pub(super) fn format_table(table: &Table, catalog: &Catalog, style: Style) -> String {
+    match style {
+        Style::Full => catalog.qualify_name(table.id, &table.name).quote(),
+        Style::Pretty => catalog.get_relation_name(Relation::Table(table)).quote(),
+    }
+}
+
 fn format_foreign_key(key: &ForeignKey, table: &Table, catalog: &Catalog) -> SqlResult<String> {
     let referenced_table = catalog.get_table(key.referenced_table_id)?;
     let mut text = format!(
         "FOREIGN KEY ({}) REFERENCES {}({})",
         format_columns(table, &key.column_ids)?,
-        quote_identifier(&referenced_table.name),
+        format_table(referenced_table, catalog, Style::Pretty),
         format_columns(referenced_table, &key.referenced_column_ids)?,
     );
     if key.is_match_full {
@@ -60,34 +68,44 @@ fn format_foreign_key(key: &ForeignKey, table: &Table, catalog: &Catalog) -> Sql
     Ok(text)
 }
 
-pub(crate) fn format_index(table: &Table, index: &Index, style: Style) -> SqlResult<String> {
-    let format_key = |key| Ok(format_index_key(table, key, style)? + &format_key_options(key));
+pub(crate) fn format_index(
+    table: &Table,
+    index: &Index,
+    catalog: &Catalog,
+    style: Style,
+) -> SqlResult<String> {
+    let format_key =
+        |key| Ok(format_index_key(table, key, catalog, style)? + &format_key_options(key));
     let keys: Vec<_> = index.keys.iter().map(format_key).collect::<SqlResult<_>>()?;
     let mut text = format!(
-        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
+        "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
         if index.is_unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
-        if style == Style::Full { format!("{USER_SCHEMA}.") } else { String::new() },
-        quote_identifier(&table.name),
+        format_table(table, catalog, style),
         index.options.method.get_name(),
         keys.join(", "),
         format_included_columns(table, index)?,
         format_null_treatment(index),
     );
     if let Some(predicate) = &index.predicate {
-        text += &format!(" WHERE {}", format_expression(&predicate.expr, style)?);
+        text += &format!(" WHERE {}", predicate.format_in_style(catalog, style)?);
     }
     Ok(text)
 }
 
 /// Prints the column or the expression of `key`.
-pub(crate) fn format_index_key(table: &Table, key: &IndexKey, style: Style) -> SqlResult<String> {
-    let expr = match &key.value {
+pub(crate) fn format_index_key(
+    table: &Table,
+    key: &IndexKey,
+    catalog: &Catalog,
+    style: Style,
+) -> SqlResult<String> {
+    let stored = match &key.value {
         IndexKeyValue::Column(id) => return format_columns(table, &[*id]),
-        IndexKeyValue::Expression(stored) => &stored.expr,
+        IndexKeyValue::Expression(stored) => stored,
     };
-    let text = format_expression(expr, style)?;
-    Ok(match expr.kind {
+    let text = stored.format_in_style(catalog, style)?;
+    Ok(match stored.expr.kind {
         ExprKind::Function(_) | ExprKind::Coalesce(_) | ExprKind::NullIf(..) => text,
         ExprKind::Greatest(_) | ExprKind::Least(_) => text,
         _ => format!("({text})"),
@@ -121,8 +139,12 @@ fn format_null_treatment(index: &Index) -> &'static str {
 }
 
 /// Prints a check of a domain, in which `VALUE` is a keyword.
-pub(crate) fn format_domain_check(check: &Check, style: Style) -> SqlResult<String> {
-    let mut text = format_expression(&check.condition.expr, style)?;
+pub(crate) fn format_domain_check(
+    check: &Check,
+    catalog: &Catalog,
+    style: Style,
+) -> SqlResult<String> {
+    let mut text = check.condition.format_in_style(catalog, style)?;
     let keywords: Vec<_> = Lexer::new(&text)
         .flatten()
         .filter(|token| token.kind == TokenKind::Word(Domain::VALUE_NAME.into()))

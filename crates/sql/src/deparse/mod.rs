@@ -8,14 +8,14 @@ mod routine;
 mod token_editor;
 mod view;
 
-pub(crate) use bound_text::{add_conversions, make_explicit, update_names};
-pub(crate) use canonical::Canonicalizer;
+pub(crate) use bound_text::{add_conversions, make_explicit};
+pub(crate) use canonical::{Canonicalizer, qualify_names};
 pub(crate) use definition::{
     format_constraint, format_domain_check, format_index, format_index_key, get_key_name,
 };
 pub(crate) use printer::{Style, format_expression};
 pub(crate) use routine::{
-    format_function, format_function_arguments, format_function_result, format_trigger,
-    format_trigger_action, format_trigger_condition,
+    format_function, format_function_arguments, format_function_result, format_return_clause,
+    format_trigger, format_trigger_action, format_trigger_condition, format_value_type,
 };
 pub(crate) use view::format_view;

@@ -6,7 +6,7 @@ use celldb_sql_parser::ast::{
 use celldb_sql_parser::{quote_identifier, quote_literal};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type};
 
-use crate::catalog::USER_SCHEMA;
+use crate::catalog::SYSTEM_SCHEMA;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Style {
@@ -179,7 +179,7 @@ impl Style {
                 if let Some(last) = arguments.last_mut().filter(|_| call.is_variadic) {
                     last.insert_str(0, "VARIADIC ");
                 }
-                let schema = call.name.schema.iter().filter(|&schema| schema == USER_SCHEMA);
+                let schema = call.name.schema.iter().filter(|&schema| schema != SYSTEM_SCHEMA);
                 let names = schema.chain([&call.name.name]).map(|name| quote_identifier(name));
                 format!("{}({})", names.collect::<Vec<_>>().join("."), arguments.join(", "))
             }
@@ -273,7 +273,7 @@ fn format_type_name(TypeName { name, modifiers, is_array }: &TypeName) -> SqlRes
         (Some(Type::Bpchar), []) => "bpchar".to_owned(),
         (Some(data_type), []) => data_type.format_with_typmod(NO_TYPMOD),
         (Some(data_type), _) => data_type.format_with_typmod(data_type.encode_typmod(modifiers)?),
-        (None, _) => quote_identifier(&name.name).into_owned(),
+        (None, _) => name.quote(),
     };
     Ok(element_name + if *is_array { "[]" } else { "" })
 }

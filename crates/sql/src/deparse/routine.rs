@@ -6,23 +6,19 @@ use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Volatility};
 
 use super::Style;
 use super::bound_text::BoundText;
-use super::definition::format_columns;
+use super::definition::{format_columns, format_table};
 use crate::catalog::{
-    Catalog, Function, FunctionResult, Parameter, StoredBody, Trigger, USER_SCHEMA, ValueType,
+    Catalog, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType,
 };
 
-fn format_value_type(value_type: ValueType, catalog: &Catalog) -> String {
+pub(crate) fn format_value_type(value_type: ValueType, catalog: &Catalog) -> String {
     match value_type {
         ValueType::Scalar(Type::Bpchar) => Type::Bpchar.to_string(),
         ValueType::Scalar(data_type) => catalog.format_type(data_type, NO_TYPMOD),
-        ValueType::Domain(..) => catalog
-            .find_type_domain(value_type.describe(catalog))
-            .map(|domain| quote_identifier(&domain.name).into_owned())
-            .unwrap_or_default(),
-        ValueType::Row(id) => catalog
-            .find_relation_by_id(id)
-            .map(|relation| quote_identifier(relation.get_name()).into_owned())
-            .unwrap_or_default(),
+        ValueType::Domain(id, _) | ValueType::Row(id) => {
+            catalog.find_type_name(id).map(|name| name.quote()).unwrap_or_default()
+        }
+        ValueType::CompositeArray(id) => format_value_type(ValueType::Row(id), catalog) + "[]",
     }
 }
 
@@ -38,11 +34,9 @@ fn format_parameter(parameter: &Parameter, catalog: &Catalog, has_default: bool)
     } else {
         format!("{} ", quote_identifier(&parameter.name))
     };
-    let default = parameter
-        .default
-        .as_ref()
-        .filter(|_| has_default)
-        .map(|default| format!(" DEFAULT {}", default.text));
+    let default = parameter.default.as_ref().filter(|_| has_default).map(|default| {
+        format!(" DEFAULT {}", default.format(catalog).unwrap_or_else(|_| default.text.clone()))
+    });
     format!(
         "{mode}{name}{}{}",
         format_value_type(parameter.value_type, catalog),
@@ -94,6 +88,13 @@ fn format_bound_body(body: &StoredBody, catalog: &Catalog) -> SqlResult<Option<S
     Ok(text.strip_prefix(StoredBody::EXPRESSION_PREFIX).map(str::to_owned))
 }
 
+pub(crate) fn format_return_clause(
+    function: &Function,
+    catalog: &Catalog,
+) -> SqlResult<Option<String>> {
+    Ok(format_bound_body(&function.body, catalog)?.map(|expression| format!("RETURN {expression}")))
+}
+
 fn quote_body(body: &str) -> String {
     let mut tag = "$function".to_owned();
     while body.contains(&tag) {
@@ -114,13 +115,11 @@ pub(crate) fn format_function(function: &Function, catalog: &Catalog) -> SqlResu
         let schemas: Vec<_> = schemas.iter().map(|schema| quote_literal(schema)).collect();
         options += &format!(" SET search_path TO {}\n", schemas.join(", "));
     }
-    let body = match format_bound_body(&function.body, catalog)? {
-        Some(expression) => format!("RETURN {expression}"),
-        None => format!("AS {}", quote_body(&function.body.text)),
-    };
+    let body = format_return_clause(function, catalog)?
+        .unwrap_or_else(|| format!("AS {}", quote_body(&function.body.text)));
     Ok(format!(
-        "CREATE OR REPLACE FUNCTION {USER_SCHEMA}.{}({})\n RETURNS {}\n LANGUAGE {}\n{options}{body}\n",
-        quote_identifier(&function.name),
+        "CREATE OR REPLACE FUNCTION {}({})\n RETURNS {}\n LANGUAGE {}\n{options}{body}\n",
+        catalog.qualify_name(function.id, &function.name).quote(),
         format_function_arguments(function, catalog, true),
         format_function_result(function, catalog),
         function.body.language.get_name()
@@ -140,7 +139,7 @@ pub(crate) fn format_trigger_action(trigger: &Trigger, catalog: &Catalog) -> Sql
         trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
     Ok(format!(
         "EXECUTE FUNCTION {}({})",
-        quote_identifier(&catalog.get_function(trigger.function_id)?.name),
+        catalog.get_function_name(catalog.get_function(trigger.function_id)?).quote(),
         arguments.join(", ")
     ))
 }
@@ -163,12 +162,11 @@ pub(crate) fn format_trigger(
         Some(Deferral::InitiallyDeferred) => ("CONSTRAINT ", " DEFERRABLE INITIALLY DEFERRED"),
     };
     Ok(format!(
-        "CREATE {kind}TRIGGER {} {} {} ON {}{}{deferral} FOR EACH {} {}{}",
+        "CREATE {kind}TRIGGER {} {} {} ON {}{deferral} FOR EACH {} {}{}",
         quote_identifier(&trigger.name),
         if trigger.is_before { "BEFORE" } else { "AFTER" },
         trigger.operations.iter().map(format_operation).collect::<Vec<_>>().join(" OR "),
-        if style == Style::Full { format!("{USER_SCHEMA}.") } else { String::new() },
-        quote_identifier(&table.name),
+        format_table(table, catalog, style),
         if trigger.is_per_row { "ROW" } else { "STATEMENT" },
         format_trigger_condition(trigger, catalog)?
             .map(|condition| format!("WHEN {condition} "))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use celldb_sql_parser::lexer::{Lexer, Token, TokenKind};
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{SqlError, SqlResult, quote_identifier};
 
 pub(super) struct TokenEditor<'a> {
     text: &'a str,
@@ -92,6 +92,13 @@ impl<'a> TokenEditor<'a> {
     pub fn replace_tokens(&mut self, indexes: RangeInclusive<usize>, mut text: String) {
         for index in indexes {
             self.edits.entry(index).or_default().replacement = Some(std::mem::take(&mut text));
+        }
+    }
+
+    /// Puts `schema` before the name that starts at `index`, unless that has one.
+    pub fn qualify_name(&mut self, index: usize, schema: Option<String>) {
+        if let Some(schema) = schema.filter(|_| self.find_name_end(index) == index) {
+            self.insert_before(index, &format!("{}.", quote_identifier(&schema)));
         }
     }
 

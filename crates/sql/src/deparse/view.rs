@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use celldb_sql_parser::parse_query;
 use celldb_sql_types::{SqlResult, check_interrupt, quote_identifier};
 
 use super::bound_text::BoundText;
 use super::token_editor::TokenEditor;
 use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn};
-use crate::catalog::{BoundRange, Catalog, ColumnId, USER_SCHEMA, View};
+use crate::catalog::{BoundRange, Catalog, ColumnId, View};
+use crate::schema_support::describe_query;
 
 struct ViewPrinter<'a> {
     text: BoundText<'a>,
@@ -40,7 +42,21 @@ pub(crate) fn format_view(view: &View, catalog: &Catalog) -> SqlResult<String> {
             editor.insert_after(editor.find_token(end.0)?, &format_join_condition(column_names));
         }
     }
-    Ok(format!(" {};", printer.text.format()?))
+    Ok(format!(" {};", apply_column_names(printer.text.format()?, view, catalog)))
+}
+
+/// Returns `query`, inside another one if its columns do not have the names of those of `view`.
+fn apply_column_names(query: String, view: &View, catalog: &Catalog) -> String {
+    let names = view.columns.iter().map(|column| &column.name);
+    match parse_query(&query).and_then(|query| describe_query(&query, catalog)) {
+        Ok(description)
+            if description.columns.iter().map(|column| &column.name).ne(names.clone()) =>
+        {
+            let names = format_names(&names.cloned().collect::<Vec<_>>());
+            format!("SELECT * FROM ({query}) AS {}({names})", quote_identifier(&view.name))
+        }
+        _ => query,
+    }
 }
 
 fn list_name_uses(view: &View, catalog: &Catalog) -> SqlResult<BTreeMap<u32, NameUse>> {
@@ -103,17 +119,24 @@ impl ViewPrinter<'_> {
             && columns.iter().any(|&(id, _)| find_bound_name(range, id).is_none());
         let has_column_aliases = tokens.end != tokens.alias.unwrap_or(tokens.source_end);
         if !is_renamed && !needs_subquery && !has_column_aliases && aliases.is_empty() {
+            editor.qualify_name(
+                index,
+                catalog.get_relation_name(relation).schema.filter(|_| !tokens.is_call),
+            );
             return;
         }
         let range_name = editor.get_identifier(tokens.alias.unwrap_or(tokens.name));
         let mut alias = quote_identifier(range_name.unwrap_or_default()).into_owned();
-        let mut source = format!("{USER_SCHEMA}.{}", quote_identifier(relation.get_name()));
+        let mut source = catalog.qualify_name(relation.get_id(), relation.get_name()).quote();
         if needs_subquery {
             source = format!("(SELECT {} FROM {source})", format_bound_columns(range, &columns));
         } else if !aliases.is_empty() {
             alias += &format!("({})", format_names(&aliases));
         }
-        if is_renamed || needs_subquery {
+        if is_renamed
+            || needs_subquery
+            || (!tokens.is_call && catalog.get_relation_name(relation).schema.is_some())
+        {
             editor.replace_tokens(tokens.start..=tokens.source_end, source);
         }
         match tokens.alias {

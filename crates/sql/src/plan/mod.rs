@@ -17,7 +17,6 @@ pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::bind::{Binder, Parameters, Recording, TableUse};
 use crate::catalog::{Catalog, Oid, TypeDescriptor};
 use crate::execute::Program;
-use crate::search_path::SearchPathUsage;
 use crate::tree::Expr;
 use crate::{TableLock, TableLockMode, ddl};
 
@@ -102,7 +101,6 @@ pub struct Plan {
     calls_locking_function: bool,
     has_effects_per_row: bool,
     needs_literals: bool,
-    search_path: SearchPathUsage,
     has_time_literals: bool,
     has_converted_arguments: bool,
     /// Computed by the first [`Plan::write_conversions`].
@@ -167,12 +165,6 @@ impl Plan {
             has_time_literals: false,
             has_converted_arguments: false,
             recording: OnceCell::new(),
-            search_path: SearchPathUsage {
-                finds_user_object: get_object_names(&statement)
-                    .iter()
-                    .any(|name| name.schema.is_none()),
-                hides_user_function: false,
-            },
         };
         let command = match &*statement {
             Statement::Query(_) => "SELECT",
@@ -232,7 +224,6 @@ impl Plan {
             locks_rows: findings.locks_rows,
             calls_locking_function: findings.calls_locking_function,
             has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),
-            search_path: findings.usage.search_path,
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
             needs_literals: findings.needs_literals,
@@ -240,8 +231,12 @@ impl Plan {
         })
     }
 
-    /// Compiles the statement again for a newer `catalog`, with the same parameter types.
+    /// Compiles the statement again for a newer `catalog`, with the same parameter types and
+    /// search path.
     pub fn recompile(&self, catalog: &Rc<Catalog>) -> SqlResult<Rc<Plan>> {
+        let catalog = &catalog
+            .replace_search_path(self.catalog.get_search_path())
+            .map_or_else(|| Rc::clone(catalog), Rc::new);
         match &self.source {
             PlanSource::Statement(statement) => {
                 Self::new(Rc::clone(statement), &self.described_types, catalog).map(Rc::new)
@@ -364,10 +359,6 @@ impl Plan {
         matches!(self.source, PlanSource::RowInsert(_))
     }
 
-    pub fn get_search_path_usage(&self) -> SearchPathUsage {
-        self.search_path
-    }
-
     /// Returns the SQLite queries that find the statement's rows, for inspection of their plans.
     pub fn get_sqlite_queries(&self) -> Vec<&str> {
         let PlanKind::Program(program) = &self.kind else { return Vec::new() };
@@ -387,16 +378,6 @@ impl Plan {
     }
 }
 
-/// Returns the names of the objects that a statement other than a data statement works on.
-fn get_object_names(statement: &Statement) -> &[QualifiedName] {
-    match statement {
-        Statement::Definition(definition) => definition.get_object_names(),
-        Statement::SetConstraints { names, .. } => names,
-        Statement::Lock(lock) => &lock.tables,
-        _ => &[],
-    }
-}
-
 /// Returns the deferrable constraints that `names` refer to.
 fn resolve_constraints(
     names: &[QualifiedName],
@@ -404,10 +385,11 @@ fn resolve_constraints(
     catalog: &Catalog,
 ) -> SqlResult<Vec<Oid>> {
     let mut ids = Vec::new();
-    for QualifiedName { name, .. } in names {
+    for qualified_name @ QualifiedName { name, .. } in names {
+        let is_searched = |table_id| catalog.find_search_index(table_id, qualified_name).is_some();
         let constraints = catalog
             .get_constraints()
-            .map(|(_, constraint)| constraint)
+            .filter_map(|(table, constraint)| is_searched(table.id).then_some(constraint))
             .filter(|constraint| constraint.get_name() == name)
             .map(|constraint| {
                 (
@@ -417,7 +399,7 @@ fn resolve_constraints(
             });
         let triggers = catalog
             .get_triggers()
-            .filter(|trigger| trigger.name == *name)
+            .filter(|trigger| trigger.name == *name && is_searched(trigger.table_id))
             .filter_map(|trigger| Some((trigger.id, trigger.deferral?)));
         let matches: Vec<_> = constraints.chain(triggers).collect();
         if matches.is_empty() {

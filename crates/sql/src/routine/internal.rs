@@ -77,6 +77,21 @@ pub static LEAST: Builtin = define_scalar("least", Immutable, |callee, values, c
 });
 pub static ARRAY: Builtin =
     define_scalar("array", Immutable, |_, elements, _| Ok(Value::Array(elements.to_vec())));
+pub static JOIN_ARRAYS: Builtin = define_scalar("join_arrays", Immutable, |_, arrays, _| {
+    Ok(Value::Array(arrays.iter().cloned().flat_map(into_elements).collect()))
+});
+/// A `name` is an array of 64 bytes that is numbered from 0.
+pub static NAME_SUBSCRIPT: Builtin =
+    define_strict("name_subscript", Immutable, |_, arguments, _| {
+        let [Value::Text(name), Value::Int(index @ 0..64)] = arguments else {
+            return Ok(Value::Null);
+        };
+        Ok(Value::Text(match name.as_bytes().get(*index as usize) {
+            None => String::new(),
+            Some(&byte) if byte.is_ascii() => char::from(byte).into(),
+            Some(byte) => format!("\\{byte:o}"),
+        }))
+    });
 /// It takes constant time, so it is never worth a copy of the array to a worker thread.
 pub static SUBSCRIPT: Builtin =
     Builtin { is_strict: true, ..define_hosted("subscript", Immutable, get_element) };
@@ -93,6 +108,17 @@ pub static ASSIGN_JSON_ELEMENT: Builtin =
 pub static SLICE: Builtin = define_strict("slice", Immutable, get_slice);
 /// Arguments: the values of the fields, which are called `f1`, `f2` and so on.
 pub static ROW: Builtin = define_scalar("row", Immutable, create_row);
+/// Argument: the text of a row or of an array of rows. Option: the object that defines their type.
+pub static PARSE_ROWS: Builtin =
+    define_hosted("parse_rows", Stable, |callee, arguments, environment| {
+        let [Value::Text(text)] = arguments else { return Ok(Value::Null) };
+        super::row_input::parse_rows(
+            text,
+            callee.options[0] as u32,
+            callee.get_result_type(),
+            environment,
+        )
+    });
 /// Arguments: the name and the value of each field.
 pub static RECORD: Builtin = define_scalar("record", Immutable, create_record);
 /// Option: the OID of the argument's domain or row type, if it has one.
@@ -180,6 +206,9 @@ pub(super) static ALL: &[&Builtin] = &[
     &SLICE,
     &ROW,
     &RECORD,
+    &PARSE_ROWS,
+    &NAME_SUBSCRIPT,
+    &JOIN_ARRAYS,
     &FIELD,
     &TYPE_OF,
     &FIRST,
@@ -463,8 +492,19 @@ pub fn into_field_values(record: Value) -> Vec<Value> {
     fields.into_iter().map(|(_, value)| value).collect()
 }
 
-fn unnest_records(_: &Callee, arguments: Vec<Value>, _: &Environment) -> SqlResult<RowIterator> {
-    Ok(Box::new(arguments.into_iter().flat_map(into_elements).map(into_field_values).map(Ok)))
+fn unnest_records(
+    callee: &Callee,
+    arguments: Vec<Value>,
+    _: &Environment,
+) -> SqlResult<RowIterator> {
+    let field_count = callee.result_types.len();
+    Ok(Box::new(arguments.into_iter().flat_map(into_elements).map(move |record| {
+        Ok(if record.is_null() {
+            vec![Value::Null; field_count]
+        } else {
+            into_field_values(record)
+        })
+    })))
 }
 
 fn read_stored_rows(

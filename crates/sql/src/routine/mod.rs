@@ -10,6 +10,7 @@ pub(crate) mod extension;
 pub(crate) mod internal;
 mod json_record;
 mod range_frame;
+pub(crate) mod row_input;
 mod session;
 mod sorted_rows;
 

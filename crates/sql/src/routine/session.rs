@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use celldb_sql_types::Type::{Bool, Float8, Int4, Int8, Name, Regclass, Text, Void, Xid8};
 use celldb_sql_types::Volatility::{self, Stable, Volatile};
-use celldb_sql_types::{SqlResult, Type, Value, quote_identifier, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
 use super::{Body, Builtin, Callee, ScalarBody};
-use crate::catalog::{Sequence, USER_SCHEMA};
+use crate::catalog::Sequence;
 use crate::environment::Environment;
-use crate::{AdvisoryKey, AdvisoryRequest};
+use crate::{AdvisoryKey, AdvisoryRequest, SearchPath};
 
 /// A [`Builtin`] that statements call by name.
 pub(crate) struct SessionFunction {
@@ -185,20 +185,18 @@ fn set_sequence(
 
 fn find_setting(name: &str, environment: &Environment) -> Option<String> {
     match environment.connection.procedural.find_search_path(environment.catalog) {
-        Some(schemas) if name.eq_ignore_ascii_case("search_path") => {
-            Some(schemas.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", "))
-        }
+        Some(setting) if name.eq_ignore_ascii_case("search_path") => Some(setting),
         _ => environment.host.get_setting(name),
     }
 }
 
-/// Returns the schemas in `search_path` that exist.
-fn list_searched_schemas(environment: &Environment) -> Vec<&'static str> {
-    let mut schemas = Vec::new();
-    for name in find_setting("search_path", environment).unwrap_or_default().split(',') {
-        let mut known_names = [USER_SCHEMA, "pg_catalog", "information_schema"].into_iter();
-        let schema = known_names.find(|&known_name| known_name == name.trim_matches([' ', '"']));
-        schemas.extend(schema.filter(|schema| !schemas.contains(schema)));
+/// Returns the schemas in `search_path` that exist, without the temporary one.
+fn list_searched_schemas<'a>(environment: &Environment<'a>) -> Vec<&'a str> {
+    let (catalog, mut schemas) = (environment.catalog, Vec::new());
+    for name in catalog.get_search_path().iter().map(String::as_str) {
+        if !schemas.contains(&name) && Some(name) != catalog.find_temporary_schema() {
+            schemas.push(name);
+        }
     }
     schemas
 }
@@ -226,11 +224,16 @@ fn set_setting(_: &Callee, arguments: &[Value], environment: &Environment) -> Sq
     };
     let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
     let is_local = *is_local == Value::Bool(true);
-    environment
-        .connection
-        .procedural
-        .set_setting(environment.host, name, value, is_local)
-        .map(Value::Text)
+    let Environment { connection, catalog, host, .. } = *environment;
+    let new_value = connection.procedural.set_setting(host, name, value, is_local)?;
+    // The rest of the function would still use the search path of its catalog.
+    if name.eq_ignore_ascii_case("search_path")
+        && connection.procedural.is_running()
+        && catalog.replace_search_path(&SearchPath::from_setting(&new_value, host).0).is_some()
+    {
+        return Err(SqlError::unsupported("changing search_path with set_config in a function"));
+    }
+    Ok(Value::Text(new_value))
 }
 
 fn get_transaction_id(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {

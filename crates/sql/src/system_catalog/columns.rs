@@ -37,6 +37,7 @@ pub(super) fn get_columns(class: Class<'_>, catalog: &Catalog) -> SqlResult<Vec<
             let columns = number_columns(Sequence::COLUMNS).into_iter();
             columns.map(|column| Column { is_not_null: true, ..column }).collect()
         }
+        Class::Composite(composite) => composite.fields.clone(),
         Class::System(relation) => number_columns(relation.columns),
     })
 }
@@ -109,7 +110,9 @@ fn get_attributes(catalog: &Catalog) -> SqlResult<Vec<Attribute>> {
     Ok(attributes)
 }
 
-fn get_defaults(catalog: &Catalog) -> impl Iterator<Item = (&Table, &Column, &StoredExpr)> {
+pub(super) fn get_defaults(
+    catalog: &Catalog,
+) -> impl Iterator<Item = (&Table, &Column, &StoredExpr)> {
     catalog.get_tables().flat_map(|table| {
         table
             .columns
@@ -157,6 +160,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid = get_row_oid(index),
         adrelid: Oid = table.id,
         adnum: Int2 = column.id,
-        adbin: Text = &default.text,
+        adbin: Text = default.format(catalog)?,
     }),
 ];

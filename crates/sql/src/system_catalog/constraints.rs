@@ -7,7 +7,7 @@ use super::columns::get_index_columns;
 use super::definition::{define_relation, format_vector};
 use super::relations::BTREE_OID;
 use super::types::get_collation_oid;
-use super::{OWNER_OID, Schema, SystemRelation};
+use super::{Namespace, OWNER_OID, SystemRelation};
 use crate::catalog::{Catalog, Constraint, ForeignKey, Index, IndexKey, IndexKeyValue, Oid, Table};
 
 /// The OID, name and input type of each operator class. The first of a type is its default.
@@ -114,7 +114,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     for (owner, constraint, key) in get_constraints(catalog) => {
         oid: Oid = constraint.get_id(),
         conname: Name = constraint.get_name(),
-        connamespace: Oid = Schema::User,
+        connamespace: Oid =
+            Namespace::from_object(owner.table.map_or(owner.domain_id, |table| table.id), catalog).oid,
         contype: Char = match constraint {
             Constraint::Key(index, _) if index.is_primary_key() => "p",
             Constraint::Key(..) => "u",
@@ -146,7 +147,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         confdelsetcols: [Int2],
         conexclop: [Oid],
         conbin: Text = match constraint {
-            Constraint::Check(check) => Some(&check.condition.text),
+            Constraint::Check(check) => Some(check.condition.format(catalog)?),
             _ => None,
         },
     }),
@@ -185,7 +186,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid = oid,
         opcmethod: Oid = BTREE_OID,
         opcname: Name = name,
-        opcnamespace: Oid = Schema::System,
+        opcnamespace: Oid = Namespace::SYSTEM.oid,
         opcowner: Oid = OWNER_OID,
         opcfamily: Oid = 0,
         opcintype: Oid = input_type.get_oid(),

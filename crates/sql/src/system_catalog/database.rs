@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::IndexMethod;
 
 use super::definition::define_relation;
 use super::relations::{HEAP_OID, get_method_oid};
-use super::{OWNER_OID, Schema, SystemRelation};
+use super::{Namespace, OWNER_OID, SystemRelation};
 use crate::catalog::{Catalog, Oid};
 
 pub(super) const DEFAULT_COLLATION_OID: Oid = 100;
@@ -57,9 +57,10 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         setrole: Oid = 0,
         setconfig: [Text] = assignments,
     }),
-    define_relation!(System "pg_namespace" 2615 |_, _| for schema in Schema::ALL => {
-        oid: Oid = schema,
-        nspname: Name = schema.get_name(),
+    define_relation!(System "pg_namespace" 2615 |catalog, _|
+    for schema in Namespace::get_all(catalog) => {
+        oid: Oid = schema.oid,
+        nspname: Name = schema.name,
         nspowner: Oid = OWNER_OID,
         nspacl: [Text],
     }),
@@ -118,7 +119,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_collation" 3456 |_, _| for (oid, name) in COLLATIONS => {
         oid: Oid = oid,
         collname: Name = name,
-        collnamespace: Oid = Schema::System,
+        collnamespace: Oid = Namespace::SYSTEM.oid,
         collowner: Oid = OWNER_OID,
         collprovider: Char = if oid == DEFAULT_COLLATION_OID { "d" } else { "c" },
         collisdeterministic: Bool = true,

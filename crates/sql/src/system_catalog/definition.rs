@@ -2,7 +2,7 @@
 
 use celldb_sql_types::{SqlResult, Type, Value};
 
-use super::Schema;
+use super::Namespace;
 use crate::Host;
 use crate::catalog::{Catalog, Oid};
 
@@ -11,7 +11,7 @@ type RowSource = fn(&Catalog, &dyn Host) -> SqlResult<Vec<Vec<Value>>>;
 #[derive(Debug)]
 pub(crate) struct SystemRelation {
     pub oid: Oid,
-    pub(super) schema: Schema,
+    pub(super) schema: Namespace<'static>,
     pub name: &'static str,
     pub columns: &'static [(&'static str, Type)],
     pub get_rows: RowSource,
@@ -21,8 +21,8 @@ pub(crate) struct SystemRelation {
 /// column without `= value` is null. Without a `for` clause it has no rows.
 ///
 /// ```text
-/// define_relation!(System "pg_namespace" 2615 |catalog, host| for schema in Schema::ALL => {
-///     oid: Oid = schema,
+/// define_relation!(System "pg_namespace" 2615 |catalog, host| for schema in schemas => {
+///     oid: Oid = schema.oid,
 ///     nspacl: [Text],
 /// })
 /// ```
@@ -34,7 +34,7 @@ macro_rules! define_relation {
      for $item:pat in $items:expr => { $($column:ident: $type:tt $(= $value:expr)?),+ $(,)? }) => {
         $crate::system_catalog::SystemRelation {
             oid: $oid,
-            schema: $crate::system_catalog::Schema::$schema,
+            schema: define_relation!(@schema $schema),
             name: $name,
             columns: &[$((stringify!($column), define_relation!(@type $type))),+],
             get_rows: |$catalog, $host| {
@@ -43,6 +43,8 @@ macro_rules! define_relation {
             },
         }
     };
+    (@schema System) => { $crate::system_catalog::Namespace::SYSTEM };
+    (@schema Information) => { $crate::system_catalog::Namespace::INFORMATION };
     (@type [$element:ident]) => { celldb_sql_types::Type::$element.get_array_type().unwrap() };
     (@type $type:ident) => { celldb_sql_types::Type::$type };
     (@value) => { celldb_sql_types::Value::Null };
@@ -68,7 +70,7 @@ macro_rules! implement_into_value {
 
 implement_into_value!(Value => |value| value);
 implement_into_value!(bool => |value| Value::Bool(value));
-implement_into_value!(i16, i32, u32, i64, usize, Schema => |value| Value::Int(value as i64));
+implement_into_value!(i16, i32, u32, i64, usize => |value| Value::Int(value as i64));
 implement_into_value!(f32 => |value| Value::Float4(value));
 implement_into_value!(&str, &String => |value| Value::Text(value.to_owned()));
 implement_into_value!(String => |value| Value::Text(value));

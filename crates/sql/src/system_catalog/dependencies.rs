@@ -2,10 +2,12 @@
 //! their owners, and those that keep an object from being dropped without `CASCADE`.
 
 use super::SystemRelation;
-use super::definition::define_relation;
-use super::relations::{PG_CLASS_OID, PG_CONSTRAINT_OID, get_class_oid};
-use crate::catalog::{Catalog, ColumnId, Item, Object, Oid};
+use super::columns::get_defaults;
+use super::definition::{define_relation, get_row_oid};
+use super::relations::{PG_CLASS_OID, PG_CONSTRAINT_OID, PG_TYPE_OID, get_class_oid};
+use crate::catalog::{Catalog, ColumnId, Item, Object, Oid, get_row_type_oid};
 
+const PG_ATTRDEF_OID: Oid = 2604;
 const PG_REWRITE_OID: Oid = 2618;
 
 /// The system catalog that lists an object, the object's OID, and its column or 0.
@@ -17,29 +19,43 @@ struct Dependency {
     kind: &'static str,
 }
 
-/// A default has no OID of its own.
-fn find_address(item: Item, catalog: &Catalog) -> Option<Address> {
+/// `defaults` are the rows of `pg_attrdef`.
+fn find_address(item: Item, defaults: &[Item], catalog: &Catalog) -> Option<Address> {
     match item {
+        Item::Object(id) if let Object::Composite(_) = catalog.get_object(id)? => {
+            Some((PG_TYPE_OID, get_row_type_oid(id), 0))
+        }
         Item::Object(id) => Some((get_class_oid(catalog.get_object(id)?), id, 0)),
         Item::Column(id, column_id) => Some((PG_CLASS_OID, id, column_id)),
         Item::Index(_, id) => Some((PG_CLASS_OID, id, 0)),
         Item::Check(_, id) | Item::ForeignKey(_, id) => Some((PG_CONSTRAINT_OID, id, 0)),
-        Item::Default(..) => None,
+        Item::Default(..) => {
+            Some((PG_ATTRDEF_OID, get_row_oid(defaults.binary_search(&item).ok()?) as Oid, 0))
+        }
     }
 }
 
 /// PostgreSQL records what a view uses for its rule, and lists a relation only if the rule uses
 /// none of its columns. A rule has the OID of its view, which is unique within `pg_rewrite`.
-fn describe_use(dependent: Item, referenced: Item, catalog: &Catalog) -> Option<Dependency> {
+fn describe_use(
+    dependent: Item,
+    referenced: Item,
+    defaults: &[Item],
+    catalog: &Catalog,
+) -> Option<Dependency> {
     let dependent = match catalog.get_object(dependent.get_object_id())? {
         Object::View(view) => {
             let is_column = |item: &Item| matches!(*item, Item::Column(id, _) if Item::Object(id) == referenced);
             let uses_column = view.query.bindings.dependencies.iter().any(is_column);
             (!uses_column).then_some((PG_REWRITE_OID, view.id, 0))?
         }
-        _ => find_address(dependent, catalog)?,
+        _ => find_address(dependent, defaults, catalog)?,
     };
-    Some(Dependency { dependent, referenced: find_address(referenced, catalog)?, kind: "n" })
+    Some(Dependency {
+        dependent,
+        referenced: find_address(referenced, defaults, catalog)?,
+        kind: "n",
+    })
 }
 
 fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
@@ -57,7 +73,11 @@ fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
         kind: "i",
     });
     let uses = catalog.get_dependencies().into_iter().filter(|edge| !edge.is_automatic);
-    let uses = uses.filter_map(|edge| describe_use(edge.dependent, edge.referenced, catalog));
+    let defaults: Vec<_> = get_defaults(catalog)
+        .map(|(table, column, _)| Item::Default(table.id, column.id))
+        .collect();
+    let uses = uses
+        .filter_map(move |edge| describe_use(edge.dependent, edge.referenced, &defaults, catalog));
     owners.chain(rules).chain(uses)
 }
 

@@ -8,15 +8,15 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, sql_error};
 
 use super::database::UTF8_ENCODING;
 use super::definition::IntoValue;
-use super::object_name::{format_type, resolve_object_name};
+use super::object_name::{format_type, parse_object_name};
 use super::relations::{Class, Description, get_descriptions};
-use super::{OWNER_OID, Schema};
+use super::{Namespace, OWNER_OID};
 use crate::Host;
-use crate::catalog::{Catalog, Function, Object, Oid, Relation, Table, USER_SCHEMA};
+use crate::catalog::{Catalog, Function, Object, Oid, Relation, Table};
 use crate::deparse::{
     Style, format_constraint, format_domain_check, format_expression, format_function,
     format_function_arguments, format_function_result, format_index, format_index_key,
-    format_trigger, format_view,
+    format_return_clause, format_trigger, format_view,
 };
 
 type Implementation = fn(&Catalog, &dyn Host, &[Value]) -> SqlResult<Value>;
@@ -75,9 +75,17 @@ const FUNCTIONS: &[CatalogFunction] = &[
         })
     }),
     define("pg_function_is_visible", &[OidType], Bool, |catalog, _, oid| {
-        describe_function(catalog, oid, |_, _| true)
+        describe_function(catalog, oid, |function, catalog| {
+            catalog.get_function_name(function).schema.is_none()
+        })
     }),
-    define("pg_get_function_sqlbody", &[OidType], Text, get_null),
+    define("pg_get_function_sqlbody", &[OidType], Text, |catalog, _, oid| {
+        let function = catalog.get_function(get_oid(oid)).ok();
+        Ok(function
+            .map(|function| format_return_clause(function, catalog))
+            .transpose()?
+            .into_value())
+    }),
     define("pg_get_serial_sequence", &[Text, Text], Text, get_serial_sequence),
     define("pg_get_userbyid", &[OidType], Name, get_role_name),
     define("pg_encoding_to_char", &[Int4], Name, get_encoding_name),
@@ -88,16 +96,16 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("pg_type_is_visible", &[OidType], Bool, is_type_visible),
     define("pg_collation_is_visible", &[OidType], Bool, |_, _, _| Ok(Value::Bool(true))),
     define("pg_relation_is_publishable", &[Regclass], Bool, |_, _, _| Ok(Value::Bool(false))),
-    define("to_regclass", &[Text], Regclass, |catalog, host, name| {
-        find_oid(catalog, host, name, Regclass)
+    define("to_regclass", &[Text], Regclass, |catalog, _, name| find_oid(catalog, name, Regclass)),
+    define("to_regtype", &[Text], Regtype, |catalog, _, name| find_oid(catalog, name, Regtype)),
+    define("to_regnamespace", &[Text], Regnamespace, |catalog, _, name| {
+        find_oid(catalog, name, Regnamespace)
     }),
-    define("to_regtype", &[Text], Regtype, |catalog, host, name| {
-        find_oid(catalog, host, name, Regtype)
-    }),
-    define("to_regnamespace", &[Text], Regnamespace, |catalog, host, name| {
-        find_oid(catalog, host, name, Regnamespace)
+    define("to_regprocedure", &[Text], Type::Regprocedure, |catalog, _, name| {
+        find_oid(catalog, name, Type::Regprocedure)
     }),
     // The only role owns everything.
+    define("acldefault", &[Type::Char, OidType], Type::TEXT_ARRAY, get_default_privileges),
     define("has_table_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
         check_privilege(catalog, host, arguments, Regclass)
     }),
@@ -180,8 +188,25 @@ fn check_privilege(
     if let [Value::Text(role), _, _] = arguments {
         check_role(host, role)?;
     }
-    resolve_object_name(get_text(arguments, arguments.len() - 2)?, kind, catalog, host)
+    parse_object_name(get_text(arguments, arguments.len() - 2)?, kind, catalog)
         .map(|_| Value::Bool(true))
+}
+
+/// Returns the text of `aclitem`s. The arguments are a kind of object, and its owner.
+fn get_default_privileges(_: &Catalog, host: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
+    let (public_privileges, owner_privileges) = match get_text(arguments, 0)? {
+        "r" => (None, "arwdDxt"),
+        "s" => (None, "rwU"),
+        "n" => (None, "UC"),
+        "d" => (Some("Tc"), "CTc"),
+        "f" => (Some("X"), "X"),
+        "l" | "T" => (Some("U"), "U"),
+        kind => return Err(SqlError::unsupported(format!("acldefault for the kind \"{kind}\""))),
+    };
+    let owner = host.get_user_name();
+    let mut items = Vec::from_iter(public_privileges.map(|letters| format!("={letters}/{owner}")));
+    items.push(format!("{owner}={owner_privileges}/{owner}"));
+    Ok(items.into_value())
 }
 
 fn check_role(host: &dyn Host, role: &str) -> SqlResult<()> {
@@ -226,7 +251,7 @@ fn get_constraint_definition(
     if let Some(check) =
         catalog.get_domains().flat_map(|domain| &domain.checks).find(|check| check.id == oid)
     {
-        return format_domain_check(check, get_style(arguments)).map(Value::Text);
+        return format_domain_check(check, catalog, get_style(arguments)).map(Value::Text);
     }
     let found = catalog.get_constraints().find(|(_, constraint)| constraint.get_id() == oid);
     let text = found.map(|(table, constraint)| {
@@ -243,11 +268,11 @@ fn get_index_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) ->
     };
     let style = get_style(arguments);
     let position = match get_integer(arguments, 1).unwrap_or(0) {
-        0 => return format_index(table, index, style).map(Value::Text),
+        0 => return format_index(table, index, catalog, style).map(Value::Text),
         number => usize::try_from(number - 1).unwrap_or(usize::MAX),
     };
     Ok(Value::Text(match index.keys.get(position) {
-        Some(key) => format_index_key(table, key, style)?,
+        Some(key) => format_index_key(table, key, catalog, style)?,
         None => match index.included_column_ids.get(position - index.keys.len()) {
             Some(&id) => quote_identifier(&table.get_column(id)?.name).into_owned(),
             None => String::new(),
@@ -255,13 +280,9 @@ fn get_index_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) ->
     }))
 }
 
-fn get_view_definition(
-    catalog: &Catalog,
-    host: &dyn Host,
-    arguments: &[Value],
-) -> SqlResult<Value> {
+fn get_view_definition(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
     let oid = match arguments {
-        [Value::Text(name), ..] => resolve_object_name(name, Regclass, catalog, host)?,
+        [Value::Text(name), ..] => parse_object_name(name, Regclass, catalog)?,
         _ => get_oid(arguments),
     };
     let view = catalog.get_object(oid).and_then(Object::as_view);
@@ -293,13 +314,9 @@ fn describe_function<T: IntoValue>(
         .into_value())
 }
 
-fn get_serial_sequence(
-    catalog: &Catalog,
-    host: &dyn Host,
-    arguments: &[Value],
-) -> SqlResult<Value> {
+fn get_serial_sequence(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
     let (table_name, column_name) = (get_text(arguments, 0)?, get_text(arguments, 1)?);
-    let table_id = resolve_object_name(table_name, Regclass, catalog, host)?;
+    let table_id = parse_object_name(table_name, Regclass, catalog)?;
     let Some(Object::Table(table)) = catalog.get_object(table_id) else { return Ok(Value::Null) };
     let column = table.find_column(column_name).ok_or_else(|| {
         let table_name = &table.name;
@@ -314,7 +331,7 @@ fn get_serial_sequence(
             .is_some_and(|owner| (owner.table_id, owner.column_id) == (table_id, column.id))
     });
     Ok(sequence
-        .map(|sequence| format!("{USER_SCHEMA}.{}", quote_identifier(&sequence.name)))
+        .map(|sequence| catalog.qualify_name(sequence.id, &sequence.name).quote())
         .into_value())
 }
 
@@ -375,26 +392,34 @@ fn find_description(catalog: &Catalog, oid: Oid, column_number: i64) -> Option<D
 
 fn is_relation_visible(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
     let class = Class::find(catalog, get_oid(arguments));
-    Ok(class.map(|class| class.get_schema() != Schema::Information).into_value())
+    let is_visible = |class| match class {
+        Class::User(relation) => catalog.get_relation_name(relation).schema.is_none(),
+        Class::Composite(composite) => is_visible_type_owner(composite.id, catalog),
+        Class::System(relation) => relation.schema == Namespace::SYSTEM,
+    };
+    Ok(class.map(is_visible).into_value())
+}
+
+fn is_visible_type_owner(id: Oid, catalog: &Catalog) -> bool {
+    catalog.find_type_name(id).is_none_or(|name| name.schema.is_none())
 }
 
 fn is_type_visible(catalog: &Catalog, _: &dyn Host, arguments: &[Value]) -> SqlResult<Value> {
-    Ok(format_type(get_oid(arguments), None, catalog).map(|_| true).into_value())
+    let oid = get_oid(arguments);
+    Ok(format_type(oid, None, catalog)
+        .map(|_| is_visible_type_owner(oid - oid % 2, catalog))
+        .into_value())
 }
 
 /// Returns null instead of an error if there is no object with the given name.
-fn find_oid(
-    catalog: &Catalog,
-    host: &dyn Host,
-    arguments: &[Value],
-    data_type: Type,
-) -> SqlResult<Value> {
-    match resolve_object_name(get_text(arguments, 0)?, data_type, catalog, host) {
+fn find_oid(catalog: &Catalog, arguments: &[Value], data_type: Type) -> SqlResult<Value> {
+    match parse_object_name(get_text(arguments, 0)?, data_type, catalog) {
         Err(error)
             if matches!(
                 error.state,
                 SqlState::UNDEFINED_TABLE
                     | SqlState::UNDEFINED_OBJECT
+                    | SqlState::UNDEFINED_FUNCTION
                     | SqlState::INVALID_SCHEMA_NAME
             ) =>
         {

@@ -7,10 +7,9 @@ use super::columns::get_columns;
 use super::definition::define_relation;
 use super::relations::Class;
 use super::types::describe_type;
-use super::{Schema, SystemRelation};
+use super::{Namespace, SystemRelation};
 use crate::catalog::{
     Catalog, Column, ColumnDefault, ColumnId, Constraint, ForeignKey, Index, Oid, Sequence, Table,
-    USER_SCHEMA,
 };
 
 use crate::deparse::format_view;
@@ -109,11 +108,16 @@ fn get_standard_constraints(catalog: &Catalog) -> impl Iterator<Item = StandardC
             check_clause,
         }
     });
-    declared_constraints.chain(catalog.get_tables().flat_map(|table| {
+    declared_constraints.chain(catalog.get_tables().flat_map(move |table| {
         table.columns.iter().filter(|column| column.is_not_null).map(move |column| {
             StandardConstraint {
                 table,
-                name: format!("{}_{}_{}_not_null", Schema::User as Oid, table.id, column.id),
+                name: format!(
+                    "{}_{}_{}_not_null",
+                    Namespace::from_object(table.id, catalog).oid,
+                    table.id,
+                    column.id
+                ),
                 kind: "CHECK",
                 deferral: Deferral::NotDeferrable,
                 check_clause: Some(format!("{} IS NOT NULL", column.name)),
@@ -155,17 +159,23 @@ fn find_referenced_position(key: &ForeignKey, index: usize, catalog: &Catalog) -
 }
 
 /// Returns each foreign key with the constraint that it refers to, which a bare index lacks.
-fn get_foreign_keys(catalog: &Catalog) -> impl Iterator<Item = (&ForeignKey, Option<&Index>)> {
-    let keys = catalog.get_tables().flat_map(|table| &table.foreign_keys);
-    keys.map(|key| {
-        (key, find_referenced_index(key, catalog).filter(|index| index.constraint.is_some()))
+fn get_foreign_keys(catalog: &Catalog) -> impl Iterator<Item = (Oid, &ForeignKey, Option<&Index>)> {
+    let keys =
+        catalog.get_tables().flat_map(|table| table.foreign_keys.iter().map(|key| (table.id, key)));
+    keys.map(|(table_id, key)| {
+        (
+            table_id,
+            key,
+            find_referenced_index(key, catalog).filter(|index| index.constraint.is_some()),
+        )
     })
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(Information "schemata" 13382 |_, host| for schema in Schema::ALL => {
+    define_relation!(Information "schemata" 13382 |catalog, host|
+    for schema in Namespace::get_all(catalog) => {
         catalog_name: Name = host.get_database_name(),
-        schema_name: Name = schema.get_name(),
+        schema_name: Name = schema.name,
         schema_owner: Name = host.get_user_name(),
         default_character_set_catalog: Name,
         default_character_set_schema: Name,
@@ -175,9 +185,13 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(Information "tables" 13425 |catalog, host|
     for class in get_tables_and_views(catalog) => {
         table_catalog: Name = host.get_database_name(),
-        table_schema: Name = class.get_schema().get_name(),
+        table_schema: Name = class.get_schema(catalog).name,
         table_name: Name = class.get_name(),
-        table_type: Varchar = if class.get_kind() == "r" { "BASE TABLE" } else { "VIEW" },
+        table_type: Varchar = match class.get_kind() {
+            _ if class.is_temporary(catalog) => "LOCAL TEMPORARY",
+            "r" => "BASE TABLE",
+            _ => "VIEW",
+        },
         self_referencing_column_name: Name,
         reference_generation: Varchar,
         user_defined_type_catalog: Name,
@@ -189,7 +203,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     }),
     define_relation!(Information "views" 13483 |catalog, host| for view in catalog.get_views() => {
         table_catalog: Name = host.get_database_name(),
-        table_schema: Name = USER_SCHEMA,
+        table_schema: Name = catalog.get_schema_name(view.id),
         table_name: Name = &view.name,
         view_definition: Varchar = format_view(view, catalog)?,
         check_option: Varchar = "NONE",
@@ -202,7 +216,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(Information "columns" 13295 |catalog, host|
     for (class, column, identity) in get_all_columns(catalog)? => {
         table_catalog: Name = host.get_database_name(),
-        table_schema: Name = class.get_schema().get_name(),
+        table_schema: Name = class.get_schema(catalog).name,
         table_name: Name = class.get_name(),
         column_name: Name = &column.name,
         ordinal_position: Int4 = column.id,
@@ -229,10 +243,10 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         collation_schema: Name,
         collation_name: Name,
         domain_catalog: Name = column.domain_id.map(|_| host.get_database_name()),
-        domain_schema: Name = column.domain_id.map(|_| USER_SCHEMA),
+        domain_schema: Name = column.domain_id.map(|id| catalog.get_schema_name(id)),
         domain_name: Name = catalog.get_column_domain(&column).map(|domain| &domain.name),
         udt_catalog: Name = host.get_database_name(),
-        udt_schema: Name = describe_type(column.data_type, catalog).schema.get_name(),
+        udt_schema: Name = describe_type(column.data_type, catalog).schema.name,
         udt_name: Name = describe_type(column.data_type, catalog).name,
         scope_catalog: Name,
         scope_schema: Name,
@@ -258,7 +272,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(Information "sequences" 13386 |catalog, host|
     for sequence in catalog.get_sequences().filter(|sequence| !sequence.is_identity()) => {
         sequence_catalog: Name = host.get_database_name(),
-        sequence_schema: Name = USER_SCHEMA,
+        sequence_schema: Name = catalog.get_schema_name(sequence.id),
         sequence_name: Name = &sequence.name,
         data_type: Varchar = sequence.data_type.to_string(),
         numeric_precision: Int4 = describe_number(sequence.data_type, None)[0],
@@ -273,10 +287,10 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(Information "table_constraints" 13411 |catalog, host|
     for constraint in get_standard_constraints(catalog) => {
         constraint_catalog: Name = host.get_database_name(),
-        constraint_schema: Name = USER_SCHEMA,
+        constraint_schema: Name = catalog.get_schema_name(constraint.table.id),
         constraint_name: Name = constraint.name,
         table_catalog: Name = host.get_database_name(),
-        table_schema: Name = USER_SCHEMA,
+        table_schema: Name = catalog.get_schema_name(constraint.table.id),
         table_name: Name = &constraint.table.name,
         constraint_type: Varchar = constraint.kind,
         is_deferrable: Varchar = format_flag(constraint.deferral != Deferral::NotDeferrable),
@@ -288,17 +302,17 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(Information "check_constraints" 13260 |catalog, host|
     for constraint in get_standard_constraints(catalog).filter(|c| c.check_clause.is_some()) => {
         constraint_catalog: Name = host.get_database_name(),
-        constraint_schema: Name = USER_SCHEMA,
+        constraint_schema: Name = catalog.get_schema_name(constraint.table.id),
         constraint_name: Name = constraint.name,
         check_clause: Varchar = constraint.check_clause,
     }),
     define_relation!(Information "key_column_usage" 13329 |catalog, host|
     for (table, constraint, (index, column_id)) in get_key_columns(catalog) => {
         constraint_catalog: Name = host.get_database_name(),
-        constraint_schema: Name = USER_SCHEMA,
+        constraint_schema: Name = catalog.get_schema_name(table.id),
         constraint_name: Name = constraint.get_name(),
         table_catalog: Name = host.get_database_name(),
-        table_schema: Name = USER_SCHEMA,
+        table_schema: Name = catalog.get_schema_name(table.id),
         table_name: Name = &table.name,
         column_name: Name = &table.get_column(column_id)?.name,
         ordinal_position: Int4 = index + 1,
@@ -308,20 +322,21 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(Information "constraint_column_usage" 13300 |catalog, host|
     for (table_id, column_id, constraint_name) in get_used_columns(catalog) => {
         table_catalog: Name = host.get_database_name(),
-        table_schema: Name = USER_SCHEMA,
+        table_schema: Name = catalog.get_schema_name(table_id),
         table_name: Name = &catalog.get_table(table_id)?.name,
         column_name: Name = &catalog.get_table(table_id)?.get_column(column_id)?.name,
         constraint_catalog: Name = host.get_database_name(),
-        constraint_schema: Name = USER_SCHEMA,
+        constraint_schema: Name = catalog.get_schema_name(table_id),
         constraint_name: Name = constraint_name,
     }),
     define_relation!(Information "referential_constraints" 13339 |catalog, host|
-    for (key, referenced_key) in get_foreign_keys(catalog) => {
+    for (table_id, key, referenced_key) in get_foreign_keys(catalog) => {
         constraint_catalog: Name = host.get_database_name(),
-        constraint_schema: Name = USER_SCHEMA,
+        constraint_schema: Name = catalog.get_schema_name(table_id),
         constraint_name: Name = &key.name,
         unique_constraint_catalog: Name = referenced_key.map(|_| host.get_database_name()),
-        unique_constraint_schema: Name = referenced_key.map(|_| USER_SCHEMA),
+        unique_constraint_schema: Name =
+            referenced_key.map(|_| catalog.get_schema_name(key.referenced_table_id)),
         unique_constraint_name: Name = referenced_key.map(|index| &index.name),
         match_option: Varchar = if key.is_match_full { "FULL" } else { "NONE" },
         update_rule: Varchar = key.on_update.get_keywords(),

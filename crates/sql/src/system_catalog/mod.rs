@@ -21,43 +21,46 @@ use celldb_sql_types::{SqlError, SqlResult};
 
 pub(crate) use definition::SystemRelation;
 pub(crate) use function::{CatalogFunction, find_functions};
-pub(crate) use object_name::format_object_name;
-pub(crate) use object_name::resolve_object_name;
-pub use object_name::{needs_search_path, parse_object_name};
+pub use object_name::parse_object_name;
+pub(crate) use object_name::{format_object_name, resolve_object_name};
 
-use crate::catalog::{Oid, USER_SCHEMA};
+use crate::catalog::{Catalog, Oid, PUBLIC_SCHEMA};
 
 /// The OID of the database's only role.
 const OWNER_OID: Oid = 10;
 
+/// A row of `pg_namespace`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Schema {
-    System = 11,
-    User = 2200,
-    Information = 13207,
+struct Namespace<'a> {
+    oid: Oid,
+    name: &'a str,
 }
 
-impl Schema {
-    const ALL: [Self; 3] = [Self::System, Self::User, Self::Information];
+impl<'a> Namespace<'a> {
+    const SYSTEM: Self = Self { oid: 11, name: "pg_catalog" };
+    const PUBLIC: Self = Self { oid: 2200, name: PUBLIC_SCHEMA };
+    const INFORMATION: Self = Self { oid: 13207, name: "information_schema" };
 
-    fn get_name(self) -> &'static str {
-        match self {
-            Self::System => "pg_catalog",
-            Self::User => USER_SCHEMA,
-            Self::Information => "information_schema",
-        }
+    fn get_all(catalog: &'a Catalog) -> impl Iterator<Item = Self> {
+        let schemas =
+            catalog.get_schemas().map(|schema| Self { oid: schema.id, name: &schema.name });
+        [Self::SYSTEM, Self::PUBLIC, Self::INFORMATION].into_iter().chain(schemas)
+    }
+
+    fn from_object(id: Oid, catalog: &'a Catalog) -> Self {
+        catalog
+            .find_object_schema(id)
+            .map_or(Self::PUBLIC, |schema| Self { oid: schema.id, name: &schema.name })
     }
 }
 
 /// PostgreSQL's other system relations. A name that ends in `*` is a prefix.
-const UNSUPPORTED_RELATIONS: &str = "pg_aggregate pg_amop pg_amproc pg_auth* pg_available_* \
-    pg_backend_memory_contexts pg_cast pg_config pg_conversion pg_cursors pg_db_role_setting \
-    pg_default_acl pg_event_trigger pg_file_settings pg_foreign_* pg_group pg_hba_file_rules \
-    pg_ident_file_mappings pg_init_privs pg_largeobject* pg_locks pg_operator \
-    pg_opfamily pg_parameter_acl pg_policies pg_prepared_* pg_publication_tables \
-    pg_replication_* pg_rules pg_seclabel* pg_shadow pg_shdepend \
-    pg_shdescription pg_shmem_allocations pg_shseclabel pg_stat* pg_subscription* pg_timezone_* \
-    pg_transform pg_ts_* pg_user_mapping*";
+const UNSUPPORTED_RELATIONS: &str = "pg_aggregate pg_auth* pg_available_* \
+    pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_group pg_hba_file_rules \
+    pg_ident_file_mappings pg_largeobject pg_locks pg_parameter_acl pg_prepared_* \
+    pg_publication_tables pg_replication_* pg_rules pg_seclabel pg_shadow pg_shdepend \
+    pg_shdescription pg_shmem_allocations pg_shseclabel pg_stat* pg_subscription_rel \
+    pg_timezone_* pg_ts_config_map pg_user_mapping*";
 
 fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
     [
@@ -78,8 +81,8 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
 /// Returns the system relation that `name` refers to, or 0A000 if only PostgreSQL has it.
 pub(crate) fn find_relation(name: &QualifiedName) -> SqlResult<Option<&'static SystemRelation>> {
     let schema = match name.schema.as_deref() {
-        Some("information_schema") => Schema::Information,
-        None | Some("pg_catalog") if name.name.starts_with("pg_") => Schema::System,
+        Some("information_schema") => Namespace::INFORMATION,
+        None | Some("pg_catalog") if name.name.starts_with("pg_") => Namespace::SYSTEM,
         _ => return Ok(None),
     };
     let relation = get_system_relations().find(|r| r.schema == schema && r.name == name.name);
@@ -88,7 +91,7 @@ pub(crate) fn find_relation(name: &QualifiedName) -> SqlResult<Option<&'static S
         None => name.name == pattern,
     };
     if relation.is_none()
-        && (schema == Schema::Information || UNSUPPORTED_RELATIONS.split(' ').any(matches_name))
+        && (schema == Namespace::INFORMATION || UNSUPPORTED_RELATIONS.split(' ').any(matches_name))
     {
         let error = SqlError::unsupported(format!("the system catalog {name}"));
         return Err(error.with_position(name.position.0));

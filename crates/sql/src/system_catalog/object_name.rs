@@ -1,14 +1,15 @@
-//! The text forms of `regclass`, `regtype`, `regnamespace` and `regproc`.
+//! The text forms of `regclass`, `regtype`, `regnamespace`, `regproc` and `regprocedure`.
 
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_parser::{parse_relation_name, parse_type_name, quote_identifier};
-use celldb_sql_types::{FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, SqlState, Type, sql_error};
 
 use super::relations::Class;
 use super::types::get_type_functions;
-use super::{Schema, find_relation};
+use super::{Namespace, find_relation};
 use crate::Host;
-use crate::catalog::{Catalog, Object, Oid, check_schema_exists, check_search_path};
+use crate::catalog::{Catalog, Oid, ValueType};
+use crate::deparse::format_value_type;
 
 /// Returns the OID of the object of the kind `data_type` that is called `text`.
 pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
@@ -16,8 +17,10 @@ pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlR
         ("-", _) => Ok(0),
         _ if let Ok(oid) = text.parse() => Ok(oid),
         (_, Type::Regtype) => parse_type_oid(text, catalog),
+        (_, Type::Regprocedure) => parse_signature(text, catalog),
         _ => match parse_relation_name(text) {
             Ok(name) => resolve_name(&name, data_type, catalog),
+            Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Err(error),
             Err(_) => Err(sql_error!(INVALID_NAME, "invalid name syntax")),
         },
     };
@@ -28,95 +31,128 @@ pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlR
     })
 }
 
-/// Returns whether `text`, which names the object `oid`, omits the schema `public`.
-pub fn needs_search_path(text: &str, oid: Oid) -> bool {
-    oid >= FIRST_USER_OID && text.parse::<Oid>().is_err() && !text.contains('.')
-}
-
-/// Like [`parse_object_name`], for a name that a running statement computes.
+/// Like [`parse_object_name`], for a running statement, which knows the name of its database.
 pub(crate) fn resolve_object_name(
     text: &str,
     data_type: Type,
     catalog: &Catalog,
     host: &dyn Host,
 ) -> SqlResult<Oid> {
-    let oid = parse_object_name(text, data_type, catalog)?;
-    check_search_path(needs_search_path(text, oid), || host.searches_user_schema()).map(|()| oid)
+    parse_object_name(text, data_type, catalog).or_else(|error| {
+        let prefix = format!("{}.", quote_identifier(&host.get_database_name()));
+        match text.strip_prefix(&prefix) {
+            Some(name) if error.state == SqlState::FEATURE_NOT_SUPPORTED => {
+                parse_object_name(name, data_type, catalog)
+            }
+            _ => Err(error),
+        }
+    })
 }
 
 fn parse_type_oid(text: &str, catalog: &Catalog) -> SqlResult<Oid> {
-    let type_name = parse_type_name(text)?;
-    if let Some(domain) = catalog.find_domain(&type_name) {
-        return Ok(domain.id);
+    let (value_type, _) = catalog.resolve_value_type(&parse_type_name(text)?)?;
+    Ok(value_type.describe(catalog).get_oid())
+}
+
+/// The built-in functions whose parameters are known. Drivers recognize array types by them.
+const BUILT_IN_PARAMETERS: [(&str, &str); 2] =
+    [("array_in", "cstring,oid,integer"), ("array_recv", "internal,oid,integer")];
+
+/// Parses `name(type, ...)`.
+fn parse_signature(text: &str, catalog: &Catalog) -> SqlResult<Oid> {
+    let (name, parameters) =
+        text.trim_end().strip_suffix(')').and_then(|rest| rest.split_once('(')).ok_or_else(
+            || sql_error!(INVALID_TEXT_REPRESENTATION, "\"{text}\" has no list of parameters"),
+        )?;
+    let name = parse_relation_name(name)?;
+    if BUILT_IN_PARAMETERS.contains(&(&name.name, &parameters.replace(' ', ""))) {
+        return resolve_name(&name, Type::Regproc, catalog);
     }
-    let relation = catalog.resolve_relation(&type_name.name).ok().filter(|_| !type_name.is_array);
-    let row_type_oid = relation.and_then(|relation| Class::User(relation).get_row_type_oid());
-    catalog
-        .resolve_type(&type_name)
-        .map(|(data_type, _)| data_type.get_oid())
-        .or_else(|error| row_type_oid.ok_or(error))
+    let functions = catalog.find_functions(&name);
+    if functions.is_empty() {
+        return Err(SqlError::unsupported(format!("looking up the function \"{name}\"")));
+    }
+    let resolve_type = |text| Ok(catalog.resolve_value_type(&parse_type_name(text)?)?.0);
+    let types: Vec<_> =
+        parameters.trim().split_terminator(',').map(resolve_type).collect::<SqlResult<_>>()?;
+    let function = functions.into_iter().find(|function| function.get_input_types() == types);
+    function
+        .map(|function| function.id)
+        .ok_or_else(|| sql_error!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"))
+}
+
+fn format_signature(oid: Oid, catalog: &Catalog) -> Option<String> {
+    let name = format_object_name(oid, Type::Regproc, catalog);
+    let parameters = match catalog.get_function(oid) {
+        Ok(function) => {
+            let types =
+                function.get_inputs().map(|input| format_value_type(input.value_type, catalog));
+            types.collect::<Vec<_>>().join(",")
+        }
+        Err(_) => BUILT_IN_PARAMETERS.iter().find(|(other, _)| *other == name)?.1.to_owned(),
+    };
+    Some(format!("{name}({parameters})"))
 }
 
 fn resolve_name(name: &QualifiedName, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
-    check_schema_exists(name)?;
+    catalog.check_schema_exists(name)?;
     match data_type {
         Type::Regclass => match find_relation(name)? {
             Some(relation) => Ok(relation.oid),
             None => Ok(catalog.resolve_relation(name)?.get_id()),
         },
         Type::Regnamespace => {
-            let schema = Schema::ALL.into_iter().find(|schema| schema.get_name() == name.name);
+            let schema = Namespace::get_all(catalog).find(|schema| schema.name == name.name);
             let error = || sql_error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist");
-            schema.map(|schema| schema as Oid).ok_or_else(error)
+            schema.map(|schema| schema.oid).ok_or_else(error)
         }
         _ => {
-            let function =
-                get_function_names(catalog).find(|(_, function_name)| *function_name == name.name);
+            let built_in = get_type_functions().find(|(_, other)| *other == name.name);
+            let user_id = catalog.find_functions(name).first().map(|function| function.id);
             let error = || SqlError::unsupported(format!("looking up the function \"{name}\""));
-            function.map(|(oid, _)| oid).ok_or_else(error)
+            built_in.map(|(oid, _)| oid).or(user_id).ok_or_else(error)
         }
     }
-}
-
-fn get_function_names(catalog: &Catalog) -> impl Iterator<Item = (Oid, String)> {
-    get_type_functions()
-        .chain(catalog.get_functions().map(|function| (function.id, function.name.clone())))
 }
 
 /// Returns the name of the object `oid` of the kind `data_type`, or the number if there is none.
 pub(crate) fn format_object_name(oid: Oid, data_type: Type, catalog: &Catalog) -> String {
     let name = match data_type {
         _ if oid == 0 => Some("-".to_owned()),
-        Type::Regclass => Class::find(catalog, oid).map(|class| match class.get_schema() {
-            Schema::Information => {
-                format!("{}.{}", Schema::Information.get_name(), class.get_name())
+        Type::Regclass => Class::find(catalog, oid).map(|class| match class {
+            Class::User(relation) => catalog.get_relation_name(relation).quote(),
+            Class::System(relation) if relation.schema == Namespace::INFORMATION => {
+                format!("{}.{}", relation.schema.name, relation.name)
             }
             _ => quote_identifier(class.get_name()).into_owned(),
         }),
         Type::Regtype => format_type(oid, None, catalog),
         Type::Regnamespace => {
-            let schema = Schema::ALL.into_iter().find(|&schema| schema as Oid == oid);
-            schema.map(|schema| schema.get_name().to_owned())
+            let schema = Namespace::get_all(catalog).find(|schema| schema.oid == oid);
+            schema.map(|schema| quote_identifier(schema.name).into_owned())
         }
-        _ => get_function_names(catalog)
-            .find(|&(function_oid, _)| function_oid == oid)
-            .map(|(_, name)| name),
+        Type::Regprocedure => format_signature(oid, catalog),
+        _ if let Ok(function) = catalog.get_function(oid) => {
+            Some(catalog.get_function_name(function).quote())
+        }
+        _ => get_type_functions().find(|&(other, _)| other == oid).map(|(_, name)| name),
     };
     name.unwrap_or_else(|| oid.to_string())
 }
 
 /// Returns the SQL name of the type `oid`, or `None` if there is no such type.
 pub(super) fn format_type(oid: Oid, modifier: Option<i32>, catalog: &Catalog) -> Option<String> {
-    if let Some(Object::Domain(domain)) = catalog.get_object(oid) {
-        return Some(quote_identifier(&domain.name).into_owned());
-    }
     let data_type = Type::from_oid(oid)?;
+    if let Some(composite) = catalog.find_element_composite(data_type.into()) {
+        return Some(format_value_type(ValueType::CompositeArray(composite.id), catalog));
+    }
     let element_type = data_type.get_element_type().unwrap_or(data_type);
     match (element_type, modifier) {
         (Type::Enum(id), _) if catalog.find_enum(id).is_none() => {
-            let class =
-                Class::find(catalog, id).filter(|class| class.get_row_type_oid() == Some(oid))?;
-            Some(quote_identifier(class.get_name()).into_owned())
+            let is_domain = oid == id && catalog.get_object(id)?.as_domain().is_some();
+            let is_row_type =
+                Class::find(catalog, id).and_then(Class::get_row_type_oid) == Some(oid);
+            catalog.find_type_name(id).filter(|_| is_domain || is_row_type).map(|name| name.quote())
         }
         (Type::Bpchar, None) => Some(data_type.to_string()),
         _ => Some(catalog.format_type(data_type, modifier.unwrap_or(NO_TYPMOD))),

@@ -5,11 +5,11 @@ use celldb_sql_types::SqlResult;
 
 use super::definition::define_relation;
 use super::routines::{PG_EXTENSION_OID, PG_PROC_OID, PG_TRIGGER_OID};
-use super::{OWNER_OID, Schema, SystemRelation, get_system_relations};
+use super::{Namespace, OWNER_OID, SystemRelation, get_system_relations};
 use crate::Host;
 use crate::catalog::{
-    Catalog, Constraint, Domain, Enum, Extension, Function, Object, Oid, Relation, Sequence, Table,
-    Trigger, USER_SCHEMA,
+    Catalog, Composite, Constraint, Domain, Enum, Extension, Function, Object, Oid, Relation,
+    Schema, Sequence, Table, Trigger,
 };
 use crate::deparse::{Style, format_index, format_view};
 
@@ -32,22 +32,31 @@ pub(super) fn get_method_oid(method: IndexMethod) -> Oid {
 #[derive(Clone, Copy)]
 pub(super) enum Class<'a> {
     User(Relation<'a>),
+    Composite(&'a Composite),
     System(&'static SystemRelation),
 }
 
 impl<'a> Class<'a> {
     pub fn get_all(catalog: &'a Catalog) -> impl Iterator<Item = Self> {
-        catalog.get_relations().map(Self::User).chain(get_system_relations().map(Self::System))
+        catalog
+            .get_relations()
+            .map(Self::User)
+            .chain(catalog.get_composites().map(Self::Composite))
+            .chain(get_system_relations().map(Self::System))
     }
 
     pub fn find(catalog: &'a Catalog, oid: Oid) -> Option<Self> {
         let relation = catalog.find_relation_by_id(oid).map(Self::User);
-        relation.or_else(|| super::find_relation_by_oid(oid).map(Self::System))
+        let composite = catalog.get_object(oid).and_then(Object::as_composite);
+        relation
+            .or(composite.map(Self::Composite))
+            .or_else(|| super::find_relation_by_oid(oid).map(Self::System))
     }
 
     pub fn get_oid(self) -> Oid {
         match self {
             Self::User(relation) => relation.get_id(),
+            Self::Composite(composite) => composite.id,
             Self::System(relation) => relation.oid,
         }
     }
@@ -55,13 +64,15 @@ impl<'a> Class<'a> {
     pub fn get_name(self) -> &'a str {
         match self {
             Self::User(relation) => relation.get_name(),
+            Self::Composite(composite) => &composite.name,
             Self::System(relation) => relation.name,
         }
     }
 
-    pub fn get_schema(self) -> Schema {
+    pub fn get_schema(self, catalog: &'a Catalog) -> Namespace<'a> {
         match self {
-            Self::User(_) => Schema::User,
+            Self::User(relation) => Namespace::from_object(relation.get_object_id(), catalog),
+            Self::Composite(composite) => Namespace::from_object(composite.id, catalog),
             Self::System(relation) => relation.schema,
         }
     }
@@ -75,13 +86,18 @@ impl<'a> Class<'a> {
             Self::User(Relation::View(_)) | Self::System(_) => "v",
             Self::User(Relation::Sequence(_)) => "S",
             Self::User(Relation::Index(..)) => "i",
+            Self::Composite(_) => "c",
         }
     }
 
-    /// Returns the OID of the row type of a user's table or view.
+    /// Returns the OID of the row type of a user's table, view or composite type.
     pub fn get_row_type_oid(self) -> Option<Oid> {
-        matches!(self, Self::User(Relation::Table(_) | Relation::View(_)))
+        matches!(self, Self::User(Relation::Table(_) | Relation::View(_)) | Self::Composite(_))
             .then(|| crate::catalog::get_row_type_oid(self.get_oid()))
+    }
+
+    pub fn is_temporary(self, catalog: &Catalog) -> bool {
+        matches!(self, Self::User(relation) if catalog.is_temporary(relation.get_object_id()))
     }
 
     fn as_table(self) -> Option<&'a Table> {
@@ -96,6 +112,7 @@ impl<'a> Class<'a> {
             Self::User(Relation::Index(_, index)) => {
                 index.keys.len() + index.included_column_ids.len()
             }
+            Self::Composite(composite) => composite.fields.len(),
             Self::System(relation) => relation.columns.len(),
         }
     }
@@ -114,13 +131,15 @@ impl<'a> Class<'a> {
     }
 }
 
+const PG_NAMESPACE_OID: Oid = 2615;
 const PG_DB_ROLE_SETTING_OID: Oid = 2964;
 
 /// Returns the OID of the system catalog that lists `object`.
 pub(super) fn get_class_oid(object: &Object) -> Oid {
     match object {
         Object::Table(_) | Object::View(_) | Object::Sequence(_) => PG_CLASS_OID,
-        Object::Enum(_) | Object::Domain(_) => PG_TYPE_OID,
+        Object::Composite(_) | Object::Enum(_) | Object::Domain(_) => PG_TYPE_OID,
+        Object::Schema(_) => PG_NAMESPACE_OID,
         Object::Function(_) => PG_PROC_OID,
         Object::Trigger(_) => PG_TRIGGER_OID,
         Object::Extension(_) => PG_EXTENSION_OID,
@@ -170,12 +189,17 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
     comments.extend(match object {
         Object::Enum(Enum { comment, .. })
         | Object::Domain(Domain { comment, .. })
+        | Object::Schema(Schema { comment, .. })
         | Object::Function(Function { comment, .. })
         | Object::Trigger(Trigger { comment, .. })
         | Object::Extension(Extension { comment, .. }) => {
             Some((object.get_id(), get_class_oid(object), 0, comment))
         }
-        Object::Table(_) | Object::View(_) | Object::Sequence(_) | Object::Settings(_) => None,
+        Object::Table(_)
+        | Object::View(_)
+        | Object::Sequence(_)
+        | Object::Composite(_)
+        | Object::Settings(_) => None,
     });
     let describe = |(object_oid, class_oid, column_number, comment)| {
         Some(Description { object_oid, class_oid, column_number, text: Option::as_deref(comment)? })
@@ -191,7 +215,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_class" 1259 |catalog, _| for class in Class::get_all(catalog) => {
         oid: Oid = class.get_oid(),
         relname: Name = class.get_name(),
-        relnamespace: Oid = class.get_schema(),
+        relnamespace: Oid = class.get_schema(catalog).oid,
         reltype: Oid = class.get_row_type_oid().unwrap_or(0),
         reloftype: Oid = 0,
         relowner: Oid = OWNER_OID,
@@ -209,7 +233,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         reltoastrelid: Oid = 0,
         relhasindex: Bool = class.has_index(),
         relisshared: Bool = false,
-        relpersistence: Char = "p",
+        relpersistence: Char = if class.is_temporary(catalog) { "t" } else { "p" },
         relkind: Char = class.get_kind(),
         relnatts: Int2 = class.get_column_count(),
         relchecks: Int2 = class.as_table().map_or(0, |table| table.checks.len()),
@@ -248,7 +272,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     }),
     define_relation!(System "pg_tables" 12033 |catalog, host|
     for class in Class::get_all(catalog).filter(|class| class.get_kind() == "r") => {
-        schemaname: Name = class.get_schema().get_name(),
+        schemaname: Name = class.get_schema(catalog).name,
         tablename: Name = class.get_name(),
         tableowner: Name = host.get_user_name(),
         tablespace: Name,
@@ -257,23 +281,31 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         hastriggers: Bool = class.has_triggers(catalog),
         rowsecurity: Bool = false,
     }),
+    define_relation!(System "pg_statio_all_tables" 12170 |catalog, _|
+    for table in catalog.get_tables() => {
+        relid: Oid = table.id,
+        schemaname: Name = catalog.get_schema_name(table.id),
+        relname: Name = &table.name,
+        heap_blks_read: Int8, heap_blks_hit: Int8, idx_blks_read: Int8, idx_blks_hit: Int8,
+        toast_blks_read: Int8, toast_blks_hit: Int8, tidx_blks_read: Int8, tidx_blks_hit: Int8,
+    }),
     define_relation!(System "pg_views" 12028 |catalog, host| for view in catalog.get_views() => {
-        schemaname: Name = USER_SCHEMA,
+        schemaname: Name = catalog.get_schema_name(view.id),
         viewname: Name = &view.name,
         viewowner: Name = host.get_user_name(),
         definition: Text = format_view(view, catalog)?,
     }),
     define_relation!(System "pg_indexes" 12043 |catalog, _|
     for (table, index) in catalog.get_indexes() => {
-        schemaname: Name = USER_SCHEMA,
+        schemaname: Name = catalog.get_schema_name(table.id),
         tablename: Name = &table.name,
         indexname: Name = &index.name,
         tablespace: Name,
-        indexdef: Text = format_index(table, index, Style::Full)?,
+        indexdef: Text = format_index(table, index, catalog, Style::Full)?,
     }),
     define_relation!(System "pg_sequences" 12048 |catalog, host|
     for sequence in catalog.get_sequences() => {
-        schemaname: Name = USER_SCHEMA,
+        schemaname: Name = catalog.get_schema_name(sequence.id),
         sequencename: Name = &sequence.name,
         sequenceowner: Name = host.get_user_name(),
         data_type: Regtype = sequence.data_type.get_oid(),

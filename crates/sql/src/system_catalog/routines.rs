@@ -4,9 +4,9 @@ use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation
 use celldb_sql_types::{Type, Value, Volatility};
 
 use super::definition::{define_relation, format_vector};
-use super::{OWNER_OID, Schema, SystemRelation};
+use super::{Namespace, OWNER_OID, SystemRelation};
 use crate::catalog::{
-    Catalog, Function, FunctionResult, Oid, Parameter, Trigger, USER_SCHEMA, ValueType,
+    Catalog, Composite, Function, FunctionResult, Oid, Parameter, Trigger, ValueType,
     get_row_type_oid,
 };
 use crate::deparse::{format_trigger_action, format_trigger_condition};
@@ -29,6 +29,7 @@ fn get_type_oid(value_type: ValueType) -> Oid {
         ValueType::Scalar(data_type) => data_type.get_oid(),
         ValueType::Row(id) => get_row_type_oid(id),
         ValueType::Domain(id, _) => id,
+        ValueType::CompositeArray(id) => id + Composite::ARRAY_OID_OFFSET,
     }
 }
 
@@ -96,16 +97,16 @@ fn get_firing_order(trigger: &Trigger, operation: TriggerOperation, catalog: &Ca
 }
 
 /// Returns the OID, the name, the schema and the version of each extension.
-fn get_extensions(catalog: &Catalog) -> impl Iterator<Item = (Oid, &str, Schema, &str)> {
+fn get_extensions(catalog: &Catalog) -> impl Iterator<Item = (Oid, &str, Namespace<'_>, &str)> {
     let installed = catalog.get_extensions().filter_map(|extension| {
         Some((
             extension.id,
             &*extension.name,
-            Schema::User,
+            Namespace::PUBLIC,
             find_extension(&extension.name)?.version,
         ))
     });
-    [(PLPGSQL_EXTENSION_OID, Language::PlPgSql.get_name(), Schema::System, "1.0")]
+    [(PLPGSQL_EXTENSION_OID, Language::PlPgSql.get_name(), Namespace::SYSTEM, "1.0")]
         .into_iter()
         .chain(installed)
 }
@@ -114,7 +115,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_proc" 1255 |catalog, _| for function in catalog.get_functions() => {
         oid: Oid = function.id,
         proname: Name = &function.name,
-        pronamespace: Oid = Schema::User,
+        pronamespace: Oid = Namespace::from_object(function.id, catalog).oid,
         proowner: Oid = OWNER_OID,
         prolang: Oid = get_language_oid(function.body.language),
         procost: Float4 = 100.0,
@@ -146,7 +147,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         prosrc: Text = if function.body.bindings.is_some() { "" } else { &function.body.text },
         probin: Text,
         prosqlbody: Text,
-        proconfig: [Text],
+        proconfig: [Text] =
+            function.format_search_path().map(|value| vec![format!("search_path={value}")]),
         proacl: [Text],
     }),
     define_relation!(System "pg_language" 2612
@@ -188,8 +190,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid = oid,
         extname: Name = name,
         extowner: Oid = OWNER_OID,
-        extnamespace: Oid = schema,
-        extrelocatable: Bool = schema == Schema::User,
+        extnamespace: Oid = schema.oid,
+        extrelocatable: Bool = schema == Namespace::PUBLIC,
         extversion: Text = version,
         extconfig: [Oid],
         extcondition: [Text],
@@ -197,11 +199,11 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(Information "triggers" 13448
         |catalog, host| for (trigger, operation) in get_trigger_operations(catalog) => {
         trigger_catalog: Name = host.get_database_name(),
-        trigger_schema: Name = USER_SCHEMA,
+        trigger_schema: Name = catalog.get_schema_name(trigger.id),
         trigger_name: Name = &trigger.name,
         event_manipulation: Varchar = operation.get_keyword(),
         event_object_catalog: Name = host.get_database_name(),
-        event_object_schema: Name = USER_SCHEMA,
+        event_object_schema: Name = catalog.get_schema_name(trigger.id),
         event_object_table: Name = &catalog.get_table(trigger.table_id)?.name,
         action_order: Int4 = get_firing_order(trigger, operation, catalog),
         action_condition: Varchar = format_trigger_condition(trigger, catalog)?,

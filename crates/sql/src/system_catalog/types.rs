@@ -5,8 +5,8 @@ use celldb_sql_types::{Category, EnumLabel, Type};
 use super::database::{C_COLLATION_OID, DEFAULT_COLLATION_OID};
 use super::definition::{define_relation, get_row_oid};
 use super::relations::Class;
-use super::{OWNER_OID, Schema, SystemRelation};
-use crate::catalog::{Catalog, Domain, Oid};
+use super::{Namespace, OWNER_OID, SystemRelation};
+use crate::catalog::{Catalog, Composite, Domain, Oid};
 
 const FUNCTION_SUFFIXES: [&str; 4] = ["in", "out", "recv", "send"];
 
@@ -17,7 +17,7 @@ const FIRST_FUNCTION_OID: Oid = 8000;
 pub(super) struct TypeEntry<'a> {
     pub oid: Oid,
     pub name: String,
-    pub schema: Schema,
+    pub schema: Namespace<'a>,
     /// [`Type::Record`] for the row type of a relation.
     pub data_type: Type,
     pub relation_oid: Option<Oid>,
@@ -29,13 +29,13 @@ pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry<'_>
     let element_types = Type::BUILT_IN.iter().copied().chain(enums);
     let data_types =
         element_types.flat_map(|element| [element].into_iter().chain(element.get_array_type()));
-    let row_types = catalog.get_relations().filter_map(|relation| {
-        let oid = Class::User(relation).get_row_type_oid()?;
-        let (name, relation_oid) = (relation.get_name().to_owned(), Some(relation.get_id()));
+    let row_types = Class::get_all(catalog).filter_map(|class| {
+        let oid = class.get_row_type_oid()?;
+        let (name, relation_oid) = (class.get_name().to_owned(), Some(class.get_oid()));
         Some(TypeEntry {
             oid,
             name,
-            schema: Schema::User,
+            schema: class.get_schema(catalog),
             data_type: Type::Record,
             relation_oid,
             domain: None,
@@ -44,19 +44,31 @@ pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry<'_>
     let domains = catalog.get_domains().map(|domain| TypeEntry {
         oid: domain.id,
         name: domain.name.clone(),
-        schema: Schema::User,
+        schema: Namespace::from_object(domain.id, catalog),
         data_type: domain.data_type,
         relation_oid: None,
         domain: Some(domain),
     });
-    data_types.map(|data_type| describe_type(data_type, catalog)).chain(row_types).chain(domains)
+    let composite_arrays = catalog.get_composites().map(|composite| TypeEntry {
+        oid: composite.id + Composite::ARRAY_OID_OFFSET,
+        name: format!("_{}", composite.name),
+        schema: Namespace::from_object(composite.id, catalog),
+        ..describe_type(Type::RECORD_ARRAY, catalog)
+    });
+    data_types
+        .map(|data_type| describe_type(data_type, catalog))
+        .chain(row_types)
+        .chain(composite_arrays)
+        .chain(domains)
 }
 
 pub(super) fn describe_type(data_type: Type, catalog: &Catalog) -> TypeEntry<'_> {
     let element_type = data_type.get_element_type().unwrap_or(data_type);
     let (name, schema) = match catalog.find_enum(element_type.get_oid()) {
-        Some(definition) => (definition.name.as_str(), Schema::User),
-        None => (element_type.get_name(), Schema::System),
+        Some(definition) => {
+            (definition.name.as_str(), Namespace::from_object(element_type.get_oid(), catalog))
+        }
+        None => (element_type.get_name(), Namespace::SYSTEM),
     };
     let name = if element_type == data_type { name.to_owned() } else { format!("_{name}") };
     TypeEntry {
@@ -143,7 +155,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     for TypeEntry { oid, name, schema, data_type, relation_oid, domain } in get_types(catalog) => {
         oid: Oid = oid,
         typname: Name = name,
-        typnamespace: Oid = schema,
+        typnamespace: Oid = schema.oid,
         typowner: Oid = OWNER_OID,
         typlen: Int2 = data_type.get_size(),
         typbyval: Bool = is_passed_by_value(data_type),
@@ -165,11 +177,15 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typsubscript: Regproc = 0,
         typelem: Oid = match data_type {
             Type::Name => Type::Char.get_oid(),
+            Type::RECORD_ARRAY if oid != data_type.get_oid() => oid - 1,
             _ => (data_type.get_element_type().or(data_type.get_vector_element_type()))
                 .map_or(0, Type::get_oid),
         },
-        typarray: Oid = (data_type.get_array_type().filter(|_| oid == data_type.get_oid()))
-            .map_or(0, Type::get_oid),
+        typarray: Oid = match relation_oid.and_then(|id| catalog.get_object(id)?.as_composite()) {
+            Some(composite) => composite.id + Composite::ARRAY_OID_OFFSET,
+            None if oid == data_type.get_oid() => data_type.get_array_type().map_or(0, Type::get_oid),
+            None => 0,
+        },
         typinput: Regproc = get_function_oid(data_type, 0),
         typoutput: Regproc = get_function_oid(data_type, 1),
         typreceive: Regproc = get_function_oid(data_type, 2),
@@ -184,7 +200,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typtypmod: Int4 = domain.map_or(-1, |domain| domain.type_modifier),
         typndims: Int4 = 0,
         typcollation: Oid = get_collation_oid(data_type),
-        typdefaultbin: Text = domain.and_then(Domain::get_default_text),
+        typdefaultbin: Text =
+            domain.and_then(|domain| Some(domain.default.as_ref()?.format(catalog))).transpose()?,
         typdefault: Text = domain.and_then(Domain::get_default_text),
         typacl: [Text],
     }),

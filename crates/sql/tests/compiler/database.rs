@@ -148,10 +148,6 @@ impl Host for TestHost {
         1
     }
 
-    fn searches_user_schema(&self) -> bool {
-        true
-    }
-
     fn get_setting(&self, name: &str) -> Option<String> {
         self.settings.borrow().get(name).cloned()
     }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::{KeyEvent, KeyEvents, Side};
 use crate::bind::{Binder, Parameters};
-use crate::catalog::{ColumnId, ForeignKey, Oid, Table, USER_SCHEMA};
+use crate::catalog::{ColumnId, ForeignKey, Oid, Table};
 use crate::execute::{Executor, Program};
 
 /// What a statement does. Its parameters are a key, in the column types of one side.
@@ -147,7 +147,7 @@ impl<'a> Reference<'a> {
                 |(number, column)| format!("{column} = {}", format_value(number));
             (1..).zip(&columns).map(format_assignment).collect::<Vec<_>>().join(", ")
         };
-        let name = format!("{USER_SCHEMA}.{}", quote_identifier(&table.name));
+        let name = self.executor.environment.catalog.qualify_name(table.id, &table.name).quote();
         let filter = comparisons.join(" AND ");
         let assignments = match purpose {
             Purpose::LockReferenced(_) => {

@@ -26,6 +26,7 @@ use super::write::check_interrupt;
 use crate::catalog::{Catalog, ColumnId, ForeignKey, Oid, Table};
 use crate::environment::Environment;
 use crate::row_buffer::MemoryBudget;
+use crate::search_path::SearchPath;
 use crate::{Host, SqlConnection};
 
 /// The table of a foreign key on which a key value was written.
@@ -116,8 +117,12 @@ impl SqlConnection {
         catalog: &Rc<Catalog>,
         host: &dyn Host,
     ) -> SqlResult<()> {
+        let mut catalog = Rc::clone(catalog);
+        if self.transaction_state.borrow().deferred_triggers.iter().next().is_some() {
+            catalog = catalog.with_search_path(&SearchPath::from_host(host));
+        }
         let executor =
-            Executor { connection: self, environment: &Environment::new(catalog, host, self) };
+            Executor { connection: self, environment: &Environment::new(&catalog, host, self) };
         check_deferred(executor, |_| true)?;
         fire_deferred_triggers(executor, true)
     }

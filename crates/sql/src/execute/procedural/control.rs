@@ -376,11 +376,9 @@ impl Interpreter<'_> {
 
     pub(super) fn add_result(&mut self, value: Option<&Embedded>) -> SqlResult<()> {
         let row = match (self.result_kind, value) {
-            (ResultKind::Outputs, None) => self
-                .output_indexes
-                .iter()
-                .map(|&index| self.frame.get_value(index).clone())
-                .collect(),
+            (ResultKind::Outputs, None) => {
+                self.output_indexes.iter().map(|&index| self.frame.copy_value(index)).collect()
+            }
             (ResultKind::Value, Some(value)) => {
                 vec![self.evaluate_as(value, self.result_columns[0].get_type())?]
             }

@@ -14,6 +14,7 @@ use crate::ResultColumn;
 use crate::bind::{Shape, Variable};
 use crate::catalog::{Oid, TypeDescriptor, ValueType, get_row_type_oid};
 use crate::routine::internal::{convert_value, into_field_values, is_object_name};
+use crate::routine::row_input::parse_rows;
 
 type Columns = Rc<[ResultColumn]>;
 
@@ -85,6 +86,15 @@ impl Frame {
 
     pub fn get_value(&self, index: usize) -> &Value {
         &self.values[self.variables[index].first_index]
+    }
+
+    /// Returns the value of a variable of any shape.
+    pub fn copy_value(&self, index: usize) -> Value {
+        let Some((columns, fields)) = self.get_row(index) else {
+            return self.get_value(index).clone();
+        };
+        let names = columns.iter().map(|column| column.name.clone());
+        fields.map_or(Value::Null, |fields| Value::Record(names.zip(fields.to_vec()).collect()))
     }
 
     pub fn set_value(&mut self, index: usize, value: Value) {
@@ -164,19 +174,15 @@ impl Interpreter<'_> {
         let catalog = self.get_catalog();
         Ok(match declared_type {
             DeclaredType::Inferred => Shape::Scalar(default_type.data_type.into()),
-            DeclaredType::Named(type_name) => {
-                self.check_search_path(catalog.needs_search_path(type_name))?;
-                match catalog.resolve_value_type(type_name)? {
-                    (ValueType::Scalar(Type::Record), _) => {
-                        Shape::Row { columns: Rc::default(), relation_id: None }
-                    }
-                    (ValueType::Row(id), _) => Shape::from_relation(id, catalog),
-                    (value_type, type_modifier) => Shape::Scalar(TypeDescriptor {
-                        type_modifier,
-                        ..value_type.describe(catalog)
-                    }),
+            DeclaredType::Named(type_name) => match catalog.resolve_value_type(type_name)? {
+                (ValueType::Scalar(Type::Record), _) => {
+                    Shape::Row { columns: Rc::default(), relation_id: None }
                 }
-            }
+                (ValueType::Row(id), _) => Shape::from_relation(id, catalog),
+                (value_type, type_modifier) => {
+                    Shape::Scalar(TypeDescriptor { type_modifier, ..value_type.describe(catalog) })
+                }
+            },
             DeclaredType::Row(table) => {
                 Shape::from_relation(self.resolve_relation_id(table)?, catalog)
             }
@@ -207,7 +213,6 @@ impl Interpreter<'_> {
     }
 
     fn resolve_relation_id(&self, name: &QualifiedName) -> SqlResult<Oid> {
-        self.check_search_path(name.schema.is_none())?;
         Ok(self.get_catalog().resolve_relation(name)?.get_id())
     }
 
@@ -227,6 +232,12 @@ impl Interpreter<'_> {
                     .is_some_and(|cast| cast.context <= CastContext::Assignment);
         let value = match value {
             Value::Null => Value::Null,
+            value
+                if source != target
+                    && let Some(composite) = environment.catalog.find_element_composite(target) =>
+            {
+                parse_rows(&self.format_value(&value), composite.id, target.data_type, environment)?
+            }
             value => {
                 let (value, value_type) = if has_cast {
                     (value, source.data_type)

@@ -31,13 +31,12 @@ use self::undo::UndoLog;
 use crate::ResultColumn;
 use crate::bind::{Recording, Shape};
 use crate::catalog::{
-    Bindings, Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, USER_SCHEMA,
-    ValueType,
+    Bindings, Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, ValueType,
 };
 use crate::environment::Environment;
 use crate::routine::{Callee, has_null};
 use crate::row_buffer::RowBuffer;
-use crate::search_path::SearchPathUsage;
+use crate::search_path::SearchPath;
 
 /// The stack that nested calls may use. The rest of a coroutine's 8 MiB is left for compiling and
 /// running the innermost statement.
@@ -67,13 +66,13 @@ pub(crate) struct ProceduralState {
 }
 
 impl ProceduralState {
-    pub(super) fn is_running(&self) -> bool {
+    pub(crate) fn is_running(&self) -> bool {
         self.stack_base.get().is_some()
     }
 
-    /// Returns the schemas with which a running function has replaced the session's `search_path`.
-    pub(crate) fn find_search_path<'a>(&self, catalog: &'a Catalog) -> Option<&'a [String]> {
-        catalog.get_object(self.search_path_owner_id.get()?)?.as_function()?.search_path.as_deref()
+    /// Returns the value with which a running function has replaced the session's `search_path`.
+    pub(crate) fn find_search_path(&self, catalog: &Catalog) -> Option<String> {
+        catalog.get_object(self.search_path_owner_id.get()?)?.as_function()?.format_search_path()
     }
 
     /// The ids of loops count down, because those of the session's cursors count up.
@@ -130,7 +129,8 @@ enum ResultKind {
 /// One running call.
 struct Interpreter<'a> {
     caller: &'a Environment<'a>,
-    /// Replaces the caller's catalog once `DO` has changed the schema.
+    /// Replaces the caller's catalog in a function with `SET search_path`, and once `DO` has
+    /// changed the schema.
     new_catalog: Option<Rc<Catalog>>,
     /// Identifies the body in the connection's statement cache. `DO` has a cache of its own.
     cache_key: Option<BodyKey>,
@@ -179,13 +179,19 @@ impl<'a> Interpreter<'a> {
         function: &Function,
         arguments: &[Value],
     ) -> SqlResult<Self> {
+        let search_path = function
+            .format_search_path()
+            .map(|setting| SearchPath::from_setting(&setting, caller.host));
         let mut interpreter = Self {
+            new_catalog: search_path
+                .and_then(|path| caller.catalog.replace_search_path(&path.0))
+                .map(Rc::new),
             is_volatile: function.volatility == Volatility::Volatile,
             result_kind: match function.result {
                 FunctionResult::Value(ValueType::Scalar(Type::Void)) => ResultKind::Nothing,
-                FunctionResult::Value(ValueType::Scalar(_) | ValueType::Domain(..)) => {
-                    ResultKind::Value
-                }
+                FunctionResult::Value(
+                    ValueType::Scalar(_) | ValueType::Domain(..) | ValueType::CompositeArray(_),
+                ) => ResultKind::Value,
                 FunctionResult::Value(ValueType::Row(_)) | FunctionResult::Trigger => {
                     ResultKind::Row
                 }
@@ -221,6 +227,11 @@ impl<'a> Interpreter<'a> {
                 let index = self.frame.declare(name, Shape::from_relation(id, catalog));
                 let value = self.frame.get_value(numbered_index).clone();
                 self.assign_variable(index, value, TypeDescriptor::from_relation(id))?;
+                if let Some(output) =
+                    self.output_indexes.iter_mut().find(|output| **output == numbered_index)
+                {
+                    *output = index;
+                }
             }
         }
         Ok(())
@@ -232,23 +243,6 @@ impl<'a> Interpreter<'a> {
 
     fn get_state(&self) -> &'a ProceduralState {
         &self.caller.connection.procedural
-    }
-
-    fn check_search_path(&self, finds_user_object: bool) -> SqlResult<()> {
-        self.check_path_usage(SearchPathUsage { finds_user_object, hides_user_function: false })
-    }
-
-    fn check_path_usage(&self, usage: SearchPathUsage) -> SqlResult<()> {
-        let host = self.caller.host;
-        match self.get_state().find_search_path(self.get_catalog()) {
-            Some(schemas) => usage.check_path(
-                || schemas.iter().any(|schema| schema == USER_SCHEMA),
-                || Some(schemas.join(",")),
-            ),
-            None => {
-                usage.check_path(|| host.searches_user_schema(), || host.get_setting("search_path"))
-            }
-        }
     }
 
     fn run_function(self, function: &Function) -> SqlResult<Vec<Vec<Value>>> {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_parser::ast::{self, Statement};
-use celldb_sql_parser::{parse_query, parse_statements, quote_identifier};
+use celldb_sql_parser::{parse_query, parse_statements};
 use celldb_sql_types::{
     BYTES_PER_STEP, CastContext, NO_TYPMOD, SqlError, SqlResult, Type, Value, count_steps,
     find_cast, sql_error,
@@ -15,13 +15,13 @@ use rustc_hash::FxHashMap;
 use super::frame::Frame;
 use super::{BodyKey, Interpreter, ResultKind};
 use crate::bind::{Binder, Parameters, Recording, Shape, TableUse, Variable};
-use crate::catalog::{Bindings, CatalogCache, Domain, TypeDescriptor, USER_SCHEMA};
+use crate::catalog::{Bindings, CatalogCache, Domain, TypeDescriptor};
 use crate::environment::Environment;
 use crate::execute::evaluate::Inputs;
 use crate::execute::unfetched_rows::watch_locked_rows;
 use crate::execute::{Executor, Program};
 use crate::row_buffer::RowBuffer;
-use crate::search_path::SearchPathUsage;
+use crate::search_path::SearchPath;
 use crate::tree::{self, Expr, QueryBody, Select, Step};
 use crate::{CursorPosition, ResultColumn, RowSink};
 
@@ -45,7 +45,7 @@ struct Compiled {
     expression: Option<Expr>,
     columns: Rc<[ResultColumn]>,
     tables: TableUse,
-    search_path: SearchPathUsage,
+    search_path: Rc<[String]>,
     has_effects_per_row: bool,
     locks_rows: bool,
     /// The fields of the only output, if that is a record and they are known.
@@ -184,11 +184,7 @@ impl Interpreter<'_> {
             columns: bound.main.get_columns().into(),
             program: Program::new(bound, Vec::new(), catalog)?,
             tables: binder.findings.tables,
-            search_path: if bindings.is_none() {
-                binder.findings.usage.search_path
-            } else {
-                SearchPathUsage::default()
-            },
+            search_path: Rc::clone(catalog.get_search_path()),
             has_effects_per_row: binder.findings.has_effects_per_row,
         })
     }
@@ -221,8 +217,8 @@ impl Interpreter<'_> {
     pub(super) fn check_domain(&self, value: &Value, domain: &Domain) -> SqlResult<()> {
         let compiled = self.find_or_insert((Some((domain.id, 0)), 0), &[], || {
             let query = parse_query(&format!(
-                "SELECT $1::{USER_SCHEMA}.{}",
-                quote_identifier(&domain.name)
+                "SELECT $1::{}",
+                self.get_catalog().qualify_name(domain.id, &domain.name).quote()
             ))?;
             self.compile(&Statement::Query(Box::new(query)), &[domain.data_type], &[], None)
         })?;
@@ -243,7 +239,9 @@ impl Interpreter<'_> {
         let cached = Some(cache.borrow())
             .filter(|cache| cache.catalog_hash == catalog.get_hash())
             .and_then(|cache| cache.entries.get(&key).cloned());
-        if let Some(compiled) = cached.filter(|compiled| compiled.variables == *variables) {
+        if let Some(compiled) = cached.filter(|compiled| {
+            compiled.variables == *variables && compiled.search_path == *catalog.get_search_path()
+        }) {
             return Ok(compiled);
         }
         let compiled = Rc::new(compile()?);
@@ -264,7 +262,6 @@ impl Interpreter<'_> {
         row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
         let Compiled { program, expression, columns, tables, .. } = compiled;
-        self.check_path_usage(compiled.search_path)?;
         let state = self.get_state();
         if program.writes_rows() || compiled.locks_rows {
             self.caller.host.check_writable("a statement that writes or locks rows")?;
@@ -366,7 +363,6 @@ impl Interpreter<'_> {
         let catalog =
             self.new_catalog.clone().unwrap_or_else(|| Rc::new(self.caller.catalog.clone()));
         let plan = crate::compile(statement, &[], &catalog).map_err(remove_position)?;
-        self.check_path_usage(plan.get_search_path_usage())?;
         if plan.always_writes() {
             host.check_writable(plan.get_command())?;
         }
@@ -377,7 +373,9 @@ impl Interpreter<'_> {
                 crate::execute(&plan, connection, &[], host, &mut Vec::new())
             })
             .map_err(remove_position)?;
-        let catalog = CatalogCache::default().load(connection.get_sqlite())?;
+        let catalog = CatalogCache::default()
+            .load(connection.get_sqlite())?
+            .with_search_path(&SearchPath::from_host(host));
         let new_labels = &connection.transaction_state.borrow().new_enum_labels;
         self.new_catalog = Some(if new_labels.is_empty() {
             catalog

@@ -8,7 +8,7 @@ use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 use super::{Access, Interpreter, ResultKind};
 use crate::ResultColumn;
 use crate::bind::Shape;
-use crate::catalog::{Column, Oid, Trigger, USER_SCHEMA};
+use crate::catalog::{Column, Oid, Trigger};
 use crate::environment::Environment;
 
 /// One reason to fire a trigger. The rows are absent for a statement.
@@ -91,7 +91,7 @@ pub(in crate::execute) fn fire_trigger(
         ("tg_relid", Type::Oid, &|| Value::Int(table.id.into())),
         ("tg_relname", Type::Name, &|| table.name.as_str().into()),
         ("tg_table_name", Type::Name, &|| table.name.as_str().into()),
-        ("tg_table_schema", Type::Name, &|| USER_SCHEMA.into()),
+        ("tg_table_schema", Type::Name, &|| catalog.get_schema_name(table.id).into()),
         ("tg_nargs", Type::Int4, &|| Value::Int(trigger.arguments.len() as i64)),
         ("tg_argv", Type::TEXT_ARRAY, &|| {
             if trigger.arguments.is_empty() { Value::Null } else { Value::Array(arguments()) }

@@ -1,0 +1,71 @@
+//! The lifetime of temporary objects.
+//!
+//! They are ordinary objects in a schema that is named after their session. A session can end
+//! without running anything, as in a takeover, so each schema change drops those of ended sessions.
+
+use celldb_engine::SessionContext;
+use celldb_sql::catalog::{Catalog, parse_temporary_schema};
+use celldb_sql_parser::ast::{Definition, DropObjects, ObjectKind, QualifiedName, Statement};
+use celldb_sql_types::SqlResult;
+
+use super::Session;
+
+impl Session {
+    /// Until a transaction that has dropped the objects ends, a rollback could restore them.
+    pub(super) fn track_temporary_objects(&mut self, catalog: &Catalog) {
+        let has_objects = catalog.find_temporary_schema().is_some();
+        if has_objects || !self.block.has_writes() {
+            self.set_temporary_objects(has_objects);
+        }
+    }
+
+    pub(super) fn set_temporary_objects(&mut self, has_objects: bool) {
+        if std::mem::replace(&mut self.has_temporary_objects, has_objects) != has_objects {
+            let key = (self.attachment.database.get_id(), self.context.get_backend_pid());
+            let mut owners = self.shared.temporary_owners.borrow_mut();
+            if has_objects {
+                owners.insert(key)
+            } else {
+                owners.remove(&key)
+            };
+        }
+    }
+
+    pub(super) fn drop_orphaned_objects(&mut self) -> SqlResult<()> {
+        let (catalog, database) = (self.get_catalog()?, self.attachment.database.get_id());
+        let is_orphaned = |name: &&String| {
+            parse_temporary_schema(name).is_some_and(|process_id| {
+                !self.shared.temporary_owners.borrow().contains(&(database, process_id))
+            })
+        };
+        let names = catalog.get_schemas().map(|schema| &schema.name).filter(is_orphaned);
+        self.drop_schemas(names.map(QualifiedName::new).collect())
+    }
+
+    /// Implements `DISCARD TEMP`.
+    pub(super) fn drop_temporary_objects(&mut self) -> SqlResult<()> {
+        if !self.has_temporary_objects {
+            return Ok(());
+        }
+        let name = self.get_catalog()?.find_temporary_schema().map(QualifiedName::new);
+        self.drop_schemas(Vec::from_iter(name))
+    }
+
+    fn drop_schemas(&mut self, names: Vec<QualifiedName>) -> SqlResult<()> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        let schemas = DropObjects {
+            kind: ObjectKind::Schema,
+            names,
+            if_exists: true,
+            is_cascade: true,
+            is_concurrent: false,
+        };
+        let plan =
+            self.compile_statement(&Statement::Definition(Box::new(Definition::Drop(schemas))))?;
+        self.block.access_database(&mut self.output.gate)?.execute(&plan, &[], &mut Vec::new())?;
+        self.context.discard_notices();
+        Ok(())
+    }
+}

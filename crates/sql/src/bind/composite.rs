@@ -1,0 +1,86 @@
+//! Conversions to row types, and to arrays of composite types.
+
+use celldb_sql_types::{CastContext, Category, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+
+use super::Binder;
+use super::call::{create_array, create_record};
+use crate::catalog::{Oid, TypeDescriptor, ValueType};
+use crate::routine::{Callee, internal};
+use crate::tree::{Expr, ExprKind};
+
+impl Binder<'_> {
+    /// Casts `value` to `target`, which is the row type of the object `id` or an array of that.
+    /// A constructor is converted part by part, and any other value through its text.
+    pub(super) fn cast_to_rows(
+        &mut self,
+        value: Expr,
+        id: Oid,
+        target: TypeDescriptor,
+        context: CastContext,
+    ) -> SqlResult<Expr> {
+        let source = value.data_type;
+        if value.get_type() == target {
+            return Ok(value);
+        }
+        if source != target.data_type
+            && !matches!(source.get_category(), Category::String | Category::Unknown)
+        {
+            let source = self.format_type(source);
+            return Err(sql_error!(CANNOT_COERCE, "cannot cast type {source} to a row type"));
+        }
+        if self.catalog.get_row_columns(id).iter().any(|column| column.nominal_oid.is_some()) {
+            return Err(SqlError::unsupported(
+                "converting a value to a row type that has a domain",
+            ));
+        }
+        let result = match value.kind {
+            ExprKind::Call { callee, arguments } if callee.get_name() == internal::ROW.name => {
+                self.cast_fields(arguments, id, context)?
+            }
+            ExprKind::Call { callee, arguments } if callee.get_name() == internal::ARRAY.name => {
+                let element_type = ValueType::Row(id).describe(self.catalog);
+                let elements = arguments
+                    .into_iter()
+                    .map(|element| self.cast_to_rows(element, id, element_type, context));
+                create_array(elements.collect::<SqlResult<_>>()?, source)
+            }
+            _ => {
+                let callee = Callee::from_builtin(
+                    &internal::PARSE_ROWS,
+                    vec![Type::Text],
+                    vec![target.data_type],
+                );
+                Expr::from_call(
+                    callee.with_options(vec![id.into()]),
+                    vec![self.coerce(value, Type::Text)?],
+                )
+            }
+        };
+        Ok(result.with_type(target))
+    }
+
+    fn cast_fields(&mut self, fields: Vec<Expr>, id: Oid, context: CastContext) -> SqlResult<Expr> {
+        let columns = self.catalog.get_row_columns(id);
+        if fields.len() != columns.len() {
+            let (actual, expected) = (fields.len(), columns.len());
+            return Err(sql_error!(
+                CANNOT_COERCE,
+                "cannot cast a row of {actual} fields to a type of {expected}"
+            ));
+        }
+        let mut values = Vec::new();
+        for (mut field, column) in fields.into_iter().zip(&columns) {
+            // The constructor has given `text` to untyped literals and parameters.
+            if field.data_type == Type::Text
+                && matches!(field.kind, ExprKind::Constant(_) | ExprKind::Parameter(_))
+            {
+                field = self.cast(field, column.data_type, NO_TYPMOD, CastContext::Explicit)?;
+            }
+            values.push((
+                column.name.as_str(),
+                self.cast(field, column.data_type, column.type_modifier, context)?,
+            ));
+        }
+        Ok(create_record(values.into_iter()))
+    }
+}
