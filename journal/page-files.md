@@ -1,5 +1,7 @@
 # Page files
 
+This is the store of release 0.1.0. [page-store.md](page-store.md) describes its replacement.
+
 ## Problem
 
 A full replica applies about 3,000 commits per second, each to about nine pages, over thousands of databases. Checkpoints must not delay fetches or the WAL's `fdatasync`. File descriptors and memory must not grow with the data, and an idle database may take 128 KiB.

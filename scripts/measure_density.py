@@ -2,10 +2,11 @@
 """Measures the rate of database creation and the disk space that databases take, on a local cell.
 
 Disk space is the blocks allocated to the files of all log nodes.
-Page files hold nothing but the pages of databases, so a third of theirs is the databases' size.
+The databases' size is that of their pages before compression.
 """
 
 import argparse
+import json
 import signal
 import subprocess
 import tempfile
@@ -13,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from comparison.celldb import SETTLING_SECONDS, create_databases, start_celldb
+from comparison.celldb import SETTLING_SECONDS, create_databases, run_celldb, start_celldb
 from comparison.options import RELEASE_EXECUTABLE, resolve_path
 from comparison.system import Deployment, count_stored_bytes
 
@@ -71,13 +72,18 @@ def measure_idle_space(arguments: argparse.Namespace, directory: Path, urls: lis
         print(f"KiB of {part} per idle database and page replica: {kib:.1f}")
 
 
-def measure_steady_space(arguments: argparse.Namespace, directory: Path, urls: list[str]) -> None:
+def measure_steady_space(
+    arguments: argparse.Namespace, deployment: Deployment, urls: list[str]
+) -> None:
+    directory = deployment.directory
     options = [f"--history={arguments.history}", f"--rate={arguments.rate}"]
     sale = start_sale(arguments.celldb, urls, *options, f"--duration={SETTLING_SECONDS + 10}")
     time.sleep(SETTLING_SECONDS)
     page_bytes, log_bytes = (count_stored_bytes(directory, part) for part in ["pages", "log"])
     finish_sale(sale)
-    size = page_bytes / FULL_REPLICA_COUNT
+    nodes = json.loads(run_celldb(deployment, arguments.celldb, "status", "--json"))["nodes"]
+    logs = [node["log"] for node in nodes if node["role"] == "log"]
+    size = sum(log["page_bytes"] for log in logs) / FULL_REPLICA_COUNT
     print(
         f"Stored bytes of {size / 1e6:,.0f} MB of databases at {arguments.rate:,.0f} requests/s: "
         f"{(page_bytes + log_bytes) / size:.2f}x, with {log_bytes / 1e6:,.0f} MB of logs"
@@ -102,7 +108,7 @@ def main() -> None:
         with start_celldb(deployment, arguments.celldb, arguments.base_port, has_zone_down=False):
             urls = measure_creation(arguments, deployment)
             measure_idle_space(arguments, deployment.directory, urls)
-            measure_steady_space(arguments, deployment.directory, urls)
+            measure_steady_space(arguments, deployment, urls)
 
 
 if __name__ == "__main__":

@@ -27,7 +27,7 @@ const MIN_PROBLEM_DURATION: Duration = Duration::from_secs(3);
 const READ_THREAD_COUNT: usize = 4;
 
 enum JobResult {
-    Flush(FlushResult),
+    Flush(FlushResult, Duration),
     Maintenance(MaintenanceResult),
     Read(LogReadResult),
 }
@@ -69,7 +69,8 @@ impl Driver {
             page_thread,
             free_space,
             flush_worker: Worker::start("flush", move |job: FlushJob| {
-                flush_results.send(JobResult::Flush(job.run())).ok();
+                let start_time = Instant::now();
+                flush_results.send(JobResult::Flush(job.run(), start_time.elapsed())).ok();
                 // Commits do not wait for the next poll.
                 event_loop.unpark();
             })?,
@@ -97,7 +98,10 @@ impl Driver {
                 biased;
                 result = schedule.wait_for_deadline() => due_tick = result?,
                 Some(result) = self.job_results.recv() => match result {
-                    JobResult::Flush(result) => self.server.finish_flush(result)?,
+                    JobResult::Flush(result, latency) => {
+                        self.page_thread.record_log_flush(latency);
+                        self.server.finish_flush(result)?;
+                    }
                     JobResult::Maintenance(result) => self.server.finish_maintenance(result)?,
                     JobResult::Read(result) => self.server.finish_read(result),
                 },

@@ -8,8 +8,11 @@ mod runner;
 
 use std::io;
 use std::sync::{Arc, mpsc as std_mpsc};
+use std::time::Duration;
 
-use celldb_storage::{Disk, PageCommand, PageEvent, PageOptions, PageService, StorageError};
+use celldb_storage::{
+    Disk, ForegroundWork, PageCommand, PageEvent, PageOptions, PageService, StorageError,
+};
 use tokio::sync::mpsc;
 
 use self::notifier::Notifier;
@@ -26,6 +29,8 @@ pub struct PageThread {
     event_batches: mpsc::UnboundedReceiver<Result<EventBatch, StorageError>>,
     queued_tick_count: usize,
     has_write_backlog: bool,
+    /// It goes with the next tick, so that it does not wake the thread.
+    log_flush_latency: Option<Duration>,
 }
 
 impl PageThread {
@@ -48,6 +53,7 @@ impl PageThread {
             event_batches,
             queued_tick_count: 0,
             has_write_backlog: false,
+            log_flush_latency: None,
         })
     }
 
@@ -56,9 +62,16 @@ impl PageThread {
         self.has_write_backlog || self.queued_tick_count >= MAX_QUEUED_TICK_COUNT
     }
 
+    pub fn record_log_flush(&mut self, latency: Duration) {
+        self.log_flush_latency = Some(latency);
+    }
+
     /// Submits `commands`, followed by a tick if `is_tick_due` and few ticks are unprocessed.
     pub fn submit_commands(&mut self, mut commands: Vec<PageCommand>, is_tick_due: bool) {
         if is_tick_due && self.queued_tick_count < MAX_QUEUED_TICK_COUNT {
+            if let Some(latency) = self.log_flush_latency.take() {
+                commands.push(PageCommand::ReportLatency(ForegroundWork::LogFlush, latency));
+            }
             commands.push(PageCommand::Tick);
             self.queued_tick_count += 1;
         }

@@ -70,12 +70,15 @@ impl GroupFeed {
         lsn > self.fed_lsn
     }
 
-    pub fn tick(&mut self, commit_lsn: Lsn) {
+    /// With `has_backlog`, the records that were passed on for fetches still count as delayed.
+    pub fn tick(&mut self, commit_lsn: Lsn, has_backlog: bool) {
         self.page_operations.tick();
         self.log_bytes.tick();
+        let processed_lsn =
+            if has_backlog { self.get_progress().checkpoint_lsn } else { self.fed_lsn };
         self.delayed_commit = match self.delayed_commit {
-            Some((lsn, delay)) if lsn > self.fed_lsn => Some((lsn, delay + 1)),
-            _ => (commit_lsn > self.fed_lsn).then_some((commit_lsn, 0)),
+            Some((lsn, delay)) if lsn > processed_lsn => Some((lsn, delay + 1)),
+            _ => (commit_lsn > processed_lsn).then_some((commit_lsn, 0)),
         };
     }
 

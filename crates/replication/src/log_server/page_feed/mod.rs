@@ -87,7 +87,7 @@ impl PageFeed {
         self.feed_groups(&groups, GroupFeed::is_awaited, replicas);
         while !self.has_backlog && self.feed_groups(&groups, |_| true, replicas) {}
         for (group, feed) in &mut self.feeds {
-            feed.tick(replicas.get_commit_lsn(*group));
+            feed.tick(replicas.get_commit_lsn(*group), self.has_backlog);
         }
         self.fetch_latency.tick(self.pending_fetches.len(), now);
     }

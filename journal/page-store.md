@@ -1,0 +1,70 @@
+# The page store
+
+## Problem
+
+The cold sale held 500 requests a second, at about 30 device operations each ([cold-baseline.md](cold-baseline.md)). One thread per log node read one page at a time, and applying a commit read each cold page before the next record. The targets are 40,000 requests a second, 2.5 operations per request over all replicas, and stored bytes of twice the database.
+
+The roofline, per request: 1.38 cold pages are fetched, and 0.66 of them are then changed on each of three replicas.
+
+| Design | Calculated operations per request | Built |
+|---|---|---|
+| In place. The replica that served a page still has it; the others read it; all write it. | 1.38 + 1.32 + 1.98 = 4.7, plus hot pages | 4a7299f |
+| A log of records with a page table, and deltas with back pointers | 1.38 + 1.32 = 2.7, plus the table's writes | No |
+| A log-structured merge tree of images and patches | 1.38, plus large sequential transfers | cabe243 |
+
+Back pointers looked cheapest at first, because a delta is only appended. But each delta must be read once when its chain is merged, and that read is random. Sorted runs make it sequential. They also have no page table to update in random places: their indexes are immutable, so they can be cached, and evicted without a write.
+
+## Comparison
+
+```sh
+cargo run --release -p celldb-log-node --example page_benchmark -- . --rate 20000 --warm-up-seconds 25 --seconds 35
+```
+
+Three replicas of 440,000 pages with 8 MiB each, on one ext4 disk of a reserved 32-core AMD EPYC virtual machine. That is a third of a cell's data under half of its peak. There is no SQL, network or log. Every fetched page is verified. Three alternating runs each; both served every request.
+
+| Per request | In place | Merge tree |
+|---|---|---|
+| Operations submitted | 5.7-6.8 | **1.68** |
+| ... fetches | 1.36 | 1.37 |
+| ... others | 2.0-2.4 reads, 2.3-3.0 writes | 0.26 reads, 0.05 writes |
+| Operations at the device, after the kernel's merging | 5.0-5.4 | **1.69** |
+| KB read, written | 16.8-18.2, 9.4-12.4 | 17.6-17.8, 8.4-8.6 |
+| CPU, µs | **88-90** | 121-132 |
+| Stored bytes per database byte | 3.00 | **1.84**, at most 1.98 |
+| p50, ms | 1.3-1.6 | 0.8-1.0 |
+| p99, ms | **2.5-3.0** | 3.6-4.4 |
+| Loading, s | 16.6-18.3 | 7.3-7.8 |
+
+The merge tree stays: only it meets the targets for operations and space. It costs 40% more CPU in the page path, and a millisecond at p99.
+
+In a profile at 30,000 requests a second on a shared machine, the page threads had 61% of the samples, two fifths of that in the kernel, and compression and merging had 31%. Finding a page in the runs took 12%. At that rate, 14,000 fetches a second per replica, p99 was 179 ms and the page threads were nearly saturated.
+
+## Compression
+
+9,805 pages of the sale, each compressed alone, through the libraries' Python bindings on a busy machine:
+
+| Codec | Size | Compression, µs | Decompression, µs |
+|---|---|---|---|
+| LZ4 | 0.74 | 9 | 5 |
+| zstd -5 | 0.79 | 9 | 6 |
+| zstd -1 | 0.67 | 15 | 9 |
+| **zstd 1** | 0.50 | 26 | 14 |
+| zstd 3 | 0.51 | 35 | 16 |
+
+Hexadecimal keys have no repetitions, so only entropy coding shrinks them, and negative levels have none. Other match lengths with a smaller hash table gained nothing. At 0.50, three replicas leave a third for garbage. Merging everything at 40% gives a mean of 20%; extents that wait for a checkpoint or for reuse take most of the rest. That percentage and the growth factor of 6 were calculated, not tuned.
+
+## What the tests changed
+
+- **Flushes can take the space that a merge needs.** A test that kept writing on a disk with 32 KiB free stopped for good. Admission prevents that by refusing writes 256 MiB earlier, but a merge could use up that reserve by itself, with inputs that only a checkpoint frees, while the checkpoint waits for its flush. Such inputs are now limited to 64 MiB, and a checkpoint that only frees space skips the flush.
+- **Tests of full disks wrote repeated strings,** which no longer filled anything. They now write bytes that do not compress.
+- **A changed random sequence found two faults outside storage.** The simulated compute node asked a random log node for the map, which has no bound on its delay, unlike the real one. And a gateway under a partial partition never sent its clients away.
+
+## Damage
+
+A small table from a flush can span the key range of a whole group. If its index is lost, nothing says which pages it changed, and an older version of any of them would pass verification. The index is therefore stored twice, for 2 to 4 more bytes per record. If both copies are lost, every page in the range counts as damaged.
+
+A merge cannot wait for a repair, and must not drop a damaged record, which would uncover the older version. It writes an image of zeros, which needs no new kind of record: it fails verification like any damaged page.
+
+## Pacing
+
+A latency baseline that follows all samples would drift up with the load that it should limit. One window in 16 therefore runs at the lowest rate, and only such windows set the baseline. The controller has unit tests; its effect on a real repair was not measured here.
