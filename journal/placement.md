@@ -29,6 +29,18 @@ The log rate is the hardest to balance, since the top tenant alone is 60% of a n
 
 Swaps were not built. Half of a swap overfills a node, and the simulation did not need them.
 
+## Dropped data
+
+SQLite keeps freed pages, with their content, in a free list.
+
+| Option | Assessment |
+|---|---|
+| `auto_vacuum` | Changes the format of every database, and adds a pointer page to each split |
+| `secure_delete` | `DROP TABLE` would hold every page of the table in its transaction |
+| **Zero the freed pages in the background** | Needs no format, because page files compress them. It reads only the trunks of the list |
+
+A new owner does not continue an interrupted pass. It cannot tell zeroed pages from others without reading them, and repeating all passes would add work to a failover.
+
 ## Wrong guess
 
 The first page replica of a zone in the member list is its lasting one. The first draft kept that order by sorting the members when one is promoted. But a promotion keeps the generation, and a writer matches its followers to the members by position, so it would have counted a tail replica's checkpoint. The members are now sorted only when a repair begins.

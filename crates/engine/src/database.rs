@@ -241,7 +241,7 @@ impl DatabaseState {
         }
         self.last_lsn.set(lsn);
         self.engine.commit_count.update(|count| count + 1);
-
+        self.store.start_due_reclamation(&self.tenant);
         Ok(Some(lsn))
     }
 

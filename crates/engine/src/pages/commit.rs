@@ -131,6 +131,7 @@ impl PageStore {
         self.preserve_pages(replaced, end_lsn);
         for (page_number, page, _) in pages {
             self.fetches.borrow_mut().remove(&page_number);
+            self.reclaimer.record_written_page(page_number, &page);
             self.cache_page(page_number, page, lsn);
         }
         self.head.update(|head| Version { page_count, ..head });

@@ -2,7 +2,7 @@
 //!
 //! Log nodes keep one version of each page, so these invariants hold here:
 //!
-//! - PAGE-1: a page changed by an uncommitted record stays in the cache.
+//! - PAGE-1: a page changed by an uncommitted record stays in the cache, or its fetch waits.
 //! - PAGE-2: a fetch names the newest LSN of any evicted page, so the reply has every change.
 //! - PAGE-3: a fetched page that was changed while the fetch was in flight is not cached.
 //! - PAGE-4: before a commit replaces a page, its version is kept for each open snapshot that sees it.
@@ -23,6 +23,7 @@ mod overlay;
 mod packed_page;
 mod prefetch;
 mod private_allocator;
+mod reclaim;
 mod record;
 mod reservation;
 mod root_pages;

@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
 
 use celldb_protocol::moves::MovedTo;
-use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber};
+use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber, Round};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
@@ -15,6 +15,7 @@ use super::cached_page::CachedPage;
 use super::commit_lock::CommitLock;
 use super::header::join_header;
 use super::old_versions::OldVersions;
+use super::reclaim::Reclaimer;
 use super::{HEADER_PAGE_COUNT, PageCache, PageMap, RootPages, Snapshot, Version, copy_page};
 use crate::log::{DatabaseLog, LogError};
 
@@ -44,6 +45,7 @@ pub(crate) struct PageStore {
     newest_snapshot: RefCell<Weak<Snapshot>>,
     newest_evicted_lsn: Cell<Lsn>,
     pub commit_lock: CommitLock,
+    pub(super) reclaimer: Reclaimer,
     /// Whether the reserved list may belong to a transaction that has ended.
     pub(super) may_have_abandoned_pages: Cell<bool>,
     /// Counts down from [`WARM_HIT_COUNT`] after each fetch.
@@ -67,6 +69,7 @@ impl PageStore {
             newest_snapshot: RefCell::default(),
             newest_evicted_lsn: Cell::new(Lsn::ZERO),
             commit_lock: CommitLock::default(),
+            reclaimer: Reclaimer::default(),
             may_have_abandoned_pages: Cell::new(true),
             remaining_cold_hits: Cell::new(WARM_HIT_COUNT),
         })
@@ -89,6 +92,9 @@ impl PageStore {
         };
         self.head.update(|head| Version { page_count, ..head });
         self.has_header.set(true);
+        if let Some(page) = pages.get(&HEADER_PAGE_COUNT) {
+            self.reclaimer.record_loaded_first_page(page);
+        }
         for (page_number, page) in pages {
             self.cache_page(page_number, page, Lsn::ZERO);
         }
@@ -218,6 +224,17 @@ impl PageStore {
         true
     }
 
+    /// Forgets the pages that the record at `lsn` has changed without caching them.
+    pub(super) fn discard_pages(&self, page_numbers: &[PageNumber], lsn: Lsn) {
+        for page_number in page_numbers {
+            if let Some(cached) = self.pages.borrow_mut().remove(page_number) {
+                self.update_charge(cached.get_size(), 0);
+            }
+            self.fetches.borrow_mut().remove(page_number);
+        }
+        self.newest_evicted_lsn.set(lsn);
+    }
+
     /// Starts one fetch for those of `page_numbers` that are neither cached nor in flight. The fetch
     /// is a task of its own, so that cancelling one reader does not fail the others.
     pub(super) fn start_fetch(self: &Rc<Self>, page_numbers: impl Iterator<Item = PageNumber>) {
@@ -262,8 +279,11 @@ impl PageStore {
     /// Returns the size of the database on the replica, and the requested pages that exist.
     async fn fetch_pages(&self, page_numbers: Vec<PageNumber>) -> SqlResult<(u32, PageMap)> {
         self.cache.miss_counter.increment(page_numbers.len() as u64);
-        let reply =
-            self.log.fetch_pages(page_numbers.clone(), self.newest_evicted_lsn.get()).await?;
+        let min_lsn = self.newest_evicted_lsn.get();
+        if min_lsn > self.log.get_committed_lsn() {
+            self.log.wait_for_quorum(min_lsn, Round(0)).await?;
+        }
+        let reply = self.log.fetch_pages(page_numbers.clone(), min_lsn).await?;
         let pages = page_numbers.into_iter().zip(reply.pages);
         let pages = pages.filter_map(|(number, bytes)| Some((number, copy_page(&bytes?)?)));
         Ok((reply.page_count, pages.collect()))

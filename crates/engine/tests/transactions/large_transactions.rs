@@ -12,14 +12,14 @@ use tokio::time::Instant;
 use crate::harness::{BEGIN_READ_COMMITTED, Client, Fixture, run_test_with_options, sleep};
 
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
-const CREATE_NOTES: &str = "CREATE TABLE notes (id int PRIMARY KEY, body text)";
+pub const CREATE_NOTES: &str = "CREATE TABLE notes (id int PRIMARY KEY, body text)";
 const CREATE_INDEX: &str = "CREATE INDEX by_body ON notes (body)";
 /// Reads every row, and counts those whose body is not the one of [`format_insert`].
-const CHECK_NOTES: &str = "SELECT count(*), sum(id),
+pub const CHECK_NOTES: &str = "SELECT count(*), sum(id),
     count(*) FILTER (WHERE body <> repeat(md5(id::text), 28)) FROM notes";
 const COUNT_BY_INDEX: &str = "SELECT count(*) FROM notes WHERE body > ''";
 
-fn run_large_test(test: impl FnOnce(Fixture) + 'static) {
+pub fn run_large_test(test: impl FnOnce(Fixture) + 'static) {
     let options = EngineOptions {
         max_transaction_bytes: MAX_TRANSACTION_BYTES,
         page_cache_bytes: 1 << 20,
@@ -30,21 +30,21 @@ fn run_large_test(test: impl FnOnce(Fixture) + 'static) {
 }
 
 /// Four rows fill a page, so 10,000 rows are 2.5 times [`MAX_TRANSACTION_BYTES`].
-fn format_insert(first_id: u64, last_id: u64) -> String {
+pub fn format_insert(first_id: u64, last_id: u64) -> String {
     format!(
         "INSERT INTO notes SELECT id, repeat(md5(id::text), 28)
          FROM generate_series({first_id}, {last_id}) id"
     )
 }
 
-fn format_expected_check(row_count: u64) -> String {
+pub fn format_expected_check(row_count: u64) -> String {
     match row_count {
         0 => "0|NULL|0".to_owned(),
         _ => format!("{row_count}|{}|0", row_count * (row_count + 1) / 2),
     }
 }
 
-fn load_notes(fixture: &Fixture) {
+pub fn load_notes(fixture: &Fixture) {
     fixture.connect().run_all(&format!("{CREATE_NOTES}; {}", format_insert(1, 10_000)));
 }
 

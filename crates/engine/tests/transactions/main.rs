@@ -5,6 +5,7 @@ mod harness;
 mod cold_reads;
 mod database_lock;
 mod durability;
+mod freed_pages;
 mod functions;
 mod large_transactions;
 mod limits;

@@ -1,0 +1,150 @@
+//! Returns the disk space of dropped data.
+//!
+//! A freed page keeps its content until SQLite uses it again. Once many have been freed, a background
+//! pass overwrites them with zeros, which take almost no space in the log or in page files.
+//!
+//! - RECLAIM-1: a page is zeroed only if it was a leaf of the free list in the snapshot of the pass,
+//!   no commit has written it or reserved any page since, and no older snapshot is open.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_protocol::commit::CommitEncoder;
+use celldb_protocol::page::stamp_page;
+use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
+use celldb_sql_types::SqlResult;
+use fixedbitset::FixedBitSet;
+use tokio::time::sleep;
+
+use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, Trunk};
+use super::{PageStore, Snapshot, Version};
+use crate::interrupt::Interrupt;
+use crate::run_coroutine;
+use crate::scheduler::Tenant;
+
+/// Fewer freed pages (4 MiB) are left for SQLite to use again.
+const MIN_FREED_PAGE_COUNT: u32 = 1024;
+/// Also spares a table that is emptied and filled again at once.
+const PASS_DELAY: Duration = Duration::from_secs(5);
+/// Together, these reclaim 200 MiB a second.
+const PAGES_PER_COMMIT: usize = 512;
+const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Reclaimer {
+    free_page_count: Cell<u32>,
+    /// The pages at the front of the free list that were freed in this epoch, and are not zeroed.
+    freed_page_count: Cell<u32>,
+    is_running: Cell<bool>,
+    /// The pages that were written since the snapshot of the pass. `None` ends the pass.
+    written_pages: RefCell<Option<FixedBitSet>>,
+}
+
+impl Reclaimer {
+    pub fn record_loaded_first_page(&self, page: &Page) {
+        self.free_page_count.set(AllocationState::decode(page).free.page_count);
+    }
+
+    pub fn record_written_page(&self, page_number: PageNumber, page: &Page) {
+        if let Some(pages) = &mut *self.written_pages.borrow_mut() {
+            pages.grow_and_insert(page_number as usize);
+        }
+        if page_number == FIRST_PAGE_NUMBER {
+            let AllocationState { free, reserved, .. } = AllocationState::decode(page);
+            let older_count =
+                self.free_page_count.replace(free.page_count) - self.freed_page_count.get();
+            self.freed_page_count.set(free.page_count.saturating_sub(older_count));
+            if reserved.first_trunk.is_some() {
+                self.written_pages.take();
+            }
+        }
+    }
+
+    fn is_due(&self) -> bool {
+        self.freed_page_count.get() >= MIN_FREED_PAGE_COUNT
+    }
+}
+
+impl PageStore {
+    pub fn start_due_reclamation(self: &Rc<Self>, tenant: &Rc<Tenant>) {
+        if !self.reclaimer.is_due() || self.reclaimer.is_running.replace(true) {
+            return;
+        }
+        let (store, interrupt) = (self.clone(), Interrupt::new(tenant.clone()));
+        tokio::task::spawn_local(run_coroutine(move || {
+            // After an error, such as a full disk, the next commit starts another pass.
+            while store.reclaimer.is_due() && store.run_reclamation_pass(&interrupt).is_ok() {}
+            store.reclaimer.written_pages.take();
+            store.reclaimer.is_running.set(false);
+        }));
+    }
+
+    fn run_reclamation_pass(self: &Rc<Self>, interrupt: &Interrupt) -> SqlResult<()> {
+        let Reclaimer { freed_page_count, written_pages, .. } = &self.reclaimer;
+        interrupt.wait(sleep(PASS_DELAY))?;
+        written_pages.replace(Some(FixedBitSet::new()));
+        let (snapshot_lsn, page_count) = (self.get_head().lsn, freed_page_count.get());
+        let Some(leaves) = self.open_snapshot().list_free_leaves(page_count, interrupt)? else {
+            return Ok(());
+        };
+        let mut leaves = leaves.into_ones().peekable();
+        while leaves.peek().is_some() {
+            interrupt.wait(sleep(COMMIT_INTERVAL))?;
+            interrupt.wait(self.log.wait_for_capacity())??;
+
+            // Nothing below yields.
+            interrupt.check_cancellation()?;
+            let Some(written_pages) = &*written_pages.borrow() else { return Ok(()) };
+            if self.commit_lock.allows_commit(interrupt)
+                && self.get_oldest_snapshot_lsn().is_none_or(|lsn| lsn >= snapshot_lsn)
+            {
+                let batch = leaves.by_ref().take(PAGES_PER_COMMIT);
+                let batch = batch.filter(|page_number| !written_pages.contains(*page_number));
+                self.commit_zero_pages(
+                    batch.map(|page_number| page_number as PageNumber).collect(),
+                )?;
+            }
+        }
+        freed_page_count.update(|count| count.saturating_sub(page_count));
+        Ok(())
+    }
+
+    /// The pages bypass the cache. The head moves, because a delta against their old content is void.
+    fn commit_zero_pages(&self, page_numbers: Vec<PageNumber>) -> SqlResult<()> {
+        let mut encoder = CommitEncoder::new(self.database, self.get_head().page_count);
+        for &page_number in &page_numbers {
+            let mut page = [0; PAGE_SIZE];
+            stamp_page(&mut page, self.database, page_number, self.log.get_next_lsn());
+            encoder.add_page(page_number, None, &page);
+        }
+        let lsn = self.log.append(encoder.finish())?;
+        self.discard_pages(&page_numbers, lsn);
+        self.head.update(|head| Version { lsn, ..head });
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    /// Returns the leaves among the first `page_count` pages of the free list, or `None` while any
+    /// page is reserved.
+    fn list_free_leaves(
+        &self,
+        page_count: u32,
+        interrupt: &Interrupt,
+    ) -> SqlResult<Option<FixedBitSet>> {
+        let state = AllocationState::decode(&*self.read_first_page(interrupt)?);
+        if state.reserved.first_trunk.is_some() {
+            return Ok(None);
+        }
+        let mut leaves = FixedBitSet::with_capacity(state.end_page_number as usize);
+        let (mut next_trunk, mut listed_count) = (state.free.first_trunk, 0);
+        while let Some(page_number) = next_trunk.filter(|_| listed_count < page_count as usize) {
+            interrupt.check()?;
+            let trunk = Trunk::decode(&*self.read_page(page_number, interrupt)?);
+            (next_trunk, listed_count) = (trunk.next_trunk, listed_count + 1 + trunk.leaves.len());
+            leaves.extend(trunk.leaves.into_iter().map(|leaf| leaf as usize));
+        }
+        Ok(Some(leaves))
+    }
+}
