@@ -129,6 +129,10 @@ impl DiskFile for WaitingFile {
         self.file.enable_direct_io();
     }
 
+    fn get_read_alignment(&self) -> usize {
+        self.file.get_read_alignment()
+    }
+
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
         self.file.get_descriptor()
     }

@@ -5,6 +5,8 @@ mod pool;
 mod queue;
 mod ring;
 mod runner;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::{Arc, mpsc as std_mpsc};
@@ -16,6 +18,7 @@ use celldb_storage::{
 use tokio::sync::mpsc;
 
 use self::notifier::Notifier;
+use self::ring::Ring;
 use self::runner::{EventBatch, Runner};
 
 /// With this many ticks unprocessed, the page service gets no more records until it catches up.
@@ -40,8 +43,12 @@ impl PageThread {
         let notifier = Notifier::new()?;
         let thread_notifier = notifier.clone();
         std::thread::Builder::new().name("pages".to_owned()).spawn(move || {
+            let ring = Ring::open(&thread_notifier).inspect_err(
+                |error| tracing::info!(%error, "io_uring is unavailable; using threads"),
+            );
             let result = PageService::open(disk, options).and_then(|service| {
-                Runner::new(service, thread_notifier).run_commands(&command_batches, &event_sender)
+                Runner::new(service, ring.ok(), thread_notifier)
+                    .run_commands(&command_batches, &event_sender)
             });
             if let Err(error) = result {
                 event_sender.send(Err(error)).ok();

@@ -39,14 +39,11 @@ pub(super) struct Runner {
 }
 
 impl Runner {
-    pub fn new(service: PageService, notifier: Notifier) -> Self {
-        let ring = Ring::open(&notifier).inspect_err(
-            |error| tracing::info!(%error, "io_uring is unavailable, so threads read the pages"),
-        );
+    pub fn new(service: PageService, ring: Option<Ring>, notifier: Notifier) -> Self {
         Self {
             service,
             queue: CommandQueue::default(),
-            ring: ring.ok(),
+            ring,
             pool: ThreadPool::new(notifier.clone()),
             notifier,
             batch: EventBatch::default(),

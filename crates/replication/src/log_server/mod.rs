@@ -132,7 +132,7 @@ impl LogServer {
         self.is_heartbeat_due |= self.peers.witness.remove_owner(peer);
     }
 
-    /// Handles an event of the page service. The caller handles `RunCheckpoint` itself.
+    /// Handles an event of the page service.
     pub fn handle_page_event(&mut self, event: PageEvent) -> Result<(), LogServerError> {
         let outbox = &mut self.environment.outbox;
         match event {
@@ -146,7 +146,6 @@ impl LogServer {
             PageEvent::Send { to, message } => {
                 outbox.send_transfer(to, TransferMessage::PageService(message))
             }
-            PageEvent::RunCheckpoint(_) => unreachable!("the caller runs checkpoint jobs"),
         }
         Ok(())
     }

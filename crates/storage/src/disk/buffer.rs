@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::BLOCK_SIZE;
 
-/// A buffer whose address and length are multiples of 4 KiB.
+/// A buffer whose address and length are multiples of an alignment, 4 KiB by default.
 pub struct AlignedBuffer {
     allocation: Vec<u8>,
     start: usize,
@@ -15,9 +15,14 @@ pub struct AlignedBuffer {
 impl AlignedBuffer {
     /// Returns at least `length` zero bytes.
     pub fn new(length: usize) -> AlignedBuffer {
-        let length = length.next_multiple_of(BLOCK_SIZE);
-        let mut allocation = vec![0; length + BLOCK_SIZE];
-        let start = allocation.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
+        AlignedBuffer::with_alignment(length, BLOCK_SIZE)
+    }
+
+    /// Like [`Self::new`]. `alignment` is a power of two.
+    pub fn with_alignment(length: usize, alignment: usize) -> AlignedBuffer {
+        let length = length.next_multiple_of(alignment);
+        let mut allocation = vec![0; length + alignment];
+        let start = allocation.as_ptr().addr().wrapping_neg() % alignment;
         allocation.truncate(start + length);
         AlignedBuffer { allocation, start }
     }

@@ -122,7 +122,20 @@ impl DiskFile for File {
 
     #[cfg(target_os = "linux")]
     fn enable_direct_io(&self) {
-        let _ = rustix::fs::fcntl_setfl(self, rustix::fs::OFlags::DIRECT);
+        if self.get_read_alignment() <= super::BLOCK_SIZE {
+            let _ = rustix::fs::fcntl_setfl(self, rustix::fs::OFlags::DIRECT);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn get_read_alignment(&self) -> usize {
+        use rustix::fs::{AtFlags, StatxFlags, statx};
+
+        // Both fields are 0 before Linux 6.1, and without direct I/O.
+        let status = statx(self, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok();
+        (status.map(|status| status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize))
+            .filter(|alignment| alignment.is_power_of_two())
+            .unwrap_or(super::BLOCK_SIZE)
     }
 
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -78,6 +78,11 @@ pub trait DiskFile: Send + Sync {
     /// and write must use an [`AlignedBuffer`], at an offset that is a multiple of 4 KiB.
     fn enable_direct_io(&self) {}
 
+    /// Returns a power of two that suffices as the alignment of direct reads, instead of 4 KiB.
+    fn get_read_alignment(&self) -> usize {
+        BLOCK_SIZE
+    }
+
     /// Returns the descriptor for asynchronous I/O, if this is a real file.
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
         None

@@ -105,8 +105,6 @@ pub enum PageCommand {
 
 #[derive(Debug)]
 pub enum PageEvent {
-    /// Never occurs: checkpoints are jobs.
-    RunCheckpoint(std::convert::Infallible),
     /// Follows every `AddGroup` and `StartCopy`, and every change of the values.
     Progress {
         group: GroupId,

@@ -66,6 +66,7 @@ impl GroupPages {
         id: GroupId,
     ) -> Result<SharedGroup, StorageError> {
         let (manifest, files, manifest_writer) = load_group_files(disk, id)?;
+        context.device.read_alignment.set(files.tables.get_read_alignment());
         let store = Store::open(&manifest.store, files)?;
         let state = GroupState::clone(&store.state);
         Ok(Rc::new_cyclic(|shared| {

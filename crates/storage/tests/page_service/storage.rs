@@ -99,8 +99,10 @@ fn merge_does_not_revive_version_below_damaged_table() {
             file.write_zeros(offset - offset % PAGE_SIZE, PAGE_SIZE).unwrap();
         }
         let mut replica = Replica::open(0, &replica.disk).unwrap();
-        change_pages(&mut replica, &mut history, 5, 500);
-        assert_eq!(replica.verify_pages(&history), if is_table_lost { 3 } else { 1 });
+        for commit_count in [0, 500] {
+            change_pages(&mut replica, &mut history, 5, commit_count);
+            assert_eq!(replica.verify_pages(&history), if is_table_lost { 3 } else { 1 });
+        }
 
         let mut peer = Replica::from_history(1, &history);
         (0..10).for_each(|_| _ = exchange_messages(&mut replica, &mut peer).unwrap());

@@ -3,7 +3,7 @@
 mod job;
 mod queue;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -77,6 +77,8 @@ struct CauseState {
 
 pub struct Device {
     causes: [CauseState; CAUSES.len()],
+    /// That of all files, which are in one directory.
+    pub read_alignment: Cell<usize>,
     jobs: RefCell<Vec<PageJob>>,
 }
 
@@ -93,7 +95,7 @@ impl Device {
                 )
             }),
         });
-        Device { causes, jobs: RefCell::default() }
+        Device { causes, read_alignment: BLOCK_SIZE.into(), jobs: RefCell::default() }
     }
 
     pub fn take_jobs(&self) -> Vec<PageJob> {
@@ -140,10 +142,11 @@ impl Device {
         range: Range<u64>,
         requester: Requester,
     ) -> Result<Bytes, ReadError> {
-        let offset = range.start - range.start % BLOCK_SIZE as u64;
+        let alignment = self.read_alignment.get();
+        let offset = range.start - range.start % alignment as u64;
         let length = (range.end - offset) as usize;
         let _permit = self.acquire_permit(requester, length).await?;
-        let buffer = AlignedBuffer::new(length);
+        let buffer = AlignedBuffer::with_alignment(length, alignment);
         match self.run_transfer(file, Direction::Read, offset, buffer, requester.cause).await {
             Ok(buffer) => Ok(buffer.into_bytes().slice((range.start - offset) as usize..length)),
             Err(error) => Err(ReadError::Io(error.into())),
@@ -157,6 +160,9 @@ impl Device {
         ranges: &[Range<u64>],
         requester: Requester,
     ) -> Vec<Result<Bytes, ReadError>> {
+        if let [range] = ranges {
+            return vec![self.read_range(file, range.clone(), requester).await];
+        }
         let spans = coalesce_ranges(ranges);
         let reads = spans.iter().map(|span| self.read_range(file, span.clone(), requester));
         let results = join_all(reads).await;

@@ -61,6 +61,7 @@ impl IndexCache {
         if let Some(index) = self.get_index(table) {
             return Ok(Some(index));
         }
+        metrics::counter!("celldb_log_index_misses_total").increment(1);
         let mut result = Ok(None);
         for range in table.list_index_ranges() {
             match device.read_range(file, range, requester).await {
