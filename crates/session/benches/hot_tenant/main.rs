@@ -1,10 +1,11 @@
 //! Measures the CPU time that one database's sale takes on its owner's event loop, without sockets.
 //!
-//! `cargo bench -p celldb-session -- [cached] [reader] [cold]`
+//! `cargo bench -p celldb-session -- [cached] [reader] [cold] [small-cache]`
 //!
-//! Time is virtual. A client's round trip, a quorum round, a page fetch and a batch of the reader
-//! each end at the next millisecond, whatever else the machine runs.
+//! Time is virtual, so transactions overlap as they do in a cell, whatever else the machine runs. The
+//! rate is that of an infinitely fast CPU, limited only by the pool and by waits.
 
+mod delayed_log;
 mod workload;
 
 use std::cell::RefCell;
@@ -30,7 +31,9 @@ use rand::rngs::StdRng;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::{LocalSet, spawn_local};
+use tokio::time::Instant;
 
+use delayed_log::DelayedLog;
 use workload::{Workload, encode_preparation};
 
 #[global_allocator]
@@ -39,12 +42,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const DATABASE: DatabaseId = DatabaseId(1);
 const LINK: LinkId =
     LinkId { gateway: NodeId(1), gateway_boot: BootId(1), compute: NodeId(2), generation: 1 };
-const SESSION_COUNT: usize = 500;
 const REQUEST_COUNT: usize = 100_000;
-const REQUESTS_PER_STEP: usize = 30;
 
 struct Scenario {
     name: &'static str,
+    /// A request that finds no idle session is dropped.
+    requests_per_millisecond: usize,
+    session_count: usize,
+    /// For a client, and for a quorum round.
+    round_trip: Duration,
+    fetch_time: Duration,
     loaded_payment_count: u64,
     page_cache_bytes: usize,
     has_reader: bool,
@@ -52,14 +59,28 @@ struct Scenario {
 
 const CACHED: Scenario = Scenario {
     name: "cached",
+    requests_per_millisecond: 30,
+    session_count: 500,
+    round_trip: Duration::from_millis(1),
+    fetch_time: Duration::ZERO,
     loaded_payment_count: 2000,
     page_cache_bytes: 1 << 30,
     has_reader: false,
 };
-const SCENARIOS: [Scenario; 3] = [
+const COLD: Scenario = Scenario {
+    name: "cold",
+    session_count: 300,
+    round_trip: Duration::from_millis(5),
+    fetch_time: Duration::from_millis(8),
+    loaded_payment_count: 500_000,
+    page_cache_bytes: 8 << 20,
+    ..CACHED
+};
+const SCENARIOS: [Scenario; 4] = [
     CACHED,
     Scenario { name: "reader", has_reader: true, ..CACHED },
-    Scenario { name: "cold", loaded_payment_count: 300_000, page_cache_bytes: 24 << 20, ..CACHED },
+    COLD,
+    Scenario { name: "small-cache", page_cache_bytes: 2 << 20, ..COLD },
 ];
 
 struct Directory(Database);
@@ -91,11 +112,11 @@ impl EventSource for Inbox {
 }
 
 #[derive(Default)]
-struct Outbox(RefCell<Vec<SessionMessage>>);
+struct Outbox(RefCell<VecDeque<(Instant, SessionMessage)>>);
 
 impl MessageSender for Outbox {
     fn send(&self, _: NodeId, message: &SessionMessage) {
-        self.0.borrow_mut().push(message.clone());
+        self.0.borrow_mut().push_back((Instant::now(), message.clone()));
     }
 
     fn get_queued_bytes(&self, _: NodeId) -> usize {
@@ -134,6 +155,7 @@ struct Gateway {
     events: UnboundedSender<Event<SessionMessage>>,
     replies: Rc<Outbox>,
     log: Rc<MemoryLog>,
+    round_trip: Duration,
     sent_count: u64,
     /// The remaining round trips of each session.
     scripts: Vec<std::vec::IntoIter<Bytes>>,
@@ -168,15 +190,16 @@ impl Gateway {
     /// Runs the server for a virtual millisecond, and returns its CPU time.
     async fn advance_time(&mut self) -> Duration {
         let start_time = read_thread_time();
-        self.log.set_fetches_paused(false);
-        tokio::task::yield_now().await;
-        self.log.set_fetches_paused(true);
         tokio::time::sleep(Duration::from_millis(1)).await;
         let cpu_time = read_thread_time() - start_time;
         self.reader.iter().for_each(ReaderThread::wait_until_idle);
         self.log.set_commits_paused(false);
         self.log.set_commits_paused(true);
-        for message in self.replies.0.take() {
+        let (replies, last_send_time) =
+            (Rc::clone(&self.replies), Instant::now() - self.round_trip);
+        while let Some((_, message)) =
+            replies.0.borrow_mut().pop_front_if(|(time, _)| *time <= last_send_time)
+        {
             let SessionMessage::ToGateway(Envelope { body: ToGateway::Reply(id, reply), .. }) =
                 message
             else {
@@ -211,7 +234,9 @@ async fn run_scenario(scenario: &Scenario) {
     let options =
         EngineOptions { page_cache_bytes: scenario.page_cache_bytes, ..EngineOptions::default() };
     let engine = Engine::new(options.clone());
-    let database = engine.open_database(DATABASE, log.clone());
+    let Scenario { round_trip, fetch_time, .. } = *scenario;
+    let delayed_log = DelayedLog { log: log.clone(), round_time: round_trip, fetch_time };
+    let database = engine.open_database(DATABASE, Rc::new(delayed_log));
     // This gateway sends no pings.
     let settings = CellSettings { failure_timeout_ms: 600_000, ..CellSettings::default() };
     let server = SessionServer::new(Rc::new(Directory(database.clone())), &settings);
@@ -222,20 +247,22 @@ async fn run_scenario(scenario: &Scenario) {
     });
     let ((events, inbox), replies) = (mpsc::unbounded_channel(), Rc::<Outbox>::default());
     let (sent_count, scripts, idle_sessions) = Default::default();
-    let mut gateway = Gateway { reader, events, replies, log, sent_count, scripts, idle_sessions };
+    let mut gateway =
+        Gateway { reader, events, replies, log, round_trip, sent_count, scripts, idle_sessions };
     let outbox = Rc::clone(&gateway.replies);
     spawn_local(async move { server.serve(outbox, Inbox(inbox)).await });
 
     let mut workload = Workload::new(StdRng::seed_from_u64(1), scenario.loaded_payment_count);
     gateway.open_session(vec![workload.encode_setup(), encode_preparation()]);
     gateway.wait_until_idle().await;
-    (1..SESSION_COUNT).for_each(|_| gateway.open_session(vec![encode_preparation()]));
+    (1..scenario.session_count).for_each(|_| gateway.open_session(vec![encode_preparation()]));
     gateway.wait_until_idle().await;
 
     let (engine_before, log_before) = (engine.get_statistics(), gateway.log.get_statistics());
+    let start_time = Instant::now();
     let (mut cpu_time, mut request_count) = (Duration::ZERO, 0);
     while request_count < REQUEST_COUNT {
-        for _ in 0..REQUESTS_PER_STEP {
+        for _ in 0..scenario.requests_per_millisecond {
             let Some(session) = gateway.idle_sessions.pop_front() else { break };
             gateway.scripts[session] = workload.generate_request().into_iter();
             gateway.continue_script(session);
@@ -246,8 +273,9 @@ async fn run_scenario(scenario: &Scenario) {
     gateway.wait_until_idle().await;
     let (engine_after, log_after) = (engine.get_statistics(), gateway.log.get_statistics());
     println!(
-        "{}: {:.1} µs and {:.2} fetches per request, {:.2} rebases per payment",
+        "{}: {:.0} requests/s, {:.1} µs and {:.2} fetches per request, {:.2} rebases per payment",
         scenario.name,
+        request_count as f64 / start_time.elapsed().as_secs_f64(),
         cpu_time.as_secs_f64() * 1e6 / request_count as f64,
         (log_after.fetch_count - log_before.fetch_count) as f64 / request_count as f64,
         (engine_after.replay_count - engine_before.replay_count) as f64
