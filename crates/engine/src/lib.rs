@@ -20,6 +20,7 @@ mod interrupt;
 mod locks;
 mod log;
 mod memory;
+mod page_pins;
 mod pages;
 mod pool;
 mod preemption;

@@ -161,6 +161,7 @@ impl ConnectionPool {
     /// Rolls back and pools `connection`. It never blocks.
     pub fn release_connection(&self, connection: Box<Connection>) {
         self.active_count.update(|count| count - 1);
+        connection.get_view().release_pins();
         if connection.roll_back().is_ok() && connection.schema.is_some() {
             connection.sql.reset_transaction_state();
             let mut idle = self.idle.borrow_mut();

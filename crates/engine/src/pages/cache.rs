@@ -14,6 +14,7 @@ use celldb_protocol::{PAGE_SIZE, PageNumber};
 use super::PageStore;
 use super::ghost_table::GhostTable;
 use super::store::MAX_INITIAL_PAGE_COUNT;
+use crate::page_pins::PinTable;
 
 /// Bounds the pause of one insertion. The cache exceeds its capacity until later insertions have
 /// moved past a longer run of pinned or recently used pages.
@@ -54,6 +55,7 @@ pub(crate) struct PageCache {
     /// The number of pages that have been added, which serves as a clock.
     admission_count: Cell<u32>,
     pub(super) store_count: Cell<usize>,
+    pub(super) pins: Rc<RefCell<PinTable>>,
     /// The SQLite pages that the first fetch of the next database includes.
     pub(super) initial_page_count: Cell<u32>,
     pub(super) hit_counter: metrics::Counter,
@@ -72,6 +74,7 @@ impl PageCache {
             ghosts: GhostTable::new(capacity_bytes / PAGE_SIZE),
             admission_count: Cell::new(0),
             store_count: Cell::new(0),
+            pins: Rc::new(PinTable::new(capacity_bytes / PAGE_SIZE).into()),
             initial_page_count: Cell::new(MAX_INITIAL_PAGE_COUNT),
             hit_counter: metrics::counter!("celldb_compute_page_hits_total"),
             miss_counter: metrics::counter!("celldb_compute_page_misses_total"),
@@ -140,7 +143,10 @@ impl PageCache {
         };
         // Half of the cache is divided equally, so one database cannot evict all of another.
         let reserved_bytes = self.capacity_bytes / 2 / self.store_count.get();
-        if !store.try_evict(page_number, reserved_bytes, is_on_probation) {
+        if self.pins.borrow().is_pinned(store.database, page_number) {
+            let queue = if is_on_probation { probation } else { main };
+            queue.push_back((Rc::downgrade(&store), page_number));
+        } else if !store.try_evict(page_number, reserved_bytes, is_on_probation) {
             main.push_back((Rc::downgrade(&store), page_number));
         } else if is_on_probation {
             self.ghosts.insert(store.database, page_number);

@@ -7,6 +7,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 
 use super::{PageMap, PageStore, Version};
 use crate::interrupt::Interrupt;
+use crate::page_pins::PagePins;
 
 /// When old versions exceed their limit, a snapshot expires if it holds more than this part of it.
 const EXPIRY_DIVISOR: usize = 64;
@@ -49,6 +50,14 @@ impl Snapshot {
             .find_preserved_page(page_number)?
             .or_else(|| self.store.get_cached_page(page_number))
             .inspect(|_| self.store.cache.hit_counter.increment(1)))
+    }
+
+    /// Adds the page to `pins`, unless the database is cached.
+    pub fn pin_page(&self, page_number: PageNumber, pins: &mut Option<PagePins>) {
+        if self.store.is_cold() {
+            let create_pins = || PagePins::new(self.store.cache.pins.clone(), self.store.database);
+            pins.get_or_insert_with(create_pins).pin_page(page_number);
+        }
     }
 
     /// Returns how many pages one fetch may request early, without evicting those of another.

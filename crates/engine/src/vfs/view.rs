@@ -12,6 +12,7 @@ use super::read_ahead::ReadAhead;
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 use crate::memory::{MemoryBudget, MemoryCharge};
+use crate::page_pins::PagePins;
 use crate::pages::{
     CLAIMED_PAGE_COUNT, HEADER_PAGE_COUNT, Overlay, PrivateAllocator, ReservedPage, Snapshot,
     copy_page, create_size_limit_error,
@@ -38,6 +39,8 @@ pub(crate) struct View {
     /// Present in a pinned transaction.
     allocator: RefCell<Option<Box<PrivateAllocator>>>,
     page_charge: RefCell<Option<MemoryCharge>>,
+    /// Outlives the snapshots of a transaction.
+    pins: RefCell<Option<PagePins>>,
     read_ahead: ReadAhead,
     read_count: Cell<u32>,
     pub(super) temporary_bytes: Cell<u64>,
@@ -53,6 +56,7 @@ impl View {
             overlay: RefCell::default(),
             allocator: RefCell::default(),
             page_charge: RefCell::default(),
+            pins: RefCell::default(),
             read_ahead: ReadAhead::default(),
             read_count: Cell::new(0),
             temporary_bytes: Cell::new(0),
@@ -117,6 +121,10 @@ impl View {
     /// Counts the written pages against `budget`, until [`release_page_charge`](Self::release_page_charge).
     pub fn charge_pages_to(&self, budget: &Rc<MemoryBudget>) {
         self.page_charge.replace(Some(MemoryCharge::new(budget)));
+    }
+
+    pub fn release_pins(&self) {
+        self.pins.take();
     }
 
     pub fn release_page_charge(&self) {
@@ -226,6 +234,7 @@ impl View {
                     snapshot.fetch_page(page_number, interrupt)?
                 }
             };
+            snapshot.pin_page(page_number, &mut self.pins.borrow_mut());
             if let Some(window) = self.read_ahead.record_read(page_number, &page) {
                 snapshot.start_fetch(window);
             }

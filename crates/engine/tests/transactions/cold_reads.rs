@@ -146,3 +146,21 @@ fn caches_small_databases_in_a_fraction_of_their_pages() {
         assert!(engine.get_statistics().page_cache_bytes <= page_cache_bytes);
     });
 }
+
+#[test]
+fn commits_overtaken_transaction_without_fetching_its_pages_again() {
+    let options = EngineOptions { page_cache_bytes: 256 << 10, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        let fixture = create_entries(&fixture, "CREATE INDEX ON entries (note)");
+        let [client] = fixture.begin("BEGIN");
+        client.run_all("INSERT INTO entries (account, key, note) VALUES (50, '5', 'note 2')");
+        fixture.connect().run_all(
+            "SELECT count(DISTINCT account) FROM entries WHERE key > 'a';
+             SELECT count(DISTINCT account) FROM entries WHERE note > 'note 3';
+             INSERT INTO entries (account, key, note) VALUES (999, 'zz', 'zz')",
+        );
+        let fetch_count = fixture.log.get_statistics().fetch_count;
+        client.run_all("COMMIT");
+        assert_eq!(fixture.log.get_statistics().fetch_count, fetch_count);
+    });
+}
