@@ -50,6 +50,9 @@ struct Arguments {
     /// How many of the three replicas serve fetches.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     sources: u8,
+    /// Empty the third replica after the warm-up, and measure until it has copied all pages.
+    #[arg(long)]
+    copy: bool,
     #[arg(long, default_value_t = 40)]
     warm_up_seconds: u32,
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
@@ -173,7 +176,8 @@ impl Benchmark {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let Arguments { warm_up_seconds, seconds, .. } = arguments;
+    let Arguments { warm_up_seconds, seconds, copy, sources, .. } = arguments;
+    ensure!(!copy || sources < 3, "--copy needs --sources 1 or 2");
     let metrics = PrometheusBuilder::new().install_recorder()?;
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let options = PageOptions::from_limits(arguments.memory_mib << 20, 16 << 30);
@@ -192,7 +196,10 @@ fn main() -> anyhow::Result<()> {
     benchmark.latencies.clear();
     let initial_counters = usage::read_counters(directory.path(), &metrics)?;
     let mut stored_bytes = Vec::new();
-    for _ in 0..seconds {
+    if copy {
+        benchmark.replicas.replace_last_replica();
+    }
+    while stored_bytes.len() < seconds as usize && (!copy || benchmark.replicas.is_copying()) {
         benchmark.run_one_second()?;
         stored_bytes.push(usage::count_allocated_bytes(directory.path())? as f64);
     }
@@ -209,10 +216,10 @@ fn main() -> anyhow::Result<()> {
     let page_count: usize = benchmark.workload.databases.iter().map(Vec::len).sum();
     let ratios = stored_bytes.iter().map(|bytes| bytes / (page_count * PAGE_SIZE) as f64);
     let (mean, peak) =
-        (ratios.clone().sum::<f64>() / f64::from(seconds), ratios.fold(0.0, f64::max));
+        (ratios.clone().sum::<f64>() / stored_bytes.len() as f64, ratios.fold(0.0, f64::max));
     println!("stored bytes per database byte: mean {mean:.2}, peak {peak:.2}");
     let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
     println!("served {served_count} of {} requests, p50 {p50:.1?}, p99 {p99:.1?}", latencies.len());
-    println!("loaded {page_count} pages in {load_time:.1?}");
+    println!("loaded {page_count} pages in {load_time:.1?}, measured for {} s", stored_bytes.len());
     Ok(())
 }

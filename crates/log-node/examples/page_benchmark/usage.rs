@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 const SECTOR_BYTES: u64 = 512;
 
 /// Returns counters of the device of `directory`, the CPU time of all other threads, and the
-/// operations by cause.
+/// metrics of the page store.
 pub fn read_counters(
     directory: &Path,
     metrics: &PrometheusHandle,
@@ -36,12 +36,11 @@ pub fn read_counters(
         ),
     ];
     let text = metrics.render();
-    let causes = text.lines().filter_map(|line| {
-        let (labels, value) =
-            line.strip_prefix("celldb_log_page_operations_total")?.split_once(' ')?;
-        Some((labels, value.parse().ok()?))
+    let samples = text.lines().filter_map(|line| {
+        let (name, value) = line.strip_prefix("celldb_log_page_")?.split_once(' ')?;
+        Some((name, value.parse().ok()?))
     });
-    Ok(causes.chain(totals).map(|(name, value)| (name.to_owned(), value)).collect())
+    Ok(samples.chain(totals).map(|(name, value)| (name.to_owned(), value)).collect())
 }
 
 pub fn count_allocated_bytes(path: &Path) -> std::io::Result<u64> {
