@@ -11,11 +11,14 @@ use super::buffer::Changes;
 use super::change::PageKey;
 use super::device::Cause;
 use super::group::{GroupPages, SharedGroup};
+use super::state::Catalog;
 use super::store::{EncodedTable, MAX_RECORD_COUNT, Table, TableBuilder};
 
 const MAX_FLUSH_COUNT: usize = 2;
 /// Compression limits a bulk load or a copy, so one flush uses several threads.
 const CONCURRENT_TABLE_COUNT: usize = 4;
+/// More changes are sorted and deallocated in jobs.
+const MAX_INLINE_CHANGE_COUNT: usize = 2048;
 
 impl PageService {
     /// Returns whether changes arrive faster than they are written. The caller should then pass on
@@ -66,18 +69,20 @@ impl GroupPages {
                 write_table(&group, Cause::Flush, move || encode_table(&changes, &keys, max_lsn))
                     .await
             };
-            let mut keys = Vec::from_iter(changes.keys().copied());
-            keys.retain(|key| state.catalog.has_page(*key));
-            keys.sort_unstable();
-            let chunks = stream::iter(split_keys(&keys, &changes, context.options.table_bytes));
+            let is_long = changes.len() > MAX_INLINE_CHANGE_COUNT;
+            let plan_tables = {
+                let (changes, state, table_bytes) =
+                    (changes.clone(), state.clone(), context.options.table_bytes);
+                move || split_keys(&changes, &state.catalog, table_bytes)
+            };
+            let chunks = stream::iter(context.device.run_computation(is_long, plan_tables).await?);
             let results: Vec<_> =
                 chunks.map(write_chunk).buffered(CONCURRENT_TABLE_COUNT).collect().await;
             let tables =
                 results.into_iter().filter_map(Result::transpose).collect::<io::Result<_>>()?;
-            let mut group = group.borrow_mut();
-            group.store.add_run(tables, state);
-            group.buffer.finish_flush();
-            Ok(())
+            group.borrow_mut().store.add_run(tables, state);
+            group.borrow_mut().buffer.finish_flush();
+            context.device.run_computation(is_long, || drop(changes)).await
         }
     }
 }
@@ -99,8 +104,10 @@ pub async fn write_table(
     Ok(Some(table))
 }
 
-/// Splits `keys` into the keys of tables of about `table_bytes`.
-fn split_keys(keys: &[PageKey], changes: &Changes, table_bytes: u64) -> Vec<Vec<PageKey>> {
+/// Returns the ascending keys of the changed pages that exist, in tables of about `table_bytes`.
+fn split_keys(changes: &Changes, catalog: &Catalog, table_bytes: u64) -> Vec<Vec<PageKey>> {
+    let mut keys = Vec::from_iter(changes.keys().copied().filter(|key| catalog.has_page(*key)));
+    keys.sort_unstable();
     let mut byte_count = 0;
     let chunks = keys.split_inclusive(|key| {
         byte_count += changes[key].get_memory_bytes().min(PAGE_SIZE / 2) as u64;

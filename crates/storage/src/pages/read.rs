@@ -79,11 +79,8 @@ pub async fn read_changed_pages(
         tolerate_damage(locator.load_missing_indexes(&context.device, &files, requester).await)?;
     };
     tolerate_damage(plan.batch.read_records(&context.device, &files, requester).await)?;
-    let plan = if plan.batch.get_record_count() > MAX_INLINE_RECORD_COUNT {
-        context.device.run_blocking(|| Ok(plan.decode_records())).await.ok()?
-    } else {
-        plan.decode_records()
-    };
+    let is_long = plan.batch.get_record_count() > MAX_INLINE_RECORD_COUNT;
+    let plan = context.device.run_computation(is_long, || plan.decode_records()).await.ok()?;
     group.borrow_mut().finish_read(plan, requester.cause)
 }
 

@@ -59,6 +59,19 @@ fn applies_records_while_disk_stalls_and_reports_backlog() {
 }
 
 #[test]
+fn holds_records_while_buffers_are_far_above_their_memory() {
+    let mut history = build_one_database(17_000);
+    let mut replica = Replica::open(0, &SimulatedDisk::new()).unwrap();
+    replica.apply(&history, usize::MAX).unwrap();
+    history.add_commit(DATABASE, 17_000, &[0]);
+    replica.apply(&history, usize::MAX).unwrap();
+    assert!(replica.progress.applied_lsn < history.get_last_lsn());
+    replica.wait_for_checkpoint();
+    assert_eq!(replica.progress.applied_lsn, history.get_last_lsn());
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
 fn page_that_changes_after_its_fetch_stays_one_read() {
     let mut history = History::with_hexadecimal_pages(DATABASE, 200);
     let mut replica = Replica::from_history(0, &history);

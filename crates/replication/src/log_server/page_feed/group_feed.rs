@@ -165,3 +165,18 @@ impl GroupFeed {
         is_next
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lags_during_backlog_although_all_records_were_passed_on() {
+        let mut feed = GroupFeed::default();
+        feed.handle_progress(PageProgress { applied_lsn: Lsn(5), ..PageProgress::default() });
+        for has_backlog in [false, true, false] {
+            (0..2 * MAX_FEED_DELAY).for_each(|_| feed.tick(Lsn(5), has_backlog));
+            assert_eq!(feed.is_lagging(), has_backlog);
+        }
+    }
+}

@@ -118,6 +118,15 @@ impl Device {
         self.run_job(job, result).await
     }
 
+    /// Runs `function` as a job if it `is_long`, so that it delays no fetch, and otherwise at once.
+    pub async fn run_computation<T: Send + 'static>(
+        &self,
+        is_long: bool,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<T> {
+        if is_long { self.run_blocking(|| Ok(function())).await } else { Ok(function()) }
+    }
+
     /// Writes `bytes` at the aligned `offset`, and pads the last block with zeros.
     pub async fn write_bytes(
         &self,
