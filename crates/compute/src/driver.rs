@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use anyhow::Context;
-use celldb_event_loop::{Phase, Schedule, adapt_to_load};
+use celldb_event_loop::{Phase, Schedule, adapt_to_load, record_fetch};
 use celldb_protocol::GroupId;
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
@@ -175,7 +175,10 @@ impl Driver {
                     self.directory.remove_group(group);
                     self.sessions.drop_group(group);
                 }
-                OwnerEvent::Fetched(id, pages) => self.client.complete_fetch(id, pages),
+                OwnerEvent::Fetched(id, pages) => {
+                    record_fetch();
+                    self.client.complete_fetch(id, pages);
+                }
             }
         }
     }

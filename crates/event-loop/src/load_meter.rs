@@ -20,6 +20,12 @@ pub fn record_request(think_time: Duration) {
     extend_spin();
 }
 
+/// Counts a page fetch of a running request, which wakes the event loop as a request does.
+pub fn record_fetch() {
+    METER.with_borrow_mut(LoadMeter::record_fetch);
+    extend_spin();
+}
+
 /// Ends a measurement interval and returns its load, which decides how the event loop waits until
 /// the next call.
 pub fn adapt_to_load(phase: Phase) -> Load {
@@ -47,12 +53,13 @@ impl ThinkTimer {
 struct LoadMeter {
     started_at: Instant,
     request_count: u32,
+    fetch_count: u32,
     total_think_time: Duration,
 }
 
 impl LoadMeter {
     fn new(started_at: Instant) -> Self {
-        Self { started_at, request_count: 0, total_think_time: Duration::ZERO }
+        Self { started_at, request_count: 0, fetch_count: 0, total_think_time: Duration::ZERO }
     }
 
     fn record_request(&mut self, think_time: Duration) {
@@ -60,12 +67,17 @@ impl LoadMeter {
         self.total_think_time += think_time.min(MAX_THINK_TIME);
     }
 
+    fn record_fetch(&mut self) {
+        self.fetch_count = self.fetch_count.saturating_add(1);
+    }
+
     fn take_load(&mut self, now: Instant) -> Load {
-        let Self { started_at, request_count, total_think_time } =
+        let Self { started_at, request_count, fetch_count, total_think_time } =
             std::mem::replace(self, Self::new(now));
         Load {
-            think_time: total_think_time.checked_div(request_count).unwrap_or(MAX_THINK_TIME),
-            arrival_interval: (now - started_at) / request_count.max(1),
+            // Without a new request, all work is for clients that wait.
+            think_time: total_think_time / request_count.max(1),
+            arrival_interval: (now - started_at) / request_count.saturating_add(fetch_count).max(1),
         }
     }
 }
@@ -83,9 +95,15 @@ mod tests {
             meter.take_load(start_time + millis(100)),
             Load { think_time: millis(10), arrival_interval: millis(25) }
         );
+        meter.record_request(millis(8));
+        meter.record_fetch();
         assert_eq!(
             meter.take_load(start_time + millis(200)),
-            Load { think_time: MAX_THINK_TIME, arrival_interval: millis(100) }
+            Load { think_time: millis(8), arrival_interval: millis(50) }
+        );
+        assert_eq!(
+            meter.take_load(start_time + millis(300)),
+            Load { think_time: Duration::ZERO, arrival_interval: millis(100) }
         );
     }
 }

@@ -9,8 +9,12 @@ use std::time::Duration;
 
 /// The longest interval of quorum rounds and of group commits.
 pub const MAX_BATCH_PERIOD: Duration = Duration::from_millis(2);
-/// A batch period is at most this part of the think time.
-const PERIODS_PER_THINK_TIME: u32 = 2;
+/// The batch periods, each with the shortest think time that permits it. The pool of a single busy
+/// database falls between the two: its transactions hold their locks for several periods.
+const BATCH_PERIODS: [(Duration, Duration); 2] = [
+    (MAX_BATCH_PERIOD, Duration::from_millis(10)),
+    (Duration::from_millis(1), Duration::from_millis(2)),
+];
 pub const POLLS_PER_BATCH: u32 = 4;
 /// A poll that finds nothing wastes a wake-up.
 const MIN_REQUESTS_PER_POLL: u32 = 2;
@@ -21,7 +25,7 @@ pub(crate) const SPIN_TIME: Duration = Duration::from_micros(750);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Load {
     pub think_time: Duration,
-    /// The time between two requests of any sessions.
+    /// The time between two requests or page fetches.
     pub arrival_interval: Duration,
 }
 
@@ -40,9 +44,9 @@ pub(crate) enum WaitMode {
 impl Load {
     /// Returns the interval of rounds or group commits, or `None` if each should start at once.
     pub fn choose_batch_period(&self) -> Option<Duration> {
-        let useful_periods = self.arrival_interval..=self.think_time / PERIODS_PER_THINK_TIME;
-        let periods = [MAX_BATCH_PERIOD, MAX_BATCH_PERIOD / 2];
-        periods.into_iter().find(|period| useful_periods.contains(period))
+        let mut periods = BATCH_PERIODS.into_iter();
+        let (period, _) = periods.find(|(_, min_think_time)| self.think_time >= *min_think_time)?;
+        (period >= self.arrival_interval).then_some(period)
     }
 
     pub(crate) fn choose_wait_mode(&self) -> WaitMode {
@@ -64,10 +68,11 @@ mod tests {
     fn delays_only_frequent_requests_of_clients_that_think() {
         let micros = Duration::from_micros;
         for (description, think_time, arrival_interval, expected_period, expected_mode) in [
-            ("idle", 50_000, 100_000, None, WaitMode::Block),
+            ("idle", 0, 100_000, None, WaitMode::Block),
             ("a few look-ups", 50_000, 5000, None, WaitMode::Block),
             ("light load", 30_000, 1000, Some(2000), WaitMode::Block),
             ("peak load", 30_000, 100, Some(2000), WaitMode::Poll(micros(500))),
+            ("one busy database", 7000, 150, Some(1000), WaitMode::Block),
             ("a nearly exhausted pool", 3000, 50, Some(1000), WaitMode::Poll(micros(250))),
             ("remote closed-loop clients", 1500, 300, None, WaitMode::Block),
             ("one local closed-loop client", 200, 600, None, WaitMode::Spin),
