@@ -90,15 +90,16 @@ fn migration_needs_little_free_space() {
 }
 
 #[test]
-fn replay_mends_page_that_was_torn_before_migration() {
+fn replay_mends_pages_that_were_torn_or_ahead_before_migration() {
     let mut history = History::with_hexadecimal_pages(DATABASE, 3);
     let disk = write_format_1(&history, history.get_last_lsn());
-    history.add_commit(DATABASE, 3, &[0]);
-    let last_sector = &history.get_last_state()[&DATABASE][0][4096 - 512..];
-    disk.open_file(PAGE_FILE).unwrap().write_at(2 * PAGE_SIZE - 512, last_sector).unwrap();
+    history.add_commit(DATABASE, 3, &[0, 1]);
+    // The last sector of page 0, and all of page 1.
+    let newer_bytes = &history.get_last_state()[&DATABASE][..2].concat()[4096 - 512..];
+    disk.open_file(PAGE_FILE).unwrap().write_at(2 * PAGE_SIZE - 512, newer_bytes).unwrap();
     let mut replica = Replica::open(0, &disk).unwrap();
     replica.wait_for_checkpoint();
-    assert_eq!((has_page_file(&disk), replica.verify_pages(&history)), (false, 1));
+    assert_eq!((has_page_file(&disk), replica.verify_pages(&history)), (false, 2));
     replica.verify_replay(&history);
 }
 
