@@ -130,8 +130,13 @@ impl ClientTable {
 
     /// Charges the data of `delivery` to the client's database, until it has been written.
     pub fn charge_reply(&self, id: SessionId, delivery: &mut Delivery) -> SqlResult<()> {
-        if let Delivery::Partial(data) | Delivery::Last(data) = delivery
-            && data.len() > SMALL_INPUT_BYTES
+        let (data, min_length) = match delivery {
+            Delivery::Partial(data) | Delivery::Last(data) => (data, SMALL_INPUT_BYTES),
+            // No window bounds their number.
+            Delivery::Notification(data) => (data, 0),
+            _ => return Ok(()),
+        };
+        if data.len() > min_length
             && let Some(client) = self.clients.get(&id)
             && (data.len() > SMALL_REPLY_BYTES || !client.mailbox.is_empty())
         {

@@ -139,6 +139,7 @@ impl Connection<'_> {
                     is_busy = false;
                     state_memory.resize(self.gateway.get_state_bytes(id))?;
                 }
+                Delivery::Notification(data) => stream.write_output(&data).await?,
                 Delivery::Fatal(error) => return Ok(error),
                 Delivery::Moved => return Box::pin(self.follow_database(stream)).await,
                 Delivery::Cancel => {}

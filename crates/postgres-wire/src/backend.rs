@@ -138,6 +138,14 @@ pub fn write_protocol_negotiation(output: &mut Vec<u8>, extensions: &[String]) {
     });
 }
 
+pub fn write_notification(output: &mut Vec<u8>, process_id: i32, channel: &str, payload: &str) {
+    write_message(output, b'A', |output| {
+        output.extend_from_slice(&process_id.to_be_bytes());
+        write_string(output, channel);
+        write_string(output, payload);
+    });
+}
+
 pub fn write_parameter_status(output: &mut Vec<u8>, name: &str, value: &str) {
     write_message(output, b'S', |output| {
         write_string(output, name);

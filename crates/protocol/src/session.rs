@@ -153,6 +153,8 @@ pub enum ToGateway {
     DatabaseClosed(AttachmentId),
     /// Ends the session with an encoded FATAL ErrorResponse.
     Terminate(AttachmentId, Bytes),
+    /// A NotificationResponse for a session that is between transactions.
+    Notification(AttachmentId, Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -311,7 +313,8 @@ pub struct SessionState {
     /// The results of committed `SET` statements.
     pub settings: Vec<(String, String)>,
     pub statements: BTreeMap<Bytes, SavedStatement>,
-    /// Session-level advisory locks cannot be restored, so a session that has any ends instead.
+    /// Session-level advisory locks, the channels of `LISTEN` and temporary objects cannot be
+    /// restored, so a session that has any ends instead.
     pub has_session_locks: bool,
     pub phase: Phase,
     pub transaction: TransactionState,

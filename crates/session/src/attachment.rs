@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use celldb_engine::{Database, block_on};
 use celldb_event_loop::ThinkTimer;
 use celldb_postgres_wire::backend::encode_fatal_error;
@@ -200,6 +201,11 @@ impl Attachment {
         while !self.is_closed() && self.link.get_queued_bytes() > LINK_BACKLOG_BYTES {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    pub async fn send_notification(&self, message: Bytes) {
+        self.wait_for_link_capacity().await;
+        self.send(ToGateway::Notification(self.id, message));
     }
 
     pub async fn send_reply(&self, mut reply: Reply) -> SqlResult<()> {

@@ -60,10 +60,13 @@ impl OutputGate {
         self.needs_round = true;
     }
 
+    pub fn create_condition(&self, visible_lsn: Lsn) -> GateCondition {
+        GateCondition { lsn: visible_lsn.max(self.detached_lsn), round: self.arrival_round }
+    }
+
     /// Returns `None` if output may leave now. `visible_lsn` covers all that the session has seen.
     pub fn get_condition(&self, visible_lsn: Lsn) -> Option<GateCondition> {
-        let condition =
-            GateCondition { lsn: visible_lsn.max(self.detached_lsn), round: self.arrival_round };
+        let condition = self.create_condition(visible_lsn);
         (self.needs_round || visible_lsn > self.confirmed_lsn).then_some(condition)
     }
 

@@ -11,6 +11,7 @@ mod copy;
 pub mod fault_injection;
 mod gate;
 mod link;
+mod notifications;
 mod output;
 mod parameters;
 mod quotas;

@@ -142,7 +142,7 @@ fn names_unsupported_features() {
         ("SELECT a COLLATE \"en_US\"", "collation \"en_US\""),
         ("PREPARE TRANSACTION 'a'", "two-phase commit"),
         ("COPY t FROM 'file'", "COPY with a server-side file or program"),
-        ("LISTEN a", "LISTEN"),
+        ("CHECKPOINT", "CHECKPOINT"),
     ] {
         let (state, _, message) = get_error(text);
         assert_eq!((state.as_str(), message), ("0A000", format!("{feature} is not supported")));

@@ -106,6 +106,11 @@ impl Follower {
             let query = FollowerQuery { connection: connection.ok()?, host };
             let result = run_preemptible(&query.host.interrupt, || function(&query));
             let result = query.connection.check_result(result);
+            // Only the owner's thread can deliver notifications.
+            if !query.connection.sql.get_transaction_state().list_channel_commands().is_empty() {
+                query.connection.sql.restore_transaction_state(&Default::default());
+                query.host.is_declined.set(true);
+            }
             pool.release_connection(query.connection);
             result.ok().filter(|_| !query.host.is_declined.get())
         }));

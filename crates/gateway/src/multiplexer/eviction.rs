@@ -45,7 +45,7 @@ impl Multiplexer {
         for id in ids {
             let error = sql_error!(
                 CONNECTION_FAILURE,
-                "the advisory locks of the session were lost in a takeover"
+                "the session has lost its advisory locks, channels or temporary objects in a takeover"
             );
             self.abort_session(id, error);
         }

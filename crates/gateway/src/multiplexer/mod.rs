@@ -67,6 +67,8 @@ pub enum Delivery {
     Partial(Bytes),
     /// The request is finished, and the session may submit another.
     Last(Bytes),
+    /// A message that belongs to no request.
+    Notification(Bytes),
     /// The session has ended.
     Fatal(Bytes),
     /// The database is in another cell. Call [`Multiplexer::export_session`].
@@ -351,6 +353,12 @@ impl Multiplexer {
             ToGateway::Reply(id, reply) => self.handle_reply(id, reply),
             ToGateway::DatabaseClosed(id) => self.hold_until_tick(id),
             ToGateway::Detached(id) => self.handle_detached(id),
+            ToGateway::Notification(id, data) => {
+                if self.find_attached(id).is_some() {
+                    self.actions
+                        .push_back(Action::Deliver(id.session, Delivery::Notification(data)));
+                }
+            }
             ToGateway::Terminate(id, error) => {
                 if self.find_attached(id).is_some() {
                     self.terminate_session(id.session, error);

@@ -93,6 +93,7 @@ impl Session {
                 let last_portal_id =
                     self.block.roll_back_to_savepoint(name, &mut self.output.gate)?;
                 self.portals.remove_after(last_portal_id);
+                self.finish_temporary_drop(false);
                 "ROLLBACK"
             }
             TransactionStatement::SetModes(modes) => {
@@ -187,6 +188,7 @@ impl Session {
         self.context.write_notices(&mut self.output.buffer);
         self.context.settings.borrow_mut().commit();
         self.portals.commit();
+        self.finish_temporary_drop(true);
         self.block.finish();
         self.restart_point = None;
         if let Some(modes) = chained_modes {
@@ -209,6 +211,8 @@ impl Session {
         chained_modes: Option<TransactionModes>,
     ) -> SqlResult<()> {
         self.block.check_not_lost()?;
+        let channel_commands = self.block.list_channel_commands();
+        self.prepare_listener(&channel_commands)?;
         let has_writes = self.block.has_writes();
         let (mark, receipt) = loop {
             self.record_progress();
@@ -233,7 +237,9 @@ impl Session {
         };
         self.commit_in_engine(receipt).inspect_err(|_| {
             self.output.roll_back(mark);
-        })
+        })?;
+        self.run_channel_commands(&channel_commands);
+        Ok(())
     }
 
     fn commit_in_engine(&mut self, receipt: Option<Receipt>) -> SqlResult<()> {
@@ -250,6 +256,7 @@ impl Session {
     pub(super) fn roll_back_transaction(&mut self) {
         self.context.settings.borrow_mut().roll_back();
         self.portals.roll_back();
+        self.finish_temporary_drop(false);
         self.block.finish();
         self.restart_point = None;
     }

@@ -3,6 +3,7 @@
 //! The submodules extend [`Session`] with one part of the protocol each. Except for
 //! [`Session::run_job`], its methods block and run on a coroutine.
 
+mod channels;
 mod commit;
 mod copy;
 mod delegation;
@@ -40,6 +41,7 @@ use self::statements::StatementTable;
 use self::transaction::{Status, TransactionBlock, create_takeover_error};
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
+use crate::notifications::{Listener, ListenerTable};
 use crate::output::{Output, OutputMark};
 use crate::quotas::Quotas;
 use crate::reader::{Backoff, ReaderClient};
@@ -53,6 +55,7 @@ const STEPS_PER_TIME_CHECK: u32 = 32;
 pub struct SharedState {
     plans: PlanCache,
     pools: Quotas<Pool>,
+    listeners: ListenerTable,
     /// One entry per database that this process has served.
     accounts: RefCell<FxHashMap<DatabaseId, Rc<Quotas<Account>>>>,
     /// The database and the process id of each session that has temporary objects.
@@ -65,6 +68,7 @@ impl SharedState {
         Self {
             plans: PlanCache::new(PLAN_CACHE_BYTES),
             pools: Quotas::new(settings),
+            listeners: ListenerTable::default(),
             accounts: RefCell::default(),
             temporary_owners: RefCell::default(),
             reader: RefCell::default(),
@@ -115,10 +119,13 @@ pub struct Session {
     statements: StatementTable,
     portals: PortalTable,
     copy: Option<Box<CopyIn>>,
+    listener: Option<Rc<Listener>>,
     restart_point: Option<RestartPoint>,
     /// Whether the running statement shares its implicit transaction with others.
     is_multi_statement: bool,
     has_temporary_objects: bool,
+    /// The open transaction has dropped the last of them.
+    has_dropped_temporary_objects: bool,
     /// The value that the gateway has.
     has_session_locks: bool,
     simple_query_backoff: Backoff,
@@ -145,9 +152,11 @@ impl Session {
             portals: PortalTable::new(&accounts.memory),
             accounts,
             copy: None,
+            listener: None,
             restart_point: None,
             is_multi_statement: false,
             has_temporary_objects: false,
+            has_dropped_temporary_objects: false,
             has_session_locks: false,
             simple_query_backoff: Backoff::default(),
         }
@@ -323,8 +332,13 @@ impl Session {
 
     /// Brings the pending progress up to date. It must precede anything that may send a reply.
     fn record_progress(&mut self) {
+        if let Some(listener) = &self.listener {
+            listener.set_paused(!self.is_idle());
+        }
         self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
-        let has_locks = self.attachment.engine.has_session_locks() || self.has_temporary_objects;
+        let has_locks = self.attachment.engine.has_session_locks()
+            || self.has_temporary_objects
+            || self.listener.is_some();
         if std::mem::replace(&mut self.has_session_locks, has_locks) != has_locks {
             self.output.progress.changes.push(StateChange::SessionLocks(has_locks));
         }
@@ -433,7 +447,7 @@ impl Session {
         if state.has_session_locks {
             return Err(sql_error!(
                 CONNECTION_FAILURE,
-                "the advisory locks of the session were lost in a takeover"
+                "the session has lost its advisory locks, channels or temporary objects in a takeover"
             ));
         }
         self.context.settings.borrow_mut().restore_committed(

@@ -14,8 +14,15 @@ impl Session {
     /// Until a transaction that has dropped the objects ends, a rollback could restore them.
     pub(super) fn track_temporary_objects(&mut self, catalog: &Catalog) {
         let has_objects = catalog.find_temporary_schema().is_some();
+        self.has_dropped_temporary_objects = self.has_temporary_objects && !has_objects;
         if has_objects || !self.block.has_writes() {
             self.set_temporary_objects(has_objects);
+        }
+    }
+
+    pub(super) fn finish_temporary_drop(&mut self, is_committed: bool) {
+        if std::mem::take(&mut self.has_dropped_temporary_objects) && is_committed {
+            self.set_temporary_objects(false);
         }
     }
 
@@ -48,7 +55,9 @@ impl Session {
             return Ok(());
         }
         let name = self.get_catalog()?.find_temporary_schema().map(QualifiedName::new);
-        self.drop_schemas(Vec::from_iter(name))
+        self.drop_schemas(Vec::from_iter(name))?;
+        self.has_dropped_temporary_objects = true;
+        Ok(())
     }
 
     fn drop_schemas(&mut self, names: Vec<QualifiedName>) -> SqlResult<()> {

@@ -7,6 +7,7 @@ use celldb_postgres_wire::backend::TransactionStatus;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
 use celldb_sql::CursorPosition;
+use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
 
 use crate::context::Context;
@@ -204,6 +205,11 @@ impl TransactionBlock {
     pub fn check_unfetched_rows(&self, position: CursorPosition) -> SqlResult<()> {
         let state = self.transaction.as_ref().map(Transaction::get_sql_state);
         state.map_or(Ok(()), |state| state.check_unfetched_rows(position))
+    }
+
+    pub fn list_channel_commands(&self) -> Vec<Rc<ChannelCommand>> {
+        let state = self.transaction.as_ref().map(Transaction::get_sql_state);
+        state.map_or_else(Vec::new, |state| state.list_channel_commands())
     }
 
     /// Dropping the result rolls the transaction back.

@@ -60,7 +60,8 @@ impl Session {
                     .get_non_transactional_command()
                     .map_or(Ok(()), |command| self.forbid_block(command))?;
             }
-            Statement::Query(_)
+            Statement::Channel(_)
+            | Statement::Query(_)
             | Statement::Insert(_)
             | Statement::Update(_)
             | Statement::Delete(_)
@@ -140,7 +141,6 @@ impl Session {
                 );
             }
             SessionStatement::Close(name) => self.close_cursors(name.as_deref())?,
-            SessionStatement::Unlisten => "UNLISTEN",
         };
         Ok(Completion::from_command(command))
     }
@@ -320,6 +320,7 @@ impl Session {
                 self.context.settings.borrow_mut().reset_values()?;
                 self.statements.remove_all_named(&mut self.output.progress.changes);
                 self.attachment.engine.reset();
+                self.listener = None;
                 self.drop_temporary_objects()?;
                 Ok("DISCARD ALL")
             }

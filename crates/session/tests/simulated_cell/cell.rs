@@ -94,7 +94,10 @@ impl Gateway {
     ) -> (SessionId, UnboundedReceiver<Delivery>) {
         let startup_settings =
             startup_settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        thread_local!(static LAST_PROCESS_ID: Cell<i32> = const { Cell::new(0) });
+        LAST_PROCESS_ID.set(LAST_PROCESS_ID.get() + 1);
         let state = SessionState {
+            process_id: LAST_PROCESS_ID.get(),
             user: "tenant".into(),
             database_name: "tenant".into(),
             startup_settings,

@@ -152,8 +152,10 @@ impl Client {
         let mut summaries = Vec::new();
         loop {
             let delivery = self.deliveries.recv().await.unwrap();
-            let (Delivery::Partial(data) | Delivery::Last(data) | Delivery::Fatal(data)) =
-                &delivery
+            let (Delivery::Partial(data)
+            | Delivery::Last(data)
+            | Delivery::Notification(data)
+            | Delivery::Fatal(data)) = &delivery
             else {
                 unreachable!("no database moves")
             };
@@ -176,6 +178,10 @@ impl Client {
         let mut reader = Reader::new(frame.body);
         let summary = match frame.tag {
             b'C' => reader.read_string().unwrap().to_owned(),
+            b'A' => format!(
+                "notification {}",
+                String::from_utf8_lossy(&frame.body[4..]).replace('\0', " ").trim_end()
+            ),
             b'D' => format!("({})", summarize_list(&mut reader, summarize_value)),
             b'T' => format!("<{}>", summarize_list(&mut reader, summarize_column)),
             b't' => format!(

@@ -17,5 +17,6 @@ mod protocol;
 mod reader;
 mod refusals;
 mod replicated_log;
+mod session_state;
 mod settings;
 mod transactions;

@@ -33,6 +33,7 @@ pub enum Statement {
     Copy(Box<CopyStatement>),
     Transaction(TransactionStatement),
     Session(SessionStatement),
+    Channel(ChannelCommand),
     /// `SET CONSTRAINTS`. An empty `names` means `ALL`.
     SetConstraints {
         names: Vec<QualifiedName>,

@@ -91,8 +91,18 @@ pub enum SessionStatement {
     },
     /// `None` means `ALL`.
     Close(Option<String>),
-    /// `UNLISTEN`, which has no effect because `LISTEN` is not supported.
-    Unlisten,
+}
+
+/// A command that takes effect when its transaction commits.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ChannelCommand {
+    Listen(String),
+    /// `None` means all channels.
+    Unlisten(Option<String>),
+    Notify {
+        channel: String,
+        payload: String,
+    },
 }
 
 /// Returns the text that `SET name TO values` assigns, or `None` for `DEFAULT`.

@@ -138,13 +138,7 @@ impl Parser<'_> {
             }
             "declare" => self.parse_declare()?,
             command @ ("fetch" | "move") => self.parse_fetch(command == "move")?,
-            "close" => SessionStatement::Close(self.parse_identifier_or_all()?),
-            _ => {
-                if !self.accept("*") {
-                    self.parse_identifier()?;
-                }
-                SessionStatement::Unlisten
-            }
+            _ => SessionStatement::Close(self.parse_identifier_or_all()?),
         })
     }
 

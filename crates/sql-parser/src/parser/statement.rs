@@ -5,12 +5,13 @@ use celldb_sql_types::SqlResult;
 use super::Parser;
 use crate::ParsedStatement;
 use crate::ast::{
-    IsolationLevel, Lock, LockMode, Statement, TransactionModes, TransactionStatement,
+    ChannelCommand, IsolationLevel, Lock, LockMode, Statement, TransactionModes,
+    TransactionStatement,
 };
 
 #[rustfmt::skip]
 const UNSUPPORTED_COMMANDS: &[&str] = &[
-    "call", "checkpoint", "cluster", "explain", "grant", "import", "listen", "load", "notify",
+    "call", "checkpoint", "cluster", "explain", "grant", "import", "load",
     "reassign", "refresh", "revoke", "security",
 ];
 
@@ -58,13 +59,16 @@ impl<'a> Parser<'a> {
             }
             ("set", _) => self.parse_set(),
             ("show" | "reset" | "discard" | "prepare" | "execute" | "deallocate", _)
-            | ("declare" | "fetch" | "move" | "close" | "unlisten", _) => {
+            | ("declare" | "fetch" | "move" | "close", _) => {
                 self.parse_session_statement().map(Statement::Session)
             }
             ("create" | "alter" | "drop" | "truncate" | "comment" | "do" | "reindex", _)
             | ("vacuum" | "analyze" | "analyse", _) => self
                 .parse_definition()
                 .map(|definition| Statement::Definition(Box::new(definition))),
+            ("listen" | "unlisten" | "notify", _) => {
+                self.parse_channel_command().map(Statement::Channel)
+            }
             ("copy", _) => self.parse_copy().map(|copy| Statement::Copy(Box::new(copy))),
             ("lock", _) => self.parse_lock().map(Statement::Lock),
             _ => self.parse_data_statement(),
@@ -121,6 +125,18 @@ impl<'a> Parser<'a> {
             }
         }
         Ok(modes)
+    }
+
+    fn parse_channel_command(&mut self) -> SqlResult<ChannelCommand> {
+        Ok(match self.parse_label()?.as_str() {
+            "listen" => ChannelCommand::Listen(self.parse_identifier()?),
+            "unlisten" if self.accept("*") => ChannelCommand::Unlisten(None),
+            "unlisten" => ChannelCommand::Unlisten(Some(self.parse_identifier()?)),
+            _ => ChannelCommand::Notify {
+                channel: self.parse_identifier()?,
+                payload: self.parse_clause(&[","], Self::parse_string)?.unwrap_or_default(),
+            },
+        })
     }
 
     fn parse_lock(&mut self) -> SqlResult<Lock> {

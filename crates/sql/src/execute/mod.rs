@@ -7,6 +7,7 @@ mod evaluate;
 mod foreign_key;
 mod hash_grouping;
 mod merge;
+mod notification;
 mod procedural;
 mod program;
 mod search;
@@ -82,6 +83,9 @@ pub fn execute(
             return connection.with_context(catalog, host, || {
                 ddl::execute(definition, connection, catalog, host)
             });
+        }
+        PlanKind::Channel(command) => {
+            connection.add_channel_command(command.clone()).map(|()| None)?
         }
         PlanKind::SetConstraints { constraint_ids, is_deferred } => {
             // This plan also ends a `COPY`.

@@ -7,6 +7,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value, count_steps};
 use rpds::List;
 
 use super::foreign_key::{ConstraintTiming, KeyEvent, ReferencingWrite};
+use super::notification::ChannelCommands;
 use super::procedural::{Access, TriggerEvent};
 use super::unfetched_rows::LockedResult;
 use crate::SqlConnection;
@@ -21,6 +22,7 @@ pub struct TransactionState {
     pub(super) deferred_checks: DeferredEvents<KeyEvent>,
     pub(super) referencing_writes: DeferredEvents<ReferencingWrite>,
     pub(super) deferred_triggers: DeferredEvents<TriggerEvent>,
+    pub(super) channel_commands: ChannelCommands,
     /// The enum and the rank of each label from `ALTER TYPE ... ADD VALUE`.
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,
     /// What the `BEFORE` and the `AFTER` triggers of the running `COPY` have used.

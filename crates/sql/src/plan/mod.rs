@@ -8,7 +8,9 @@ use std::cell::OnceCell;
 use std::fmt;
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{CopyTarget, Deferral, Definition, QualifiedName, Statement};
+use celldb_sql_parser::ast::{
+    ChannelCommand, CopyTarget, Deferral, Definition, QualifiedName, Statement,
+};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use self::key_search::AccessHints;
@@ -119,6 +121,7 @@ enum PlanSource {
 pub(crate) enum PlanKind {
     Program(Program),
     Definition(Box<Definition>),
+    Channel(ChannelCommand),
     /// `constraint_ids` is `None` for `ALL`.
     SetConstraints {
         constraint_ids: Option<Vec<Oid>>,
@@ -179,6 +182,14 @@ impl Plan {
                     named_locks: ddl::list_named_locks(definition, catalog),
                     ..create(kind, ddl::get_command(definition), writes_rows)
                 });
+            }
+            Statement::Channel(command) => {
+                let tag = match command {
+                    ChannelCommand::Listen(_) => "LISTEN",
+                    ChannelCommand::Unlisten(_) => "UNLISTEN",
+                    ChannelCommand::Notify { .. } => "NOTIFY",
+                };
+                return Ok(create(PlanKind::Channel(command.clone()), tag, false));
             }
             Statement::SetConstraints { names, is_deferred } => {
                 let constraint_ids = (!names.is_empty())

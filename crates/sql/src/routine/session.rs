@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_types::Type::{Bool, Float8, Int4, Int8, Name, Regclass, Text, Void, Xid8};
 use celldb_sql_types::Volatility::{self, Stable, Volatile};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
@@ -78,6 +79,7 @@ pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
         Ok(Value::Int(environment.connection.procedural.get_trigger_depth().into()))
     }),
     define("pg_is_in_recovery", NO_ARGUMENTS, Bool, Stable, |_, _, _| Ok(Value::Bool(false))),
+    accept_nulls(define("pg_notify", &[&[Text, Text]], Void, Volatile, send_notification)),
     define("pg_sleep", &[&[Float8]], Void, Volatile, sleep),
     define_advisory("pg_advisory_lock", Void),
     define_advisory("pg_advisory_lock_shared", Void),
@@ -101,7 +103,7 @@ pub(crate) fn is_advisory_function(name: &str) -> bool {
 
 /// Returns whether the built-in function `name` changes a sequence or the session.
 pub(crate) fn has_side_effect(name: &str) -> bool {
-    ["nextval", "setval", "set_config"].contains(&name) || is_advisory_function(name)
+    ["nextval", "setval", "set_config", "pg_notify"].contains(&name) || is_advisory_function(name)
 }
 
 const VOID: Value = Value::Text(String::new());
@@ -234,6 +236,19 @@ fn set_setting(_: &Callee, arguments: &[Value], environment: &Environment) -> Sq
         return Err(SqlError::unsupported("changing search_path with set_config in a function"));
     }
     Ok(Value::Text(new_value))
+}
+
+fn send_notification(
+    _: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let [channel, payload] =
+        [0, 1].map(|index| arguments[index].as_str().unwrap_or_default().to_owned());
+    environment
+        .connection
+        .add_channel_command(ChannelCommand::Notify { channel, payload })
+        .map(|()| VOID)
 }
 
 fn get_transaction_id(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {

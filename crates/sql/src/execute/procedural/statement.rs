@@ -347,6 +347,13 @@ impl Interpreter<'_> {
 
     /// Runs a statement of `DO` that may change the schema.
     fn run_utility(&mut self, statement: &Statement) -> SqlResult<Outcome> {
+        if let Statement::Channel(command) = statement {
+            return self
+                .caller
+                .connection
+                .add_channel_command(command.clone())
+                .map(|()| Outcome::default());
+        }
         if self.cache_key.is_some() {
             return Err(create_utility_error());
         }

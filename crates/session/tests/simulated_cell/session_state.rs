@@ -1,0 +1,115 @@
+//! Notifications and temporary objects, which last only while their session keeps its owner.
+
+use crate::cell::{SimulatedCell, run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+use crate::failover::connect_with_table;
+
+async fn connect_listener(cell: &SimulatedCell) -> Client {
+    let mut listener = Client::connect(cell, 1).await;
+    listener.check_queries(&[("LISTEN jobs", "LISTEN; idle")]).await;
+    listener
+}
+
+async fn receive_payloads(listener: &mut Client) -> Vec<String> {
+    sleep_millis(100).await;
+    let mut payloads = Vec::new();
+    while listener.count_unread_replies() > 0 {
+        payloads.push(listener.receive().await.replace("notification jobs ", ""));
+    }
+    payloads
+}
+
+#[test]
+fn only_committed_notifications_are_delivered() {
+    let scripts: [(&str, &[&str]); 6] = [
+        ("NOTIFY jobs, 'a'; NOTIFY other; NOTIFY jobs, 'b'; NOTIFY jobs, 'a'", &["a", "b"]),
+        ("SELECT pg_notify('jobs', 'a')", &["a"]),
+        ("NOTIFY jobs, 'a'; SELECT 1 / 0", &[]),
+        ("BEGIN; NOTIFY jobs, 'a'; SAVEPOINT s; NOTIFY jobs, 'b'; ROLLBACK TO s; COMMIT", &["a"]),
+        ("DO $$ BEGIN NOTIFY jobs, 'a'; RAISE ''; EXCEPTION WHEN others THEN END $$", &[]),
+        ("DO $$ BEGIN NOTIFY jobs, 'a'; END $$", &["a"]),
+    ];
+    run_scenario(async |cell| {
+        cell.start_readers();
+        let (mut client, mut listener) =
+            (connect_with_table(&cell).await, connect_listener(&cell).await);
+        for (script, expected) in scripts {
+            client.query(script).await;
+            assert_eq!(receive_payloads(&mut listener).await, expected, "{script}");
+        }
+    });
+}
+
+#[test]
+fn an_overtaken_transaction_keeps_its_notifications() {
+    for level in ["READ COMMITTED", "SERIALIZABLE"] {
+        run_scenario(async |cell| {
+            let (mut client, mut listener) =
+                (connect_with_table(&cell).await, connect_listener(&cell).await);
+            client.query(&format!("BEGIN ISOLATION LEVEL {level}")).await;
+            let insert = "INSERT INTO items VALUES (0, 'b') RETURNING pg_notify('jobs', name)";
+            for (id, statement) in (1..).zip(["NOTIFY jobs, 'a'", insert, "NOTIFY jobs, 'c'"]) {
+                client.query(statement).await;
+                listener.query(&format!("INSERT INTO items VALUES ({id})")).await;
+            }
+            assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+            assert_eq!(receive_payloads(&mut listener).await, ["a", "b", "c"], "{level}");
+        });
+    }
+}
+
+#[test]
+fn a_notification_waits_for_the_quorum_and_for_the_listeners_transaction() {
+    run_scenario(async |cell| {
+        let (mut client, mut listener) =
+            (connect_with_table(&cell).await, connect_listener(&cell).await);
+        cell.get_log().set_stalled(true);
+        client.submit(Messages::new().query("INSERT INTO items VALUES (1); NOTIFY jobs, 'a'"));
+        assert!(receive_payloads(&mut listener).await.is_empty());
+        listener.query("BEGIN").await;
+        cell.get_log().set_stalled(false);
+        client.receive().await;
+        assert!(receive_payloads(&mut listener).await.is_empty());
+        listener.query("COMMIT").await;
+        assert_eq!(receive_payloads(&mut listener).await, ["a"]);
+    });
+}
+
+#[test]
+fn a_takeover_ends_the_sessions_whose_state_it_loses() {
+    for (statement, cleanup) in
+        [("LISTEN jobs", "UNLISTEN *"), ("CREATE TEMP TABLE t ()", "DISCARD ALL")]
+    {
+        run_scenario(async |cell| {
+            let (mut client, mut cleared) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 0).await);
+            client.query(statement).await;
+            cleared.query(statement).await;
+            cleared.query(cleanup).await;
+            cell.fail_over(false);
+            assert_eq!(cleared.query("").await, "empty; idle", "{cleanup}");
+            assert_eq!(client.receive().await, "FATAL 08006");
+        });
+    }
+}
+
+#[test]
+fn temporary_objects_are_private_and_end_with_their_session() {
+    run_scenario(async |cell| {
+        let (mut owner, mut other) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 0).await);
+        owner
+            .query("CREATE TYPE state AS ENUM ('a'); CREATE TEMP TABLE items AS SELECT 'a'::state")
+            .await;
+        other
+            .check_queries(&[
+                ("TABLE items", "<id,name>; SELECT 0; idle"),
+                ("DROP TYPE state", "ERROR 2BP01; idle"),
+            ])
+            .await;
+        assert_eq!(owner.query("TABLE items").await, "<state>; (a); SELECT 1; idle");
+        drop(owner);
+        sleep_millis(100).await;
+        assert_eq!(other.query("DROP TYPE state").await, "DROP TYPE; idle");
+    });
+}
