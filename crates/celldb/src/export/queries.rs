@@ -35,7 +35,8 @@ const SCHEMAS: &str = "
 
 const SCHEMA_COMMENTS: &str = "
     SELECT format('COMMENT ON SCHEMA %I IS %L', nspname, description)
-    FROM pg_catalog.pg_description JOIN schemas s ON s.oid = objoid ORDER BY nspname";
+    FROM pg_catalog.pg_description JOIN schemas s ON s.oid = objoid
+    WHERE nspname <> 'public' ORDER BY nspname";
 
 const EXTENSIONS: &str = "
     SELECT format('CREATE EXTENSION IF NOT EXISTS %I', extname), oid

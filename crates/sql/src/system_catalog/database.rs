@@ -57,12 +57,15 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         setrole: Oid = 0,
         setconfig: [Text] = assignments,
     }),
-    define_relation!(System "pg_namespace" 2615 |catalog, _|
+    define_relation!(System "pg_namespace" 2615 |catalog, host|
     for schema in Namespace::get_all(catalog) => {
         oid: Oid = schema.oid,
         nspname: Name = schema.name,
         nspowner: Oid = OWNER_OID,
-        nspacl: [Text],
+        nspacl: [Text] = (schema == Namespace::PUBLIC).then(|| {
+            let owner = host.get_user_name();
+            vec![format!("{owner}=UC/{owner}"), format!("=U/{owner}")]
+        }),
     }),
     define_relation!(System "pg_roles" 12000 |_, host| for name in [host.get_user_name()] => {
         rolname: Name = name,

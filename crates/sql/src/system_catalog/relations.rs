@@ -155,6 +155,14 @@ pub(super) struct Description<'a> {
     pub text: &'a str,
 }
 
+/// Without it, a dump would remove the comment from the database that loads it.
+const PUBLIC_COMMENT: Description = Description {
+    object_oid: Namespace::PUBLIC.oid,
+    class_oid: PG_NAMESPACE_OID,
+    column_number: 0,
+    text: "standard public schema",
+};
+
 /// Returns the comments on `object` and on its columns, indexes and constraints.
 pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
     let mut comments = Vec::new();
@@ -253,7 +261,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relpartbound: Text,
     }),
     define_relation!(System "pg_description" 2609 |catalog, _|
-    for description in catalog.get_objects().flat_map(get_descriptions) => {
+    for description in catalog.get_objects().flat_map(get_descriptions).chain([PUBLIC_COMMENT]) => {
         objoid: Oid = description.object_oid,
         classoid: Oid = description.class_oid,
         objsubid: Int4 = description.column_number,
@@ -288,6 +296,15 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relname: Name = &table.name,
         heap_blks_read: Int8, heap_blks_hit: Int8, idx_blks_read: Int8, idx_blks_hit: Int8,
         toast_blks_read: Int8, toast_blks_hit: Int8, tidx_blks_read: Int8, tidx_blks_hit: Int8,
+    }),
+    define_relation!(System "pg_stat_user_indexes" 12192 |catalog, _|
+    for (table, index) in catalog.get_indexes() => {
+        relid: Oid = table.id,
+        indexrelid: Oid = index.id,
+        schemaname: Name = catalog.get_schema_name(table.id),
+        relname: Name = &table.name,
+        indexrelname: Name = &index.name,
+        idx_scan: Int8, idx_tup_read: Int8, idx_tup_fetch: Int8,
     }),
     define_relation!(System "pg_views" 12028 |catalog, host| for view in catalog.get_views() => {
         schemaname: Name = catalog.get_schema_name(view.id),
