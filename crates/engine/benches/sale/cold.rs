@@ -2,14 +2,14 @@
 //!
 //! The model has every 20th tenant of a cell with 18 million payments, and a 20th of the cache that
 //! the cell has with a zone dark. Requests run one at a time in virtual time, and select their rows
-//! as those of `celldb bench` do.
+//! as those of `celldb bench` do. An interactive payment commits after other requests have run.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_engine::testing::{MemoryLog, TestContext};
-use celldb_engine::{Engine, EngineOptions, Session, TransactionOptions};
+use celldb_engine::{Database, Engine, EngineOptions, Session, Transaction, TransactionOptions};
 use celldb_protocol::{DatabaseId, PAGE_SIZE, PageNumber};
 use celldb_sql_types::SqlResult;
 use rand::Rng;
@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::delayed_log::{DelayedLog, ROUND_TRIP};
-use crate::workload::{Lookup, Payment};
+use crate::workload::{Lookup, Payment, commit_payment};
 use crate::{Node, TENANT_COUNT};
 
 const SCALE: usize = 20;
@@ -27,6 +27,8 @@ const LARGEST_PAYMENT_COUNT: u64 = 2_029_000;
 const MERCHANT_COUNT: i64 = 10;
 const RECENT_PAYMENT_COUNT: usize = 8;
 const REQUESTS_PER_SECOND: usize = 40_000 / SCALE;
+/// The requests during which an interactive payment stays open: 30 ms on a node with this cache.
+const OPEN_REQUEST_COUNT: usize = 100;
 /// The consecutive phases after a takeover, with their lengths in seconds.
 const PHASES: [(&str, usize); 4] =
     [("first second", 1), ("next 4 s", 4), ("next 15 s", 15), ("next 30 s", 30)];
@@ -34,7 +36,9 @@ const PHASES: [(&str, usize); 4] =
 struct ColdTenant {
     rank: u64,
     log: Rc<DelayedLog>,
-    session: Session,
+    database: Database,
+    /// Each with the number of the request before which it commits.
+    open_payments: Vec<(usize, Payment, Transaction)>,
     account_count: i64,
     payments: Vec<Payment>,
     /// The fetches of the current phase, with the kind of request that made each.
@@ -45,41 +49,49 @@ struct ColdTenant {
 #[derive(Default)]
 struct Costs(BTreeMap<&'static str, Vec<(usize, usize)>>);
 
-fn open_session(engine: &Engine, rank: u64, log: &Rc<DelayedLog>) -> Session {
-    engine.open_database(DatabaseId(rank), log.clone()).open_session(Rc::<TestContext>::default())
-}
-
 impl ColdTenant {
     fn create(node: &mut Node, rank: u64) -> SqlResult<Self> {
         let payment_count = LARGEST_PAYMENT_COUNT / rank;
         let account_count = (payment_count as i64 / 20).max(MERCHANT_COUNT + 1);
         let log = DelayedLog::new(MemoryLog::new());
-        let session = open_session(&node.engine, rank, &log);
-        let (payments, fetched_pages) = Default::default();
-        let mut tenant = Self { rank, log, session, account_count, payments, fetched_pages };
+        let database = node.engine.open_database(DatabaseId(rank), log.clone());
+        let (open_payments, payments, fetched_pages) = Default::default();
+        let mut tenant =
+            Self { rank, log, database, open_payments, account_count, payments, fetched_pages };
         for _ in 0..payment_count {
-            tenant.add_payment(&mut node.random);
+            tenant.payments.push(tenant.generate_payment(&mut node.random));
         }
-        node.workload.create_tables(&tenant.session, account_count)?;
+        node.workload.create_tables(&tenant.open_session(), account_count)?;
         for batch in tenant.payments.chunks(100) {
-            node.workload.load_payments(&tenant.session, batch)?;
+            node.workload.load_payments(&tenant.open_session(), batch)?;
         }
         Ok(tenant)
     }
 
     fn take_over(self, engine: &Engine) -> Self {
         let log = DelayedLog::new(self.log.inner.take_over());
-        Self { session: open_session(engine, self.rank, &log), log, ..self }
+        Self { database: engine.open_database(DatabaseId(self.rank), log.clone()), log, ..self }
     }
 
-    fn add_payment(&mut self, random: &mut StdRng) -> Payment {
-        let payment = Payment {
-            number: self.payments.len() as u64,
+    fn open_session(&self) -> Session {
+        self.database.open_session(Rc::<TestContext>::default())
+    }
+
+    /// Any fetch of a commit counts for the tenant's next request.
+    fn commit_payments(&mut self, is_due: impl Fn(usize, &Payment) -> bool) -> SqlResult<()> {
+        let mut due = self.open_payments.extract_if(.., |(end, payment, _)| is_due(*end, payment));
+        due.try_for_each(|(_, payment, transaction)| {
+            self.payments.push(payment);
+            commit_payment(transaction, &payment)
+        })
+    }
+
+    fn generate_payment(&self, random: &mut StdRng) -> Payment {
+        Payment {
+            number: (self.payments.len() + self.open_payments.len()) as u64,
             payer: random.random_range(MERCHANT_COUNT..self.account_count),
             merchant: if random.random() { 0 } else { random.random_range(1..MERCHANT_COUNT) },
-        };
-        self.payments.push(payment);
-        payment
+        }
     }
 
     fn generate_lookup(&self, random: &mut StdRng) -> (&'static str, Lookup) {
@@ -96,17 +108,28 @@ impl ColdTenant {
     fn run_request(
         &mut self,
         Node { workload, random, .. }: &mut Node,
+        number: usize,
         is_payment: bool,
         costs: &mut Costs,
     ) -> SqlResult<()> {
         let start = Instant::now();
         let kind = if is_payment {
-            let payment = self.add_payment(random);
-            workload.run_payment(&self.session, &payment, TransactionOptions::default(), None)?;
-            "payment"
+            let payment = self.generate_payment(random);
+            self.commit_payments(|_, other| other.payer == payment.payer)?;
+            let (session, options) = (self.open_session(), TransactionOptions::default());
+            if number == 0 || random.random() {
+                workload.run_payment(&session, &payment, options, None)?;
+                self.payments.push(payment);
+                "pipelined"
+            } else {
+                let transaction =
+                    workload.begin_payment(&session, &payment, options, Some(Duration::ZERO))?;
+                self.open_payments.push((number + OPEN_REQUEST_COUNT, payment, transaction));
+                "interactive"
+            }
         } else {
             let (kind, lookup) = self.generate_lookup(random);
-            workload.run_lookup(&self.session, lookup)?;
+            workload.run_lookup(&self.open_session(), lookup)?;
             kind
         };
         let pages = self.log.fetched_pages.take();
@@ -148,17 +171,23 @@ pub fn measure_cold_reads(mut node: Node) -> SqlResult<()> {
     let mut tenants = tenants.collect::<SqlResult<Vec<_>>>()?;
 
     let mut costs = Costs::default();
-    tenants.iter_mut().try_for_each(|tenant| tenant.run_request(&mut node, true, &mut costs))?;
+    tenants.iter_mut().try_for_each(|tenant| tenant.run_request(&mut node, 0, true, &mut costs))?;
     costs.print("first payment of each database");
+    let mut numbers = OPEN_REQUEST_COUNT..;
     for (phase, seconds) in PHASES {
         costs = Costs::default();
         tenants.iter_mut().for_each(|tenant| tenant.fetched_pages.clear());
-        for _ in 0..seconds * REQUESTS_PER_SECOND {
+        for number in numbers.by_ref().take(seconds * REQUESTS_PER_SECOND) {
+            tenants
+                .iter_mut()
+                .try_for_each(|tenant| tenant.commit_payments(|end, _| end <= number))?;
             let is_payment = node.random.random_ratio(1, 5);
-            tenants[node.random.sample(&zipf)].run_request(&mut node, is_payment, &mut costs)?;
+            tenants[node.random.sample(&zipf)]
+                .run_request(&mut node, number, is_payment, &mut costs)?;
         }
         costs.print(phase);
     }
+    tenants.iter_mut().try_for_each(|tenant| tenant.commit_payments(|_, _| true))?;
     print_page_use(&tenants, &costs)?;
     tokio::time::resume();
     Ok(())
@@ -166,7 +195,7 @@ pub fn measure_cold_reads(mut node: Node) -> SqlResult<()> {
 
 /// Prints the fetches of the last phase by B-tree, and the size of the data.
 fn print_page_use(tenants: &[ColdTenant], costs: &Costs) -> SqlResult<()> {
-    let catalog = tenants[0].session.begin(TransactionOptions::default()).get_catalog()?;
+    let catalog = tenants[0].open_session().begin(TransactionOptions::default()).get_catalog()?;
     let mut pages_per_request = BTreeMap::<_, f64>::new();
     let (mut page_count, mut payment_count, mut logged_bytes, mut commit_count) = (0, 0, 0, 0);
     for tenant in tenants {

@@ -112,6 +112,16 @@ fn run_script(plans: &PlanCache, session: &Session, statements: &[&str]) -> SqlR
     transaction.commit(None)
 }
 
+pub fn commit_payment(transaction: Transaction, payment: &Payment) -> SqlResult<()> {
+    let result = bytes::Bytes::from_static(&[1; 150]);
+    transaction.commit(Some(&Receipt {
+        lsn_offset: 0,
+        session: payment.payer as u128 % 4,
+        sequence: payment.number,
+        result,
+    }))
+}
+
 impl Workload {
     pub fn new(engine: &Engine) -> SqlResult<Self> {
         let plans = PlanCache::new(1 << 24);
@@ -218,6 +228,17 @@ impl Workload {
         options: TransactionOptions,
         round_trip: Option<Duration>,
     ) -> SqlResult<()> {
+        commit_payment(self.begin_payment(session, payment, options, round_trip)?, payment)
+    }
+
+    /// Runs all of a payment but its commit.
+    pub fn begin_payment(
+        &self,
+        session: &Session,
+        payment: &Payment,
+        options: TransactionOptions,
+        round_trip: Option<Duration>,
+    ) -> SqlResult<Transaction> {
         let statements = self.list_statements(payment).map(|(plan, values)| (plan.clone(), values));
         let statements = &statements[round_trip.is_none().into()..];
         let mut transaction = session.begin(options);
@@ -227,17 +248,11 @@ impl Workload {
         }
         for (plan, parameters) in statements {
             assert_ne!(run(&mut transaction, plan, parameters)?, 0);
-            if let Some(round_trip) = round_trip {
+            if let Some(round_trip) = round_trip.filter(|duration| !duration.is_zero()) {
                 block_on(tokio::time::sleep(round_trip));
             }
         }
-        let result = bytes::Bytes::from_static(&[1; 150]);
-        transaction.commit(Some(&Receipt {
-            lsn_offset: 0,
-            session: payment.payer as u128 % 4,
-            sequence: payment.number,
-            result,
-        }))
+        Ok(transaction)
     }
 
     pub fn run_lookup(&self, session: &Session, lookup: Lookup) -> SqlResult<()> {
