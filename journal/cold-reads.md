@@ -10,7 +10,7 @@ The [cold sale](cold-baseline.md) missed 6 to 14 pages per request on the comput
 cargo bench -p celldb-engine -- cold
 ```
 
-The model has every 20th tenant of the full cell and 12 MiB of cache, a 20th of what is left with a zone dark. Requests run one at a time in virtual time. It lacks the nine largest tenants, interactive payments and all contention. The figures are for the last 30 of 50 modelled seconds after a takeover. Each row includes those above it.
+The model has every 20th tenant of the full cell and 12 MiB of cache, a 20th of what is left with a zone dark. Requests run one at a time in virtual time. It lacks the nine largest tenants and all contention. The figures are for the last 30 of 50 modelled seconds after a takeover. Each row includes those above it, and in these tables no payment is interactive.
 
 | | Pages per request | Round trips | Payment: pages, round trips, their p99 | Ledger page: pages | Payment by key | Balance |
 |---|---|---|---|---|---|---|
@@ -22,6 +22,8 @@ The model has every 20th tenant of the full cell and 12 MiB of cache, a 20th of 
 
 A ledger page of 20 rows took 32 pages, because two misses within eight leaves of each other counted as a scan. What remains above the floor is mostly SQLite's balancing: a full leaf reads two siblings, which only a patched SQLite could avoid. An integer primary key is already the rowid, and the receipts cost 0.02 pages per payment.
 
+With half of the payments interactive and open for 100 requests, the result is 1.30 pages and 0.87 round trips. An interactive payment waits 2.30 times. Its rebase can count as a second use of its leaves, which was expected to flood the main queue. Open for 1,000 requests, it gives only 1.34 pages, so no rule was added for that.
+
 ## Fewer reads for a range
 
 | Option | Result |
@@ -29,7 +31,7 @@ A ledger page of 20 rows took 32 pages, because two misses within eight leaves o
 | Every index of a narrow table carries the row | Not built. Each update of a balance would move an entry in every index of its table. SQLite can only add *key* columns, so entries with equal keys would be ordered, and inserted, by random values. |
 | Cluster the table by putting the owner into the rowid | Not built. It needs no copy, but an insert then misses a leaf of the table as well as one of the index, and a range reads both. |
 | Only history indexes carry the row | **Chosen.** Their keys are practically unique, and ranges are what they are for. |
-| Fetch the rows of a range together | **Built for all other indexes**, and for those of version 0.1. It saves round trips and no reads. |
+| Fetch the rows of a range together | **Built for all other indexes**, and for those of version 0.1. With such an index on the ledger and all other changes, a ledger page takes 14.2 pages in 2.7 round trips, and a request 4.93 pages. |
 
 The copies grow the sale's pages from 268 to 354 bytes per payment. Its log grows from 3,115 to 3,608 bytes per payment, because larger entries balance leaves more often.
 
