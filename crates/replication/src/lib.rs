@@ -26,4 +26,4 @@ pub use outbox::{Message, Outbox};
 pub use owner::{Owner, OwnerEvent};
 pub use replica::{Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
 pub use time::{HEARTBEAT_TICKS, TICK_INTERVAL, Tick, count_ticks};
-pub use writer::{Capacity, Writer};
+pub use writer::{Capacity, PageSource, Writer};

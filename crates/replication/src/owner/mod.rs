@@ -192,7 +192,7 @@ impl Owner {
                 self.gateways.record_contact(sender, self.now)
             }
             Message::Transfer(TransferMessage::FetchReply { id, pages }) => {
-                let pages = self.fetcher.handle_reply(id, pages, &self.writers, self.now);
+                let pages = self.fetcher.handle_reply(sender, id, pages, &self.writers, self.now);
                 self.events.extend(pages.map(|pages| OwnerEvent::Fetched(id, pages)));
             }
             _ => {}

@@ -10,7 +10,6 @@ mod follower;
 mod lease;
 mod tail;
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -69,6 +68,14 @@ pub struct Writer {
     /// The end of the read lease of a write quorum. `None` if the writer has never asked for one.
     lease_expires_at: Option<Duration>,
     now: Tick,
+}
+
+/// A replica from which the writer's node can fetch pages.
+pub struct PageSource {
+    pub node: NodeId,
+    pub zone: ZoneId,
+    pub is_responsive: bool,
+    pub has_current_pages: bool,
 }
 
 impl Writer {
@@ -178,18 +185,15 @@ impl Writer {
             || self.has_quorum_with_disk_space(size_mib)
     }
 
-    /// Returns the page replicas in the order in which a node in `zone` should fetch from them.
-    pub fn list_page_sources(&self, zone: Option<ZoneId>) -> Vec<NodeId> {
-        let mut sources: Vec<_> =
-            self.followers.iter().filter(|follower| follower.member.keeps_pages).collect();
-        sources.sort_by_key(|follower| {
-            Reverse((
-                follower.has_current_pages,
-                follower.is_responsive(self.now),
-                Some(follower.member.zone) == zone,
-            ))
-        });
-        sources.iter().map(|follower| follower.member.node).collect()
+    pub fn list_page_sources(&self) -> impl Iterator<Item = PageSource> {
+        self.followers.iter().filter(|follower| follower.member.keeps_pages).map(|follower| {
+            PageSource {
+                node: follower.member.node,
+                zone: follower.member.zone,
+                is_responsive: follower.is_responsive(self.now),
+                has_current_pages: follower.has_current_pages,
+            }
+        })
     }
 
     /// Takes note of members that became page replicas within the same generation.

@@ -1,7 +1,7 @@
 //! A zone that falls silent at once is given up sooner than a single node. All times are simulated.
 
 use celldb_protocol::log::ReplicaState;
-use celldb_protocol::{GroupId, NodeId, ZoneId};
+use celldb_protocol::{GroupId, NodeId};
 use celldb_simulator::{Cell, CellOptions, Crash, Fault, Impairment, SECOND, Step, Violation};
 
 use crate::harness::*;
@@ -83,17 +83,17 @@ fn packet_loss_on_every_link_causes_no_takeover() -> TestResult {
 
 #[test]
 fn surviving_owner_stops_fetching_from_a_dark_zone_until_it_returns() -> TestResult {
-    let find_source = |cell: &mut Cell| {
-        cell.get_writer(OWNER, GROUP).expect("the owner serves").list_page_sources(Some(ZoneId(1)))
-            [0]
+    let list_avoided_sources = |cell: &mut Cell| {
+        let sources = cell.get_writer(OWNER, GROUP).expect("the owner serves").list_page_sources();
+        Vec::from_iter(sources.filter(|source| !source.is_responsive).map(|source| source.node))
     };
     let mut cell = start_cell()?;
     let pause = start_fault(&mut cell, Fault::Pause { nodes: list_nodes(&[3, 4, 5, 10]) });
     cell.run_for(SECOND * 3 / 10)?;
-    assert_ne!(find_source(&mut cell), NodeId(3));
+    assert_eq!(list_avoided_sources(&mut cell), [NodeId(3)]);
     cell.end_fault(&pause);
     cell.run_for(SECOND * 3 / 10)?;
-    assert_eq!(find_source(&mut cell), NodeId(3));
+    assert_eq!(list_avoided_sources(&mut cell), []);
     Ok(())
 }
 

@@ -1,0 +1,135 @@
+//! What an owner's own fetches tell it about the queue of each log node.
+
+use std::collections::BTreeMap;
+
+use celldb_protocol::{NodeId, ZoneId};
+
+use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
+use crate::writer::PageSource;
+
+/// A log node that has answered no fetch for this long is not working through a queue.
+pub(super) const SILENCE_TICKS: Tick = RETRY_TICKS / 2;
+/// A silent log node gets one fetch in this interval, which shows when it has recovered.
+const PROBE_TICKS: Tick = TICKS_PER_SECOND;
+/// A disk reads about this many queued pages in the round trip to another zone.
+const REMOTE_PAGE_COUNT: usize = 24;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct SourceLoad {
+    awaited_page_count: usize,
+    sent_at: Tick,
+    /// The last reply, or the first fetch after it if none was awaited until then.
+    active_at: Tick,
+    /// Whether a fetch was sent after the last reply. It stays set if that fetch goes elsewhere.
+    is_unanswered: bool,
+}
+
+impl SourceLoad {
+    fn owes_reply(&self) -> bool {
+        self.is_unanswered || self.awaited_page_count > 0
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct SourceLoads(BTreeMap<NodeId, SourceLoad>);
+
+impl SourceLoads {
+    pub fn add_pages(&mut self, source: NodeId, page_count: usize, now: Tick) {
+        let load = self.0.entry(source).or_default();
+        if !load.owes_reply() {
+            load.active_at = now;
+        }
+        load.awaited_page_count += page_count;
+        (load.sent_at, load.is_unanswered) = (now, true);
+    }
+
+    pub fn remove_pages(&mut self, source: NodeId, page_count: usize) {
+        self.0.entry(source).or_default().awaited_page_count -= page_count;
+    }
+
+    pub fn record_reply(&mut self, source: NodeId, now: Tick) {
+        let load = self.0.entry(source).or_default();
+        (load.active_at, load.is_unanswered) = (now, false);
+    }
+
+    pub fn is_silent(&self, source: NodeId, now: Tick) -> bool {
+        self.0
+            .get(&source)
+            .is_some_and(|load| load.owes_reply() && now - load.active_at >= SILENCE_TICKS)
+    }
+
+    /// Returns the candidate that should answer soonest. A repeated fetch visits all of them in turn:
+    /// `tried_sources` has those of its earlier attempts, the most recent last.
+    pub fn select_source(
+        &self,
+        candidates: impl Iterator<Item = PageSource>,
+        zone: Option<ZoneId>,
+        tried_sources: &[NodeId],
+        now: Tick,
+    ) -> Option<NodeId> {
+        let best = candidates.min_by_key(|candidate| {
+            let load = self.0.get(&candidate.node).copied().unwrap_or_default();
+            let is_silent = self.is_silent(candidate.node, now) && now - load.sent_at < PROBE_TICKS;
+            let distance = if Some(candidate.zone) == zone { 0 } else { REMOTE_PAGE_COUNT };
+            (
+                tried_sources.iter().position(|tried| *tried == candidate.node),
+                is_silent || !candidate.is_responsive,
+                !candidate.has_current_pages,
+                load.awaited_page_count + distance,
+            )
+        });
+        best.map(|candidate| candidate.node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_node(loads: &SourceLoads, tried_nodes: &[u32], now: Tick) -> u32 {
+        let candidates = (0..3).map(|index| PageSource {
+            node: NodeId(index.into()),
+            zone: ZoneId(index),
+            is_responsive: true,
+            has_current_pages: true,
+        });
+        let tried_sources: Vec<_> = tried_nodes.iter().copied().map(NodeId).collect();
+        loads.select_source(candidates, Some(ZoneId(1)), &tried_sources, now).unwrap().0
+    }
+
+    #[test]
+    fn leaves_own_zone_only_for_shorter_queue() {
+        let mut loads = SourceLoads::default();
+        let mut page_counts = [0; 3];
+        for index in 0..REMOTE_PAGE_COUNT + 300 {
+            let node = select_node(&loads, &[], 0);
+            assert!(node == 1 || index >= REMOTE_PAGE_COUNT);
+            loads.add_pages(NodeId(node), 1, 0);
+            page_counts[node as usize] += 1;
+        }
+        assert_eq!(page_counts, [100, 100 + REMOTE_PAGE_COUNT, 100]);
+    }
+
+    #[test]
+    fn avoids_silent_source_until_it_answers_probe() {
+        let mut loads = SourceLoads::default();
+        loads.add_pages(NodeId(1), 1, 0);
+        loads.remove_pages(NodeId(1), 1);
+        assert_eq!(select_node(&loads, &[], SILENCE_TICKS), 0);
+        assert_eq!(select_node(&loads, &[], PROBE_TICKS), 1);
+        loads.add_pages(NodeId(1), 1, PROBE_TICKS);
+        assert_eq!(select_node(&loads, &[], PROBE_TICKS), 0);
+        loads.record_reply(NodeId(1), PROBE_TICKS);
+        loads.remove_pages(NodeId(1), 1);
+        assert_eq!(select_node(&loads, &[], PROBE_TICKS + SILENCE_TICKS), 1);
+    }
+
+    #[test]
+    fn repeated_fetch_visits_every_source() {
+        let loads = SourceLoads::default();
+        assert_eq!(
+            [&[1][..], &[1, 0], &[1, 0, 2]].map(|tried| select_node(&loads, tried, 0)),
+            [0, 2, 1]
+        );
+    }
+}
