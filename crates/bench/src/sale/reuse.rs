@@ -2,15 +2,11 @@
 //!
 //! Nothing is taken on trust: the final audit still compares every row with the adopted model.
 
-use super::dataset::{Cents, MERCHANT_COUNT, Payment};
+use super::dataset::{Cents, Dataset, MERCHANT_COUNT, Payment};
 use super::model::TenantModel;
 use super::requests::parse_payment_columns;
 use crate::postgres::{Connection, QueryError};
 
-/// Each key costs a cold page, and most databases have few new payments, so batches grow to this.
-const MAX_BATCH_SIZE: u32 = 256;
-/// More consecutive payments than can have failed in one run.
-const MAX_GAP_LENGTH: u32 = 1 << 18;
 const UNDEFINED_TABLE: &str = "42P01";
 
 /// Returns `initial` plus the payments since, or `None` unless the database holds that history.
@@ -27,35 +23,20 @@ pub async fn adopt_data(
         Err(error) if error.get_sqlstate() == Some(UNDEFINED_TABLE) => return Ok(None),
         result => result?.remove(0).rows,
     };
-    // The last payment of the history is loaded last.
-    let last_payments = Vec::from_iter(
-        dataset.history_count.checked_sub(1).map(|index| dataset.get_payment(index)),
-    );
-    if accounts.len() != MERCHANT_COUNT as usize + 1
-        || last_payments.is_empty()
-        || select_stored_payments(connection, last_payments).await?.is_empty()
-    {
+    if accounts.len() != MERCHANT_COUNT as usize + 1 || !has_history(connection, &dataset).await? {
         return Ok(None);
     }
 
-    // The merchants' balances say when all later payments have been found.
-    let mut missing_cents = 0;
+    let (mut payments, mut missing_cents) = (Vec::<Payment>::new(), 0);
     for (merchant, row) in (0..MERCHANT_COUNT).zip(&accounts) {
-        missing_cents += row.parse::<Cents>(1)?.0 - initial.get_confirmed_balance(merchant).0;
+        let new_cents = row.parse::<Cents>(1)?.0 - initial.get_confirmed_balance(merchant).0;
+        if new_cents != 0 {
+            payments.extend(list_new_payments(connection, &dataset, merchant).await?);
+        }
+        missing_cents += new_cents;
     }
-    let (mut payments, mut next_index) = (Vec::<Payment>::new(), dataset.history_count);
-    while missing_cents > 0
-        && next_index
-            < payments.last().map_or(dataset.history_count, |last| last.index) + MAX_GAP_LENGTH
-    {
-        let batch_size = (next_index - dataset.history_count).clamp(8, MAX_BATCH_SIZE);
-        let candidates =
-            (next_index..next_index + batch_size).map(|index| dataset.get_payment(index));
-        let stored = select_stored_payments(connection, candidates.collect()).await?;
-        missing_cents -= stored.iter().map(|payment| payment.amount.0).sum::<i64>();
-        payments.extend(stored);
-        next_index += batch_size;
-    }
+    missing_cents -= payments.iter().map(|payment| payment.amount.0).sum::<i64>();
+    payments.sort_unstable_by_key(|payment| payment.index);
     Ok((missing_cents == 0).then(|| {
         let mut model = initial.clone();
         model.adopt_payments(&payments);
@@ -63,22 +44,34 @@ pub async fn adopt_data(
     }))
 }
 
-async fn select_stored_payments(
-    connection: &mut Connection,
-    mut candidates: Vec<Payment>,
-) -> Result<Vec<Payment>, QueryError> {
-    let keys =
-        Vec::from_iter(candidates.iter().map(|payment| format!("'{}'", payment.key))).join(",");
+/// The last payment of the history is loaded last.
+async fn has_history(connection: &mut Connection, dataset: &Dataset) -> Result<bool, QueryError> {
+    let Some(index) = dataset.history_count.checked_sub(1) else { return Ok(false) };
+    let Payment { key, payer, merchant, amount, .. } = dataset.get_payment(index);
     let sql = format!(
-        "SELECT payer_id, merchant_id, amount, idempotency_key FROM bench_payments \
-         WHERE idempotency_key IN ({keys})"
+        "SELECT payer_id, merchant_id, amount FROM bench_payments WHERE idempotency_key = '{key}'"
     );
-    let mut rows = Vec::new();
-    for row in &connection.query(&sql).await?[0].rows {
-        rows.push((row.parse(3)?, parse_payment_columns(row)?));
-    }
-    candidates.retain(|payment| {
-        rows.contains(&(payment.key, (payment.payer, payment.merchant, payment.amount)))
-    });
-    Ok(candidates)
+    let columns = connection.query(&sql).await?[0].rows.first().map(parse_payment_columns);
+    Ok(columns.transpose()? == Some((payer, merchant, amount)))
+}
+
+async fn list_new_payments(
+    connection: &mut Connection,
+    dataset: &Dataset,
+    merchant: u32,
+) -> Result<Vec<Payment>, QueryError> {
+    // The history has used up at least two ids per payment.
+    let sql = format!(
+        "SELECT payment_key FROM bench_ledger WHERE account_id = {merchant} AND id > {}",
+        2 * u64::from(dataset.history_count)
+    );
+    let mut payments = Vec::new();
+    connection
+        .stream_rows(&sql, |row| {
+            let payment = dataset.find_payment(row.parse(0)?);
+            payments.extend(payment.filter(|payment| payment.index >= dataset.history_count));
+            Ok(())
+        })
+        .await?;
+    Ok(payments)
 }
