@@ -10,6 +10,8 @@ use super::sql;
 use crate::postgres::{Connection, QueryError, retry_errors_until};
 
 const ROWS_PER_INSERT: usize = 100;
+/// The largest tenant's round trips decide how long cold data takes to load.
+const PAYMENTS_PER_TRANSACTION: usize = 10 * ROWS_PER_INSERT;
 const FEATURE_NOT_SUPPORTED: &str = "0A000";
 const DISK_FULL: &str = "53100";
 const DISK_FULL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,11 +23,11 @@ pub async fn load_tenant(
 ) -> Result<(), QueryError> {
     retry_while_disk_full(async || connection.query(sql::CREATE_SCHEMA).await).await?;
     let dataset = model.dataset;
-    for ids in split_batches(dataset.account_count) {
+    for ids in split_batches(dataset.account_count, ROWS_PER_INSERT) {
         retry_while_disk_full(async || insert_accounts(connection, model, ids.clone()).await)
             .await?;
     }
-    for indexes in split_batches(dataset.history_count) {
+    for indexes in split_batches(dataset.history_count, PAYMENTS_PER_TRANSACTION) {
         let payments: Vec<_> = indexes.map(|index| dataset.get_payment(index)).collect();
         retry_while_disk_full(async || insert_payments(connection, &payments).await).await?;
     }
@@ -58,6 +60,11 @@ async fn insert_payments(
     connection: &mut Connection,
     payments: &[Payment],
 ) -> Result<(), QueryError> {
+    payments.chunks(ROWS_PER_INSERT).try_for_each(|batch| queue_payments(connection, batch))?;
+    connection.sync().await.map(drop)
+}
+
+fn queue_payments(connection: &mut Connection, payments: &[Payment]) -> Result<(), QueryError> {
     let payment_rows = payments.iter().map(|Payment { key, payer, merchant, amount, .. }| {
         [key as &dyn Display, payer, merchant, amount]
     });
@@ -68,14 +75,11 @@ async fn insert_payments(
             [account.to_string(), payment.key.to_string(), amount.to_string()]
         })
     });
-    queue_insert(connection, "bench_ledger (account_id, payment_key, amount)", ledger_rows)?;
-    connection.sync().await.map(drop)
+    queue_insert(connection, "bench_ledger (account_id, payment_key, amount)", ledger_rows)
 }
 
-fn split_batches(count: u32) -> impl Iterator<Item = Range<u32>> {
-    (0..count)
-        .step_by(ROWS_PER_INSERT)
-        .map(move |first| first..count.min(first + ROWS_PER_INSERT as u32))
+fn split_batches(count: u32, batch_size: usize) -> impl Iterator<Item = Range<u32>> {
+    (0..count).step_by(batch_size).map(move |first| first..count.min(first + batch_size as u32))
 }
 
 /// Queues one multi-row INSERT into `target`, a table name with its column list.
