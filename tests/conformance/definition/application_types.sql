@@ -53,6 +53,13 @@ SELECT ('a', 1, 'low', NULL)::request::text, (('a', 1.005, 'low', '1')::request)
 SELECT * FROM unnest(ARRAY['("a,""b",1,high,"{""k"": 1}")', ' (\),,low,) ', NULL, '("",2,,)']::request[]) WITH ORDINALITY ORDER BY urgency, ordinality;
 SELECT (item).account, item.amount FROM unnest(ARRAY[ROW('a', 1, 'low', NULL)]::request[]) item;
 SELECT ((ARRAY[('a', 7, NULL, NULL)]::request[])[1]).amount, cardinality(ARRAY[]::request[]), pg_typeof('{}'::request[])::text;
+SELECT * FROM unnest(ARRAY[('a', 1, NULL, NULL)::request]);
+-- error: 42P07
+CREATE SEQUENCE request;
+-- error: 42846
+SELECT logins::request FROM logins;
+CREATE FUNCTION split_request(OUT item request, OUT note text) LANGUAGE plpgsql AS $$ BEGIN SELECT 'a', 2, 'high' INTO item; END $$;
+SELECT (result.item).*, note FROM split_request() result;
 -- error: 22P02
 SELECT '(a,1)'::request;
 -- error: 42846

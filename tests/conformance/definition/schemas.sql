@@ -84,6 +84,9 @@ DISCARD TEMP;
 SELECT region, to_regclass('scratch') FROM accounts;
 
 -- kind: drop
+-- error: 55000
+CREATE SEQUENCE eu.numbers OWNED BY accounts.id;
+CREATE TEMP TABLE kept () ON COMMIT PRESERVE ROWS;
 -- error: 42P06
 CREATE SCHEMA eu;
 -- error: 42939

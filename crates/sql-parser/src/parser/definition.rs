@@ -235,6 +235,8 @@ impl Parser<'_> {
         if self.peek_symbol(1) == "(" && self.accept("with") {
             self.parse_storage_parameters()?;
         }
+        self.accept_sequence(&["on", "commit", "preserve", "rows"]);
+        self.refuse(&["on", "commit"], "ON COMMIT DROP or ON COMMIT DELETE ROWS")?;
         self.refuse(&["tablespace"], "TABLESPACE")
     }
 

@@ -22,7 +22,7 @@ impl Binder<'_> {
         if value.get_type() == target {
             return Ok(value);
         }
-        if source != target.data_type
+        if (source != target.data_type || value.nominal_oid.is_some())
             && !matches!(source.get_category(), Category::String | Category::Unknown)
         {
             let source = self.format_type(source);

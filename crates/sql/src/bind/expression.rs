@@ -273,6 +273,12 @@ impl Binder<'_> {
             None => self.unify(&mut elements.iter_mut().collect::<Vec<_>>(), "ARRAY")?.data_type,
         };
         self.has_nominal_array |= elements.iter().any(|element| element.nominal_oid.is_some());
+        let common_type =
+            TypeDescriptor::select_common(element_type, elements.iter().map(Expr::get_type));
+        if let Some(composite) = self.catalog.find_composite(common_type) {
+            let descriptor = ValueType::CompositeArray(composite.id).describe(self.catalog);
+            return Ok(create_array(elements, descriptor.data_type).with_type(descriptor));
+        }
         let array_type = get_array_type(element_type)?;
         let constants = elements.iter().map(|element| element.as_constant().cloned()).collect();
         Ok(match constants {

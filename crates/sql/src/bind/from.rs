@@ -278,6 +278,14 @@ impl Binder<'_> {
             }
             _ => None,
         };
+        // Its fields would be the columns.
+        let may_have_composite = function_name == "unnest"
+            && expr.get_operands().iter().any(|array| array.data_type == Type::RECORD_ARRAY)
+            && self.catalog.get_composites().next().is_some();
+        if may_have_composite && composite.is_none() {
+            return Err(SqlError::unsupported("this unnest of an array of rows")
+                .with_hint("Pass one array, and cast it to an array of its composite type."));
+        }
         let result_type = composite
             .map_or(expr.get_type(), |composite| TypeDescriptor::from_relation(composite.id));
         let scalar_name = alias.map_or(function_name, |alias| &alias.name);
@@ -451,7 +459,7 @@ impl Binder<'_> {
         self.get_scope_mut().namespaces.push(left_names);
         let (right, mut right_names) = self.bind_from_item(&join.right)?;
         let mut left_names = self.get_scope_mut().namespaces.pop().unwrap_or_default();
-        check_distinct_names(left_names.ranges.iter(), &right_names)?;
+        check_distinct_names(left_names.ranges.iter(), &right_names, self.catalog)?;
         let merged_names = match &join.condition {
             JoinCondition::Using(names) => names.clone(),
             &JoinCondition::Natural { keyword, end } => {

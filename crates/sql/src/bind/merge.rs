@@ -68,7 +68,7 @@ impl Binder<'_> {
             target_id,
         ));
         target_names.mark_nullable();
-        check_distinct_names(source_names.ranges.iter(), &target_names)?;
+        check_distinct_names(source_names.ranges.iter(), &target_names, self.catalog)?;
         let rowid = target_names.ranges[0].get_rowid();
         self.add_namespace(source_names.clone())?;
         self.add_namespace(target_names)?;

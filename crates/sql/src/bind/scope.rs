@@ -6,7 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::call::create_record;
 use super::{Binder, NameUse, row_identifier};
-use crate::catalog::{ColumnId, Oid, Table, get_row_type_oid};
+use crate::catalog::{Catalog, ColumnId, Oid, Table, get_row_type_oid};
 use crate::tree::{Expr, ExprKind, Field, SourceId};
 
 /// The part of a statement that an expression is in, which decides what it may contain.
@@ -258,8 +258,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_namespace(&mut self, namespace: Namespace) -> SqlResult<()> {
+        let catalog = self.catalog;
         let scope = self.get_scope_mut();
-        check_distinct_names(scope.get_ranges(), &namespace)?;
+        check_distinct_names(scope.get_ranges(), &namespace, catalog)?;
         scope.source_ids.extend(namespace.ranges.iter().map(|range| range.source));
         scope.namespaces.push(namespace);
         Ok(())
@@ -429,14 +430,18 @@ impl Binder<'_> {
 pub(super) fn check_distinct_names<'a>(
     mut ranges: impl Iterator<Item = &'a Range>,
     namespace: &Namespace,
+    catalog: &Catalog,
 ) -> SqlResult<()> {
-    let is_duplicate = |range: &&Range| {
-        !range.name.is_empty() && namespace.ranges.iter().any(|other| other.name == range.name)
+    let find_duplicate = |range: &'a Range| {
+        let other = namespace.ranges.iter().find(|other| other.name == range.name)?;
+        (!range.name.is_empty()).then_some((&range.name, [range.relation_id, other.relation_id]))
     };
-    match ranges.find(is_duplicate) {
-        Some(Range { name, .. }) => {
-            Err(sql_error!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once"))
-        }
-        None => Ok(()),
+    let Some((name, ids)) = ranges.find_map(find_duplicate) else { return Ok(()) };
+    let get_name = |id: Option<Oid>| Some(catalog.find_relation_by_id(id?)?.get_name());
+    if ids[0] != ids[1] && ids.map(get_name) == [Some(name.as_str()); 2] {
+        return Err(SqlError::unsupported(format!(
+            "using two relations called \"{name}\" without aliases"
+        )));
     }
+    Err(sql_error!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once"))
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Column, Object, Oid, TypeDescriptor};
+use super::{Catalog, Column, Object, Oid, TypeDescriptor, get_row_type_owner};
 
 /// As for a table, the OID of the type follows `id`. The OID of its array type follows that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,10 @@ impl Composite {
 impl Catalog {
     pub fn get_composites(&self) -> impl Iterator<Item = &Composite> {
         self.get_objects().filter_map(Object::as_composite)
+    }
+
+    pub(crate) fn find_composite(&self, descriptor: TypeDescriptor) -> Option<&Composite> {
+        self.get_object(get_row_type_owner(descriptor.nominal_oid?))?.as_composite()
     }
 
     /// Returns the composite type of which `descriptor` is an array.

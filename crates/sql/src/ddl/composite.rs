@@ -16,6 +16,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let name = self.qualify_new_name(name)?;
         self.check_user_type_name(&name)?;
+        self.check_relation_name(&name)?;
         let mut table = Table { name: name.name.clone(), ..Table::default() };
         for (field_name, type_name) in fields {
             let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;

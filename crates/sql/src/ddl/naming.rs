@@ -22,12 +22,12 @@ impl SchemaEditor<'_> {
     }
 
     pub(super) fn check_relation_name(&self, name: &QualifiedName) -> SqlResult<()> {
-        match self.catalog.find_relation(name) {
-            Some(_) => {
-                Err(sql_error!(DUPLICATE_TABLE, "relation \"{}\" already exists", name.name))
-            }
-            None => Ok(()),
+        let is_composite =
+            self.catalog.find_type(name).is_some_and(|found| found.as_composite().is_some());
+        if is_composite || self.catalog.find_relation(name).is_some() {
+            return Err(sql_error!(DUPLICATE_TABLE, "relation \"{}\" already exists", name.name));
         }
+        Ok(())
     }
 
     /// Tables and views have row types, so they share a namespace with enums.

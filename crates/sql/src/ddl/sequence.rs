@@ -198,6 +198,12 @@ impl SchemaEditor<'_> {
         sequence.owner = None;
         if let Some((table_name, column_name)) = column {
             let table = self.resolve_table(&table_name)?;
+            if self.catalog.get_schema_name(table.id) != self.catalog.get_schema_name(sequence.id) {
+                return Err(sql_error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "sequence must be in same schema as table it is linked to"
+                ));
+            }
             let column_id = resolve_column(table, &column_name)?.id;
             sequence.owner =
                 Some(SequenceOwner { table_id: table.id, column_id, is_identity: false });

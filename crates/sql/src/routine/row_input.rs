@@ -36,9 +36,11 @@ fn parse_row(text: &str, columns: &[ResultColumn], environment: &Environment) ->
     count_steps(columns.len())?;
     let fields =
         run_with_cost(Cost::of_parsing(text.len(), Type::TEXT_ARRAY), || split_record(text));
-    let fields = fields.filter(|fields| fields.len() == columns.len()).ok_or_else(|| {
-        sql_error!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"")
-    })?;
+    let fields = fields
+        .filter(|fields| fields.len() == columns.len() || (columns.is_empty() && fields == &[None]))
+        .ok_or_else(|| {
+            sql_error!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"")
+        })?;
     let parse_field = |(field, column): (Option<String>, &ResultColumn)| {
         let text = field.map_or(Value::Null, Value::Text);
         let value = convert_value(text, Type::Text, column.data_type, environment)?;

@@ -141,3 +141,13 @@ fn query_with_too_many_parameters_is_too_complex() {
     let error = database.execute(&plan, &vec![Value::Int(1); PARAMETER_COUNT]).unwrap_err();
     assert_eq!(error.state, SqlState::STATEMENT_TOO_COMPLEX);
 }
+
+#[test]
+fn plans_a_chain_of_common_tables_that_each_use_a_column_twice() {
+    let tables: String = (0..40)
+        .map(|index| format!(", c{} AS (SELECT a + a AS a FROM c{index})", index + 1))
+        .collect();
+    let query =
+        format!("WITH c0 AS (SELECT a::bigint FROM generate_series(1, 1) a){tables} TABLE c40");
+    assert_eq!(Database::new("").run(&query).unwrap(), [(1u64 << 40).to_string()]);
+}
