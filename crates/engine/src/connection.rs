@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::memory::{MemoryBudget, MemoryCharge};
-use crate::pages::{Overlay, RootPages, Snapshot};
+use crate::pages::{Overlay, RootPages, Snapshot, StagingScope};
 use crate::vfs::{VfsHandle, View};
 
 /// Reads use the node's page cache directly (`mmap_size`), so SQLite's own cache holds only the
@@ -127,6 +127,30 @@ impl Connection {
     fn drop_writes(&self) -> SqlResult<()> {
         let result = if self.is_writing() { self.run_command("ROLLBACK") } else { Ok(()) };
         result.or_else(|error| if self.is_writing() { Err(error) } else { Ok(()) })
+    }
+
+    /// Stages what a pinned transaction has written, so that little is left for its commit.
+    pub fn stage_writes(&self) -> SqlResult<()> {
+        self.get_view().stage_pages(StagingScope::All)
+    }
+
+    /// Brings the pages that `read` needs for each of `items` into the cache. Each call stops at its
+    /// first missing page, so that the fetches for all items overlap.
+    pub fn prefetch_pages<T>(
+        &self,
+        items: &[T],
+        read: impl Fn(&T) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        // SQLite drops its unflushed writes when a read fails.
+        self.flush_writes()?;
+        let mut pending_items = Vec::from_iter(items);
+        loop {
+            pending_items
+                .retain(|item| self.get_view().run_without_waiting(|| read(item)).is_err());
+            // The other pages arrive during this wait.
+            let Some(item) = pending_items.pop() else { return self.begin_writing() };
+            read(item)?;
+        }
     }
 
     /// Returns all writes, together with the snapshot below them, and releases both.

@@ -1,7 +1,7 @@
 //! One tenant's database during one ownership epoch.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, Lsn};
@@ -19,6 +19,7 @@ use crate::locks::LockTable;
 use crate::memory::{MemoryBudget, open_memory_account};
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
+use crate::row_watch::RowWatch;
 use crate::scheduler::Tenant;
 use crate::{DatabaseLog, LogError, Receipt, ReceiptStatus, Session, SessionContext, receipts};
 
@@ -37,6 +38,7 @@ pub(crate) struct DatabaseState {
     transactions: Account,
     pub locks: LockTable,
     pub recent_commits: RefCell<RecentCommits>,
+    pub row_watch: RefCell<Weak<RowWatch>>,
     pub header: RefCell<Header>,
     /// The last record of this database, be it a transaction or a sequence reservation.
     pub last_lsn: Cell<Lsn>,
@@ -61,6 +63,7 @@ impl Database {
             log,
             locks: LockTable::default(),
             recent_commits: RefCell::default(),
+            row_watch: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),
             header_lsn: Cell::default(),

@@ -26,6 +26,7 @@ mod pool;
 mod preemption;
 mod receipts;
 mod recent_commits;
+mod row_watch;
 mod scheduler;
 mod session;
 mod session_changes;

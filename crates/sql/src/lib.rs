@@ -40,4 +40,4 @@ pub use plan_cache::PlanCache;
 pub use search_path::SearchPath;
 pub use sqlite::SqlConnection;
 pub use system_catalog::parse_object_name;
-pub use table_lock::{TableHost, TableLock, TableLockMode};
+pub use table_lock::{IndexBuild, TableHost, TableLock, TableLockMode};

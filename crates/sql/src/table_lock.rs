@@ -33,4 +33,19 @@ pub trait TableHost {
 
     /// Excludes all other writers, before such a statement changes what any of them may use.
     fn lock_database(&self) -> SqlResult<()>;
+
+    /// Runs `build` while other transactions keep writing the table `table_id`.
+    fn build_concurrently(&self, table_id: Oid, build: &mut dyn IndexBuild) -> SqlResult<()>;
+}
+
+/// The steps of a concurrent index build. Each reads the table in the host's current snapshot.
+pub trait IndexBuild {
+    /// Creates the index with the entries of all rows.
+    fn create_index(&mut self) -> SqlResult<()>;
+    /// Reads the pages that the other steps need for a row, and changes nothing.
+    fn visit_row(&self, rowid: i64) -> SqlResult<()>;
+    /// Removes the entry of a row, which need not exist.
+    fn remove_row(&self, rowid: i64) -> SqlResult<()>;
+    /// Adds the entry of a row, which need not exist.
+    fn add_row(&self, rowid: i64) -> SqlResult<()>;
 }

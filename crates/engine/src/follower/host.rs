@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
-    AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SearchPath,
+    AdvisoryRequest, Host, IndexBuild, KeyId, LockMark, LockMode, RaiseLevel, RowId, SearchPath,
     SettingDescription, TableHost, TableLock, TableLockMode, WaitPolicy,
 };
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
@@ -59,6 +59,10 @@ impl TableHost for FollowerHost {
     }
 
     fn lock_table(&self, _: TableLock) -> SqlResult<()> {
+        self.decline_query()
+    }
+
+    fn build_concurrently(&self, _table_id: u32, _: &mut dyn IndexBuild) -> SqlResult<()> {
         self.decline_query()
     }
 

@@ -48,6 +48,8 @@ pub(crate) enum LockTarget {
     TableReads(Oid),
     /// Shared by the holders of any `TableReads`.
     AnyTableReads,
+    /// Shared by the writers for whose end a concurrent index build waits.
+    EarlierWriters,
     Row(RowId),
     Key(KeyId),
     Advisory(AdvisoryKey),

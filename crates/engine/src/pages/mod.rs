@@ -50,6 +50,7 @@ pub(crate) use record::Record;
 pub(crate) use reservation::create_size_limit_error;
 pub(crate) use root_pages::RootPages;
 pub(crate) use snapshot::Snapshot;
+pub(crate) use staging::StagingScope;
 pub(crate) use store::PageStore;
 
 pub(crate) type PageMap = FxHashMap<PageNumber, Rc<Page>>;

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::reservation::{Reservation, prepend_trunks};
 use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, PageList, Trunk};
-use super::staging::Stager;
+use super::staging::{Stager, StagingScope};
 use super::{Overlay, Snapshot};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
@@ -118,11 +118,12 @@ impl PrivateAllocator {
     /// See [`Stager::stage_pages`].
     pub fn stage_pages(
         &mut self,
+        scope: StagingScope,
         overlay: &mut Overlay,
         snapshot: &Rc<Snapshot>,
         interrupt: &Interrupt,
     ) -> SqlResult<()> {
-        self.stager.stage_pages(overlay, &self.reservation, snapshot, interrupt)
+        self.stager.stage_pages(scope, overlay, &self.reservation, snapshot, interrupt)
     }
 
     /// Makes `overlay` a successor of `head`: appends the free list of `head` to its own, frees the

@@ -24,6 +24,14 @@ const MIN_OVERLAY_BATCH_COUNT: usize = 4;
 /// Each search for pages to stage reads the whole overlay, which must have grown by this part since.
 const GROWTH_DIVISOR: usize = 16;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StagingScope {
+    /// The pages that are unlikely to change again, once there are enough of them.
+    Settled,
+    /// All pages, unless the commit would be no larger than one batch.
+    All,
+}
+
 /// The progress of one transaction that may stage pages.
 pub(super) struct Stager {
     /// The size of the overlay at which the next search is due.
@@ -45,19 +53,24 @@ impl Stager {
         }
     }
 
-    /// Stages pages of `overlay`, which lies on `snapshot`, if it has grown enough. After an error,
+    /// Stages pages of `overlay`, which lies on `snapshot`. After an error,
     /// the writes since the last savepoint must be rolled back.
     pub fn stage_pages(
         &mut self,
+        scope: StagingScope,
         overlay: &mut Overlay,
         reservation: &Reservation,
         snapshot: &Rc<Snapshot>,
         interrupt: &Interrupt,
     ) -> SqlResult<()> {
-        if overlay.pages.len() < self.due_page_count {
+        let due_page_count = match scope {
+            StagingScope::Settled => self.due_page_count,
+            StagingScope::All => self.batch_page_count,
+        };
+        if overlay.pages.len() < due_page_count {
             return Ok(());
         }
-        for batch in self.select_pages(overlay, reservation).chunks(self.batch_page_count) {
+        for batch in self.select_pages(scope, overlay, reservation).chunks(self.batch_page_count) {
             interrupt.check()?;
             interrupt.wait(snapshot.store.log.wait_for_capacity())??;
             snapshot.stage_batch(overlay.take_for_staging(batch), reservation, interrupt)?;
@@ -69,11 +82,16 @@ impl Stager {
     }
 
     /// Returns the pages to stage, in ascending order.
-    fn select_pages(&self, overlay: &Overlay, reservation: &Reservation) -> Vec<PageNumber> {
+    fn select_pages(
+        &self,
+        scope: StagingScope,
+        overlay: &Overlay,
+        reservation: &Reservation,
+    ) -> Vec<PageNumber> {
         let (rewritten, mut selected): (Vec<_>, Vec<_>) = overlay
             .list_stageable_pages(|page_number| reservation.contains(page_number))
             .partition(|&page_number| overlay.is_staged(page_number));
-        if rewritten.len() > self.max_rewritten_page_count {
+        if scope == StagingScope::All || rewritten.len() > self.max_rewritten_page_count {
             selected.extend(rewritten);
         }
         selected.sort_unstable();

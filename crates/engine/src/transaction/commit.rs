@@ -72,6 +72,7 @@ impl Transaction {
             run_deferred_checks(context, workspace).keep(context)?.0?;
         }
         let (context, workspace) = self.split_workspace();
+        workspace.connection.stage_writes()?;
         context.locks.upgrade_blind_locks(workspace.snapshot_lsn)?;
         context.session.regain_revoked_locks(true)?;
         attempts.stop_head(&context.session)?;
@@ -123,6 +124,11 @@ fn try_commit(
         session.database.try_commit(connection, receipt, &session.interrupt, confirm)?
     {
         locks.publish_commit(lsn);
+        if let Some(watch) = session.database.row_watch.borrow().upgrade() {
+            // By TXN-4, it has locked each existing row that it has changed.
+            watch.add_rows(locks.list_locked_rows().into_iter());
+            watch.add_rows(workspace.inserted_rows.list_rows());
+        }
         session.observe_database();
     }
     Ok(pending_checks)

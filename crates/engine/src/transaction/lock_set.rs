@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
-use celldb_sql::{LockMode, TableLock, TableLockMode};
+use celldb_sql::{LockMode, RowId, TableLock, TableLockMode};
 use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashSet;
 
@@ -305,6 +305,14 @@ impl LockSet {
         }
     }
 
+    pub fn list_locked_rows(&self) -> Vec<RowId> {
+        let get_row = |lock: &Lock| match lock.target {
+            LockTarget::Row(row) => Some(row),
+            _ => None,
+        };
+        self.locks.borrow().iter().filter_map(get_row).collect()
+    }
+
     pub fn get_lock_count(&self) -> usize {
         self.locks.borrow().len()
     }
@@ -426,6 +434,7 @@ impl Drop for LockSet {
         }
         if self.mode.get() != LockingMode::Reading {
             self.release_page_locks(TableLockMode::AccessShare);
+            self.release_lock(Lock { target: LockTarget::EarlierWriters, mode: Mode::SHARED });
             self.release_lock(SHARED_DATABASE);
         }
     }

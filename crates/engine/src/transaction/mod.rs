@@ -23,6 +23,7 @@ mod commit;
 mod effects;
 mod history;
 mod host;
+mod index_build;
 mod inputs;
 mod lock_set;
 mod output;

@@ -27,6 +27,10 @@ impl InsertedRows {
         self.rows.len()
     }
 
+    pub fn list_rows(&self) -> impl Iterator<Item = RowId> {
+        self.rows.iter().copied()
+    }
+
     pub fn contains(&self, row: RowId) -> bool {
         self.indexes.contains_key(&row)
     }

@@ -3,7 +3,8 @@
 use std::cell::Cell;
 
 use celldb_sql::TableLockMode::{AccessExclusive, AccessShare};
-use celldb_sql::{Plan, TableHost, TableLock};
+use celldb_sql::catalog::Oid;
+use celldb_sql::{IndexBuild, Plan, TableHost, TableLock};
 use celldb_sql_types::SqlResult;
 
 use super::lock_set::LockingMode;
@@ -150,6 +151,10 @@ impl TableHost for Run<'_> {
         self.lock_and_advance(|should_wait| locks.hold_lock(Lock::on_table(lock), should_wait))?;
         // `LOCK TABLE` may have taken the lock.
         self.workspace.advance(session)
+    }
+
+    fn build_concurrently(&self, table_id: Oid, build: &mut dyn IndexBuild) -> SqlResult<()> {
+        self.build_index(table_id, build)
     }
 
     fn lock_database(&self) -> SqlResult<()> {

@@ -1,6 +1,7 @@
 //! A snapshot with a transaction's private writes on top, held in one SQLite connection.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use celldb_protocol::Lsn;
 use celldb_sql::{CommandTag, Plan, RowSink};
@@ -13,6 +14,7 @@ use super::output::RunOutput;
 use super::row_changes::{InsertedRows, RowChange, apply_changes, capture_changes};
 use super::run::{FinishedRun, Run, RunKind};
 use crate::connection::Connection;
+use crate::pages::Snapshot;
 use crate::preemption::run_preemptible;
 use crate::session::SessionState;
 use crate::vfs::RowWrite;
@@ -81,13 +83,18 @@ impl Workspace {
     /// Moves the overlay of a pinned transaction to the newest version. A running statement must have
     /// locked the pages of the tables that it is reading.
     pub fn advance(&self, session: &SessionState) -> SqlResult<()> {
-        let (store, view) = (&session.database.store, self.connection.get_view());
-        if view.get_snapshot_lsn() != store.get_head().lsn {
-            // This drops the unchanged pages in SQLite's cache.
-            self.connection.use_sqlite(rusqlite::Connection::release_memory)?;
-            view.replace_snapshot(store.open_snapshot());
-            session.observe_database();
+        let store = &session.database.store;
+        match self.connection.get_view().get_snapshot_lsn() == store.get_head().lsn {
+            true => Ok(()),
+            false => self.advance_to(store.open_snapshot(), session),
         }
+    }
+
+    pub fn advance_to(&self, snapshot: Rc<Snapshot>, session: &SessionState) -> SqlResult<()> {
+        // This drops the unchanged pages in SQLite's cache.
+        self.connection.use_sqlite(rusqlite::Connection::release_memory)?;
+        self.connection.get_view().replace_snapshot(snapshot);
+        session.observe_database();
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use crate::memory::{MemoryBudget, MemoryCharge};
 use crate::page_pins::PagePins;
 use crate::pages::{
     CLAIMED_PAGE_COUNT, HEADER_PAGE_COUNT, Overlay, PrivateAllocator, ReservedPage, Snapshot,
-    copy_page, create_size_limit_error,
+    StagingScope, copy_page, create_size_limit_error,
 };
 
 /// At the start of each transaction, SQLite reads these bytes of the file and drops its page cache
@@ -43,6 +43,7 @@ pub(crate) struct View {
     pins: RefCell<Option<PagePins>>,
     read_ahead: ReadAhead,
     read_count: Cell<u32>,
+    should_wait: Cell<bool>,
     pub(super) temporary_bytes: Cell<u64>,
     /// The cause of the last error code that a callback returned to SQLite.
     failure: Cell<Option<SqlError>>,
@@ -59,6 +60,7 @@ impl View {
             pins: RefCell::default(),
             read_ahead: ReadAhead::default(),
             read_count: Cell::new(0),
+            should_wait: Cell::new(true),
             temporary_bytes: Cell::new(0),
             failure: Cell::new(None),
         }
@@ -154,6 +156,15 @@ impl View {
         overlay
     }
 
+    /// Calls `read`, in which a page that is not in memory starts its fetch and fails the statement.
+    pub fn run_without_waiting<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.should_wait.set(false);
+        let result = read();
+        self.should_wait.set(true);
+        self.failure.take();
+        result
+    }
+
     pub fn take_failure(&self) -> Option<SqlError> {
         self.failure.take()
     }
@@ -226,6 +237,10 @@ impl View {
             }
             let page = match snapshot.find_page(page_number)? {
                 Some(page) => page,
+                None if !self.should_wait.get() => {
+                    snapshot.start_fetch([page_number]);
+                    return Err(SqlError::internal(format!("page {page_number} is not in memory")));
+                }
                 None if snapshot.is_fetching(page_number) => {
                     snapshot.fetch_page(page_number, interrupt)?
                 }
@@ -250,11 +265,7 @@ impl View {
             return Err(create_size_limit_error(max_database_bytes));
         }
         self.overlay.borrow_mut().write_page(get_page_number(offset), page);
-        if let Some(allocator) = &mut *self.allocator.borrow_mut() {
-            self.use_attachment(|Attachment { snapshot, interrupt }| {
-                allocator.stage_pages(&mut self.overlay.borrow_mut(), snapshot, interrupt)
-            })?;
-        }
+        self.stage_pages(StagingScope::Settled)?;
         let byte_count = self.get_overlay_bytes();
         if byte_count > max_transaction_bytes {
             return Err(sql_error!(
@@ -264,6 +275,14 @@ impl View {
             .with_hint("Split the work into several transactions."));
         }
         self.page_charge.borrow().as_ref().map_or(Ok(()), |charge| charge.resize(byte_count))
+    }
+
+    /// Does nothing unless the allocation is private.
+    pub fn stage_pages(&self, scope: StagingScope) -> SqlResult<()> {
+        let Some(allocator) = &mut *self.allocator.borrow_mut() else { return Ok(()) };
+        self.use_attachment(|Attachment { snapshot, interrupt }| {
+            allocator.stage_pages(scope, &mut self.overlay.borrow_mut(), snapshot, interrupt)
+        })
     }
 
     fn use_attachment<T>(

@@ -1,7 +1,18 @@
 //! Pinned transactions beside the writers of other tables.
 
-use crate::harness::run_test;
+use std::time::Duration;
 
+use celldb_engine::{
+    DatabaseLog, EngineOptions, EscalationThresholds, HEADER_PAGE_COUNT, block_on, run_coroutine,
+};
+use celldb_protocol::Lsn;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::task::{JoinHandle, spawn_local, yield_now};
+
+use crate::harness::{BEGIN_READ_COMMITTED, Client, Fixture, run_test, run_test_with_options};
+
+const CREATE_INDEX: &str = "CREATE UNIQUE INDEX CONCURRENTLY by_code ON notes (code DESC)";
 const LOAD_NOTES: &str = "BEGIN; INSERT INTO notes SELECT generate_series(1, 21000)";
 
 #[test]
@@ -20,5 +31,127 @@ fn writer_that_has_failed_to_regain_a_table_does_not_commit_without_it() {
         loader.run_all("COMMIT");
         assert_eq!(commit.finish(), "COMMIT");
         assert_eq!(fixture.get_balances(), "2, 100");
+    });
+}
+
+fn start_statement(client: &Client, sql: &'static str) -> JoinHandle<String> {
+    let client = client.clone();
+    spawn_local(run_coroutine(move || client.run(sql)))
+}
+
+/// Statements yield as often as they can, and the table `notes` exceeds the cache.
+fn run_interleaved_test(test: impl FnOnce(Fixture) + 'static) {
+    let escalation = EscalationThresholds {
+        lock_count: 100,
+        staging_batch_page_count: 4,
+        ..EscalationThresholds::default()
+    };
+    let options = EngineOptions {
+        time_slice: Duration::ZERO,
+        page_cache_bytes: 256 << 10,
+        escalation,
+        ..EngineOptions::default()
+    };
+    run_test_with_options(options, |fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE notes (id int PRIMARY KEY, code int, body bytea DEFAULT repeat('x', 300)::bytea);
+             INSERT INTO notes SELECT id, id * 7919 % 100003 FROM generate_series(1, 20000) id",
+        );
+        test(fixture);
+    });
+}
+
+/// Lets SQLite check that each page has one use, and that each index has the entries of its rows.
+/// Returns the number of pages.
+fn check_file(fixture: &Fixture) -> u32 {
+    let fetch = |pages| block_on(fixture.log.fetch_pages(pages, Lsn::ZERO)).unwrap();
+    let page_count = fetch(vec![0]).page_count;
+    let pages = fetch((HEADER_PAGE_COUNT..page_count).collect()).pages;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, pages.into_iter().flat_map(Option::unwrap).collect::<Vec<_>>()).unwrap();
+    let sqlite = rusqlite::Connection::open(&file).unwrap();
+    let result = sqlite.query_row("PRAGMA integrity_check", [], |row| row.get::<_, String>(0));
+    assert_eq!(result.unwrap(), "ok");
+    page_count
+}
+
+#[test]
+fn concurrent_index_has_the_rows_that_change_during_its_build() {
+    run_interleaved_test(|fixture| {
+        let (writer, mut commit_count) = (fixture.connect(), 0);
+        let build = start_statement(&fixture.connect(), CREATE_INDEX);
+        block_on(yield_now());
+        let [open_writer] = fixture.begin(BEGIN_READ_COMMITTED);
+        while !build.is_finished() {
+            commit_count += 1;
+            let id = commit_count * 3;
+            writer.run_all(&format!(
+                "BEGIN; INSERT INTO notes VALUES (-{id}, NULL); DELETE FROM notes WHERE id = {id};
+                 UPDATE notes SET code = {id} * 7919 % 100003 WHERE id = {id} + 1; COMMIT"
+            ));
+            if commit_count == 10 {
+                open_writer.run_all("INSERT INTO notes VALUES (0, -1)");
+            }
+        }
+        assert_eq!(block_on(build).unwrap(), "CREATE INDEX");
+        assert!(commit_count > 25, "only {commit_count} transactions committed during the build");
+        open_writer.run_all("COMMIT");
+        let fixture = fixture.take_over();
+        assert_eq!(fixture.run("SELECT id FROM notes WHERE code = -1"), "0");
+        check_file(&fixture);
+    });
+}
+
+#[test]
+fn concurrent_unique_index_fails_on_a_duplicate_that_commits_during_its_build() {
+    run_interleaved_test(|fixture| {
+        let build = start_statement(&fixture.connect(), CREATE_INDEX);
+        for id in 1..=10 {
+            fixture
+                .connect()
+                .run_all(&format!("INSERT INTO notes VALUES (-{id}, -least({id}, 9))"));
+        }
+        assert!(!build.is_finished());
+        assert_eq!(block_on(build).unwrap(), "23505");
+        assert_eq!(fixture.run("DELETE FROM notes WHERE id = -10"), "DELETE 1");
+        assert_eq!(fixture.run(CREATE_INDEX), "CREATE INDEX");
+        check_file(&fixture.take_over());
+    });
+}
+
+#[test]
+fn takeovers_during_maintenance_leave_no_object_and_lose_no_page() {
+    run_interleaved_test(|mut fixture| {
+        let (mut random, mut interrupted_count) = (StdRng::seed_from_u64(1), 0);
+        for statement in [CREATE_INDEX, "CREATE TABLE drafts AS TABLE notes"].repeat(8) {
+            let [migration] = fixture.begin(BEGIN_READ_COMMITTED);
+            let task = start_statement(&migration, statement);
+            // These free and allocate pages that the statement's snapshot may use.
+            for _ in (0..1 << random.random_range(2..12)).take_while(|_| !task.is_finished()) {
+                let (id, size) = (random.random_range(1..40) * 500, random.random_range(0..30_000));
+                let update =
+                    format!("UPDATE notes SET body = repeat('x', {size})::bytea WHERE id = {id}");
+                // The last round of a build holds the table until the commit, which follows the loop.
+                let result = fixture.connect().run(&update);
+                let awaits_commit = statement == CREATE_INDEX && task.is_finished();
+                assert!(result == "UPDATE 1" || awaits_commit, "{result} beside {statement}");
+            }
+            let is_finished = task.is_finished();
+            if is_finished {
+                migration.run_all("COMMIT");
+            }
+            interrupted_count += usize::from(!is_finished);
+            fixture.database.close();
+            fixture = fixture.take_over();
+            let count_objects =
+                "SELECT count(*) FROM pg_class WHERE relname IN ('by_code', 'drafts')";
+            assert_eq!(fixture.run(count_objects), u8::from(is_finished).to_string());
+            fixture.connect().run_all("UPDATE accounts SET balance = balance + 1");
+            fixture = fixture.take_over();
+            let page_count = check_file(&fixture);
+            assert!(page_count < 4500, "{page_count} pages hold at most two tables of 1,700");
+            fixture.connect().run_all("DROP INDEX IF EXISTS by_code; DROP TABLE IF EXISTS drafts");
+        }
+        assert!((2..15).contains(&interrupted_count), "{interrupted_count} of 16 were interrupted");
     });
 }

@@ -44,13 +44,20 @@ impl SchemaEditor<'_> {
             options: definition.options,
             comment: None,
         };
-        self.add_index(table_id, index)
+        self.build_index(table_id, index, definition.is_concurrent)
     }
 
     pub(super) fn add_index(&mut self, table_id: Oid, index: Index) -> SqlResult<()> {
+        self.build_index(table_id, index, false)
+    }
+
+    fn build_index(&mut self, table_id: Oid, index: Index, is_concurrent: bool) -> SqlResult<()> {
         let table = self.get_table(table_id)?;
         self.check_index(table, &index)?;
-        self.create_sqlite_index(table, &index)?;
+        match is_concurrent {
+            true => self.create_sqlite_index_concurrently(table, &index)?,
+            false => self.create_sqlite_index(table, &index)?,
+        }
         if !index.is_built() {
             let warning =
                 sql_error!(WARNING, "the GIN index \"{}\" is recorded but not built", index.name);

@@ -18,6 +18,7 @@ use crate::{TableLock, TableLockMode};
 fn select_mode(definition: &Definition) -> TableLockMode {
     match definition {
         Definition::Comment { .. } => ShareUpdateExclusive,
+        Definition::CreateIndex(index) if index.is_concurrent => ShareUpdateExclusive,
         Definition::CreateIndex(_) => Share,
         Definition::CreateTrigger(_) => ShareRowExclusive,
         Definition::Alter { actions, .. } => {

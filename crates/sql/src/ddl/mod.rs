@@ -8,6 +8,7 @@ mod column;
 mod column_type;
 mod comment;
 mod composite;
+mod concurrent_index;
 mod constraint;
 mod database;
 mod domain;

@@ -14,8 +14,26 @@ use crate::schema_support::{
     lower_table_condition, lower_table_expression,
 };
 
+pub(super) struct SqliteIndex {
+    pub name: String,
+    pub terms: Vec<IndexTerm>,
+    pub filter: Option<String>,
+}
+
+pub(super) struct IndexTerm {
+    pub expression: String,
+    /// The collation and the direction.
+    ordering: String,
+}
+
+impl From<String> for IndexTerm {
+    fn from(expression: String) -> Self {
+        Self { expression, ordering: String::new() }
+    }
+}
+
 impl SchemaEditor<'_> {
-    fn use_sqlite<T>(
+    pub(super) fn use_sqlite<T>(
         &self,
         operation: impl FnOnce(&Connection) -> rusqlite::Result<T>,
     ) -> SqlResult<T> {
@@ -47,8 +65,28 @@ impl SchemaEditor<'_> {
 
     /// Builds `index`, and returns 23505 if it is unique and the rows are not.
     pub(super) fn create_sqlite_index(&self, table: &Table, index: &Index) -> SqlResult<()> {
+        let kind = if index.is_unique { "UNIQUE INDEX" } else { "INDEX" };
+        for SqliteIndex { name, terms, filter } in self.describe_sqlite_indexes(table, index)? {
+            let declare = |term: &IndexTerm| format!("{}{}", term.expression, term.ordering);
+            let terms = terms.iter().map(declare).collect::<Vec<_>>().join(", ");
+            let filter = filter.map(|filter| format!(" WHERE {filter}")).unwrap_or_default();
+            let statement = format!("CREATE {kind} {name} ON t{} ({terms}){filter}", table.id);
+            self.run_sqlite(&statement).map_err(|error| match error.state {
+                SqlState::UNIQUE_VIOLATION => create_duplicates_error(table, index),
+                _ => error,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns the SQLite indexes that implement `index`.
+    pub(super) fn describe_sqlite_indexes(
+        &self,
+        table: &Table,
+        index: &Index,
+    ) -> SqlResult<Vec<SqliteIndex>> {
         if table.is_rowid_index(index) || !index.is_built() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (mut keys, mut null_keys) = (Vec::new(), Vec::new());
         for key in &index.keys {
@@ -62,37 +100,35 @@ impl SchemaEditor<'_> {
                     )
                 }
             };
-            null_keys.push(format!(
-                "{value} IS NULL, ifnull({value}, 0) COLLATE {}",
-                data_type.get_collation().get_name()
-            ));
+            let collation = format!(" COLLATE {}", data_type.get_collation().get_name());
+            null_keys.push(IndexTerm::from(format!("{value} IS NULL")));
+            let expression = format!("ifnull({value}, 0)");
+            null_keys.push(IndexTerm { expression, ordering: collation.clone() });
             let direction = if key.is_descending { "DESC" } else { "ASC" };
-            keys.push(format!(
-                "{value} COLLATE {} {direction}",
-                data_type.get_collation().get_name()
-            ));
+            keys.push(IndexTerm {
+                expression: value,
+                ordering: format!("{collation} {direction}"),
+            });
         }
-        keys.extend(list_carried_columns(table, index).into_iter().map(format_carried_value));
-        let kind = if index.is_unique { "UNIQUE INDEX" } else { "INDEX" };
-        let mut filter = String::new();
-        if let Some(predicate) = &index.predicate {
+        let carried_values =
+            list_carried_columns(table, index).into_iter().map(format_carried_value);
+        keys.extend(carried_values.map(IndexTerm::from));
+        let lower_predicate = |predicate| {
             let bound = bind_table_condition(predicate, table, &self.catalog)?;
-            filter = format!(" WHERE {}", lower_table_condition(&bound, &self.catalog)?);
-        }
-        let declare = |prefix, keys: Vec<String>| {
-            format!(
-                "CREATE {kind} {prefix}{} ON t{} ({}){filter};",
-                index.id,
-                table.id,
-                keys.join(", ")
-            )
+            lower_table_condition(&bound, &self.catalog)
         };
-        let mut statement = declare('i', keys);
+        let filter = index.predicate.as_ref().map(lower_predicate).transpose()?;
+        let describe = |prefix, terms| SqliteIndex {
+            name: format!("{prefix}{}", index.id),
+            terms,
+            filter: filter.clone(),
+        };
+        let mut indexes = vec![describe('i', keys)];
         // SQLite's nulls are always distinct, so a second index has keys that are never null.
         if index.is_unique && index.options.are_nulls_equal {
-            statement += &declare('n', null_keys);
+            indexes.push(describe('n', null_keys));
         }
-        self.run_sqlite(&statement).map_err(|error| describe_duplicates(error, table, index))
+        Ok(indexes)
     }
 
     pub(super) fn drop_sqlite_index(&self, id: Oid) -> SqlResult<()> {
@@ -208,10 +244,7 @@ fn declare_column(column: &Column) -> String {
     format!("c{}{affinity} COLLATE {}", column.id, column.data_type.get_collation().get_name())
 }
 
-fn describe_duplicates(error: SqlError, table: &Table, index: &Index) -> SqlError {
-    if error.state != SqlState::UNIQUE_VIOLATION {
-        return error;
-    }
+pub(super) fn create_duplicates_error(table: &Table, index: &Index) -> SqlError {
     sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name)
         .with_table(&table.name)
         .with_constraint(&index.name)

@@ -7,6 +7,7 @@ mod cursor;
 pub(crate) mod decoded_values;
 mod function;
 mod hash_join;
+mod imposter;
 mod table_function;
 
 use std::cell::RefCell;

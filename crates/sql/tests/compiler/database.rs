@@ -96,6 +96,10 @@ impl celldb_sql::TableHost for TestHost {
         Ok(())
     }
 
+    fn build_concurrently(&self, _: u32, build: &mut dyn celldb_sql::IndexBuild) -> SqlResult<()> {
+        build.create_index()
+    }
+
     fn lock_database(&self) -> SqlResult<()> {
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
+use super::index_builds::rebuild_indexes;
 use super::operation::{Operation, TABLES};
 use crate::cell::{SimulatedCell, sleep_millis};
 use crate::client::{Client, Messages};
@@ -127,10 +128,10 @@ pub async fn record_history(cell: &SimulatedCell, has_lookups: bool) -> History 
         clock: Cell::new(0),
         transactions: RefCell::default(),
     };
-    futures_util::future::join_all(
-        (0..environment.draw_number(2..=10)).map(|_| recorder.run_client()),
-    )
-    .await;
+    let clients = (0..environment.draw_number(2..=10)).map(|_| recorder.run_client());
+    let has_index_builds = environment.choose(&[false, true]);
+    let index_builds = rebuild_indexes(cell, || !has_index_builds || recorder.is_finished());
+    futures_util::future::join(futures_util::future::join_all(clients), index_builds).await;
 
     let scans = TABLES.map(Operation::Scan).into_iter().chain([Operation::Commit]).collect();
     let mut audit = Transaction::default();
@@ -151,11 +152,15 @@ struct Recorder<'a> {
 }
 
 impl Recorder<'_> {
+    fn is_finished(&self) -> bool {
+        self.transactions.borrow().len()
+            >= TRANSACTIONS_PER_SEED * (1 + self.lookups_per_transaction)
+    }
+
     async fn run_client(&self) {
         let environment = &self.cell.environment;
         let mut client = Client::connect(self.cell, environment.choose(&[0, 1])).await;
-        let transaction_count = TRANSACTIONS_PER_SEED * (1 + self.lookups_per_transaction);
-        while self.transactions.borrow().len() < transaction_count {
+        while !self.is_finished() {
             for _ in 0..self.lookups_per_transaction {
                 self.run_lookup(&mut client).await;
             }
