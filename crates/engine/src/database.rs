@@ -52,9 +52,11 @@ impl Database {
         let max_memory_bytes = engine.options.max_database_memory_bytes;
         let memory = open_memory_account(&engine.memory, max_memory_bytes);
         let store_log = PublishingLog::new(log.clone());
+        let store = PageStore::new(id, store_log.clone(), engine.page_cache.clone());
+        store.spill_space.get_or_init(|| engine.spill_space.clone());
         Self(Rc::new(DatabaseState {
             id,
-            store: PageStore::new(id, store_log.clone(), engine.page_cache.clone()),
+            store,
             store_log,
             tenant: Rc::new(Tenant::new(engine.scheduler.clone(), id, memory.clone())),
             memory: MemoryBudget::new(max_memory_bytes, &memory),

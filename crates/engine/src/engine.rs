@@ -9,7 +9,7 @@ use celldb_protocol::{DatabaseId, PAGE_SIZE};
 use celldb_quota::Pool;
 
 use crate::memory::create_memory_pool;
-use crate::pages::PageCache;
+use crate::pages::{PageCache, SpillSpace};
 use crate::pool::ConnectionPool;
 use crate::scheduler::Scheduler;
 use crate::{Database, DatabaseLog};
@@ -19,7 +19,7 @@ pub struct EngineOptions {
     /// Memory for the newest version of pages, with the overhead of each. Pages of uncommitted
     /// records may exceed it.
     pub page_cache_bytes: usize,
-    /// Memory for replaced pages that open snapshots still see.
+    /// Memory for replaced pages that open snapshots still see. Beyond it, old snapshots spill.
     pub snapshot_bytes: usize,
     /// Limit on the changed pages that one transaction holds in memory, and separately on its buffered
     /// results. Staged pages do not count.
@@ -29,7 +29,7 @@ pub struct EngineOptions {
     /// Memory that all databases share for their transactions and running statements.
     pub working_memory_bytes: usize,
     pub max_database_bytes: u64,
-    /// Where large sorts spill.
+    /// Where large sorts and old snapshots spill.
     pub temporary_directory: PathBuf,
     /// Limit on the spill files of one transaction. The size of its database applies if that is larger.
     pub max_temporary_bytes: u64,
@@ -118,6 +118,7 @@ pub struct Engine(pub(crate) Rc<EngineState>);
 pub(crate) struct EngineState {
     pub options: Rc<EngineOptions>,
     pub page_cache: Rc<PageCache>,
+    pub spill_space: Rc<SpillSpace>,
     pub pool: ConnectionPool,
     pub memory: Pool,
     pub scheduler: Rc<Scheduler>,
@@ -129,8 +130,12 @@ impl Engine {
     pub fn new(options: EngineOptions) -> Self {
         crate::preemption::install_handlers();
         let options = Rc::new(options);
+        // One commit can replace as many pages as a transaction holds.
+        let backlog_bytes = options.snapshot_bytes.saturating_add(options.max_transaction_bytes);
+        let spill_space = SpillSpace::new(options.temporary_directory.clone(), backlog_bytes);
         Self(Rc::new(EngineState {
             page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),
+            spill_space,
             pool: ConnectionPool::new(options.clone()),
             memory: create_memory_pool(options.working_memory_bytes),
             scheduler: Rc::new(Scheduler::new(options.time_slice)),

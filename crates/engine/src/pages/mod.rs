@@ -28,6 +28,7 @@ mod record;
 mod reservation;
 mod root_pages;
 mod snapshot;
+mod spill_file;
 mod sqlite_file;
 mod staging;
 mod store;
@@ -50,6 +51,7 @@ pub(crate) use record::Record;
 pub(crate) use reservation::create_size_limit_error;
 pub(crate) use root_pages::RootPages;
 pub(crate) use snapshot::Snapshot;
+pub(crate) use spill_file::SpillSpace;
 pub(crate) use staging::StagingScope;
 pub(crate) use store::PageStore;
 

@@ -5,12 +5,13 @@ use std::rc::Rc;
 use celldb_protocol::{Lsn, Page, PageNumber};
 use celldb_sql_types::{SqlResult, sql_error};
 
+use super::spill_file::{SpillFile, create_expiry_error};
 use super::{PageMap, PageStore, Version};
 use crate::interrupt::Interrupt;
 use crate::page_pins::PagePins;
 
-/// When old versions exceed their limit, a snapshot expires if it holds more than this part of it.
-const EXPIRY_DIVISOR: usize = 64;
+/// When old versions exceed their limit, a snapshot spills if it holds more than this part of it.
+const SPILL_DIVISOR: usize = 64;
 
 /// All transactions that start at one version share one snapshot.
 pub(crate) struct Snapshot {
@@ -41,13 +42,18 @@ impl Snapshot {
 
     /// Returns whether a later commit has written or added the page.
     pub(super) fn is_replaced(&self, page_number: PageNumber) -> SqlResult<bool> {
-        Ok(page_number >= self.page_count || self.find_preserved_page(page_number)?.is_some())
+        Ok(page_number >= self.page_count
+            || self.find_spill_file(page_number)?.is_some()
+            || self.find_preserved_page(page_number).is_some())
     }
 
     /// Returns the page if it is in memory.
     pub fn find_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
+        if let Some(file) = self.find_spill_file(page_number)? {
+            return Ok(file.find_page(page_number));
+        }
         Ok(self
-            .find_preserved_page(page_number)?
+            .find_preserved_page(page_number)
             .or_else(|| self.store.get_cached_page(page_number))
             .inspect(|_| self.store.cache.hit_counter.increment(1)))
     }
@@ -81,6 +87,9 @@ impl Snapshot {
         page_number: PageNumber,
         interrupt: &Interrupt,
     ) -> SqlResult<Rc<Page>> {
+        if let Some(file) = self.find_spill_file(page_number)? {
+            return file.read_page(page_number, interrupt);
+        }
         self.start_fetch([page_number]);
         let fetch = self.store.fetches.borrow().get(&page_number).cloned();
         let mut page = None;
@@ -88,8 +97,11 @@ impl Snapshot {
             let reply = interrupt.wait(fetch.wait())?.as_ref().map_err(Clone::clone)?;
             self.store.record_use(page_number);
             // The reply may be newer than the snapshot only if a commit has preserved the page.
+            if let Some(file) = self.find_spill_file(page_number)? {
+                return file.read_page(page_number, interrupt);
+            }
             page =
-                self.find_preserved_page(page_number)?.or_else(|| reply.get(&page_number).cloned());
+                self.find_preserved_page(page_number).or_else(|| reply.get(&page_number).cloned());
         }
         page.ok_or_else(|| {
             let database = self.store.database;
@@ -106,13 +118,16 @@ impl Snapshot {
         self.find_page(page_number)?.map_or_else(|| self.fetch_page(page_number, interrupt), Ok)
     }
 
-    fn find_preserved_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
-        let old_versions = self.store.old_versions.borrow();
-        if old_versions.is_expired(self.lsn) {
-            return Err(sql_error!(SERIALIZATION_FAILURE, "snapshot too old")
-                .with_detail("The node has reached its memory limit for old page versions."));
-        }
-        Ok(old_versions.find_page(page_number, self.lsn).cloned())
+    fn find_preserved_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {
+        self.store.old_versions.borrow().find_page(page_number, self.lsn).cloned()
+    }
+
+    /// Returns the snapshot's file, if that has the page. No other version is then the right one.
+    fn find_spill_file(&self, page_number: PageNumber) -> SqlResult<Option<Rc<SpillFile>>> {
+        let Some(file) = self.store.old_versions.borrow().find_spill_file(self.lsn)? else {
+            return Ok(None);
+        };
+        Ok(file.contains(page_number)?.then_some(file))
     }
 
     /// Returns whether a snapshot before `end_lsn` is in use, other than through `self`.
@@ -133,8 +148,13 @@ impl PageStore {
             let is_kept = old_versions.preserve_page(page_number, &page, end_lsn);
             total_count.update(|count| count + usize::from(is_kept));
         }
+        let create_file = |page_count| match self.spill_space.get() {
+            Some(space) => SpillFile::create(space, self.database, page_count),
+            None => Err(create_expiry_error("The node has no room for old page versions.")),
+        };
         while total_count.get() > max_count
-            && let Some(freed_count) = old_versions.expire_snapshot(max_count / EXPIRY_DIVISOR)
+            && let Some(freed_count) =
+                old_versions.evict_snapshot(max_count / SPILL_DIVISOR, create_file)
         {
             total_count.update(|count| count - freed_count);
         }

@@ -1,6 +1,6 @@
 //! The newest version of one database's pages, fetched on demand.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
 
@@ -16,7 +16,9 @@ use super::commit_lock::CommitLock;
 use super::header::join_header;
 use super::old_versions::OldVersions;
 use super::reclaim::Reclaimer;
-use super::{HEADER_PAGE_COUNT, PageCache, PageMap, RootPages, Snapshot, Version, copy_page};
+use super::{
+    HEADER_PAGE_COUNT, PageCache, PageMap, RootPages, Snapshot, SpillSpace, Version, copy_page,
+};
 use crate::log::{DatabaseLog, LogError};
 
 /// The SQLite pages that the first fetch may include. SQLite allocates the schema and the root of each
@@ -42,6 +44,8 @@ pub(crate) struct PageStore {
     /// The fetches in flight whose reply is still the newest version of the page.
     pub(super) fetches: RefCell<FxHashMap<PageNumber, Rc<Fetch>>>,
     pub(super) old_versions: RefCell<OldVersions>,
+    /// Without it, a snapshot expires instead of spilling.
+    pub spill_space: OnceCell<Rc<SpillSpace>>,
     newest_snapshot: RefCell<Weak<Snapshot>>,
     newest_evicted_lsn: Cell<Lsn>,
     pub commit_lock: CommitLock,
@@ -66,6 +70,7 @@ impl PageStore {
             cached_bytes: Cell::new(0),
             fetches: RefCell::default(),
             old_versions: RefCell::default(),
+            spill_space: OnceCell::new(),
             newest_snapshot: RefCell::default(),
             newest_evicted_lsn: Cell::new(Lsn::ZERO),
             commit_lock: CommitLock::default(),

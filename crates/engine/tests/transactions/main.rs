@@ -9,6 +9,7 @@ mod freed_pages;
 mod functions;
 mod large_transactions;
 mod limits;
+mod old_snapshots;
 mod random_histories;
 mod read_committed;
 mod row_locks;
