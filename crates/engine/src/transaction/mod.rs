@@ -84,6 +84,8 @@ struct TransactionContext {
     id: Cell<Option<i64>>,
     /// Whether a run has stopped because its statement must run in a pinned transaction.
     needs_pinning: Cell<bool>,
+    /// See [`Transaction::serialize_at_snapshot`].
+    is_serialized_at_snapshot: bool,
     prefix: RefCell<Option<Box<Prefix>>>,
     /// The page locks on the tables of the [`Prefix`], which are not held while it is pending.
     prefix_locks: RefCell<Vec<TableLock>>,
@@ -127,6 +129,7 @@ impl Transaction {
             should_refresh: Cell::new(false),
             id: Cell::new(None),
             needs_pinning: Cell::new(false),
+            is_serialized_at_snapshot: false,
             prefix: RefCell::default(),
             prefix_locks: RefCell::default(),
             prefix_state: Cell::default(),
@@ -171,6 +174,12 @@ impl Transaction {
         }
         self.context.options = options;
         Ok(())
+    }
+
+    /// Declares that the transaction's only statement is `CREATE TABLE AS`. No other transaction can
+    /// use the new table before the commit, so the tables that it reads may change meanwhile.
+    pub fn serialize_at_snapshot(&mut self) {
+        self.context.is_serialized_at_snapshot = true;
     }
 
     /// Returns whether [`commit`](Self::commit) would append a record.

@@ -112,6 +112,7 @@ impl TableHost for Run<'_> {
         }
         // Other writers cannot invalidate the result of a validation, since they obey the constraint.
         let must_serialize = self.transaction.options.isolation == Isolation::Serializable
+            && !self.transaction.is_serialized_at_snapshot
             && !self.plan.is_some_and(Plan::only_validates_rows);
         self.open_pinned_tables(tables, is_self_contained && !must_serialize)
     }

@@ -155,3 +155,22 @@ fn takeovers_during_maintenance_leave_no_object_and_lose_no_page() {
         assert!((2..15).contains(&interrupted_count), "{interrupted_count} of 16 were interrupted");
     });
 }
+
+#[test]
+fn set_not_null_reads_no_row_that_a_validated_check_covers() {
+    run_interleaved_test(|fixture| {
+        const SET_NOT_NULL: &str = "ALTER TABLE notes ALTER code SET NOT NULL";
+        fixture.connect().run_all(
+            "INSERT INTO notes VALUES (0, NULL);
+             ALTER TABLE notes ADD CONSTRAINT has_code CHECK (id >= 0 AND code IS NOT NULL) NOT VALID",
+        );
+        assert_eq!(fixture.run(SET_NOT_NULL), "23502");
+        fixture.connect().run_all(
+            "DELETE FROM notes WHERE id = 0; ALTER TABLE notes VALIDATE CONSTRAINT has_code",
+        );
+        let fixture = fixture.take_over();
+        assert_eq!(fixture.run(SET_NOT_NULL), "ALTER TABLE");
+        let fetch_count = fixture.log.get_statistics().fetch_count;
+        assert!(fetch_count < 10, "{fetch_count} fetches for a table of 1,700 pages");
+    });
+}

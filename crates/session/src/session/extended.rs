@@ -157,6 +157,7 @@ impl Session {
         span: MessageSpan,
     ) -> SqlResult<()> {
         self.is_multi_statement = self.block.has_statements();
+        self.is_last_statement = span.is_before_sync;
         let (columns, formats) = self.describe_portal(name)?;
         let row_limit = row_limit.filter(|_| columns.is_some());
         let is_last = span.is_before_sync

@@ -123,6 +123,8 @@ pub struct Session {
     restart_point: Option<RestartPoint>,
     /// Whether the running statement shares its implicit transaction with others.
     is_multi_statement: bool,
+    /// Whether a Sync or the end of the query follows the running statement.
+    is_last_statement: bool,
     has_temporary_objects: bool,
     /// The open transaction has dropped the last of them.
     has_dropped_temporary_objects: bool,
@@ -155,6 +157,7 @@ impl Session {
             listener: None,
             restart_point: None,
             is_multi_statement: false,
+            is_last_statement: false,
             has_temporary_objects: false,
             has_dropped_temporary_objects: false,
             has_session_locks: false,

@@ -1,11 +1,12 @@
 //! Checks the existing rows of a table against a new constraint, with compiled queries.
 
 use celldb_sql_parser::ast::Statement;
-use celldb_sql_parser::{parse_query, quote_identifier};
+use celldb_sql_parser::{parse_expression, parse_query, quote_identifier};
 use celldb_sql_types::{SqlResult, Value, format_text, sql_error};
 
 use super::SchemaEditor;
 use crate::catalog::{Check, Column, Domain, ForeignKey, Table};
+use crate::schema_support::bind_table_condition;
 
 impl SchemaEditor<'_> {
     /// Returns `outputs` for the first row of `table`, aliased `checked`, that meets `condition`.
@@ -32,7 +33,9 @@ impl SchemaEditor<'_> {
     /// Must run before `column` is marked not null in the catalog.
     pub(super) fn validate_not_null(&self, table: &Table, column: &Column) -> SqlResult<()> {
         let (table_name, name) = (&table.name, &column.name);
-        if self.find_row(table, "1", &format!("{} IS NULL", quote_identifier(name)))?.is_none() {
+        if self.has_not_null_check(table, column)?
+            || self.find_row(table, "1", &format!("{} IS NULL", quote_identifier(name)))?.is_none()
+        {
             return Ok(());
         }
         let error = sql_error!(
@@ -40,6 +43,19 @@ impl SchemaEditor<'_> {
             "column \"{name}\" of relation \"{table_name}\" contains null values"
         );
         Err(error.with_table(table_name).with_column(name))
+    }
+
+    /// Returns whether a validated check requires `column IS NOT NULL`.
+    fn has_not_null_check(&self, table: &Table, column: &Column) -> SqlResult<bool> {
+        let test = parse_expression(&format!("{} IS NOT NULL", quote_identifier(&column.name)))?;
+        let test = bind_table_condition(&test, table, &self.catalog)?;
+        for check in table.checks.iter().filter(|check| check.is_validated) {
+            let condition = bind_table_condition(&check.condition, table, &self.catalog)?;
+            if condition.get_conjuncts().contains(&&test) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Checks the values that a new column of a domain has in the existing rows.
