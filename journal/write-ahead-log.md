@@ -26,7 +26,7 @@ Speed does not decide. Two 3,300-byte records per flush, 6,000 flushes after 12,
 | The same with `O_DIRECT` | 120-163 | 47-51 |
 | `O_DIRECT` and `O_DSYNC` | 147-177 | 46-59 |
 
-Three earlier runs had the first two rows the other way round (129-141 against 165-195 µs), so their difference is noise. Nearly all of the cost is the system calls, and only fewer flushes reduce it. `O_DIRECT` would save about a fifth of the CPU. It is not used, because backfill, copying forward and the page feed of a lagging replica read recent records through the page cache: one 512 KiB backfill reply is about 150 reads.
+Three earlier runs had the first two rows the other way round (129-141 against 165-195 µs), so their difference is noise. Nearly all of the cost is the system calls, and only fewer flushes reduce it. `O_DIRECT` saves about a fifth of the CPU. It was first rejected, because the event loop read old records through the page cache. Those reads now run on other threads, and the cached segments took a sixth of the memory of the cold scale model, so segments use it. The price is a disk read for each record that the archiver finds outside the newest 4 MiB.
 
 The missing holes ruled raft-engine out.
 

@@ -24,6 +24,8 @@ const SEGMENT_SECONDS: u64 = 4;
 const TARGET_SEGMENT_COUNT: u64 = 256;
 /// The pause after an index file has found the disk full.
 const INDEX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A step of scrubbing takes a disk operation for each small chunk, so it reads this part of a large one.
+const SCRUB_STEP_DIVISOR: usize = 8;
 /// Truncation releases segments in bursts. This many are kept to be recycled.
 const MAX_RELEASED_SEGMENT_COUNT: usize = 4;
 
@@ -261,9 +263,12 @@ impl LogStore {
         let job = self.index.groups.range(cursor_group..).find_map(|(&group, _)| {
             let first = if group == cursor_group { cursor_lsn } else { Lsn::ZERO };
             let range = LsnRange { first, ..LsnRange::ALL };
-            self.plan_read(group, range, self.options.max_chunk_bytes, |extent| {
-                self.get_recent_chunk(extent).is_none()
-            })
+            self.plan_read(
+                group,
+                range,
+                self.options.max_chunk_bytes / SCRUB_STEP_DIVISOR,
+                |extent| self.get_recent_chunk(extent).is_none(),
+            )
         });
         if job.is_none() {
             self.maintenance.scrub_cursor = Default::default();

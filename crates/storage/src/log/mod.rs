@@ -58,7 +58,7 @@ pub struct LogOptions {
     pub copy_forward_delay: Duration,
     /// From this size of the log on, `copy_forward_delay` does not apply.
     pub target_bytes: u64,
-    /// The time between scrubbing steps, each of which verifies about `max_chunk_bytes`.
+    /// The time between scrubbing steps, each of which verifies at least one chunk.
     pub scrub_interval: Duration,
 }
 

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use celldb_protocol::{GroupId, Lsn, Record};
 
 use super::LogStore;
-use super::format::{Location, Revision, SegmentNumber, decode_chunk};
+use super::format::{Location, Revision, decode_chunk};
 use super::index::Extent;
 use super::range_map::LsnRange;
-use super::segment::{format_segment_name, ignore_missing_file};
+use super::segment::{SegmentFile, ignore_missing_file};
 use super::segment_index::ChunkTable;
-use crate::{DamagedRecords, Disk, DiskFile, StorageError};
+use crate::{DamagedRecords, Disk, StorageError};
 
 /// Chunks that are at most this far apart are read with one operation.
 const MAX_READ_GAP_BYTES: u64 = 32 << 10;
+
+type Chunk = (LsnRange, Location);
 
 pub enum RecordRead {
     /// Empty if the group does not hold the first record.
@@ -116,34 +118,17 @@ impl ReadJob {
     fn read_batch(
         &self,
         batch: &[Chunk],
-        open_segment: &mut Option<OpenSegment>,
+        open_segment: &mut Option<SegmentFile>,
     ) -> Result<Vec<u8>, StorageError> {
         let (first, last) = (batch[0].1, batch[batch.len() - 1].1);
         let mut bytes = vec![0; (last.offset - first.offset) as usize + last.length as usize];
         if open_segment.as_ref().is_none_or(|segment| segment.number != first.segment) {
-            *open_segment = ignore_missing_file(OpenSegment::open(&*self.disk, first.segment))?;
+            *open_segment = SegmentFile::open(&*self.disk, first.segment)?;
         }
-        if let Some(segment) = open_segment.as_ref().filter(|segment| segment.length > first.offset)
-        {
-            let length = bytes.len().min((segment.length - first.offset) as usize);
-            ignore_missing_file(segment.file.read_at(first.offset, &mut bytes[..length]))?;
+        if let Some(segment) = open_segment {
+            ignore_missing_file(segment.read_at(first.offset, &mut bytes))?;
         }
         Ok(bytes)
-    }
-}
-
-type Chunk = (LsnRange, Location);
-
-struct OpenSegment {
-    number: SegmentNumber,
-    file: Arc<dyn DiskFile>,
-    length: u64,
-}
-
-impl OpenSegment {
-    fn open(disk: &dyn Disk, number: SegmentNumber) -> std::io::Result<OpenSegment> {
-        let file = disk.open_file(&format_segment_name(number))?;
-        Ok(OpenSegment { number, length: file.get_length()?, file })
     }
 }
 

@@ -17,6 +17,7 @@ use super::index::{LogIndex, StoredRecords};
 use super::range_map::LsnRange;
 use super::segment::{SegmentContent, WritableSegment, parse_segment_name};
 use super::segment_index::{parse_index_name, read_spans};
+use crate::disk::AlignedBuffer;
 use crate::{DamagedRecords, Disk, StorageError};
 
 pub struct RecoveredLog {
@@ -60,9 +61,11 @@ pub fn recover_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog
     let mut log = read_log(disk, index)?;
     // The last frame may exist only in the page cache. If its sync failed, the kernel also
     // considers it clean, so it must be written again before a sync makes it durable.
-    if let Some((SegmentContent { file, bytes, .. }, Range { start, end })) = log.last_frame.take()
+    if let Some((SegmentContent { source, bytes, .. }, Range { start, end })) =
+        log.last_frame.take()
     {
-        file.write_at(start, &bytes[start as usize..bytes.len().min(end as usize)])?;
+        let (file, frame) = (source.file, &bytes[start as usize..bytes.len().min(end as usize)]);
+        file.write_at(start, &AlignedBuffer::from_slice(frame))?;
         file.sync_data()?;
     }
     remove_stale_indexes(disk, &log)?;
@@ -96,7 +99,7 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
     let mut newest = None;
     for &number in numbers.iter().rev() {
         let Some(segment) = SegmentContent::read(disk, number)? else { continue };
-        log.segment_lengths.insert(number, segment.file_length);
+        log.segment_lengths.insert(number, segment.source.length);
         log.salts.extend(segment.header.map(|header| header.salt));
         if let Some(frame) = segment.decode_frame(FIRST_FRAME_OFFSET) {
             newest = Some((number, segment, frame));
@@ -106,7 +109,7 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
         log.report.is_damaged |= !is_unused;
         if is_unused && numbers.last() == Some(&number) {
             log.segment_lengths.remove(&number);
-            let file = segment.file;
+            let file = segment.source.file;
             log.unused_segment = segment.header.map(|header| WritableSegment { header, file });
         }
     }
@@ -126,7 +129,7 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
     }
     for &number in older_numbers.iter().filter(|number| **number != newest_number) {
         let Some(segment) = SegmentContent::read_header(disk, number)? else { continue };
-        log.segment_lengths.insert(number, segment.file_length);
+        log.segment_lengths.insert(number, segment.source.length);
         log.salts.extend(segment.header.map(|header| header.salt));
         if segment.index_sealed_records(disk, index)? {
             log.indexed_segments.insert(number);
@@ -155,7 +158,7 @@ impl SegmentContent {
         disk: &dyn Disk,
         index: &mut LogIndex,
     ) -> Result<bool, StorageError> {
-        if let Some(header) = self.header.filter(|header| header.length <= self.file_length)
+        if let Some(header) = self.header.filter(|header| header.length <= self.source.length)
             && let Some(spans) = read_spans(disk, header)?
         {
             spans.into_iter().for_each(|span| index.insert_live_records(span));

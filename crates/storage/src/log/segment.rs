@@ -1,9 +1,10 @@
-//! Segment files: naming, pre-writing, recycling and reading.
+//! Segment files: naming, pre-writing, recycling and reading. They bypass the kernel's cache.
 
 use std::io;
 use std::sync::Arc;
 
 use super::format::{FIRST_FRAME_OFFSET, Frame, SegmentHeader, SegmentNumber};
+use crate::disk::{AlignedBuffer, BLOCK_SIZE};
 use crate::header::Header;
 use crate::{Disk, DiskFile, StorageError};
 
@@ -68,7 +69,8 @@ impl WritableSegment {
     /// Gives the file its name only once its header is durable: a segment with a bad header is
     /// therefore always damaged, never torn.
     fn publish(self, disk: &dyn Disk, current_name: &str) -> io::Result<WritableSegment> {
-        self.file.write_at(0, &self.header.encode())?;
+        self.file.enable_direct_io();
+        self.file.write_at(0, &AlignedBuffer::from_slice(&self.header.encode()))?;
         self.file.sync_data()?;
         disk.rename_file(current_name, &format_segment_name(self.header.number))?;
         disk.sync_directory()?;
@@ -84,10 +86,45 @@ pub fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     })
 }
 
+/// A segment that can be read at any offset.
+pub struct SegmentFile {
+    pub number: SegmentNumber,
+    pub file: Arc<dyn DiskFile>,
+    pub length: u64,
+}
+
+impl SegmentFile {
+    /// Returns `None` if the file does not exist.
+    pub fn open(disk: &dyn Disk, number: SegmentNumber) -> io::Result<Option<SegmentFile>> {
+        let Some(file) = ignore_missing_file(disk.open_file(&format_segment_name(number)))? else {
+            return Ok(None);
+        };
+        let length = file.get_length()?;
+        // Only damage leaves a partial block.
+        if length.is_multiple_of(BLOCK_SIZE as u64) {
+            file.enable_direct_io();
+        }
+        Ok(Some(SegmentFile { number, file, length }))
+    }
+
+    /// Fills the part of `output` that the file has.
+    pub fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        let end = self.length.min(offset + output.len() as u64);
+        if offset < end {
+            let start = offset - offset % BLOCK_SIZE as u64;
+            let mut blocks = AlignedBuffer::new((end - start) as usize);
+            let stored_length = blocks.len().min((self.length - start) as usize);
+            self.file.read_at(start, &mut blocks[..stored_length])?;
+            let bytes = &blocks[(offset - start) as usize..(end - start) as usize];
+            output[..bytes.len()].copy_from_slice(bytes);
+        }
+        Ok(())
+    }
+}
+
 /// A segment file, and its first bytes or all of them.
 pub struct SegmentContent {
-    pub file: Arc<dyn DiskFile>,
-    pub file_length: u64,
+    pub source: SegmentFile,
     pub bytes: Vec<u8>,
     /// `None` if the header is damaged.
     pub header: Option<SegmentHeader>,
@@ -106,19 +143,18 @@ impl SegmentContent {
         number: SegmentNumber,
     ) -> Result<Option<Self>, StorageError> {
         let name = format_segment_name(number);
-        let Some(file) = ignore_missing_file(disk.open_file(&name))? else { return Ok(None) };
-        let file_length = file.get_length()?;
-        let mut bytes = vec![0; file_length.min(FIRST_FRAME_OFFSET) as usize];
-        file.read_at(0, &mut bytes)?;
+        let Some(source) = SegmentFile::open(disk, number)? else { return Ok(None) };
+        let mut bytes = vec![0; source.length.min(FIRST_FRAME_OFFSET) as usize];
+        source.read_at(0, &mut bytes)?;
         let header = SegmentHeader::decode(&name, &bytes)?.filter(|header| header.number == number);
-        Ok(Some(SegmentContent { file, file_length, bytes, header }))
+        Ok(Some(SegmentContent { source, bytes, header }))
     }
 
     pub fn read_frames(&mut self) -> io::Result<()> {
         let start = self.bytes.len();
-        self.bytes.resize(self.file_length as usize, 0);
+        self.bytes.resize(self.source.length as usize, 0);
         (self.bytes[start..].chunks_mut(SCAN_BYTES).zip((start as u64..).step_by(SCAN_BYTES)))
-            .try_for_each(|(piece, offset)| self.file.read_at(offset, piece))
+            .try_for_each(|(piece, offset)| self.source.read_at(offset, piece))
     }
 
     pub fn decode_frame(&self, offset: u64) -> Option<Frame> {

@@ -12,7 +12,7 @@ use super::format::{
 };
 use super::segment::WritableSegment;
 use crate::DiskFile;
-use crate::disk::BLOCK_SIZE;
+use crate::disk::{AlignedBuffer, BLOCK_SIZE};
 
 /// One write and one `fdatasync`. Pass its result to [`LogStore::finish_flush`](super::LogStore::finish_flush).
 pub struct FlushJob {
@@ -27,7 +27,7 @@ pub struct FlushResult(pub(super) io::Result<()>);
 
 impl FlushJob {
     pub fn run(self) -> FlushResult {
-        let result = self.file.write_at(self.offset, &self.frame);
+        let result = self.file.write_at(self.offset, &AlignedBuffer::from_slice(&self.frame));
         FlushResult(result.and_then(|()| self.file.sync_data()))
     }
 }
