@@ -1,9 +1,12 @@
 //! A cell whose tenants outgrow their log nodes or their group, and that rebalances under load.
 
+use std::os::unix::fs::MetadataExt;
+
 use celldb_placement::utilization::CellUtilization;
+use celldb_protocol::map::Role;
 use celldb_protocol::{CellMap, GroupId, ZONE_COUNT};
 
-use crate::harness::{TestRegion, connect, wait_until};
+use crate::harness::{TestRegion, connect, list_files, wait_until};
 use crate::move_workload::{Workload, create_tables};
 use crate::restore::enable_archive;
 
@@ -97,4 +100,26 @@ async fn separates_tenants_that_outgrow_their_group() {
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn returns_disk_space_of_dropped_table() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    let workload = grow_tenant(&url).await;
+    let client = connect(&url).await.unwrap();
+    for _ in 0..2 {
+        client.batch_execute("INSERT INTO documents SELECT body FROM documents").await.unwrap();
+    }
+    let count_mib_per_zone = || {
+        let nodes = region.get_config().cells[0].list_nodes(Role::Log);
+        let paths = nodes.flat_map(|node| list_files(&node.data_dir.join("pages")));
+        let block_count: u64 =
+            paths.flat_map(|path| path.metadata()).map(|file| file.blocks()).sum();
+        (block_count as usize * 512 / ZONE_COUNT) >> 20
+    };
+    wait_until("the pages are stored", async || count_mib_per_zone() >= 3 * TENANT_MIB).await;
+    client.batch_execute("DROP TABLE documents").await.unwrap();
+    wait_until("the space is returned", async || count_mib_per_zone() < TENANT_MIB).await;
+    workload.verify(&url).await;
 }
