@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 
 use celldb_config::{CellSettings, DiskPlan};
 use celldb_control::get_node_resources;
-use celldb_placement::capacity::{DatabaseDemand, list_database_limits, plan_pool};
+use celldb_placement::capacity::{DatabaseDemand, list_database_limits, plan_cache_mib, plan_pool};
 use celldb_protocol::map::Role;
 use clap::value_parser;
 
@@ -30,6 +30,14 @@ pub struct PlanArgs {
     /// Disk space for pages on each log node, in GiB
     #[arg(long, value_name = "GIB", default_value_t = 2048, value_parser = value_parser!(u32).range(1..))]
     page_disk_gib: u32,
+    /// Small random reads and writes per second that the disk of each log node sustains
+    #[arg(long, value_name = "RATE", default_value_t = CellSettings::default().disk_iops)]
+    #[arg(value_parser = value_parser!(u64).range(1..=1 << 30))]
+    disk_iops: u64,
+    /// Page cache of each compute node, in MiB. It is raised if the data needs more
+    #[arg(long, value_name = "MIB", default_value_t = CellSettings::default().compute_cache_mib)]
+    #[arg(value_parser = value_parser!(u64).range(1..=1 << 24))]
+    compute_cache_mib: u64,
     /// How long each cell must serve its peak without a zone
     #[arg(long, value_name = "HOURS", default_value_t = 24, value_parser = value_parser!(u16).range(1..))]
     outage_hours: u16,
@@ -44,7 +52,9 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         connection_count: arguments.connections.map_or(2.0, divide),
         size_mib: divide(arguments.data_gib) * 1024.0,
     };
-    let settings = CellSettings {
+    let mut settings = CellSettings {
+        disk_iops: arguments.disk_iops,
+        compute_cache_mib: arguments.compute_cache_mib,
         page_disk_mib: u64::from(arguments.page_disk_gib) * 1024,
         planned_outage_hours: arguments.outage_hours.into(),
         planned_requests_per_second: demand.requests_per_second,
@@ -52,9 +62,10 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         planned_size_mib: demand.size_mib,
         ..CellSettings::default()
     };
-    let resources = get_node_resources(&settings);
-    let pool = plan_pool(databases_per_cell, &demand, &resources)?;
-    let limits = list_database_limits(&pool, &demand, &resources);
+    let pool = plan_pool(databases_per_cell, &demand, &get_node_resources(&settings))?;
+    settings.compute_cache_mib =
+        plan_cache_mib(databases_per_cell, &demand, &pool).max(settings.compute_cache_mib);
+    let limits = list_database_limits(&pool, &demand, &get_node_resources(&settings));
 
     let format_role = |(role, [per_zone, ..]): (Role, [usize; 3])| {
         let limit = limits
@@ -86,13 +97,16 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         [disk.required_disk_bytes, disk.log_limit_bytes].map(|bytes| bytes.div_ceil(1 << 30));
     writeln!(
         stdout(),
-        "Cells: {cell_count}, each with {databases_per_cell} databases. Each node needs one core.\n\n{table}\n\
+        "Cells: {cell_count}, each with {databases_per_cell} databases. A log node needs two cores, any other node one.\n\n{table}\n\
          Each log node needs {disk_gib} GiB of disk, of which {log_gib} GiB hold the log of {outage_hours} hours without a zone.\n\
          If clients use routers, give each cell its own: {routers_per_zone} per zone, {router_count} in total.\n\
          Put no two cells, or their routers, on one machine.\n\n\
-         [cells.settings]\npage_disk_mib = {}\nplanned_outage_hours = {outage_hours:?}\n\
+         [cells.settings]\ncompute_cache_mib = {}\ndisk_iops = {}\npage_disk_mib = {}\n\
+         planned_outage_hours = {outage_hours:?}\n\
          planned_requests_per_second = {requests_per_second:?}\n\
          planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}",
+        settings.compute_cache_mib,
+        settings.disk_iops,
         settings.page_disk_mib
     )?;
     Ok(())

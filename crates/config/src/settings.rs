@@ -63,6 +63,8 @@ pub struct CellSettings {
     pub session_memory_mib: u64,
     /// For the capacity check: disk space of each log node for pages, besides its log.
     pub page_disk_mib: u64,
+    /// For the capacity check: the small reads and writes per second that each log node's disk sustains.
+    pub disk_iops: u64,
     /// For the capacity check: the peak request rate of an average database.
     pub planned_requests_per_second: f64,
     /// For the capacity check: the open connections of an average database.
@@ -96,6 +98,7 @@ impl Default for CellSettings {
             allow_no_archive: false,
             session_memory_mib: 1024,
             page_disk_mib: 128 * 1024,
+            disk_iops: 20_000,
             planned_requests_per_second: 1.0,
             planned_connections: 2.0,
             planned_size_mib: 10.0,
@@ -173,6 +176,8 @@ impl CellSettings {
             max_client_connections: self.max_client_connections.into(),
             session_memory_mib: self.session_memory_mib,
             page_disk_mib: self.page_disk_mib,
+            disk_iops: self.disk_iops,
+            compute_cache_mib: self.compute_cache_mib,
         }
     }
 
@@ -201,6 +206,7 @@ impl CellSettings {
             ("archive_retention_ms", self.archive_retention_ms, 0..=7 * 86_400_000),
             ("session_memory_mib", self.session_memory_mib, 1..=1 << 24),
             ("page_disk_mib", self.page_disk_mib, 1..=1 << 42),
+            ("disk_iops", self.disk_iops, 1..=1 << 30),
         ]
     }
 

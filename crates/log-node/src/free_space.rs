@@ -42,6 +42,9 @@ impl FreeSpaceMonitor {
                 && find_device(&other.data_dir) == device
         });
         let node_count = nodes.count() as u64;
+        if let Some(device) = device {
+            celldb_transport::monitor_device(device, node_count);
+        }
         Ok(Self { directory: File::open(&node.data_dir)?, node_count, emergency_space })
     }
 

@@ -1,6 +1,7 @@
 //! The static capacity check: how many databases fit in a cell that has lost a zone.
 
 use std::collections::BTreeMap;
+use std::ops::Mul;
 use std::{array, fmt};
 
 use celldb_protocol::map::{CapacityPlan, NodeEntry, Role};
@@ -9,13 +10,19 @@ use celldb_protocol::{CellMap, NodeId, ZONE_COUNT};
 use crate::change::{ChangeResult, require};
 use crate::retention::LogNodeLoad;
 
-/// CPU time per request of the payment workload, with data in the cache. The log figure is per
-/// replica. docs/capacity.md gives the measurement.
+/// What a request of the payment workload costs. The figures for log nodes are those of one of the
+/// two surviving zones, and their CPU is that of the event loop. docs/capacity.md gives the method.
 const GATEWAY_CPU_MICROSECONDS: f64 = 75.0;
-const COMPUTE_CPU_MICROSECONDS: f64 = 150.0;
-const LOG_CPU_MICROSECONDS: f64 = 17.0;
-/// A node is one event loop. The rest of its core absorbs bursts and the backlog of a takeover.
-const USABLE_CPU_MICROSECONDS_PER_SECOND: f64 = 700_000.0;
+const COMPUTE_CPU_MICROSECONDS: Usage = Usage { cached: 150.0, cold: 240.0 };
+const LOG_CPU_MICROSECONDS: Usage = Usage { cached: 34.0, cold: 85.0 };
+const DEVICE_OPERATIONS: Usage = Usage { cached: 0.25, cold: 1.7 };
+/// Of a core, since a node has one event loop, and of a disk's operations. The rest absorbs bursts
+/// and the backlog of a takeover.
+const USABLE_SHARE: f64 = 0.7;
+/// The cold figures assume that interior pages are cached, which are this part of a database, and
+/// also the roots and last leaves of its B-trees.
+const HOT_SHARE: f64 = 0.01;
+const MIN_HOT_MIB: f64 = 32.0 / 1024.0;
 /// What a compute node keeps outside its page cache, for an idle database and for a connection.
 const SESSION_MEMORY_MIB: f64 = 32.0 / 1024.0;
 /// What a request of the payment workload adds to the log of each replica, on average.
@@ -42,6 +49,15 @@ pub struct NodeResources {
     pub gateway_connection_count: f64,
     pub session_memory_mib: f64,
     pub page_disk_mib: f64,
+    pub disk_iops: f64,
+    pub compute_cache_mib: f64,
+}
+
+/// The use of a resource by data that is in the compute nodes' caches, and by data that is not.
+#[derive(Clone, Copy)]
+struct Usage {
+    cached: f64,
+    cold: f64,
 }
 
 /// The number of a cell's nodes in each zone.
@@ -58,8 +74,10 @@ pub enum Resource {
     GatewayConnections,
     ComputeCpu,
     ComputeMemory,
+    ComputeCache,
     LogCpu,
     LogDisk,
+    LogIo,
 }
 
 /// How many databases one resource can hold.
@@ -81,33 +99,38 @@ pub fn list_database_limits(
     pool: &Pool,
     demand: &DatabaseDemand,
     node: &NodeResources,
-) -> [DatabaseLimit; 6] {
-    let count_survivors = |counts: [usize; ZONE_COUNT]| {
-        (counts.iter().sum::<usize>() - counts.iter().max().unwrap_or(&0)) as f64
-    };
+) -> [DatabaseLimit; 8] {
     let (gateways, compute_nodes) =
         (count_survivors(pool.gateways), count_survivors(pool.compute_nodes));
     let log_nodes = pool.count_surviving_log_nodes();
-    let (cpu, rate) = (USABLE_CPU_MICROSECONDS_PER_SECOND, demand.requests_per_second);
+    let (cpu, rate) = (USABLE_SHARE * 1e6, demand.requests_per_second);
     let session_count = demand.connection_count + 1.0;
+    let cache_mib = compute_nodes * node.compute_cache_mib;
+    let cached_database_count = cache_mib / demand.size_mib;
     let mut limits = [
-        (Resource::GatewayCpu, gateways * cpu, rate * GATEWAY_CPU_MICROSECONDS),
+        (Resource::GatewayCpu, gateways * cpu, (GATEWAY_CPU_MICROSECONDS * rate).into()),
         (
             Resource::GatewayConnections,
             gateways * node.gateway_connection_count,
-            demand.connection_count,
+            demand.connection_count.into(),
         ),
-        (Resource::ComputeCpu, compute_nodes * cpu, rate * COMPUTE_CPU_MICROSECONDS),
+        (Resource::ComputeCpu, compute_nodes * cpu, COMPUTE_CPU_MICROSECONDS * rate),
         (
             Resource::ComputeMemory,
             compute_nodes * node.session_memory_mib,
-            session_count * SESSION_MEMORY_MIB,
+            (session_count * SESSION_MEMORY_MIB).into(),
         ),
-        (Resource::LogCpu, log_nodes * cpu, 2.0 * rate * LOG_CPU_MICROSECONDS),
-        (Resource::LogDisk, log_nodes * node.page_disk_mib, demand.size_mib * DISK_OVERHEAD_FACTOR),
+        (Resource::ComputeCache, cache_mib, estimate_hot_mib(demand.size_mib).into()),
+        (Resource::LogCpu, log_nodes * cpu, LOG_CPU_MICROSECONDS * rate),
+        (
+            Resource::LogDisk,
+            log_nodes * node.page_disk_mib,
+            (demand.size_mib * DISK_OVERHEAD_FACTOR).into(),
+        ),
+        (Resource::LogIo, log_nodes * node.disk_iops * USABLE_SHARE, DEVICE_OPERATIONS * rate),
     ]
-    .map(|(resource, supply, usage)| DatabaseLimit {
-        database_count: (supply / usage) as usize,
+    .map(|(resource, supply, usage): (_, _, Usage)| DatabaseLimit {
+        database_count: usage.count_databases(supply, cached_database_count) as usize,
         resource,
     });
     limits.sort_unstable();
@@ -160,7 +183,14 @@ pub(crate) fn check_capacity(map: &CellMap, next: &CellMap) -> ChangeResult {
     })
 }
 
-/// Returns the smallest pool with equal zones that holds `database_count` databases.
+/// Returns the cache that each compute node of `pool` needs for `database_count` databases.
+pub fn plan_cache_mib(database_count: usize, demand: &DatabaseDemand, pool: &Pool) -> u64 {
+    let hot_mib = database_count as f64 * estimate_hot_mib(demand.size_mib);
+    (hot_mib / count_survivors(pool.compute_nodes)) as u64 + 1
+}
+
+/// Returns the smallest pool with equal zones that holds `database_count` databases, once its compute
+/// nodes have the caches of [`plan_cache_mib`].
 pub fn plan_pool(
     database_count: usize,
     demand: &DatabaseDemand,
@@ -168,10 +198,11 @@ pub fn plan_pool(
 ) -> Result<Pool, PoolTooLarge> {
     let mut pool = MIN_POOL;
     loop {
-        let [limit, ..] = list_database_limits(&pool, demand, node);
-        if limit.database_count >= database_count {
+        let Some(limit) = list_database_limits(&pool, demand, node).into_iter().find(|limit| {
+            limit.database_count < database_count && limit.resource != Resource::ComputeCache
+        }) else {
             return Ok(pool);
-        }
+        };
         let counts = match limit.resource.get_role() {
             Role::Gateway => &mut pool.gateways,
             Role::Compute => &mut pool.compute_nodes,
@@ -181,6 +212,37 @@ pub fn plan_pool(
             return Err(PoolTooLarge(limit.resource));
         }
         *counts = counts.map(|count| count + 1);
+    }
+}
+
+/// Returns the part of a database of `size_mib` that must be cached.
+pub fn estimate_hot_mib(size_mib: f64) -> f64 {
+    size_mib.min(MIN_HOT_MIB + size_mib * HOT_SHARE)
+}
+
+fn count_survivors(counts: [usize; ZONE_COUNT]) -> f64 {
+    (counts.iter().sum::<usize>() - counts.iter().max().unwrap_or(&0)) as f64
+}
+
+impl Usage {
+    /// Returns how many databases fit into `supply` if the caches hold `cached_database_count`.
+    fn count_databases(self, supply: f64, cached_database_count: f64) -> f64 {
+        let savings = cached_database_count * (self.cold - self.cached);
+        (supply / self.cached).min((supply + savings) / self.cold)
+    }
+}
+
+impl From<f64> for Usage {
+    fn from(amount: f64) -> Self {
+        Self { cached: amount, cold: amount }
+    }
+}
+
+impl Mul<f64> for Usage {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        Self { cached: self.cached * factor, cold: self.cold * factor }
     }
 }
 
@@ -227,6 +289,8 @@ impl From<&CapacityPlan> for NodeResources {
             gateway_connection_count: plan.max_client_connections as f64,
             session_memory_mib: plan.session_memory_mib as f64,
             page_disk_mib: plan.page_disk_mib as f64,
+            disk_iops: plan.disk_iops as f64,
+            compute_cache_mib: plan.compute_cache_mib as f64,
         }
     }
 }
@@ -235,8 +299,8 @@ impl Resource {
     pub fn get_role(self) -> Role {
         match self {
             Self::GatewayCpu | Self::GatewayConnections => Role::Gateway,
-            Self::ComputeCpu | Self::ComputeMemory => Role::Compute,
-            Self::LogCpu | Self::LogDisk => Role::Log,
+            Self::ComputeCpu | Self::ComputeMemory | Self::ComputeCache => Role::Compute,
+            Self::LogCpu | Self::LogDisk | Self::LogIo => Role::Log,
         }
     }
 }
@@ -248,6 +312,8 @@ impl fmt::Display for Resource {
             Self::GatewayConnections => "connections",
             Self::ComputeMemory => "memory",
             Self::LogDisk => "disk",
+            Self::ComputeCache => "cache",
+            Self::LogIo => "I/O",
         };
         write!(formatter, "{} {name}", self.get_role())
     }
@@ -271,6 +337,8 @@ mod tests {
         gateway_connection_count: 1000.0,
         session_memory_mib: 1024.0,
         page_disk_mib: 1e6,
+        disk_iops: 1e5,
+        compute_cache_mib: 1e5,
     };
 
     #[test]
@@ -286,9 +354,23 @@ mod tests {
     }
 
     #[test]
+    fn counts_io_and_cache_only_for_data_that_is_not_cached() {
+        let node = NodeResources { disk_iops: 2000.0, compute_cache_mib: 1024.0, ..NODE };
+        let get_limit = |size_mib| {
+            let demand =
+                DatabaseDemand { requests_per_second: 10.0, connection_count: 1.0, size_mib };
+            list_database_limits(&MIN_POOL, &demand, &node)[0]
+        };
+        let limits = [1.0, 100.0, 5000.0].map(get_limit);
+        let expected = [Resource::ComputeCpu, Resource::LogIo, Resource::ComputeCache];
+        assert_eq!(limits.map(|limit| limit.resource), expected);
+        assert!(limits.is_sorted_by(|larger, smaller| larger > smaller), "{limits:?}");
+    }
+
+    #[test]
     fn plans_pool_from_which_no_node_can_be_removed() {
         let demand =
-            DatabaseDemand { requests_per_second: 100.0, connection_count: 3.0, size_mib: 5000.0 };
+            DatabaseDemand { requests_per_second: 50.0, connection_count: 3.0, size_mib: 5000.0 };
         let pool = plan_pool(4000, &demand, &NODE).unwrap();
         let get_limit = |pool| list_database_limits(&pool, &demand, &NODE)[0].database_count;
         let shrink = |counts: [usize; ZONE_COUNT]| counts.map(|count| count - 1);

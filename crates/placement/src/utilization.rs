@@ -7,8 +7,6 @@ use celldb_protocol::{CellMap, GroupId, NodeId};
 
 use crate::capacity::compute_log_node_load;
 
-/// The page reads and writes per second that a log node's disk is assumed to sustain.
-const PAGE_OPERATIONS_PER_SECOND: f64 = 20_000.0;
 /// A cell that is planned for less is not rebalanced for less.
 const MIN_LOG_BYTES_PER_SECOND: f64 = 1e6;
 /// The share of a node that all groups together use when they are empty and idle. It spreads
@@ -69,17 +67,23 @@ impl Utilization {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NodeCapacity {
     pub page_bytes: f64,
+    disk_iops: f64,
     log_bytes_per_second: f64,
 }
 
 impl NodeCapacity {
     pub fn from_map(map: &CellMap) -> Self {
         let Some(plan) = &map.capacity_plan else {
-            return Self { page_bytes: f64::INFINITY, log_bytes_per_second: f64::INFINITY };
+            return Self {
+                page_bytes: f64::INFINITY,
+                disk_iops: f64::INFINITY,
+                log_bytes_per_second: f64::INFINITY,
+            };
         };
         let load = compute_log_node_load(&(&map.nodes).into(), &plan.into(), &plan.into());
         Self {
             page_bytes: plan.page_disk_mib as f64 * f64::from(1 << 20),
+            disk_iops: plan.disk_iops as f64,
             log_bytes_per_second: load.log_bytes_per_second.max(MIN_LOG_BYTES_PER_SECOND),
         }
     }
@@ -89,8 +93,7 @@ impl NodeCapacity {
         Utilization {
             page_space,
             large_group_space: if page_space > LARGE_GROUP_SHARE { page_space } else { 0.0 },
-            page_operations: f64::from(usage.page_operations_per_second)
-                / PAGE_OPERATIONS_PER_SECOND,
+            page_operations: f64::from(usage.page_operations_per_second) / self.disk_iops,
             log_rate: f64::from(usage.log_bytes_per_second) / self.log_bytes_per_second,
         }
     }

@@ -37,6 +37,8 @@ pub struct ProcessStatus {
     /// Use of the resource besides CPU that limits the role: a gateway's client connections, a compute
     /// node's memory outside its page cache, or a log node's file system.
     pub usage_percent: u32,
+    /// A log node's share of the reads and writes of its block device during the last second.
+    pub device_operation_count: u64,
     /// Why the process cannot do its job. It is empty if the process is healthy.
     pub problems: Vec<String>,
     /// Only compute nodes have one.

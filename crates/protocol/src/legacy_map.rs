@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use crate::credentials::Credentials;
 use crate::encoding::{DecodeError, decode};
-use crate::map::{DatabaseEntry, ScramVerifier};
+use crate::map::{CapacityPlan, DatabaseEntry, ScramVerifier};
 use crate::moves::{Forward, IncomingMove, Moves};
 use crate::{CellMap, DatabaseId, GroupId};
 
@@ -15,6 +15,20 @@ type LegacyEntry = (String, GroupId, String, ScramVerifier);
 
 fn convert_entry((name, group, user, verifier): LegacyEntry) -> DatabaseEntry {
     DatabaseEntry { name, group, user, credentials: Credentials::new(verifier) }
+}
+
+/// Format 2 planned for cached data, so neither I/O nor the cache limits it.
+fn convert_plan(fields: [u64; 6]) -> CapacityPlan {
+    CapacityPlan {
+        requests_per_second: fields[0],
+        connection_count: fields[1],
+        size_mib: fields[2],
+        max_client_connections: fields[3],
+        session_memory_mib: fields[4],
+        page_disk_mib: fields[5],
+        disk_iops: u32::MAX.into(),
+        compute_cache_mib: u32::MAX.into(),
+    }
 }
 
 fn convert_values<T, U>(
@@ -53,7 +67,7 @@ pub fn decode_format_2(bytes: &[u8]) -> Result<CellMap, DecodeError> {
         moves: Moves { outgoing, incoming, forwards, lsn_offsets },
         control_term,
         crashes,
-        capacity_plan,
+        capacity_plan: Option::map(capacity_plan, convert_plan),
         ..CellMap::default()
     })
 }

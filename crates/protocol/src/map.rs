@@ -68,6 +68,10 @@ pub struct CapacityPlan {
     pub session_memory_mib: u64,
     /// Per log node.
     pub page_disk_mib: u64,
+    /// Per log node.
+    pub disk_iops: u64,
+    /// Per compute node.
+    pub compute_cache_mib: u64,
 }
 
 impl CapacityPlan {

@@ -57,7 +57,7 @@ pub use map_subscription::MapSubscription;
 pub use monitoring::{read_counters, start_monitoring};
 pub use network::{Channel, Network, NetworkError};
 pub use page_importer::{ImportError, PageImporter};
-pub use process::{read_resident_bytes, record_usage};
+pub use process::{monitor_device, read_resident_bytes, record_usage};
 pub use request::RequestError;
 pub use resolver::{load_host_cache, resolve_address};
 pub use socket::{ListenError, bind_listener, serve_connections};

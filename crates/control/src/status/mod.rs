@@ -96,6 +96,10 @@ pub struct ZoneStatus {
     pub memory_headroom_percent: Option<i64>,
     /// The free part of the fullest file system of a surviving log node.
     pub disk_headroom_percent: Option<i64>,
+    /// The part of `disk_iops` that the busiest surviving log node would have left.
+    pub io_headroom_percent: Option<i64>,
+    /// The part of the surviving compute nodes' caches that the stored data's hot pages leave.
+    pub cache_headroom_percent: Option<i64>,
 }
 
 #[derive(Debug, Serialize)]

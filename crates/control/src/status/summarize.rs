@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
-use celldb_placement::capacity::find_database_limit;
+use celldb_placement::capacity::{estimate_hot_mib, find_database_limit};
 use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Member, Role};
@@ -174,10 +174,12 @@ impl Summarizer<'_> {
 
     fn summarize_zone(&self, zone: ZoneId, name: &str) -> ZoneStatus {
         let nodes = || self.cell.nodes.iter().filter(|node| node.zone == name);
-        let headrooms = [Role::Gateway, Role::Compute, Role::Log]
-            .map(|role| self.estimate_headroom(role, name, |process| process.cpu_percent));
-        let estimate_usage_headroom =
-            |role| self.estimate_headroom(role, name, |process| process.usage_percent);
+        let headrooms = [Role::Gateway, Role::Compute, Role::Log].map(|role| {
+            self.estimate_headroom(role, name, role != Role::Log, |process| process.cpu_percent)
+        });
+        let estimate_usage_headroom = |role| {
+            self.estimate_headroom(role, name, role != Role::Log, |process| process.usage_percent)
+        };
         // `None` is the minimum, and stands for a role without survivors.
         let cpu_headroom_percent = headrooms.into_iter().min().flatten();
         let survives = |(group, placement): (GroupId, &GroupPlacement)| {
@@ -198,16 +200,35 @@ impl Summarizer<'_> {
             connection_headroom_percent: estimate_usage_headroom(Role::Gateway),
             memory_headroom_percent: estimate_usage_headroom(Role::Compute),
             disk_headroom_percent: estimate_usage_headroom(Role::Log),
+            io_headroom_percent: self.estimate_headroom(Role::Log, name, true, |process| {
+                (process.device_operation_count * 100 / self.cell.settings.disk_iops) as u32
+            }),
+            cache_headroom_percent: self.estimate_cache_headroom(name),
         }
     }
 
-    /// The load of gateways and compute nodes moves to the survivors. The load of a log node stays
-    /// the same, because each replica receives every record anyway.
+    fn estimate_cache_headroom(&self, lost_zone: &str) -> Option<i64> {
+        let map = self.report.map.as_ref()?;
+        let stored_mib =
+            (map.group_usage.values().map(|usage| usage.page_bytes).sum::<u64>() >> 20) as f64;
+        let database_count = map.databases.len().max(1) as f64;
+        let hot_mib = database_count * estimate_hot_mib(stored_mib / database_count);
+        let survivors = self
+            .cell
+            .list_nodes(Role::Compute)
+            .filter(|node| node.zone != lost_zone && self.is_healthy(node));
+        let cache_mib = survivors.count() as u64 * self.cell.settings.compute_cache_mib;
+        Some(100 - ((hot_mib * 100.0) as u64).checked_div(cache_mib)? as i64)
+    }
+
+    /// With `is_moved`, the survivors share the load of `lost_zone`. That holds for a log node's reads,
+    /// but each replica receives every record anyway.
     fn estimate_headroom(
         &self,
         role: Role,
         lost_zone: &str,
-        get_percent: fn(&ProcessStatus) -> u32,
+        is_moved: bool,
+        get_percent: impl Fn(&ProcessStatus) -> u32,
     ) -> Option<i64> {
         let get_load = |node: &NodeConfig| {
             Some(i64::from(get_percent(self.report.processes[&node.id].as_ref().ok()?)))
@@ -217,8 +238,7 @@ impl Summarizer<'_> {
             self.cell.list_nodes(role).filter(|node| node.zone != lost_zone && can_take_load(node));
         let survivor_loads: Vec<_> = survivors.filter_map(get_load).collect();
         let lost_nodes = self.cell.list_nodes(role).filter(|node| node.zone == lost_zone);
-        let moved_load: i64 =
-            if role == Role::Log { 0 } else { lost_nodes.filter_map(get_load).sum() };
+        let moved_load: i64 = if is_moved { lost_nodes.filter_map(get_load).sum() } else { 0 };
         Some(100 - survivor_loads.iter().max()? - moved_load / survivor_loads.len() as i64)
     }
 
