@@ -46,9 +46,10 @@ impl Default for LocalLayout {
             gateways_per_zone: (core_count / 10).clamp(1, 3) as u16,
             has_routers: false,
             has_distinct_addresses: false,
-            // The nodes share a disk of any size.
+            // The nodes share a disk of any size, and a small cache must not limit the databases.
             settings: CellSettings {
                 planned_outage_hours: 0.0,
+                planned_size_mib: 0.0,
                 log_disk_limit_mib: Some(MIN_DEFAULT_LOG_LIMIT_MIB),
                 ..CellSettings::default()
             },

@@ -26,7 +26,7 @@ const MIN_HOT_MIB: f64 = 32.0 / 1024.0;
 /// What a compute node keeps outside its page cache, for an idle database and for a connection.
 const SESSION_MEMORY_MIB: f64 = 32.0 / 1024.0;
 /// What a request of the payment workload adds to the log of each replica, on average.
-const LOG_BYTES_PER_REQUEST: f64 = 520.0;
+const LOG_BYTES_PER_REQUEST: f64 = 800.0;
 /// Page files are larger than the databases in them.
 const DISK_OVERHEAD_FACTOR: f64 = 1.15;
 

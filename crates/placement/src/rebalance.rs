@@ -19,10 +19,15 @@ struct Threshold {
     min_utilization: f64,
     /// The share of their cost that a step must save the nodes which it affects.
     min_gain: f64,
+    /// The same for each share of a node that it copies to a node which is not short of pages.
+    /// Otherwise the space that a new node frees would cause further copies between the old ones.
+    min_gain_per_copy: f64,
 }
 
-const ON_REQUEST: Threshold = Threshold { min_utilization: 0.0, min_gain: 0.003 };
-const AUTOMATIC: Threshold = Threshold { min_utilization: 0.75, min_gain: 0.03 };
+const ON_REQUEST: Threshold =
+    Threshold { min_utilization: 0.0, min_gain: 0.003, min_gain_per_copy: 1.0 };
+const AUTOMATIC: Threshold =
+    Threshold { min_utilization: 0.75, min_gain: 0.03, min_gain_per_copy: 0.0 };
 
 /// Gives a zone's replica of `group` to `destination`.
 #[derive(Clone, Copy)]
@@ -175,7 +180,14 @@ impl Step {
             new_cost += new.get_cost();
         }
         let gain = old_cost - new_cost;
-        (gain > old_cost * threshold.min_gain).then(|| gain / shares[0].page_space)
+        let copied_share =
+            if self.moves_pages && !cell.is_short_of_pages(self.destination, self.group) {
+                cell.get_stored_share(self.group)
+            } else {
+                0.0
+            };
+        (gain > old_cost * threshold.min_gain.max(copied_share * threshold.min_gain_per_copy))
+            .then(|| gain / shares[0].page_space)
     }
 
     fn build_target(&self, map: &CellMap) -> Vec<Member> {

@@ -122,6 +122,17 @@ impl<'a> CellUtilization<'a> {
         cell
     }
 
+    pub(crate) fn get_stored_share(&self, group: GroupId) -> f64 {
+        self.capacity.get_shares(self.map.get_usage(group)).page_space
+    }
+
+    /// Returns whether the pages of `group` would leave `node` at most at the mean page space.
+    pub(crate) fn is_short_of_pages(&self, node: NodeId, group: GroupId) -> bool {
+        let mean =
+            self.nodes.values().map(|node| node.page_space).sum::<f64>() / self.nodes.len() as f64;
+        self.nodes[&node].page_space + self.get_stored_share(group) <= mean
+    }
+
     pub(crate) fn get_replica_share(&self, group: GroupId, keeps_pages: bool) -> Utilization {
         let idle_share = IDLE_SHARE / self.map.groups.len() as f64;
         // A zone has two replicas of the log for each one of the pages.

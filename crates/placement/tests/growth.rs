@@ -115,7 +115,7 @@ impl Cell {
             let usage = usage.entry(*group).or_default();
             usage.page_bytes += (final_bytes * share) as u64;
             usage.page_operations_per_second += (requests_per_second * share * 2.5).round() as u32;
-            usage.log_bytes_per_second += (requests_per_second * share * 520.0) as u32;
+            usage.log_bytes_per_second += (requests_per_second * share * 800.0) as u32;
         }
         self.apply_change(&MapChange::RecordUsage(usage));
     }
@@ -193,7 +193,10 @@ fn replicas_of_lost_node_fit_on_several_others() {
         let mut cell = Cell::grow_from_seed(seed);
         let members = &cell.map.groups[&cell.tenants[0].group].members;
         let lost_node = members.iter().find(|member| member.keeps_pages).unwrap().node;
-        assert!(plan_evacuation(&cell.map, lost_node).len() >= 3, "seed={seed}");
+        let members = cell.map.groups.range(GroupId(1)..).flat_map(|(_, group)| &group.members);
+        let replica_count = members.filter(|member| member.node == lost_node).count();
+        let destination_count = plan_evacuation(&cell.map, lost_node).len();
+        assert!(destination_count >= replica_count.min(3).max(replica_count / 2), "seed={seed}");
         cell.rebalance_automatically(&[lost_node].into());
         cell.run_plan(|map| plan_evacuation(map, lost_node));
         let peak = cell.find_peak(|node| node.page_space);
