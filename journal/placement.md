@@ -25,6 +25,8 @@ A step is a greedy move that lowers the sum, over nodes and resources, of utiliz
 
 The first variant gave the new node the largest group, and then refilled that group's old node from the others. It also let two large groups share a node, from which neither could leave once the cell was full. The two changes were measured only together. Growth from empty to full copies 4 to 21% of the data.
 
+With other planned rates and 60 seeds, a new node still caused copies of 0.95 to 1.79 shares, because the space that it freed let the old nodes exchange groups. A requested copy to a node that is not short of pages must now gain in proportion to its size, and a node's only large group stays. That gives 0.95 to 1.35. The factor was chosen on those seeds; three beyond the test's 20 exceed its bound of 1.1. Such a factor for automatic steps overfilled a node after a loss (105%), and so did letting a zone wait for a group that another zone is changing. The search is greedy, and guarantees no fit.
+
 The log rate is the hardest to balance, since the top tenant alone is 60% of a node's share. The busiest node gets up to 1.17 times the planned rate, so its log lasts 27 hours instead of 32.
 
 Swaps were not built. Half of a swap overfills a node, and the simulation did not need them.

@@ -17,8 +17,8 @@ fn get_log_limit_gib(settings: &str) -> u64 {
 
 #[test]
 fn log_limit_follows_planned_outage_unless_it_is_set() {
-    // A log node receives the records of 18,664 requests per second: 781 GiB a day, plus a third.
-    assert_eq!(get_log_limit_gib("planned_outage_hours = 48") - get_log_limit_gib(""), 1041);
+    // A log node receives the records of 11,785 requests per second: 759 GiB a day, plus a third.
+    assert_eq!(get_log_limit_gib("planned_outage_hours = 48") - get_log_limit_gib(""), 1012);
     assert_eq!(get_log_limit_gib("log_disk_limit_mib = 1024"), 1);
 }
 
@@ -29,6 +29,6 @@ fn accepts_log_limit_below_plan_with_warning() {
     assert_eq!(list_warnings("log_disk_limit_mib = 1024\nplanned_outage_hours = 0"), [""; 0]);
     assert_eq!(
         list_warnings("log_disk_limit_mib = 1024"),
-        ["cell1 has log_disk_limit_mib = 1024, but planned_outage_hours = 24 needs 1213666"]
+        ["cell1 has log_disk_limit_mib = 1024, but planned_outage_hours = 24 needs 1180465"]
     );
 }

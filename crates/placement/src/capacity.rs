@@ -74,10 +74,10 @@ pub enum Resource {
     GatewayConnections,
     ComputeCpu,
     ComputeMemory,
-    ComputeCache,
     LogCpu,
     LogDisk,
     LogIo,
+    ComputeCache,
 }
 
 /// How many databases one resource can hold.

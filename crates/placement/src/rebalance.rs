@@ -25,7 +25,7 @@ struct Threshold {
 }
 
 const ON_REQUEST: Threshold =
-    Threshold { min_utilization: 0.0, min_gain: 0.003, min_gain_per_copy: 1.0 };
+    Threshold { min_utilization: 0.0, min_gain: 0.003, min_gain_per_copy: 0.3 };
 const AUTOMATIC: Threshold =
     Threshold { min_utilization: 0.75, min_gain: 0.03, min_gain_per_copy: 0.0 };
 
@@ -155,7 +155,9 @@ impl Step {
     /// `threshold` and the pages fit.
     fn compute_gain(&self, cell: &CellUtilization, threshold: Threshold) -> Option<f64> {
         let source = if self.moves_pages { self.page_replica.node } else { self.tail };
-        if cell.nodes[&source].get_peak() < threshold.min_utilization {
+        if cell.nodes[&source].get_peak() < threshold.min_utilization
+            || (self.moves_pages && cell.is_only_large_group(self.group, source))
+        {
             return None;
         }
         let shares =

@@ -133,6 +133,12 @@ impl<'a> CellUtilization<'a> {
         self.nodes[&node].page_space + self.get_stored_share(group) <= mean
     }
 
+    /// Such a group stays on its `node`, because moving its neighbours copies less.
+    pub(crate) fn is_only_large_group(&self, group: GroupId, node: NodeId) -> bool {
+        let share = self.get_stored_share(group);
+        share > LARGE_GROUP_SHARE && self.nodes[&node].large_group_space - share < LARGE_GROUP_SHARE
+    }
+
     pub(crate) fn get_replica_share(&self, group: GroupId, keeps_pages: bool) -> Utilization {
         let idle_share = IDLE_SHARE / self.map.groups.len() as f64;
         // A zone has two replicas of the log for each one of the pages.

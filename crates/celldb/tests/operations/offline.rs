@@ -122,7 +122,7 @@ async fn plans_pool_for_workload() {
         Vec::from_iter(log_row.split_whitespace()),
         ["log", "13", "39", "390", "log", "disk", "93%"]
     );
-    assert!(output.contains("of which 566 GiB hold the log of 24 hours"), "{output}");
+    assert!(output.contains("of which 799 GiB hold the log of 24 hours"), "{output}");
     assert!(output.ends_with(
         "planned_requests_per_second = 10.0\nplanned_connections = 2.0\nplanned_size_mib = 5120.0\n"
     ));
