@@ -1,6 +1,6 @@
 # The failure timeout
 
-Detection is most of a takeover: about 570 ms of 700 ([breakdown](takeover.md)). A shorter timeout shortens it, and risks takeovers from nodes that are only slow.
+Detection was most of a takeover: about 570 ms of 700 ([breakdown](takeover.md)). A shorter timeout shortens it, and risks takeovers from nodes that are only slow.
 
 ## First measurement
 
@@ -25,6 +25,42 @@ The slowest orphan is the time from the fault until the last of the payments tha
 
 The guess was that 150 ms, which tolerates a heartbeat that is only 50 ms late, would cause spurious takeovers at peak. It caused none, not even in a run whose p99 was 630 ms before the fault. Heartbeats have their own thread.
 
-## Choice
+## One node
 
 The default stays at 600 ms. It meets the target of 1.5 s, and a shorter timeout does not improve the worst payment until the second wave is gone. The evidence for a shorter one is also thin: 108 s of load at 300 ms and 54 s at 150 ms, on loopback. A real network loses packets, and Linux retransmits one after at least 200 ms, which a timeout of 150 ms cannot survive and one of 300 ms barely can.
+
+## A whole zone
+
+A zone's loss looks different from a late heartbeat: at least four connections fall silent together at each of six log nodes, while their other connections work.
+
+| Rule | Verdict |
+|---|---|
+| A shorter timeout for every node | One lost packet or one descheduled process would cost a warm cache. |
+| More frequent heartbeats | An idle cell's CPU time is mostly such wake-ups already. |
+| A zone is silent for 150 ms by the observer's clock | A starved or isolated observer finds every zone silent. |
+| The same, measured against the other zones' last messages | Needs no clock, but one observer's bad link would close the links of healthy gateways. |
+| **The same, reported by two log nodes of each other zone** | Chosen. It adds one hop, and gives every part of a node the same verdict. |
+
+Only the last was built. Two details came from counterexamples. A compute node whose zone has already lost its log nodes would be a whole zone by itself, so three nodes must fall silent together. And a dark replica does not count as impaired sooner, because that state lasts for a second and would delay a takeover after two brief pauses of different zones.
+
+Gateways already follow a new owner's claim. But the row locks of a dark gateway's clients lasted for the whole failure timeout, so the session server uses the verdict too.
+
+### Result
+
+`celldb demo --databases 4000 --rate 40000 --history 30 --duration 6` on commit `eeae125`, with cached data on a reserved 32-core virtual machine: 16 zone faults, `freeze` and `partition` in turn, one of them in a run of 15 s. The earlier figures were not measured again beside them.
+
+| Seconds after the fault | Before | Now |
+|---|---|---|
+| Detection | 0.53-0.59 | 0.11-0.20 |
+| First takeover | | 0.13-0.21 |
+| Longest payment | 0.63-0.93 | 0.24-0.37 in 14 runs; **0.55** and **1.01** |
+| The same at the dark gateways, with [timeouts of 1 s](client-timeouts.md) | | 1.07-1.39 in 15 runs; **2.06** |
+| With `--response-timeout 3` | 3.10-3.83 | 3.42, one run |
+
+In both slow runs detection took 0.12 s, and p99 had reached 180-260 ms before the fault. It peaked 1 to 2.5 s after it, when the dark gateways' clients had arrived. What remains is therefore a lack of headroom, not detection. p99 was 17 ms or more before every fault, so no run could show a return to the objective of 10 ms.
+
+No group was taken over without a fault: in two runs of 40 s at that load with `--packet-loss 1`, in ten simulated minutes of such loss, or in 60 s of threefold overload with all nodes on two cores.
+
+## A zone and one more node
+
+The 1.5 s before a repair let a group move to an owner with better links. That cannot help if no log node hears a quorum of its members, so the wait is then 0.5 s, in which a crashed process can restart. In three runs with `--fault zone-plus-one`, the repairs began after 1.07-1.14 s and ended by 1.18 s. The longest payments took 2.21, 2.33 and 2.51 s, against 3.75 s before. The second after the repair has not been broken down.
