@@ -8,7 +8,7 @@
 
 Servers have 8 cores of a 32-core virtual machine and a network namespace of their own, and clients have 4 more. The sale is `celldb bench --history 20 --pool-size 64 --warm-up 1 --duration 2` on 200 databases of `celldb dev`, with cached data and verified answers. Variants ran in random order, three times each. Wake-ups are the servers' context switches from `/proc/PID/task/*/schedstat`. Packets are TCP segments, clients included.
 
-The runs are short, and equal variants differ by up to 25% in CPU time. In the series marked *contended*, the host withheld 15-29% as much CPU time as the runs used.
+The runs are short, and equal variants differ by up to 25% in CPU time. In the series marked *contended*, the host withheld 15-66% as much CPU time as the runs used.
 
 ## What says that a delay is harmless
 
@@ -32,13 +32,28 @@ CPU µs per request, as the range of three runs.
 |---|---|---|---|---|
 | Batching one busy database | One database, 4,000/s | 651-764, with 13.8-14.7 packets and 10.1-11.3 wake-ups | 400-481, with 7.5 packets and 6.1-6.3 wake-ups | Yes |
 | Polls every 0.5 ms on the wall clock, in place of 0.25 ms after each wake-up | 20,000/s, contended; compute and gateway | 177-181 | 171-175 | Yes |
+| Those polls against polls every 0.25 ms on the wall clock | A full cell at 40,000/s on 32 cores, contended, two runs | 394-396; p99 1,090-2,081 ms | 388-393; p99 206-447 ms | Yes |
 | Rounds by think time, in place of by databases | The same | 171-175 | 164-177 | Yes |
 | Log nodes always poll every 0.5 ms, and flush at each poll | The same; log nodes | 93-101 | 98-109 | Polling only, from 4,000 rounds and fetches a second |
 | Log nodes wake once per round and once per finished flush | The same | 93-101 | 86-91 | No: 3% of the total, and a fetch or a late round would wait 2 ms |
 | A scheduler slice of 0.1 ms for log nodes and 0.3 ms for gateways, so that they preempt | 24,000/s with a zone down | 168-228 | 179-235, and no better p99 | No |
 | Two compute nodes per zone in place of one | The same | 168-228; p99 13-2,015 ms | 220-258; p99 11-88 ms | No: neither meets the objective |
 
+**Page fetches count as load,** so that they share the packets and wake-ups of a poll. That was not measured by itself: a cold sale at 8,000/s overloaded the contended machine with either polling period.
+
 **Flushes stay on their own thread.** An inline flush saves two wake-ups, but a stalled disk would stop heartbeats, barriers and fetches. Asynchronous I/O was not built. In a loop of 8 KiB writes on a loaded machine, `O_DIRECT` with `O_DSYNC` took 194-246 µs of CPU per flush against 281-314 µs, and slept as often, 2.6-2.8 times: this ext4 has no journal and writes the inode too.
+
+## Locks
+
+Batching one database raised the p99 of its pipelined payments from 4.6-6.7 ms to 11.7-13.1 ms. It has 100 accounts, and an interactive payment holds its payer's lock while its statements wait for rounds. One database at 4,000/s, contended:
+
+| Added change | Pipelined p99, ms | Interactive p50, ms |
+|---|---|---|
+| None | 20.5, 12.7, 13.1 | 19, 15, 15 |
+| `nextval` waits for its reservation, not for all commits | 13.1, 13.1, 11.5 | 15, 15, 13 |
+| A lock holder that blocks a session gets its round and flush at once | 16.4, 11.3, 10.3 | 17, 13, 13 |
+
+Neither adds packets, and each gain is about as large as the noise. They did not suffice, so a period of 2 ms now needs a think time of 10 ms, where it first needed 4 ms.
 
 ## Spinning
 
