@@ -53,7 +53,7 @@ Batching one database raised the p99 of its pipelined payments from 4.6-6.7 ms t
 | `nextval` waits for its reservation, not for all commits | 13.1, 13.1, 11.5 | 15, 15, 13 |
 | A lock holder that blocks a session gets its round and flush at once | 16.4, 11.3, 10.3 | 17, 13, 13 |
 
-Neither adds packets, and each gain is about as large as the noise. They did not suffice, so a period of 2 ms now needs a think time of 10 ms, where it first needed 4 ms.
+Neither adds packets, and each gain is about as large as the noise. They did not suffice, so a period of 2 ms now needs a think time of 10 ms, where it first needed 4 ms. Such a database then gets 1 ms. That has not been timed: all figures here are for 2 ms.
 
 ## Spinning
 
