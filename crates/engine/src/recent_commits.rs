@@ -1,5 +1,7 @@
 //! Remembers which locks recent commits held, to tell whether a snapshot is too old for a lock.
 
+use std::cmp::Reverse;
+
 use celldb_protocol::Lsn;
 use rustc_hash::FxHashMap;
 
@@ -27,17 +29,52 @@ impl RecentCommits {
 
     pub fn add_commit(&mut self, lsn: Lsn, locks: &[Lock], oldest_snapshot_lsn: Lsn) {
         if self.targets.len() + locks.len() > MAX_TARGET_COUNT {
-            self.targets.retain(|_, lsns| lsns.iter().any(|&lsn| lsn > oldest_snapshot_lsn));
-            if self.targets.len() + locks.len() > MAX_TARGET_COUNT / 2 {
+            let Some(kept_count) = (MAX_TARGET_COUNT / 2).checked_sub(locks.len()) else {
                 return self.forget_commits(lsn);
-            }
+            };
+            self.advance_horizon(kept_count, oldest_snapshot_lsn);
         }
         for lock in locks.iter().filter(|lock| !lock.target.is_coarse()) {
             self.targets.entry(lock.target).or_default()[lock.mode.get_index()] = lsn;
         }
     }
 
+    /// Forgets the commits up to `min_horizon`, and as many more as leave `kept_count` targets.
+    fn advance_horizon(&mut self, kept_count: usize, min_horizon: Lsn) {
+        let get_last_lsn =
+            |lsns: &[Lsn; Mode::COUNT]| lsns.iter().copied().fold(Lsn::ZERO, Lsn::max);
+        let mut last_lsns: Vec<_> = self.targets.values().map(get_last_lsn).collect();
+        let (_, &mut horizon, _) =
+            last_lsns.select_nth_unstable_by_key(kept_count, |&lsn| Reverse(lsn));
+        self.horizon = horizon.max(min_horizon);
+        self.targets.retain(|_, lsns| get_last_lsn(lsns) > self.horizon);
+    }
+
     pub fn forget_commits(&mut self, last_lsn: Lsn) {
         *self = Self { targets: FxHashMap::default(), horizon: last_lsn };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_sql::{LockMode, RowId};
+
+    use super::*;
+
+    #[test]
+    fn old_snapshot_does_not_make_recent_ones_stale() {
+        let create_lock = |rowid| Lock {
+            target: LockTarget::Row(RowId { table_id: 1, rowid: rowid as i64 }),
+            mode: Mode::Row(LockMode::Update),
+        };
+        let mut commits = RecentCommits::default();
+        for lsn in 1..3 * MAX_TARGET_COUNT as u64 {
+            commits.add_commit(Lsn(lsn), &[create_lock(lsn)], Lsn::ZERO);
+            assert!(commits.targets.len() <= MAX_TARGET_COUNT);
+            assert!(!commits.has_conflict(create_lock(0), Lsn(lsn.saturating_sub(1000))));
+            for commit_lsn in [1, lsn.div_ceil(2), lsn] {
+                assert!(commits.has_conflict(create_lock(commit_lsn), Lsn(commit_lsn - 1)));
+            }
+        }
     }
 }
