@@ -72,7 +72,13 @@ impl Snapshot {
             return Ok(PageMap::default());
         }
         let page_numbers = overlay.pages.iter().map(|(page_number, ..)| *page_number);
-        self.read_pages(page_numbers.filter(|&number| number < self.get_page_count()), interrupt)
+        let page_numbers = page_numbers.filter(|&number| number < self.get_page_count());
+        let unused = self.store.list_unused_pages(page_numbers.clone());
+        let mut replaced =
+            self.read_pages(page_numbers.filter(|number| !unused.contains(number)), interrupt)?;
+        // Nobody reads these, but a snapshot must still know that they have been replaced.
+        replaced.extend(unused.into_iter().map(|number| (number, Rc::new([0; PAGE_SIZE]))));
+        Ok(replaced)
     }
 
     /// Returns the pages, and blocks to fetch those that are not in memory.

@@ -15,6 +15,7 @@ mod cache;
 mod cached_page;
 mod commit;
 mod commit_lock;
+mod free_pages;
 mod ghost_table;
 mod header;
 mod mirror;

@@ -164,3 +164,25 @@ fn commits_overtaken_transaction_without_fetching_its_pages_again() {
         assert_eq!(fixture.log.get_statistics().fetch_count, fetch_count);
     });
 }
+
+#[test]
+fn reuses_free_pages_unread_unless_a_snapshot_sees_their_rows() {
+    let options = EngineOptions { page_cache_bytes: 256 << 10, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        let sum_notes = "SELECT sum(length(note)) FROM entries";
+        let insert = "INSERT INTO documents VALUES (repeat('x', 40000))";
+        fixture.connect().run_all(&format!("{ENTRIES}; CREATE TABLE documents (body text)"));
+        let (expected_sum, fixture) = (fixture.run(sum_notes), fixture.take_over());
+        let [old_reader] = fixture.begin("BEGIN");
+        old_reader.run_all("SELECT count(*) FROM documents");
+        fixture.connect().run_all("DELETE FROM entries");
+        (0..5).for_each(|_| fixture.connect().run_all(insert));
+        assert_eq!(old_reader.run(sum_notes), expected_sum);
+
+        let fixture = fixture.take_over();
+        fixture.connect().run_all(insert);
+        let [new_reader] = fixture.begin("BEGIN");
+        new_reader.run_all("SELECT count(*) FROM documents");
+        assert_eq!(count_fetches(&fixture, insert), (0, 0));
+    });
+}

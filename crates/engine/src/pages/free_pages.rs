@@ -1,0 +1,57 @@
+//! Finds the pages that no open snapshot uses.
+//!
+//! A commit need not fetch such a page to overwrite it. All open transactions would otherwise wait
+//! for the same free page, and all but one would then start again with the next.
+
+use std::rc::Rc;
+
+use celldb_protocol::{Lsn, Page, PageNumber};
+
+use super::PageStore;
+use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, Trunk};
+
+/// Bounds the time of a search, which does not yield.
+const MAX_CANDIDATE_COUNT: usize = 32;
+const MAX_TRUNK_VERSION_COUNT: usize = 256;
+
+impl PageStore {
+    /// Returns some of the uncached pages among `page_numbers`: those that are leaves of the first
+    /// trunk of the free list in every open snapshot.
+    pub(super) fn list_unused_pages(
+        self: &Rc<Self>,
+        page_numbers: impl Iterator<Item = PageNumber>,
+    ) -> Vec<PageNumber> {
+        let uncached = page_numbers.filter(|number| !self.pages.borrow().contains_key(number));
+        let mut candidates: Vec<_> = uncached.take(MAX_CANDIDATE_COUNT).collect();
+        if candidates.is_empty() {
+            return candidates;
+        }
+        let Some(trunks) = self.list_first_trunks() else { return Vec::new() };
+        for trunk in trunks {
+            let leaves = Trunk::decode(&trunk).leaves;
+            candidates.retain(|page_number| leaves.contains(page_number));
+        }
+        candidates
+    }
+
+    /// Returns `None` unless each open snapshot has a trunk, and that is in memory.
+    fn list_first_trunks(self: &Rc<Self>) -> Option<Vec<Rc<Page>>> {
+        let snapshots: Vec<_> = self.old_versions.borrow().list_snapshots().collect();
+        let find_trunk = |lsn| {
+            let first_page = self.find_version(FIRST_PAGE_NUMBER, lsn)?;
+            self.find_version(AllocationState::decode(&first_page).free.first_trunk?, lsn)
+        };
+        let mut trunks: Vec<_> = snapshots.into_iter().map(find_trunk).collect::<Option<_>>()?;
+        trunks.dedup_by(|next, previous| Rc::ptr_eq(next, previous));
+        (trunks.len() <= MAX_TRUNK_VERSION_COUNT).then_some(trunks)
+    }
+
+    fn find_version(self: &Rc<Self>, page_number: PageNumber, lsn: Lsn) -> Option<Rc<Page>> {
+        let old_versions = self.old_versions.borrow();
+        let Ok(None) = old_versions.find_spill_file(lsn) else { return None };
+        old_versions
+            .find_page(page_number, lsn)
+            .cloned()
+            .or_else(|| self.get_cached_page(page_number))
+    }
+}
