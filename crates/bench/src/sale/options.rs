@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde::{Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,6 +19,9 @@ pub struct SaleOptions {
     /// Requests per second over all databases [default: 10 per database]
     #[arg(long)]
     pub rate: Option<f64>,
+    /// Requests per second in the middle third of the duration; the default pools do not grow for it
+    #[arg(long)]
+    pub surge_rate: Option<f64>,
     /// Seconds of measured load
     #[arg(long, default_value = "30", value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]
@@ -101,6 +104,12 @@ impl SaleOptions {
         self.rate.unwrap_or(10.0 * database_count as f64)
     }
 
+    /// Returns `surge_rate` if it applies at `offset` from the start of the load.
+    pub(super) fn get_surge_rate(&self, offset: Duration) -> Option<f64> {
+        let start = self.warm_up + self.duration / 3;
+        self.surge_rate.filter(|_| (start..start + self.duration / 3).contains(&offset))
+    }
+
     /// Returns the response timeout for a URL with `tcp_user_timeout`.
     pub fn get_response_timeout(&self, tcp_user_timeout: Option<Duration>) -> Duration {
         self.response_timeout.or(tcp_user_timeout).unwrap_or(Duration::from_secs(3))
@@ -132,8 +141,11 @@ impl SaleOptions {
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
-        let rate = self.get_rate(1);
-        ensure!((0.1..=1e7).contains(&rate), "--rate is {rate}; it must be from 0.1 to 10000000");
+        for (name, rate) in [("rate", self.rate), ("surge-rate", self.surge_rate)] {
+            if let Some(rate) = rate.filter(|rate| !(0.1..=1e7).contains(rate)) {
+                bail!("--{name} is {rate}; it must be from 0.1 to 10000000");
+            }
+        }
         ensure!(self.accounts > MERCHANT_COUNT, "--accounts must be greater than {MERCHANT_COUNT}");
         ensure!(self.history <= MAX_HISTORY_COUNT, "--history must be at most {MAX_HISTORY_COUNT}");
         for (name, value, minimum_ms) in [

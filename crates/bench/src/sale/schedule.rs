@@ -150,7 +150,8 @@ impl Schedule {
 
     fn generate_arrival(&mut self) -> Request {
         let offset = self.next_arrival;
-        let rate = self.options.get_rate(self.get_tenant_count());
+        let base_rate = self.options.get_rate(self.get_tenant_count());
+        let rate = self.options.get_surge_rate(offset).unwrap_or(base_rate);
         self.next_arrival +=
             Duration::from_secs_f64((1.0 - self.random.random::<f64>()).ln().abs() / rate);
         let weight = self.random.random_range(0.0..self.get_total_weight());
@@ -224,6 +225,21 @@ mod tests {
         assert_near(count(Operation::PipelinedPayment), 30_000.0);
         assert_near(count(Operation::InteractivePayment), 30_000.0);
         assert_near(count(Operation::ReadLedger), 80_000.0);
+    }
+
+    #[test]
+    fn applies_surge_rate_in_middle_third() {
+        let options =
+            SaleOptions { rate: Some(2000.0), surge_rate: Some(6000.0), ..SaleOptions::default() };
+        let mut counts = [0; 3];
+        for request in Schedule::new(&options, 10) {
+            if let Some(offset) = request.offset.checked_sub(options.warm_up) {
+                counts[offset.as_secs() as usize / 10] += 1;
+            }
+        }
+        for (count, expected) in counts.into_iter().zip([20_000.0, 60_000.0, 20_000.0]) {
+            assert_near(count, expected);
+        }
     }
 
     #[test]
