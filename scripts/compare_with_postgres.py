@@ -3,7 +3,8 @@
 
 Scenarios:
   cost        server CPU per request of the sale, at --rate
-  rate        highest rate of the sale that meets the latency objective; celldb has a zone down
+  rate        highest rate of the sale that meets the latency objective; celldb has a zone down,
+              and with --cold PostgreSQL has a standby down
   hot-tenant  highest rate of payments to one account, with 1 ms between zones (needs root)
 """
 
@@ -16,6 +17,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack
@@ -24,10 +26,11 @@ from pathlib import Path
 from typing import Any
 
 from comparison import cold_data
-from comparison.celldb import start_celldb
+from comparison.celldb import SETTLING_SECONDS, start_celldb
 from comparison.options import create_parser
 from comparison.postgres import start_postgres
-from comparison.system import Deployment, RunningSystem
+from comparison.region import check_answers
+from comparison.system import Deployment, RunningSystem, count_stored_bytes
 from comparison.zone_delay import measure_round_trip_ms, start_zone_delay
 
 Report = dict[str, Any]
@@ -35,6 +38,7 @@ Figures = dict[str, float]
 Bench = Callable[..., Report]
 
 SYSTEMS = ["postgres", "celldb"]
+STORED_PARTS = {"postgres": ["base", "pg_wal"], "celldb": ["pages", "log"]}
 # Each system is measured with whichever pool size suits it best.
 SALE_POOL_SIZES = [16, 64]
 HOT_TENANT_POOL_SIZES = [4, 16, 64, 256]
@@ -54,20 +58,20 @@ def run_bench(arguments: argparse.Namespace, system: RunningSystem, *options: st
     if arguments.cold:
         device_path = arguments.data_dir or tempfile.gettempdir()
         command += [*cold_data.BENCH_OPTIONS, f"--device-of={device_path}"]
+        command.append(f"--threads={cold_data.CLIENT_THREAD_COUNT}")
     urls = "\n".join(system.urls)
     result = subprocess.run(command, input=urls, text=True, capture_output=True, check=False)
     if not result.stdout:
         sys.exit(result.stderr)
     report: Report = json.loads(result.stdout)
-    audit = report["audit"]
-    for incidents in [report["wrong_answers"], audit["violations"], audit["failures"]]:
-        if incidents["count"]:
-            sys.exit(f"verification failed: {incidents['examples']}")
+    check_answers(report)
     p99 = ", ".join(
         f"{kind} {summary['p99_ms']:.1f}" for kind, summary in report["latency"].items()
     )
     totals = f"{report['achieved_rate']:.0f}/s, {report['failures']['count']} failed"
     cost = f"{get_cpu_us(report):.0f} µs"
+    if counts := report["counts_per_request"]:
+        cost += f", {counts['device_reads']:.2f} reads, {counts['device_writes']:.2f} writes"
     print(f"  {' '.join(options)}: {totals}, {cost}, p99 ms: {p99}", file=sys.stderr)
     return report
 
@@ -84,20 +88,20 @@ def get_costs(report: Report) -> Figures:
     return figures
 
 
-def measure_cost(bench: Bench, rate: float) -> Figures:
-    reports = [bench(f"--rate={rate}", f"--pool-size={size}") for size in SALE_POOL_SIZES]
+def measure_cost(bench: Bench, rate: float, pool_sizes: list[int]) -> Figures:
+    reports = [bench(f"--rate={rate}", f"--pool-size={size}") for size in pool_sizes]
     reports = [report for report in reports if report["passed"]]
     if not reports:
         sys.exit(f"requests failed at --rate {rate}; choose a lower rate")
     return get_costs(min(reports, key=get_cpu_us))
 
 
-def measure_sustained_rate(bench: Bench, first_rate: float) -> Figures:
+def measure_sustained_rate(bench: Bench, first_rate: float, pool_sizes: list[int]) -> Figures:
     """Doubles or halves the rate until the verdict changes, then bisects."""
     figures = {"sustained requests/s": 0.0}
 
     def is_sustained(rate: float) -> bool:
-        reports = (bench(f"--rate={rate:.0f}", f"--pool-size={size}") for size in SALE_POOL_SIZES)
+        reports = (bench(f"--rate={rate:.0f}", f"--pool-size={size}") for size in pool_sizes)
         report = next((report for report in reports if report["meets_latency_objective"]), None)
         if report:
             figures["sustained requests/s"] = rate
@@ -142,9 +146,12 @@ def start_system(
     if is_limited:
         limit_mib = cold_data.compute_limit_mib(database_count * arguments.history)
         deployment = replace(deployment, cold_limit_mib=max(1, limit_mib))
-    if name == "postgres":
-        return start_postgres(deployment, arguments.postgres_bin, arguments.base_port)
     has_zone_down = arguments.scenario == "rate" and is_limited == arguments.cold
+    if name == "postgres":
+        binaries, port = arguments.postgres_bin, arguments.base_port
+        return start_postgres(
+            deployment, binaries, port, has_zone_down=has_zone_down and is_limited
+        )
     port = arguments.base_port + 10
     return start_celldb(deployment, arguments.celldb, port, has_zone_down=has_zone_down)
 
@@ -158,6 +165,10 @@ def load_cold_data(arguments: argparse.Namespace, name: str, stack: ExitStack) -
     directory = create_directory(arguments, stack)
     with start_system(arguments, name, directory, is_limited=False) as system:
         run_bench(arguments, system, *cold_data.LOAD_OPTIONS)
+        if name == "celldb":
+            time.sleep(SETTLING_SECONDS)
+    pages, logs = (count_stored_bytes(directory, part) / 1e6 for part in STORED_PARTS[name])
+    print(f"{name} stores {pages:,.0f} MB of pages and {logs:,.0f} MB of logs", file=sys.stderr)
     return directory
 
 
@@ -169,12 +180,13 @@ def measure_system(
         system = stack.enter_context(start_system(arguments, name, directory, bool(cold_directory)))
 
         def bench(*options: str) -> Report:
-            return run_bench(arguments, system, f"--duration={arguments.duration}", *options)
+            common_options = [f"--duration={arguments.duration}", *arguments.options.split()]
+            return run_bench(arguments, system, *common_options, *options)
 
         if arguments.scenario == "cost":
-            return measure_cost(bench, arguments.rate)
+            return measure_cost(bench, arguments.rate, arguments.pool_sizes)
         if arguments.scenario == "rate":
-            return measure_sustained_rate(bench, arguments.rate)
+            return measure_sustained_rate(bench, arguments.rate, arguments.pool_sizes)
         return measure_hot_tenant(bench)
 
 
@@ -206,6 +218,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--cache-mib", type=int, default=4096, help="per server process; default: %(default)s")
     add("--rate", type=float, default=10_000, help="fixed or first rate; default: %(default)s")
     add("--duration", type=float, default=20, help="seconds per run; default: %(default)s")
+    add("--pool-sizes", type=int, nargs="+", default=SALE_POOL_SIZES, help="default: %(default)s")
+    add("--options", default="", help="more options of bench: --options='--warm-up 5'")
     arguments = parser.parse_args()
     if arguments.history is None:
         arguments.history = cold_data.MEAN_HISTORY if arguments.cold else 1000

@@ -9,6 +9,8 @@ from pathlib import Path
 MEAN_HISTORY = 4500
 BENCH_OPTIONS = ["--cold", "--reuse"]
 LOAD_OPTIONS = ["--rate=1", "--warm-up=0", "--duration=0.1"]
+# The default depends on the rate, and is too low for loading and auditing.
+CLIENT_THREAD_COUNT = 8
 
 
 def compute_nominal_mib(payment_count: int) -> int:

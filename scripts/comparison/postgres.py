@@ -14,7 +14,10 @@ from .system import Deployment, RunningSystem, run_command, run_server, wait_unt
 REPLICATION_HOST = "127.0.4.1"
 """The primary's address for standbys. The zone delay applies to its packets."""
 MAX_DATABASE_COUNT = 1000
-"""Further tenants get a schema each instead, because an empty database takes 7 MB."""
+"""Further tenants get a schema each instead, because an empty database takes 7 MB.
+
+So do those of cold data, whose few buffers would otherwise hold mostly catalogs.
+"""
 REPLAY_TIMEOUT_SECONDS = 1800
 STANDBYS = ["standby1", "standby2"]
 SETTINGS = f"""
@@ -34,6 +37,15 @@ jit = off
 update_process_title = off
 log_min_messages = fatal
 """
+# With direct I/O, which exists from PostgreSQL 16 on and keeps pages out of the kernel's cache,
+# a backend waits for each dirty buffer that the background writer has not cleaned.
+COLD_OPTIONS = [
+    "--debug-io-direct=data",
+    "--bgwriter-delay=10ms",
+    "--bgwriter-lru-maxpages=10000",
+    "--bgwriter-lru-multiplier=4",
+    "--max-wal-size=4GB",
+]
 # The workloads authenticate as they do on celldb.
 ACCESS_RULES = """
 host all,replication postgres 127.0.0.0/8 trust
@@ -44,13 +56,19 @@ USER = "nobody" if os.geteuid() == 0 else None
 
 
 @contextmanager
-def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterator[RunningSystem]:
-    """Starts the three servers on `port` and the two following ports."""
+def start_postgres(
+    deployment: Deployment, binaries: Path, port: int, *, has_zone_down: bool = False
+) -> Iterator[RunningSystem]:
+    """Starts the three servers on `port` and the two following ports.
+
+    With `has_zone_down`, the last standby is not started, and cannot catch up afterwards.
+    """
+    standbys = STANDBYS[:-1] if has_zone_down else STANDBYS
     directory, limit_mib = deployment.directory, deployment.cold_limit_mib
     if USER:
         shutil.chown(directory, USER)
     primary_url, *standby_urls = (
-        f"postgres://postgres@127.0.0.1:{port + offset}/" for offset in range(1 + len(STANDBYS))
+        f"postgres://postgres@127.0.0.1:{port + offset}/" for offset in range(1 + len(standbys))
     )
 
     def run_program(name: str, *arguments: str | Path) -> str:
@@ -63,11 +81,15 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
     def is_accepting_connections() -> bool:
         return subprocess.call([binaries / "pg_isready", "--quiet", "--dbname", primary_url]) == 0
 
+    def is_true_of_standbys(condition: str) -> bool:
+        count = run_sql(f"SELECT count(*) FROM pg_stat_replication WHERE {condition}")
+        return int(count) == len(standbys)
+
     def checkpoint_servers() -> None:
         """Spares the next start a recovery, which takes minutes with the buffers of cold data."""
         lsn = run_sql("CHECKPOINT", "SELECT pg_current_wal_flush_lsn()")
-        count_replayed = f"SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= '{lsn}'"
-        wait_until(lambda: run_sql(count_replayed) == "2", "WAL replay", REPLAY_TIMEOUT_SECONDS)
+        condition = f"replay_lsn >= '{lsn}'"
+        wait_until(lambda: is_true_of_standbys(condition), "WAL replay", REPLAY_TIMEOUT_SECONDS)
         for url in standby_urls:
             run_sql("CHECKPOINT", url=url)
 
@@ -77,9 +99,8 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
             command: list[str | Path] = [binaries / "postgres", "-D", directory / name]
             command += [f"--port={server_port}", f"--cluster-name={name}"]
             if limit_mib:
-                # Direct I/O, from PostgreSQL 16 on, keeps the pages out of the kernel's cache.
                 buffer_mib = max(1, limit_mib * 3 // 4 if name == "primary" else limit_mib // 8)
-                command += [f"--shared-buffers={buffer_mib}MB", "--debug-io-direct=data"]
+                command += [f"--shared-buffers={buffer_mib}MB", *COLD_OPTIONS]
             log_path = directory / f"{name}.log"
             # After an immediate shutdown, the next start would sync every file.
             stop_signal = signal.SIGINT if deployment.is_reused else signal.SIGQUIT
@@ -96,13 +117,12 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
             (directory / "primary/pg_hba.conf").write_text(ACCESS_RULES)
         server_pids = [start_server("primary", port)]
         wait_until(is_accepting_connections, "connection to the primary")
-        for standby_port, name in enumerate(STANDBYS, port + 1):
+        for standby_port, name in enumerate(standbys, port + 1):
             source = f"--dbname=postgres://postgres@{REPLICATION_HOST}:{port}"
             if not limit_mib:
                 run_program("pg_basebackup", source, "-R", "-cfast", "-D", directory / name)
             server_pids.append(start_server(name, standby_port))
-        count_standbys = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"
-        wait_until(lambda: run_sql(count_standbys) == "2", "quorum of standbys")
+        wait_until(lambda: is_true_of_standbys("sync_state = 'quorum'"), "quorum of standbys")
         if USER:
             # Every commit waits for the WAL senders, so they should not queue behind backends.
             for pid in run_sql("SELECT pid FROM pg_stat_replication").split():
@@ -110,8 +130,12 @@ def start_postgres(deployment: Deployment, binaries: Path, port: int) -> Iterato
         names = [f"tenant{index}" for index in range(deployment.database_count)]
         url_path = directory / "urls.txt"
         if not limit_mib:
-            url_path.write_text("\n".join(create_tenants(run_sql, names, port)))
+            has_schemas = deployment.is_reused or len(names) > MAX_DATABASE_COUNT
+            url_path.write_text("\n".join(create_tenants(run_sql, names, port, has_schemas)))
         yield RunningSystem(url_path.read_text().split(), server_pids)
+        if deployment.is_reused and not limit_mib:
+            # Otherwise autovacuum would process the loaded rows during the measurement.
+            run_program("vacuumdb", "--quiet", "--jobs=8", f"--dbname={primary_url}")
         if deployment.is_reused:
             checkpoint_servers()
 
@@ -121,9 +145,11 @@ def compute_max_connections(deployment: Deployment) -> int:
     return max(1500, deployment.database_count + int(2 * 64 * deployment.database_count**0.5))
 
 
-def create_tenants(run_sql: Callable[..., str], names: list[str], port: int) -> list[str]:
+def create_tenants(
+    run_sql: Callable[..., str], names: list[str], port: int, has_schemas: bool
+) -> list[str]:
     password = secrets.token_hex()
-    if len(names) > MAX_DATABASE_COUNT:
+    if has_schemas:
         template = "CREATE USER {0} PASSWORD '{1}'; CREATE SCHEMA AUTHORIZATION {0}"
         run_sql(*(template.format(name, password) for name in names))
         return [f"postgres://{name}:{password}@127.0.0.1:{port}/postgres" for name in names]

@@ -36,6 +36,13 @@ def get_p99_ms(report: Report) -> float:
     return float(max(report["latency"][kind]["p99_ms"] for kind in ["pipelined", "lookup"]))
 
 
+def check_answers(report: Report) -> None:
+    audit = report["audit"]
+    for incidents in [report["wrong_answers"], audit["violations"], audit["failures"]]:
+        if incidents["count"]:
+            raise RuntimeError(f"verification failed: {incidents['examples']}")
+
+
 @dataclass(frozen=True)
 class Region:
     executable: Path
@@ -215,10 +222,7 @@ class Bench:
         if not output:
             raise RuntimeError(f"celldb bench failed: {errors}")
         report: Report = json.loads(output)
-        audit = report["audit"]
-        for incidents in [report["wrong_answers"], audit["violations"], audit["failures"]]:
-            if incidents["count"]:
-                raise RuntimeError(f"verification failed: {incidents['examples']}")
+        check_answers(report)
         return report
 
 
