@@ -116,7 +116,7 @@ fn contains_element(array: &[Value], target: &Value) -> bool {
     !target.is_null() && array.iter().any(|element| is_same(element, Some(target)))
 }
 
-/// Returns whether one of `targets` is in `array`, or, if `is_present` is false, is missing from it.
+/// Returns whether one of `targets` is in `array`, or is not if `is_present` is false.
 fn has_target(array: &[Value], targets: &[Value], is_present: bool) -> SqlResult<bool> {
     for target in targets {
         count_steps(array.len())?;
@@ -206,11 +206,14 @@ fn join_elements(
 }
 
 /// Splits `name=value`.
-fn split_option(option: &Value) -> Vec<Value> {
-    match option.as_str().and_then(|text| text.split_once('=')) {
+fn split_option(option: Value) -> SqlResult<Vec<Value>> {
+    let Some(text) = option.as_str() else {
+        return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "an element of options is null"));
+    };
+    Ok(match text.split_once('=') {
         Some((name, value)) => vec![name.into(), value.into()],
-        None => vec![option.clone(), Value::Null],
-    }
+        None => vec![option, Value::Null],
+    })
 }
 
 pub(crate) fn register_functions(registry: &mut Registry) {
@@ -255,7 +258,7 @@ pub(crate) fn register_functions(registry: &mut Registry) {
     }
     define_set_functions! { registry, context;
         "pg_options_to_table"(options: TextArray) -> Record [option_name: Text, option_value: Text] =
-            Box::new(options.iter().map(split_option).collect::<Vec<_>>().into_iter().map(Ok));
+            Box::new(Vec::from(options).into_iter().map(split_option));
         "unnest"(array: AnyArray) -> AnyElement = into_rows(array.to_vec());
         "generate_subscripts"(array: AnyArray, dimension: Int4) -> Int4 =
             into_rows((1..=get_length(array, dimension).unwrap_or(0) as i64).map(Value::Int));

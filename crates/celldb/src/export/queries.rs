@@ -2,7 +2,8 @@
 
 /// Precedes each query. It lists what is neither built in nor temporary, with qualified names.
 pub const COMMON_TABLES: &str = "WITH
-    schemas AS (SELECT * FROM pg_catalog.pg_namespace WHERE nspname !~ '^(pg_|information_schema$)'),
+    schemas AS (SELECT * FROM pg_catalog.pg_namespace
+        WHERE nspname !~ '^(pg_|information_schema$)'),
     relations AS (SELECT c.*, format('%I.%I', nspname, relname) AS relation_name
         FROM pg_catalog.pg_class c JOIN schemas s ON s.oid = relnamespace),
     types AS (SELECT t.*, format('%I.%I', nspname, typname) AS type_name
@@ -78,7 +79,8 @@ const FUNCTION_STUBS: &str = concat!(
             unnest(coalesce(proallargtypes, proargtypes::oid[]), proargmodes, proargnames)
                 WITH ORDINALITY AS parameter (type_oid, mode, name, number)
         WHERE mode IS DISTINCT FROM 't')
-    SELECT format('CREATE FUNCTION %s(%s) RETURNS %s IMMUTABLE LANGUAGE plpgsql AS %L', function_name,
+    SELECT format('CREATE FUNCTION %s(%s) RETURNS %s IMMUTABLE LANGUAGE plpgsql AS %L',
+        function_name,
         (SELECT string_agg(declaration, ', ' ORDER BY number) FROM parameters WHERE oid = p.oid),
         pg_get_function_result(p.oid), 'BEGIN END'), p.oid, ",
     select_type_owners!(
@@ -125,8 +127,8 @@ const COMPOSITES: &str = "
 const SEQUENCES: &str = "
     SELECT format(
         'CREATE SEQUENCE %s AS %s START %s INCREMENT %s MINVALUE %s MAXVALUE %s CACHE %s%s',
-        relation_name, format_type(seqtypid, NULL), seqstart, seqincrement, seqmin, seqmax, seqcache,
-        CASE WHEN seqcycle THEN ' CYCLE' END), seqrelid
+        relation_name, format_type(seqtypid, NULL), seqstart, seqincrement, seqmin, seqmax,
+        seqcache, CASE WHEN seqcycle THEN ' CYCLE' END), seqrelid
     FROM pg_catalog.pg_sequence JOIN relations c ON c.oid = seqrelid
     WHERE seqrelid NOT IN (SELECT objid FROM pg_catalog.pg_depend WHERE deptype = 'i')
     ORDER BY relation_name";
@@ -195,7 +197,8 @@ pub const SEQUENCE_POSITIONS: &str = "
 /// A key has the OID of its index.
 const KEYS_AND_CHECKS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
-        relation_name, conname, pg_get_constraintdef(k.oid)), coalesce(nullif(conindid, 0::oid), k.oid)
+        relation_name, conname, pg_get_constraintdef(k.oid)),
+        coalesce(nullif(conindid, 0::oid), k.oid)
     FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
     WHERE contype <> 'f' ORDER BY relation_name, conname";
 

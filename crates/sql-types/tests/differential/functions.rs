@@ -112,6 +112,10 @@ impl Oracle {
                 Type::TEXT_ARRAY => {
                     generate_array(&mut self.random, |random| choose_sample(list_name, random))
                 }
+                // The largest count overflows in PostgreSQL 15, which returns a negative bucket.
+                Type::Int4 if function.name == "width_bucket" => {
+                    choose_sample("integer", &mut self.random)
+                }
                 // Large counts only reach the size limit, or an overflow in PostgreSQL's `right`.
                 Type::Int4 if ["repeat", "lpad", "rpad", "right"].contains(&function.name) => {
                     choose_sample("integer", &mut self.random)

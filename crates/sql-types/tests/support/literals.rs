@@ -60,6 +60,7 @@ pub fn generate_literal(data_type: Type, random: &mut StdRng) -> String {
         Xid8 => return random.random_range(0..4).to_string(),
         Bytea => "bytea",
         Uuid => "uuid",
+        Inet => "inet",
         Date if is_random => return generate_date(random),
         Date => "date",
         Time => "time",

@@ -8,8 +8,8 @@ use super::SchemaEditor;
 use crate::catalog::Table;
 
 impl SchemaEditor<'_> {
-    /// Returns false if the relation `name` exists and `if_not_exists` skips the statement. Like the
-    /// other checks here, it needs the name's schema.
+    /// Returns false if the relation `name` exists and `if_not_exists` skips the statement. Like
+    /// the other checks here, it needs the name's schema.
     pub(super) fn should_create_relation(
         &self,
         name: &QualifiedName,

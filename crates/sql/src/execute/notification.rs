@@ -45,7 +45,8 @@ impl SqlConnection {
             {
                 return Err(sql_error!(
                     INVALID_PARAMETER_VALUE,
-                    "a channel name must have 1 to {MAX_IDENTIFIER_BYTES} bytes, and a payload at most {MAX_PAYLOAD_BYTES}"
+                    "a channel name must have 1 to {MAX_IDENTIFIER_BYTES} bytes, and a payload \
+                     at most {MAX_PAYLOAD_BYTES}"
                 ));
             }
             byte_count += payload.len();
