@@ -39,6 +39,12 @@ The merge tree stays: only it meets the targets for operations and space. It cos
 
 In a profile at 30,000 requests a second on a shared machine, the page threads had 61% of the samples, two fifths of that in the kernel, and compression and merging had 31%. Finding a page in the runs took 12%. At that rate, 14,000 fetches a second per replica, p99 was 179 ms and the page threads were nearly saturated.
 
+Reads were then aligned to the device's sectors instead of 4 KiB. A fetch now reads 2.4 KB, where 6 KB follows from the former alignment.
+
+## Cached data
+
+`celldb demo --databases 400 --rate 8000 --history 300 --duration 40` on a busy machine, two alternating runs each. The threads of the page path took 3.4-3.5 s of CPU in release 0.1.0, and 7.2-7.7 s with the merge tree, of about 170 s for all threads. So the store costs the cached sale about 2% of its CPU. A quarter of its time is compression and merging. The page thread has since handled commands in slices of 200 µs instead of polling every group after each; that was not measured.
+
 ## Compression
 
 9,805 pages of the sale, each compressed alone, through the libraries' Python bindings on a busy machine:
@@ -67,4 +73,4 @@ A merge cannot wait for a repair, and must not drop a damaged record, which woul
 
 ## Pacing
 
-A latency baseline that follows all samples would drift up with the load that it should limit. One window in 16 therefore runs at the lowest rate, and only such windows set the baseline. The controller has unit tests; its effect on a real repair was not measured here.
+A latency baseline that follows all samples would drift up with the load that it should limit. One window in 16 therefore runs at the lowest rate, and only such windows set the baseline. With `--rate 8000 --pages 220000 --warm-up-seconds 8 --sources 2 --copy`, the benchmark's emptied replica copied 0.93 GB within 5 s, the ramp from 200 MiB/s included, while every request was served. That was one run on a busy machine, so it says nothing about p99.

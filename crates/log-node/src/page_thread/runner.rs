@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::mpsc::{self as std_mpsc, TryRecvError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use celldb_storage::{
     FetchToken, ForegroundWork, PageCommand, PageEvent, PageJob, PageService, StorageError,
@@ -15,6 +15,9 @@ use super::notifier::Notifier;
 use super::pool::ThreadPool;
 use super::queue::CommandQueue;
 use super::ring::Ring;
+
+/// Commands are handled for this long between two polls, each of which visits every group.
+const COMMAND_SLICE: Duration = Duration::from_micros(200);
 
 /// What the page service did since the previous batch.
 #[derive(Default)]
@@ -96,12 +99,14 @@ impl Runner {
         }
     }
 
-    /// Handles one command and the fetches that follow it, whose reads then start together.
+    /// Handles a slice of commands and the fetches that follow it, whose reads then start together.
     fn handle_next_commands(&mut self) -> Result<(), StorageError> {
+        let start_time = Instant::now();
         while let Some(command) = self.queue.pop() {
             self.batch.tick_count += usize::from(matches!(command, PageCommand::Tick));
+            let is_fetch = matches!(command, PageCommand::Fetch { .. });
             self.service.handle(command)?;
-            if !self.queue.is_fetch_next() {
+            if !self.queue.is_fetch_next() && (is_fetch || start_time.elapsed() >= COMMAND_SLICE) {
                 break;
             }
         }
