@@ -21,6 +21,7 @@ use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
 use crate::row_watch::RowWatch;
 use crate::scheduler::Tenant;
+use crate::session_table::SessionTable;
 use crate::{DatabaseLog, LogError, Receipt, ReceiptStatus, Session, SessionContext, receipts};
 
 /// A cloneable handle. An idle database holds no connection, and its pages are evictable.
@@ -36,6 +37,7 @@ pub(crate) struct DatabaseState {
     pub tenant: Rc<Tenant>,
     pub memory: Rc<MemoryBudget>,
     transactions: Account,
+    pub sessions: SessionTable,
     pub locks: LockTable,
     pub recent_commits: RefCell<RecentCommits>,
     pub row_watch: RefCell<Weak<RowWatch>>,
@@ -63,6 +65,7 @@ impl Database {
             transactions: engine.pool.transaction_quota.open_account(),
             engine,
             log,
+            sessions: SessionTable::default(),
             locks: LockTable::default(),
             recent_commits: RefCell::default(),
             row_watch: RefCell::default(),

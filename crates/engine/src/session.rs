@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
-use celldb_sql::{KeySearch, Plan, RaiseLevel, SettingDescription};
+use celldb_sql::{KeySearch, Plan, RaiseLevel, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, StoredValue, TimeZone, Value};
 
 use crate::advisory_locks::{AdvisoryLocks, LockScope};
@@ -34,6 +34,11 @@ pub trait SessionContext {
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
     /// Precedes the first `set_setting` of a run that may be discarded.
     fn save_settings(self: Rc<Self>) -> SettingsRestorer;
+    /// Returns the session's row of `pg_stat_activity` without its lock wait, or `None` if it has ended.
+    fn describe_activity(&self) -> Option<SessionActivity>;
+    /// Returns whether the session may see the statements of other users, and signal their sessions.
+    fn is_owner(&self) -> bool;
+    fn handle_signal(&self, signal: SessionSignal);
     fn send_notice(&self, notice: SqlError);
     /// Sends the `message` of `RAISE` to the client with the severity `level`.
     fn send_raised(&self, level: RaiseLevel, message: SqlError);
@@ -57,16 +62,18 @@ pub(crate) struct SessionState {
 
 impl Session {
     pub(crate) fn new(database: Rc<DatabaseState>, context: Rc<dyn SessionContext>) -> Self {
-        Self(Rc::new(SessionState {
+        let session = Rc::new(SessionState {
             interrupt: Rc::new(Interrupt::new(database.tenant.clone())),
+            lock_owner: Rc::new(LockOwner::new(context.get_backend_pid())),
             database,
             context,
-            lock_owner: Rc::default(),
             advisory_locks: RefCell::default(),
             sequence_values: RefCell::default(),
             changes: RefCell::default(),
             visible_lsn: Cell::default(),
-        }))
+        });
+        session.database.sessions.add_session(&session);
+        Self(session)
     }
 
     /// Begins a transaction without blocking. Its first statement takes the snapshot.
@@ -252,6 +259,7 @@ impl SessionState {
 
 impl Drop for SessionState {
     fn drop(&mut self) {
+        self.database.sessions.remove_session(self);
         self.release_session_locks();
     }
 }

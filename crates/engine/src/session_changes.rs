@@ -85,6 +85,11 @@ impl SessionChanges {
         session.release_advisory_lock(lock, LockScope::Session);
     }
 
+    /// Records that `pg_cancel_backend` or `pg_terminate_backend` has taken effect.
+    pub fn add_signal(&mut self) {
+        self.is_irreversible = true;
+    }
+
     pub fn append(&mut self, later: Self) {
         let Self { previous_values, sequence_moves, acquired_locks, is_irreversible } = later;
         if self.previous_values.is_none() {

@@ -218,6 +218,16 @@ impl SessionContext for TestContext {
         "test".into()
     }
 
+    fn describe_activity(&self) -> Option<celldb_sql::SessionActivity> {
+        None
+    }
+
+    fn is_owner(&self) -> bool {
+        true
+    }
+
+    fn handle_signal(&self, _: celldb_sql::SessionSignal) {}
+
     fn get_backend_pid(&self) -> i32 {
         1
     }

@@ -37,6 +37,8 @@ pub struct Attachment {
 struct Signals {
     is_closed: Cell<bool>,
     is_running: Cell<bool>,
+    /// Whether the running request may have committed a transaction.
+    may_have_committed: Cell<bool>,
     acknowledged_count: Cell<u32>,
     /// The reason for which the session ends after this many more ticks.
     deadline: Cell<Option<(Expiry, u32)>>,
@@ -99,6 +101,30 @@ impl Attachment {
         self.signals.changed.notify_waiters();
     }
 
+    /// Handles a cancel request of the client, or `pg_cancel_backend`.
+    pub fn cancel_on_request(&self) {
+        if self.is_running() {
+            self.cancel_statement(sql_error!(
+                QUERY_CANCELED,
+                "canceling statement due to user request"
+            ));
+        }
+    }
+
+    /// Handles `pg_terminate_backend`. A client must not take a commit for a failure (I4).
+    pub fn terminate_on_request(&self) {
+        self.terminate(&match self.signals.may_have_committed.get() {
+            true => create_unknown_outcome_error("An administrator has terminated the connection."),
+            false => {
+                sql_error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+            }
+        });
+    }
+
+    pub fn record_possible_commit(&self) {
+        self.signals.may_have_committed.set(true);
+    }
+
     /// Ends the effect of [`cancel_statement`](Self::cancel_statement).
     pub fn clear_cancellation(&self) {
         if !self.is_closed() {
@@ -131,6 +157,7 @@ impl Attachment {
     pub fn finish_request(&self, idle_timeout: Option<Duration>) {
         self.think_timer.record_reply();
         self.signals.is_running.set(false);
+        self.signals.may_have_committed.set(false);
         let tick_count = idle_timeout.map(|timeout| count_ticks(timeout).saturating_add(1));
         self.signals.deadline.set(tick_count.map(|count| (Expiry::IdleInTransaction, count)));
         self.signals.changed.notify_waiters();

@@ -1,16 +1,18 @@
 //! The part of a session that SQL functions can reach while a statement runs.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use celldb_engine::{SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
 use celldb_protocol::session::SessionState;
-use celldb_sql::{RaiseLevel, SearchPath, SettingDescription};
+use celldb_sql::{RaiseLevel, SearchPath, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
+use crate::activity::Activity;
+use crate::attachment::Attachment;
 use crate::settings::Settings;
 
 /// Further notices of the same statement are dropped.
@@ -21,6 +23,8 @@ pub struct Context {
     /// Set when `set_config` changes `TimeZone`.
     pub has_new_time_zone: Cell<bool>,
     pub access: Access,
+    pub activity: RefCell<Activity>,
+    pub attachment: RefCell<Weak<Attachment>>,
     user: String,
     database_name: String,
     process_id: i32,
@@ -40,6 +44,8 @@ impl Context {
             settings: RefCell::new(Settings::new(&state.user, &startup_settings)?),
             has_new_time_zone: Cell::new(false),
             access: state.login.access,
+            activity: RefCell::new(Activity::new(state.process_id)),
+            attachment: RefCell::default(),
             user: state.user.clone(),
             database_name: state.database_name.clone(),
             process_id: state.process_id,
@@ -135,6 +141,24 @@ impl SessionContext for Context {
     fn send_notice(&self, notice: SqlError) {
         let is_warning = notice.state == SqlState::WARNING;
         self.add_notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
+    }
+
+    fn describe_activity(&self) -> Option<SessionActivity> {
+        self.attachment.borrow().upgrade().filter(|attachment| !attachment.is_closed())?;
+        let application_name = self.get_setting("application_name").unwrap_or_default();
+        Some(self.activity.borrow().describe(self.user.clone(), application_name))
+    }
+
+    fn is_owner(&self) -> bool {
+        self.access == Access::ReadWrite
+    }
+
+    fn handle_signal(&self, signal: SessionSignal) {
+        let Some(attachment) = self.attachment.borrow().upgrade() else { return };
+        match signal {
+            SessionSignal::Cancel => attachment.cancel_on_request(),
+            SessionSignal::Terminate => attachment.terminate_on_request(),
+        }
     }
 
     fn get_lock_timeout(&self) -> Option<Duration> {

@@ -4,6 +4,7 @@
 //! coroutine, in blocking style, against the engine. Its output leaves only through the output gate
 //! (I2), and each commit stores a receipt from which another owner can finish the request (I4).
 
+mod activity;
 mod attachment;
 mod context;
 mod copy;

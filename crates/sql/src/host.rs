@@ -145,6 +145,8 @@ pub trait Host: TableHost {
     /// Returns the last value of `sequence` in any session, and whether that value has been used.
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)>;
 
+    fn get_activity_host(&self) -> SqlResult<&dyn crate::ActivityHost>;
+
     /// Fails with 25006 if the transaction is read-only.
     fn check_writable(&self, command: &str) -> SqlResult<()>;
 

@@ -3,6 +3,7 @@
 //! [`compile`] binds a parsed statement against a [`Catalog`](catalog::Catalog) and lowers it to
 //! SQLite statements. [`execute()`] runs the resulting [`Plan`] on a [`SqlConnection`].
 
+mod activity;
 mod bind;
 pub mod catalog;
 mod ddl;
@@ -26,6 +27,9 @@ mod system_catalog;
 mod table_lock;
 mod tree;
 
+pub use activity::{
+    ActivityHost, ActivityState, LockStatus, LockedObject, SessionActivity, SessionSignal,
+};
 pub use execute::{TransactionState, execute};
 pub use host::{
     AdvisoryKey, AdvisoryRequest, CursorPosition, Host, KeyId, LockMark, LockMode, RaiseLevel,

@@ -105,6 +105,10 @@ impl Host for FollowerHost {
         Ok(())
     }
 
+    fn get_activity_host(&self) -> SqlResult<&dyn celldb_sql::ActivityHost> {
+        self.decline_query()
+    }
+
     fn sleep(&self, _: Duration) -> SqlResult<()> {
         self.decline_query()
     }

@@ -7,6 +7,7 @@ mod deadlock;
 mod mode;
 mod queue;
 mod revocation;
+mod status;
 #[cfg(test)]
 mod tests;
 
@@ -83,6 +84,7 @@ impl Lock {
 /// A session, as the lock table sees it.
 #[derive(Default)]
 pub(crate) struct LockOwner {
+    process_id: i32,
     /// The request on which the session is blocked. It is freed when it leaves its queue.
     awaited: RefCell<Weak<Request>>,
     granted: Notify,
@@ -91,6 +93,10 @@ pub(crate) struct LockOwner {
 }
 
 impl LockOwner {
+    pub fn new(process_id: i32) -> Self {
+        Self { process_id, ..Self::default() }
+    }
+
     fn get_awaited_request(&self) -> Option<Rc<Request>> {
         self.awaited.borrow().upgrade()
     }

@@ -50,6 +50,12 @@ impl LockQueue {
         self.holders.iter().map(|holder| (&holder.owner, holder.mode))
     }
 
+    pub fn list_awaited_requests(&self) -> impl Iterator<Item = &Rc<Request>> {
+        self.waiters.iter().filter(|request| {
+            request.owner.get_awaited_request().is_some_and(|awaited| Rc::ptr_eq(&awaited, request))
+        })
+    }
+
     pub fn get_held_modes(&self, owner: &Rc<LockOwner>) -> ModeSet {
         let own_locks = self.holders.iter().filter(|holder| Rc::ptr_eq(&holder.owner, owner));
         own_locks.fold(ModeSet::default(), |modes, holder| modes.with(holder.mode))

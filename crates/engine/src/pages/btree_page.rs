@@ -114,6 +114,26 @@ impl<'a> BTreePage<'a> {
         end.saturating_sub(SIBLING_COUNT)..end
     }
 
+    /// Returns the number of overflow pages on which the records of the cells continue.
+    pub fn count_overflow_pages(self) -> usize {
+        const MIN_LOCAL_SIZE: usize = (PAGE_CONTENT_SIZE - 12) * 32 / 255 - 23;
+        const OVERFLOW_SIZE: usize = PAGE_CONTENT_SIZE - CHILD_SIZE;
+        let max_local_size = match (self.is_table, self.is_leaf) {
+            (true, false) => return 0,
+            (true, true) => PAGE_CONTENT_SIZE - 35,
+            (false, _) => MAX_LOCAL_RECORD_SIZE,
+        };
+        let count_pages = |index| {
+            let mut cell =
+                self.get_cell(index)?.get(if self.is_leaf { 0 } else { CHILD_SIZE }..)?;
+            let size = u32::try_from(take_varint(&mut cell)?).ok()? as usize;
+            let rest = size.checked_sub(MIN_LOCAL_SIZE).filter(|_| size > max_local_size)?;
+            let is_remainder_local = MIN_LOCAL_SIZE + rest % OVERFLOW_SIZE <= max_local_size;
+            Some(rest / OVERFLOW_SIZE + usize::from(!is_remainder_local))
+        };
+        (0..self.get_cell_count()).filter_map(count_pages).sum()
+    }
+
     fn get_cell(self, index: usize) -> Option<&'a [u8]> {
         let offset = self.read_u16(self.get_pointer_offset(index))?;
         self.page.get(offset..).filter(|_| index < self.get_cell_count())

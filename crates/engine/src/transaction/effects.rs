@@ -8,7 +8,7 @@
 use std::hash::{Hash, Hasher};
 
 use celldb_sql::catalog::Sequence;
-use celldb_sql::{RaiseLevel, SqlConnection, TransactionState};
+use celldb_sql::{RaiseLevel, SessionSignal, SqlConnection, TransactionState};
 use celldb_sql_types::{SqlError, SqlResult};
 use rustc_hash::FxHashMap;
 
@@ -41,6 +41,8 @@ pub(super) struct Effects {
     private_sequences: Vec<PrivateSequence>,
     /// The releases of advisory locks that the session acquired before the run.
     pending_unlocks: FxHashMap<Lock, u64>,
+    /// Each with the process id of its target.
+    pub signals: Vec<(i32, SessionSignal)>,
     /// Whether the next statement must see the work of the previous holder of an advisory lock.
     pub should_refresh: bool,
 
@@ -58,6 +60,7 @@ impl Effects {
             notices: Vec::new(),
             private_sequences: Vec::new(),
             pending_unlocks: FxHashMap::default(),
+            signals: Vec::new(),
             should_refresh: false,
             session_changes: SessionChanges::default(),
             restore_settings: None,
@@ -76,6 +79,7 @@ impl Effects {
             should_refresh,
             private_sequences: _,
             pending_unlocks: _,
+            signals: _,
             session_changes: _,
             restore_settings: _,
             previous_state: _,
@@ -102,6 +106,7 @@ impl Effects {
             notices: _,
             private_sequences: _,
             pending_unlocks: _,
+            signals: _,
             should_refresh: _,
             session_changes,
             restore_settings,
@@ -116,7 +121,7 @@ impl Effects {
         session_changes.undo(session)
     }
 
-    /// Lets other sessions see the calls of `setval` and the releases so far. The run must be final.
+    /// Lets other sessions see the calls of `setval`, releases and signals so far. The run must be final.
     pub fn publish_shared_effects(&mut self, session: &SessionState) -> SqlResult<()> {
         let changes = &mut *session.changes.borrow_mut();
         changes.append(std::mem::take(&mut self.session_changes));
@@ -133,6 +138,12 @@ impl Effects {
                     to: position,
                     has_setval: true,
                 });
+            }
+        }
+        for (process_id, signal) in self.signals.drain(..) {
+            if let Some(target) = session.database.sessions.find_session(process_id) {
+                target.context.handle_signal(signal);
+                changes.add_signal();
             }
         }
         for (lock, count) in self.pending_unlocks.drain() {

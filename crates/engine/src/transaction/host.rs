@@ -17,14 +17,14 @@ use crate::advisory_locks::create_advisory_lock;
 use crate::header::Position;
 use crate::locks::{Lock, LockTarget, Mode};
 
-pub(super) fn read_clock() -> Timestamp {
+pub fn read_clock() -> Timestamp {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Timestamp::from_unix_micros(unix_time.as_micros() as i64)
 }
 
 impl Run<'_> {
     /// Records the result of `perform` in an original run, and returns that result in a replay.
-    fn make_call<T: Reply>(
+    pub(super) fn make_call<T: Reply>(
         &self,
         call: Call,
         perform: impl FnOnce() -> SqlResult<T>,
@@ -237,6 +237,10 @@ impl Host for Run<'_> {
     fn check_writable(&self, command: &str) -> SqlResult<()> {
         self.inputs.check_writable(command)?;
         self.begin_writing()
+    }
+
+    fn get_activity_host(&self) -> SqlResult<&dyn celldb_sql::ActivityHost> {
+        Ok(self)
     }
 
     fn needs_locks(&self) -> bool {

@@ -5,7 +5,7 @@
 use std::any::Any;
 use std::cell::RefCell;
 
-use celldb_sql::{AdvisoryRequest, CursorPosition, RowId, SettingDescription};
+use celldb_sql::{AdvisoryRequest, CursorPosition, RowId, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlResult, TimeZone, Timestamp};
 use rustc_hash::FxHashSet;
 
@@ -27,6 +27,11 @@ pub(super) enum Call {
     GetSessionSequenceValue { id: u32 },
     GetLastSequenceId,
     Advisory(AdvisoryRequest),
+    ListSessions,
+    ListLocks,
+    ListBlockingSessions { process_id: i32 },
+    SignalSession { process_id: i32, signal: SessionSignal },
+    MeasureSize { root_page: Option<u32> },
 }
 
 /// The result of a [`Call`].

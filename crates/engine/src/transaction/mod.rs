@@ -18,6 +18,7 @@
 //!   ([`lock_set`]), in which no other commit changes a table that it has written, or whose reads it
 //!   must serialize. It enters that mode only by a rebase ([`pinning`]), never within a run.
 
+mod activity_host;
 mod attempts;
 mod commit;
 mod effects;
@@ -44,6 +45,7 @@ use celldb_sql::TableLock;
 use celldb_sql::catalog::{Catalog, Oid};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 
+pub use self::host::read_clock;
 use crate::memory::MemoryCharge;
 use crate::session::SessionState;
 use history::History;

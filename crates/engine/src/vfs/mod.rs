@@ -9,6 +9,7 @@ mod read_ahead;
 mod temporary_file;
 #[cfg(test)]
 mod tests;
+mod tree_size;
 mod view;
 mod write_log;
 

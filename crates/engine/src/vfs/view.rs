@@ -298,7 +298,7 @@ impl View {
     }
 }
 
-fn get_offset(page_number: PageNumber) -> u64 {
+pub(super) fn get_offset(page_number: PageNumber) -> u64 {
     u64::from(page_number.saturating_sub(HEADER_PAGE_COUNT)) * PAGE_SIZE as u64
 }
 

@@ -270,12 +270,8 @@ impl SessionServer {
                 }
             }
             ToCompute::Cancel(id) => {
-                if let Some(slot) =
-                    self.find_slot(&link, id).filter(|slot| slot.attachment.is_running())
-                {
-                    let error =
-                        sql_error!(QUERY_CANCELED, "canceling statement due to user request");
-                    slot.attachment.cancel_statement(error);
+                if let Some(slot) = self.find_slot(&link, id) {
+                    slot.attachment.cancel_on_request();
                 }
             }
             ToCompute::Close(id) => {
@@ -319,6 +315,7 @@ impl SessionServer {
         let attachment = &slot.attachment;
         let retry = restoration.as_ref().and_then(|restoration| restoration.retry);
         attachment.begin_request(retry.map_or(0, |retry| retry.reply_count));
+        retry.inspect(|_| attachment.record_possible_commit());
         let (group, database) = (attachment.group, attachment.database.get_id());
         let arrival_round = attachment.database.get_log().get_round();
         let job =

@@ -246,6 +246,7 @@ impl Session {
         if receipt.is_some() {
             self.attachment.wait_for_acknowledgement(self.output.reply_count, true)?;
             self.output.may_have_committed = true;
+            self.attachment.record_possible_commit();
         }
         match self.block.take_transaction() {
             Some(transaction) => transaction.commit(receipt.as_ref()),

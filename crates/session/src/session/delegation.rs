@@ -43,12 +43,16 @@ impl Session {
             return None;
         }
         let statement = match LookupMessages::from_request(&job.data)? {
-            LookupMessages::Simple(_) => None,
+            LookupMessages::Simple(text) => {
+                self.report_statement(text);
+                None
+            }
             LookupMessages::Prepared { bind, .. } => {
                 let statement = self.statements.get_statement(bind.statement).ok();
                 Some(statement.filter(|statement| statement.is_plain_query())?)
             }
         };
+        statement.iter().for_each(|statement| self.report_statement(&statement.text));
         if !self.get_backoff(statement.as_deref()).try_attempt() {
             return None;
         }

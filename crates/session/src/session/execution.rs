@@ -79,6 +79,8 @@ impl Session {
         command: Command,
         mut parameter_types: Vec<Type>,
     ) -> SqlResult<Rc<PreparedStatement>> {
+        // A Parse may wait for a table lock.
+        self.report_statement(text);
         let (mut plan, mut text) = (None, Cow::Borrowed(text));
         if let Some(query_text) = command.find_query_text(&text) {
             let plan = plan.insert(self.compile_on_locked_schema(|session, catalog| {

@@ -164,6 +164,9 @@ impl Session {
             && !self.block.has_statements()
             && self.block.status == Status::Implicit;
         let bound = self.portals.get_portal("portal", name)?.take_binding();
+        if let Some((statement, _)) = &bound {
+            self.report_statement(&statement.text);
+        }
         let timer = self.begin_statement(
             bound.as_ref().map_or(&Command::Data, |(statement, _)| &statement.command),
         )?;

@@ -31,7 +31,7 @@ use celldb_postgres_wire::{Frame, split_frame};
 use celldb_protocol::session::{Phase, Retry, SessionState, StateChange, TransactionState};
 use celldb_protocol::{DatabaseId, Round};
 use celldb_quota::{Account, Pool, WorkingMemory};
-use celldb_sql::PlanCache;
+use celldb_sql::{ActivityState, PlanCache};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -140,6 +140,7 @@ impl Session {
         context: Rc<Context>,
         shared: Rc<SharedState>,
     ) -> Self {
+        context.attachment.replace(Rc::downgrade(&attachment));
         let accounts = shared.get_accounts(attachment.database.get_id());
         Self {
             key,
@@ -253,7 +254,18 @@ impl Session {
         Ok(())
     }
 
+    fn report_statement(&self, text: &str) {
+        self.context.activity.borrow_mut().begin_statement(text, self.is_idle());
+    }
+
     fn finish_request(&mut self) {
+        self.context.activity.borrow_mut().set_state(match self.block.status {
+            _ if self.copy.is_some() => ActivityState::Active,
+            Status::Idle => ActivityState::Idle,
+            Status::Implicit => ActivityState::Active,
+            Status::Explicit => ActivityState::IdleInTransaction,
+            Status::Failed => ActivityState::IdleInFailedTransaction,
+        });
         self.restart_point = None;
         self.statements.finish_request();
         self.block.release_unused_snapshot();

@@ -29,6 +29,7 @@ impl Session {
 
     /// Runs the statements of `text` from `first_index` on, up to the end or to a `COPY FROM`.
     pub(super) fn run_query(&mut self, text: &str, first_index: u32) -> SqlResult<()> {
+        self.report_statement(text);
         let commands = self.attachment.engine.run_preemptible(|| split_commands(text))?;
         let count = commands.len() as u32;
         for (index, (command, command_text)) in (0..).zip(&commands).skip(first_index as usize) {

@@ -9,7 +9,7 @@ use celldb_sql_types::{
 use super::{Binder, Clause};
 use crate::catalog::{BoundCall, SYSTEM_SCHEMA};
 use crate::routine::enumeration::resolve_enum_function;
-use crate::routine::{Builtin, Callee, Routine, SESSION_FUNCTIONS, has_side_effect, internal};
+use crate::routine::{Builtin, Callee, Routine, has_side_effect, internal, list_session_functions};
 use crate::system_catalog;
 use crate::tree::Expr;
 
@@ -64,7 +64,7 @@ fn resolve(name: &str, types: &[Type]) -> SqlResult<Resolution> {
         return Ok(Resolution::Local(callee));
     }
     let session_functions =
-        SESSION_FUNCTIONS.iter().filter(|function| function.builtin.name == name);
+        list_session_functions().filter(|function| function.builtin.name == name);
     let session_callees = session_functions.flat_map(|function| {
         function.signatures.iter().map(|signature| {
             Callee::from_builtin(&function.builtin, signature.to_vec(), vec![function.result_type])

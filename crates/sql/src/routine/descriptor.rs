@@ -13,7 +13,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use celldb_sql_types::{resolve_function, resolve_operator};
 
 use super::extension::EXTENSIONS;
-use super::{AggregateMode, Callee, Routine, SESSION_FUNCTIONS, internal};
+use super::{AggregateMode, Callee, Routine, internal, list_session_functions};
 use crate::system_catalog;
 
 /// Statements use a few hundred distinct descriptors, but type modifiers make them unbounded.
@@ -143,8 +143,7 @@ fn find_routine(kind: &str, name: &str, types: &[Type], options: &[i64]) -> Opti
         "all" => find_element_operator().map(Routine::All),
         "builtin" => {
             let extension_functions = EXTENSIONS.iter().flat_map(|extension| extension.functions);
-            let session_builtins = SESSION_FUNCTIONS
-                .iter()
+            let session_builtins = list_session_functions()
                 .chain(extension_functions)
                 .map(|function| &function.builtin);
             let mut builtins = internal::ALL.iter().copied().chain(session_builtins);

@@ -3,6 +3,7 @@
 //! A connection registers a few dispatching functions with SQLite instead of one per overload.
 //! Their first argument is a callee's descriptor (see [`descriptor`]).
 
+mod administration;
 mod aggregate;
 mod descriptor;
 pub(crate) mod enumeration;
@@ -25,7 +26,7 @@ pub(crate) use descriptor::{
     ARGUMENT_STEP, CallStep, STEP_SEPARATOR, find_callee, find_nested_call,
 };
 pub(crate) use range_frame::{RangeBound, RangeFrame};
-pub(crate) use session::{SESSION_FUNCTIONS, has_side_effect, is_advisory_function};
+pub(crate) use session::{has_side_effect, is_advisory_function, list_session_functions};
 
 use crate::environment::Environment;
 use crate::system_catalog::{CatalogFunction, SystemRelation};

@@ -42,7 +42,11 @@ const fn define_advisory(name: &'static str, result_type: Type) -> SessionFuncti
 
 pub(super) const NO_ARGUMENTS: &[&[Type]] = &[&[]];
 
-pub(crate) static SESSION_FUNCTIONS: &[SessionFunction] = &[
+pub(crate) fn list_session_functions() -> impl Iterator<Item = &'static SessionFunction> {
+    SESSION_FUNCTIONS.iter().chain(super::administration::ADMINISTRATION_FUNCTIONS)
+}
+
+static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define("nextval", &[&[Regclass]], Int8, Volatile, advance_sequence),
     define("currval", &[&[Regclass]], Int8, Volatile, get_current_value),
     define("lastval", NO_ARGUMENTS, Int8, Volatile, get_last_value),
@@ -103,10 +107,12 @@ pub(crate) fn is_advisory_function(name: &str) -> bool {
 
 /// Returns whether the built-in function `name` changes a sequence or the session.
 pub(crate) fn has_side_effect(name: &str) -> bool {
-    ["nextval", "setval", "set_config", "pg_notify"].contains(&name) || is_advisory_function(name)
+    ["nextval", "setval", "pg_cancel_backend", "pg_terminate_backend", "set_config", "pg_notify"]
+        .contains(&name)
+        || is_advisory_function(name)
 }
 
-const VOID: Value = Value::Text(String::new());
+pub(super) const VOID: Value = Value::Text(String::new());
 
 fn find_sequence<'a>(
     callee: &Callee,

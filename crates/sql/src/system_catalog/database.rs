@@ -10,7 +10,7 @@ use crate::catalog::{Catalog, Oid};
 pub(super) const DEFAULT_COLLATION_OID: Oid = 100;
 pub(super) const C_COLLATION_OID: Oid = 950;
 pub(super) const UTF8_ENCODING: i64 = 6;
-const DATABASE_OID: Oid = 5;
+pub(crate) const DATABASE_OID: Oid = 5;
 const DEFAULT_TABLESPACE_OID: Oid = 1663;
 
 const COLLATIONS: [(Oid, &str); 3] =

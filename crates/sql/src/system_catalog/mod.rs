@@ -4,6 +4,7 @@
 //! query on it works, not only those that known clients send.
 
 mod absent_features;
+mod activity;
 mod columns;
 mod constraints;
 mod database;
@@ -19,6 +20,7 @@ mod types;
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_types::{SqlError, SqlResult};
 
+pub(crate) use database::DATABASE_OID;
 pub(crate) use definition::SystemRelation;
 pub(crate) use function::{CatalogFunction, find_functions};
 pub use object_name::parse_object_name;
@@ -57,7 +59,7 @@ impl<'a> Namespace<'a> {
 /// PostgreSQL's other system relations. A name that ends in `*` is a prefix.
 const UNSUPPORTED_RELATIONS: &str = "pg_aggregate pg_auth* pg_available_* \
     pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_group pg_hba_file_rules \
-    pg_ident_file_mappings pg_largeobject pg_locks pg_parameter_acl pg_prepared_* \
+    pg_ident_file_mappings pg_largeobject pg_parameter_acl pg_prepared_* \
     pg_publication_tables pg_replication_* pg_rules pg_seclabel pg_shadow pg_shdepend \
     pg_shdescription pg_shmem_allocations pg_shseclabel pg_stat* pg_subscription_rel \
     pg_timezone_* pg_ts_config_map pg_user_mapping*";
@@ -71,6 +73,7 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
         routines::RELATIONS,
         types::RELATIONS,
         database::RELATIONS,
+        activity::RELATIONS,
         absent_features::RELATIONS,
         information_schema::RELATIONS,
     ]

@@ -195,6 +195,10 @@ impl Host for TestHost {
         Ok((self.last_sequence_value.get(), true))
     }
 
+    fn get_activity_host(&self) -> SqlResult<&dyn celldb_sql::ActivityHost> {
+        Err(SqlError::unsupported("activity without an engine"))
+    }
+
     fn needs_locks(&self) -> bool {
         true
     }

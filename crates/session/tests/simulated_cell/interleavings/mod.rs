@@ -94,3 +94,8 @@ fn savepoints_restore_the_whole_state() {
 fn table_locks_delay_only_their_tables() {
     run_scripts(include_str!("table_locks.txt"));
 }
+
+#[test]
+fn sessions_see_and_stop_each_other() {
+    run_scripts(include_str!("activity.txt"));
+}
