@@ -10,6 +10,7 @@ mod ddl;
 mod deparse;
 mod environment;
 mod execute;
+mod explanation;
 mod hash_table;
 mod host;
 mod lower;
@@ -31,6 +32,7 @@ pub use activity::{
     ActivityHost, ActivityState, LockStatus, LockedObject, SessionActivity, SessionSignal,
 };
 pub use execute::{TransactionState, execute};
+pub use explanation::Explanation;
 pub use host::{
     AdvisoryKey, AdvisoryRequest, CursorPosition, Host, KeyId, LockMark, LockMode, RaiseLevel,
     RowId, RowSink, SettingDescription, WaitPolicy,

@@ -11,7 +11,7 @@ use super::host::read_clock;
 use super::inputs::Inputs;
 use super::lock_set::LockingMode;
 use super::rebase::update_plan;
-use super::run::{FinishedRun, RunKind};
+use super::run::{FinishedRun, Run, RunKind};
 use super::workspace::StatementTrace;
 use super::{Isolation, Transaction, TransactionContext, check_writable, is_transient};
 use crate::preemption::run_preemptible;
@@ -33,6 +33,16 @@ impl Transaction {
         self.context.locks.release_retained_locks();
         self.is_failed = result.is_err();
         result
+    }
+
+    /// Implements `EXPLAIN`.
+    pub fn explain(&mut self, plan: &Rc<Plan>) -> SqlResult<celldb_sql::Explanation> {
+        let mut plan = plan.clone();
+        update_plan(&mut plan, &self.update_workspace()?.connection.catalog)?;
+        let (context, workspace) = self.split_workspace();
+        let explain = |run: &Run| plan.explain(&workspace.connection.sql, run);
+        let inputs = context.create_inputs();
+        workspace.run_function(context, RunKind::Streamed, None, &inputs, explain).keep(context)?.0
     }
 
     fn execute_statement(

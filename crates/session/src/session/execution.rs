@@ -13,6 +13,7 @@ use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_e
 
 use super::Session;
 use super::commit::Completion;
+use super::explain::get_explain_columns;
 use super::portals::PortalState;
 use super::statements::{Command, PreparedStatement};
 use super::utility::get_show_columns;
@@ -162,6 +163,9 @@ impl Session {
         match utility {
             Statement::Session(SessionStatement::Show(name)) => {
                 Ok(Some(get_show_columns(name.as_deref())))
+            }
+            Statement::Session(SessionStatement::Explain(explain)) => {
+                Ok(Some(get_explain_columns(explain)))
             }
             Statement::Session(SessionStatement::Fetch { name, is_move: false, .. }) => {
                 Ok(self.portals.find_portal(name).and_then(|portal| portal.columns.clone()))

@@ -8,6 +8,7 @@ mod commit;
 mod copy;
 mod delegation;
 mod execution;
+mod explain;
 mod extended;
 mod login;
 mod portals;

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use celldb_protocol::session::{SavedStatement, StateChange};
 use celldb_quota::{Account, WorkingMemory};
 use celldb_sql::{Plan, PlanCache, is_data_statement};
-use celldb_sql_parser::ast::{SessionStatement, Statement, TransactionStatement};
+use celldb_sql_parser::ast::{
+    Explain, ExplainTarget, SessionStatement, Statement, TransactionStatement,
+};
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
 use rustc_hash::FxHashMap;
@@ -89,7 +91,12 @@ impl Command {
             Self::Empty => None,
             Self::Data => Some(text),
             Self::Utility(statement) => match &**statement {
-                Statement::Session(SessionStatement::Declare { text, .. }) => Some(text),
+                Statement::Session(
+                    SessionStatement::Declare { text, .. }
+                    | SessionStatement::Explain(Explain {
+                        target: ExplainTarget::Text(text), ..
+                    }),
+                ) => Some(text),
                 _ => None,
             },
         }

@@ -26,7 +26,7 @@ use crate::settings::{
 };
 
 impl Session {
-    /// `query` is the plan and the parameters of a `DECLARE`.
+    /// `query` is the plan and the parameters of a `DECLARE` or an `EXPLAIN`.
     pub(super) fn run_utility(
         &mut self,
         statement: &Statement,
@@ -137,6 +137,9 @@ impl Session {
                 self.declare_cursor(name, *is_binary, *is_holdable, query)
                     .map(|()| "DECLARE CURSOR")?
             }
+            SessionStatement::Explain(explain) => {
+                self.run_explain(explain, query, destination).map(|()| "EXPLAIN")?
+            }
             SessionStatement::Fetch { name, row_count, is_move } => {
                 return self.fetch_from_cursor(
                     name,
@@ -245,7 +248,7 @@ impl Session {
     }
 
     /// Evaluates the arguments of `EXECUTE name` as one `VALUES` row.
-    fn evaluate_arguments(
+    pub(super) fn evaluate_arguments(
         &mut self,
         name: &str,
         arguments: &[Expr],

@@ -7,6 +7,7 @@ mod concurrency;
 mod copy;
 mod counters;
 mod database_settings;
+mod explain;
 mod failover;
 mod faults;
 mod interleavings;

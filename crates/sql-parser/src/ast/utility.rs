@@ -83,6 +83,7 @@ pub enum SessionStatement {
         query: Box<Query>,
         text: String,
     },
+    Explain(Explain),
     /// `FETCH` or `MOVE`, forward. A `row_count` of `None` means `ALL`; it is never zero.
     Fetch {
         name: String,
@@ -102,6 +103,24 @@ pub enum ChannelCommand {
     Notify {
         channel: String,
         payload: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Explain {
+    pub target: ExplainTarget,
+    /// Whether the statement also runs.
+    pub is_analyzed: bool,
+    pub is_json: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ExplainTarget {
+    /// The source of a query or a modification.
+    Text(String),
+    Execute {
+        name: String,
+        arguments: Vec<Expr>,
     },
 }
 

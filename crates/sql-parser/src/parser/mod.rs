@@ -7,6 +7,7 @@ mod alter;
 mod call;
 mod copy;
 mod definition;
+mod explain;
 mod from;
 mod grouping;
 mod merge;

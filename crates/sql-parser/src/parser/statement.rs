@@ -11,7 +11,7 @@ use crate::ast::{
 
 #[rustfmt::skip]
 const UNSUPPORTED_COMMANDS: &[&str] = &[
-    "call", "checkpoint", "cluster", "explain", "grant", "import", "load",
+    "call", "checkpoint", "cluster", "grant", "import", "load",
     "reassign", "refresh", "revoke", "security",
 ];
 
@@ -69,6 +69,7 @@ impl<'a> Parser<'a> {
             ("listen" | "unlisten" | "notify", _) => {
                 self.parse_channel_command().map(Statement::Channel)
             }
+            ("explain", _) => self.parse_explain().map(Statement::Session),
             ("copy", _) => self.parse_copy().map(|copy| Statement::Copy(Box::new(copy))),
             ("lock", _) => self.parse_lock().map(Statement::Lock),
             _ => self.parse_data_statement(),

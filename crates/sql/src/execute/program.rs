@@ -157,6 +157,11 @@ impl Program {
         })
     }
 
+    /// See [`HashGrouping::get_queries`].
+    pub fn get_hash_grouping_queries(&self) -> Option<(&SqliteQuery, Vec<&SqliteQuery>)> {
+        self.hash_grouping.as_deref().map(HashGrouping::get_queries)
+    }
+
     /// Runs the statement with its referential actions, and returns the main step's row count.
     pub(super) fn run(
         &self,

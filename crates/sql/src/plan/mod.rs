@@ -1,5 +1,6 @@
 //! Compiled statements.
 
+mod explain;
 mod key_search;
 mod preparation;
 mod row_insert;

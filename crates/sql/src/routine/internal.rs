@@ -241,7 +241,7 @@ fn cast(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlR
 /// Applies the type modifier of a call of [`CAST`] to `value`, which has the target type.
 pub fn apply_cast_modifier(callee: &Callee, value: Value) -> SqlResult<Value> {
     match callee.options[..] {
-        [type_modifier, is_explicit] if type_modifier != NO_TYPMOD.into() => {
+        [type_modifier, is_explicit] if type_modifier != i64::from(NO_TYPMOD) => {
             apply_typmod(value, callee.get_result_type(), type_modifier as i32, is_explicit != 0)
         }
         _ => Ok(value),

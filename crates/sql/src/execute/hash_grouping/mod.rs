@@ -72,6 +72,11 @@ impl HashGrouping {
         Ok(Some(Self { groupings, output }))
     }
 
+    /// Returns the query that computes the result, and the input of each grouping.
+    pub fn get_queries(&self) -> (&SqliteQuery, Vec<&SqliteQuery>) {
+        (&self.output, self.groupings.iter().map(|grouping| &grouping.input).collect())
+    }
+
     /// Returns the number of rows passed to `sink`, or `None` if SQLite has to run the query.
     pub fn run(
         &self,
