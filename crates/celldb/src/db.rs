@@ -11,10 +11,10 @@ use celldb_control::{
 use celldb_protocol::credentials::Access;
 
 use crate::config_option::ConfigOption;
-use crate::export;
 use crate::import::{self, ImportArgs};
 use crate::moves::{self, MoveArgs};
 use crate::restore::{self, RestoreArgs};
+use crate::{connections, export};
 
 #[derive(clap::Args)]
 pub struct DbArgs {
@@ -57,6 +57,19 @@ enum DbCommand {
     },
     /// Refuse all but the current passwords, and end the connections that have used others
     RevokeOldPasswords(Users),
+    /// List the connections of a database, the oldest transaction first
+    Connections {
+        /// The database name
+        name: String,
+    },
+    /// End the connections of a database, and print their PIDs
+    Disconnect {
+        /// End only this connection
+        #[arg(long)]
+        pid: Option<i32>,
+        /// The database name
+        name: String,
+    },
     /// Move databases to another cell while they serve, and print their new URLs
     Move(MoveArgs),
     /// Let a database that has crashed its owners serve again; works while control is down
@@ -108,6 +121,12 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
         DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
         DbCommand::Import(arguments) => return import::run(&config, arguments).await,
         DbCommand::Export { name } => return export::run(&config, &name).await,
+        DbCommand::Connections { name } => {
+            return connections::print_connections(&config, name).await;
+        }
+        DbCommand::Disconnect { pid, name } => {
+            return connections::disconnect(&config, name, pid).await;
+        }
         DbCommand::Unquarantine { name } => return lift_quarantine(&config, &name).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
         DbCommand::Delete(names) => (Operation::Delete, names),

@@ -4,6 +4,7 @@ mod archive;
 mod certs;
 mod config;
 mod config_option;
+mod connections;
 mod db;
 mod dev;
 mod drain;

@@ -1,0 +1,51 @@
+//! `celldb db connections` and `celldb db disconnect`.
+
+use std::io::{Write, stdout};
+
+use anyhow::ensure;
+use celldb_config::RegionConfig;
+use celldb_control::{Operation, apply_operation};
+use tokio_postgres::Client;
+
+use crate::sql_client::connect_to_database;
+use crate::table::format_table;
+
+const HEADER: [&str; 7] =
+    ["PID", "USER", "APPLICATION", "STATE", "TRANSACTION", "BLOCKED BY", "QUERY"];
+const LIST_SESSIONS: &str = "
+    SELECT pid::text, usename::text, application_name, state,
+        round(extract(epoch FROM now() - xact_start), 1)::text || ' s',
+        array_to_string(pg_blocking_pids(pid), ','), query
+    FROM pg_stat_activity WHERE pid <> pg_backend_pid() ORDER BY xact_start, backend_start";
+const TERMINATE_SESSIONS: &str = "
+    SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE pid <> pg_backend_pid() AND pid = coalesce($1, pid)";
+
+async fn connect(config: &RegionConfig, name: String) -> anyhow::Result<Client> {
+    let url = apply_operation(config, &Operation::GetUrl, &[name]).await?.concat();
+    let client = connect_to_database(config, &url).await?;
+    // The tenant's settings and functions must not affect the operator's statements.
+    client.batch_execute("SET statement_timeout = 0; SET search_path = pg_catalog").await?;
+    Ok(client)
+}
+
+pub async fn print_connections(config: &RegionConfig, name: String) -> anyhow::Result<()> {
+    let rows = connect(config, name).await?.query(LIST_SESSIONS, &[]).await?;
+    // A tenant's text must not control the operator's terminal.
+    let format_cell = |text: Option<&str>| text.unwrap_or_default().replace(char::is_control, " ");
+    let rows = rows.iter().map(|row| std::array::from_fn(|index| format_cell(row.get(index))));
+    Ok(write!(stdout(), "{}", format_table(HEADER, rows))?)
+}
+
+/// Ends the session `process_id`, or all sessions, and prints their process ids.
+pub async fn disconnect(
+    config: &RegionConfig,
+    name: String,
+    process_id: Option<i32>,
+) -> anyhow::Result<()> {
+    let rows = connect(config, name).await?.query(TERMINATE_SESSIONS, &[&process_id]).await?;
+    if let Some(process_id) = process_id {
+        ensure!(!rows.is_empty(), "the database has no connection with the PID {process_id}");
+    }
+    Ok(rows.iter().try_for_each(|row| writeln!(stdout(), "{}", row.get::<_, i32>(0)))?)
+}

@@ -1,0 +1,47 @@
+//! Listing and ending the connections of one database.
+
+use crate::harness::{TestRegion, connect, get_sqlstate, wait_until};
+
+#[tokio::test]
+async fn only_the_owner_and_the_operator_see_and_end_connections() {
+    let region = TestRegion::start(1).await;
+    let (url, other_url) =
+        (region.create_database("shop").await, region.create_database("other").await);
+    let (holder, idle) = (connect(&url).await.unwrap(), connect(&url).await.unwrap());
+    let pid: i32 = holder.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    holder.batch_execute("BEGIN;\nSELECT 'secret', pg_advisory_lock(1)").await.unwrap();
+    let terminate = format!("SELECT pg_terminate_backend({pid})");
+    let is_visible = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE query LIKE 'BEGIN%')";
+
+    let other_tenant = connect(&other_url).await.unwrap();
+    for query in [&terminate, is_visible, "SELECT EXISTS (TABLE pg_locks)"] {
+        assert!(!other_tenant.query_one(query, &[]).await.unwrap().get::<_, bool>(0), "{query}");
+    }
+    let reader_url = region.run("db url --read-only shop").await.unwrap();
+    wait_until("the URL works", async || connect(reader_url.trim_end()).await.is_ok()).await;
+    let reader = connect(reader_url.trim_end()).await.unwrap();
+    assert!(!reader.query_one(is_visible, &[]).await.unwrap().get::<_, bool>(0));
+    assert_eq!(
+        reader.batch_execute(&terminate).await.map_err(get_sqlstate),
+        Err("42501".to_owned())
+    );
+
+    let listing = region.run("db connections shop").await.unwrap();
+    let oldest = listing.lines().nth(1).unwrap();
+    assert!(
+        oldest.starts_with(&pid.to_string()) && oldest.contains("idle in transaction"),
+        "{listing}"
+    );
+    assert!(oldest.contains("BEGIN; SELECT 'secret'"), "{listing}");
+    let disconnect_holder = format!("db disconnect --pid {pid} shop");
+    assert_eq!(region.run(&disconnect_holder).await.unwrap(), format!("{pid}\n"));
+    wait_until("the holder is disconnected", async || holder.is_closed()).await;
+    assert!(
+        region.run(&disconnect_holder).await.unwrap_err().contains("no connection with the PID")
+    );
+    idle.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+
+    region.run("db disconnect shop").await.unwrap();
+    wait_until("all are disconnected", async || idle.is_closed() && reader.is_closed()).await;
+    other_tenant.batch_execute("SELECT 1").await.unwrap();
+}
