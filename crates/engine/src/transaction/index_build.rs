@@ -36,6 +36,8 @@ impl Run<'_> {
         let (mut previous_count, mut lost_round_count) = (usize::MAX, 0);
         loop {
             self.workspace.connection.stage_writes()?;
+            // Commits that are ready go first, instead of waiting for the last round.
+            session.interrupt.check()?;
             let row_count = watch.count_rows();
             lost_round_count += u32::from(row_count >= previous_count);
             if row_count <= BATCH_ROW_COUNT || lost_round_count == MAX_LOST_ROUND_COUNT {
