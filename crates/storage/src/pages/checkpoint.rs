@@ -16,6 +16,8 @@ use super::group::GroupPages;
 const RETIRED_DIVISOR: u64 = 32;
 const MIN_RETIRED_TABLE_COUNT: u64 = 8;
 const MAX_RETIRED_BYTES: u64 = 32 << 20;
+/// Long enough for the next owner of a repaired group to commit its first record.
+const EARLY_CHECKPOINT_TICKS: u64 = 200;
 
 #[derive(Default)]
 pub struct CheckpointState {
@@ -112,6 +114,12 @@ impl PageService {
 impl GroupPages {
     pub fn get_checkpoint_lsn(&self) -> Lsn {
         self.manifest.store.state.get_checkpoint_lsn()
+    }
+
+    /// After a change of members, the former ones keep their data until the next checkpoint.
+    pub fn schedule_early_checkpoint(&mut self) {
+        let due_tick = self.context.tick.get() + EARLY_CHECKPOINT_TICKS;
+        self.checkpoint.next_tick = self.checkpoint.next_tick.min(due_tick);
     }
 
     pub fn advance_checkpoint(&mut self) {

@@ -170,7 +170,10 @@ impl PageService {
         if let Entry::Vacant(entry) = self.groups.entry(group) {
             entry.insert(GroupPages::load(self.context.clone(), &self.disk, group)?);
         }
-        self.update_group(group, |pages| (pages.peers, pages.reported_progress) = (peers, None));
+        self.update_group(group, |pages| {
+            (pages.peers, pages.reported_progress) = (peers, None);
+            pages.schedule_early_checkpoint();
+        });
         Ok(())
     }
 
