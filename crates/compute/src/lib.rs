@@ -83,7 +83,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         heartbeats,
         maps,
     );
-    let busy_load = settings.busy_cpu_percent as f32 / 100.0;
+    let busy_load = load::estimate_load(settings.busy_cpu_percent as f32 / 100.0);
     let balancer = Rc::new(RefCell::new(Balancer::new(node.id, busy_load)));
     tokio::task::spawn_local(load::exchange_loads(
         node.id,

@@ -39,13 +39,19 @@ pub(crate) async fn exchange_loads(
                 balancer.handle_report(report);
             }
         }
-        let load = meter.take_load();
-        reader.handle_load(load);
-        let usages = apportion_load(load, &directory);
+        let busy_share = meter.take_busy_share();
+        reader.handle_load(busy_share);
+        let usages = apportion_load(estimate_load(busy_share), &directory);
         let report = balancer.handle_tick(&usages, owner.list_eligible_peers(), owner.get_map());
         owner.set_preferred_owners(balancer.list_preferred_owners().collect());
         recipients.iter().for_each(|recipient| sender.send(*recipient, &report));
     }
+}
+
+/// Returns the part of its capacity that an event loop uses. Batches grow with the request rate, so
+/// the busy time grows only like its square root. See `journal/ownership-by-load.md`.
+pub(crate) fn estimate_load(busy_share: f32) -> f32 {
+    busy_share.powi(2)
 }
 
 /// Divides the thread's `load`, which includes sockets and replication, in proportion to the time
@@ -73,7 +79,7 @@ impl ThreadMeter {
     }
 
     /// Returns the part of the time since the last call in which the event loop had work.
-    fn take_load(&mut self) -> f32 {
+    fn take_busy_share(&mut self) -> f32 {
         let previous = std::mem::replace(self, Self::start());
         let elapsed = self.start_time - previous.start_time;
         let busy_time = elapsed.saturating_sub(self.start_idle_time - previous.start_idle_time);
