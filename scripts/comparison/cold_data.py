@@ -23,10 +23,10 @@ def compute_limit_mib(payment_count: int) -> int:
 
 
 def divide_limit(limit_mib: int, compute_count: int, log_count: int) -> dict[str, int]:
-    """Returns the cell's cache settings. An eighth of `limit_mib` is left to the kernel."""
+    """Returns the cell's cache settings. 2% of `limit_mib` is left to the kernel."""
     return {
         "compute_cache_mib": max(1, limit_mib * 3 // 4 // compute_count),
-        "log_cache_mib": max(1, limit_mib // 8 // log_count),
+        "log_cache_mib": max(1, limit_mib * 23 // 100 // log_count),
     }
 
 

@@ -14,7 +14,7 @@ const NOMINAL_PAYMENT_BYTES: u64 = 444;
 const MEMORY_DIVISOR: u64 = 16;
 const ZONE_COUNT: u64 = celldb_protocol::ZONE_COUNT as u64;
 
-/// Compute nodes get three quarters of the limit, and log nodes and the kernel an eighth each.
+/// Compute nodes get 75% of the limit and log nodes 23%. With direct I/O, the kernel needs little.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct ColdCaches {
     limit_mib: u64,
@@ -36,7 +36,7 @@ impl ColdCaches {
             .map(|count| ZONE_COUNT * u64::from(count));
         let compute_cache_mib =
             compute_cache_mib.unwrap_or((limit_mib * 3 / 4 / compute_count).max(1));
-        layout.settings.log_cache_mib = (limit_mib / 8 / log_count).max(1);
+        layout.settings.log_cache_mib = (limit_mib * 23 / 100 / log_count).max(1);
         let node_total_mib =
             compute_count * compute_cache_mib + log_count * layout.settings.log_cache_mib;
         Self { limit_mib, node_total_mib, compute_cache_mib, kernel_peak_mib: None }
