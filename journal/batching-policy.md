@@ -93,3 +93,4 @@ Neither was kept. Aligning puts 100 ms of CPU time into one burst ten times a se
 
 - **That the polling period was a large cost.** Halving the polls saved 3%. A loop that is busy for half of the time already handles several requests per turn.
 - **That a short scheduler slice would shorten the tail** on 8 shared cores. Log nodes woke more often, and nothing else changed.
+- **That think time alone would do.** A backlog exhausts a pool, whose think time then falls to zero, so batching ended and the gateways spun at saturation. They took 140-190 µs per request where release 0.1.0 took 70, and one database saturated at 13,700-16,700 requests/s against 17,500-18,600. A node now also batches from 32 requests in flight. That rule has not been timed.

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 /// The longest interval of quorum rounds and of group commits.
 pub const MAX_BATCH_PERIOD: Duration = Duration::from_millis(2);
+pub(crate) const MIN_BATCHING_THINK_TIME: Duration = Duration::from_millis(2);
 /// The batch periods, each with the shortest think time that permits it. The pool of a single busy
 /// database falls between the two: its transactions hold their locks for several periods.
 const BATCH_PERIODS: [(Duration, Duration); 2] = [
     (MAX_BATCH_PERIOD, Duration::from_millis(10)),
-    (Duration::from_millis(1), Duration::from_millis(2)),
+    (Duration::from_millis(1), MIN_BATCHING_THINK_TIME),
 ];
 pub const POLLS_PER_BATCH: u32 = 4;
 /// A poll that finds nothing wastes a wake-up.
