@@ -17,12 +17,15 @@ from compare_migration import (
 )
 
 APPLICATION_DIRECTORY = DIRECTORY.parent / "applications"
-INTERPRETERS = {
-    "active_record.rb": "ruby",
-    "drizzle.js": "node",
-    "job_queue.py": sys.executable,
-    "sequelize.js": "node",
-    "typeorm.js": "node",
+BUILD_DIRECTORY = DIRECTORY.parents[1] / "target" / "applications"
+# The command that takes each file and a URL.
+COMMANDS = {
+    "active_record.rb": ["ruby"],
+    "drizzle.js": ["node"],
+    "job_queue.py": [sys.executable],
+    "sequelize.js": ["node"],
+    "sqlx/Cargo.toml": ["cargo", "run", "-q", f"--target-dir={BUILD_DIRECTORY}", "--manifest-path"],
+    "typeorm.js": ["node"],
 }
 
 
@@ -31,7 +34,7 @@ def create_scenario(file_name: str) -> Callable[[Servers, str], str]:
         # Most of these libraries cannot parse a list of hosts.
         parts = urlsplit(url)
         url = parts._replace(netloc=parts.netloc.split(",")[0]).geturl()
-        return run_command(INTERPRETERS[file_name], APPLICATION_DIRECTORY / file_name, url)
+        return run_command(*COMMANDS[file_name], APPLICATION_DIRECTORY / file_name, url)
 
     run_application.__name__ = file_name
     return run_application
@@ -40,7 +43,7 @@ def create_scenario(file_name: str) -> Callable[[Servers, str], str]:
 def main() -> int:
     servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
     run_command("npm", "ci", "--silent", "--prefix", APPLICATION_DIRECTORY)
-    results = [compare_outputs(servers, create_scenario(name)) for name in INTERPRETERS]
+    results = [compare_outputs(servers, create_scenario(name)) for name in COMMANDS]
     return 0 if all(results) else 1
 
 
