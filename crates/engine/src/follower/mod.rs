@@ -30,6 +30,7 @@ use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Value, sql_error};
 use crate::connection::{Connection, SchemaFingerprint};
 use crate::interrupt::Interrupt;
 use crate::preemption::run_preemptible;
+use crate::transaction::read_clock;
 use crate::{Database, Engine, EngineOptions, run_coroutine};
 use feed::Change;
 pub use feed::{Feed, Update};
@@ -40,12 +41,6 @@ pub(crate) use publishing_log::PublishingLog;
 
 /// A query is declined when it is suspended this often, which is once per time slice.
 const MAX_SUSPENSION_COUNT: u32 = 8;
-
-fn read_clock() -> celldb_sql_types::Timestamp {
-    celldb_sql_types::Timestamp::from_unix_micros(
-        std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
-    )
-}
 
 /// It must run on a `LocalSet`.
 pub struct Follower {
