@@ -18,8 +18,10 @@ pub(super) struct PackedPage {
 
 impl PackedPage {
     pub fn new(page: &Page) -> Self {
+        // This compiles to a few vector instructions, whereas `!=` calls `memcmp`.
+        let is_nonzero = |block: &Block| block.iter().fold(0, |bits, byte| bits | byte) != 0;
         let nonzero_blocks =
-            page.as_chunks().0.iter().enumerate().filter(|(_, block)| **block != ZERO_BLOCK);
+            page.as_chunks().0.iter().enumerate().filter(|(_, block)| is_nonzero(block));
         let block_mask = nonzero_blocks.fold(0u64, |mask, (index, _)| mask | 1 << index);
         let mut blocks = Vec::with_capacity(block_mask.count_ones() as usize);
         for (index, block) in page.as_chunks().0.iter().enumerate() {
