@@ -61,6 +61,19 @@ Ranges are three runs, and the others one.
 
 With the small cache, replays still fetch: receipts, and the siblings of leaves that split.
 
+## Admission by pinned pages
+
+On separate machines, a node with about 1,000 backlogged connections of three tenants doubled its page misses and lost over half of its rate. The pages of open transactions had displaced the interior pages. Pins measure that working set, so a database now begins no transaction while it has pinned its share and has 16 pages in flight. The second condition keeps idle transactions from blocking it.
+
+| One database, 5 MiB, one run of 50,000 requests each | Fetches per request | Rebases per payment | Requests/s with unlimited CPU and disks |
+|---|---|---|---|
+| 60 sessions | 1.21 | 0.52 | 2,582 |
+| 1,000 sessions | 3.35 | 1.86 | 20,953 |
+| 1,000 sessions, shares of half the cache (chosen) | 1.47 | 0.70 | 14,095 |
+| 1,000 sessions, shares of a quarter | 1.31 | 0.61 | 8,228 |
+
+A real node is limited by the first two columns. Shares of a quarter would make the last one the limit: 5,202 with 3 MiB. With 14 MiB and 300 sessions the rule changes nothing.
+
 ## Wrong guesses
 
 - **The remaining rebases would come from time slices or from the table of recent commits.** Neither change moved the count. A debugger showed that 4,736 of 4,795 discarded attempts were commits, which led to the free pages. The longer slice was removed. Gradual forgetting stayed, because one long report otherwise makes every open transaction repeat a statement.

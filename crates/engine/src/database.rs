@@ -108,6 +108,12 @@ impl Database {
         self.0.tenant.is_run_queue_full()
     }
 
+    /// Returns whether the open transactions fill the database's share of the page cache, and wait
+    /// for more pages, so that no other should begin.
+    pub fn is_cache_overcommitted(&self) -> bool {
+        self.0.store.is_overcommitted()
+    }
+
     /// Returns how long statements have run since the last call.
     pub fn take_running_time(&self) -> Duration {
         self.0.tenant.running_time.take()

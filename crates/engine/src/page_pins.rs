@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 const MAX_PAGES_PER_TRANSACTION: usize = 64;
 /// Transactions may pin half of the cache, or this many pages if that is more.
 const MIN_PAGE_LIMIT: usize = 4096;
+/// The share of a database is at least the pins of a few large transactions.
+const MIN_SHARE: usize = 4 * MAX_PAGES_PER_TRANSACTION;
 
 /// The pinned pages of a node.
 pub(crate) struct PinTable {
@@ -21,14 +23,21 @@ pub(crate) struct PinTable {
     databases: FxHashMap<DatabaseId, FxHashMap<PageNumber, u32>>,
     /// The number of further pages that may be pinned.
     free_count: usize,
+    /// The value of `free_count` at which half of the cache is pinned.
+    admission_free_count: usize,
 }
 
 impl PinTable {
     pub fn new(cache_page_count: usize) -> Self {
-        Self {
-            databases: FxHashMap::default(),
-            free_count: MIN_PAGE_LIMIT.max(cache_page_count / 2),
-        }
+        let free_count = MIN_PAGE_LIMIT.max(cache_page_count / 2);
+        let admission_free_count = free_count - cache_page_count / 2;
+        Self { databases: FxHashMap::default(), free_count, admission_free_count }
+    }
+
+    /// Returns whether `database` has pinned its share: half of what the others leave of half the cache.
+    pub fn has_used_share(&self, database: DatabaseId) -> bool {
+        let share = self.free_count.saturating_sub(self.admission_free_count).max(MIN_SHARE);
+        self.databases.get(&database).is_some_and(|pages| pages.len() > share)
     }
 
     pub fn is_pinned(&self, database: DatabaseId, page_number: PageNumber) -> bool {

@@ -28,6 +28,9 @@ pub(super) const MAX_INITIAL_PAGE_COUNT: u32 = 16;
 /// A database that has this many hits in a row is cached, so that a prefetch would waste time.
 const WARM_HIT_COUNT: u32 = 512;
 
+/// A database with fewer pages in flight may always begin a transaction.
+const MIN_OVERCOMMITTED_FETCH_COUNT: usize = 16;
+
 /// The reply to a fetch, shared by all readers that wait for one of its pages.
 pub(super) type Fetch = SetOnce<SqlResult<PageMap>>;
 
@@ -130,6 +133,13 @@ impl PageStore {
     /// Returns whether the database has recently been opened or has fetched a page.
     pub fn is_cold(&self) -> bool {
         self.remaining_cold_hits.get() > 0
+    }
+
+    /// Returns whether another transaction would mostly displace pages that the open ones need. That
+    /// requires fetches in flight, so idle transactions never keep new ones from beginning.
+    pub fn is_overcommitted(&self) -> bool {
+        self.fetches.borrow().len() >= MIN_OVERCOMMITTED_FETCH_COUNT
+            && self.cache.pins.borrow().has_used_share(self.database)
     }
 
     pub fn open_snapshot(self: &Rc<Self>) -> Rc<Snapshot> {

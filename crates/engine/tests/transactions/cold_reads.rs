@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use celldb_engine::{Engine, EngineOptions};
+use celldb_engine::{Engine, EngineOptions, block_on, run_coroutine};
+use tokio::task::spawn_local;
 
-use crate::harness::{Fixture, run_test, run_test_with_options};
+use crate::harness::{Fixture, run_test, run_test_with_options, sleep};
 
 /// Each account has one row in every 199, so a page of the table rarely has two of them.
 const ENTRIES: &str = "
@@ -184,5 +185,45 @@ fn reuses_free_pages_unread_unless_a_snapshot_sees_their_rows() {
         let [new_reader] = fixture.begin("BEGIN");
         new_reader.run_all("SELECT count(*) FROM documents");
         assert_eq!(count_fetches(&fixture, insert), (0, 0));
+    });
+}
+
+#[test]
+fn cache_is_overcommitted_only_while_many_transactions_pin_and_fetch_pages() {
+    let options = EngineOptions { page_cache_bytes: 256 << 10, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE documents (id int PRIMARY KEY, body text);
+             INSERT INTO documents SELECT n, repeat('x', 3000) FROM generate_series(1, 1000) n",
+        );
+        let fixture = fixture.take_over();
+        let sum_range = |start: usize, length: usize| {
+            format!(
+                "SELECT sum(length(body)) FROM documents WHERE id BETWEEN {start} AND {}",
+                start + length
+            )
+        };
+        let is_overcommitted_during_fetches = |first_id: usize| {
+            let warm_client = fixture.connect();
+            warm_client.run_all(&format!("BEGIN; {}", sum_range(999, 0)));
+            fixture.log.set_fetches_paused(true);
+            let tasks = Vec::from_iter((0..20).map(|index| {
+                let (client, query) = (fixture.connect(), sum_range(first_id + 5 * index, 0));
+                spawn_local(run_coroutine(move || client.run(&query)))
+            }));
+            sleep(Duration::from_millis(100));
+            let is_overcommitted = fixture.database.is_cache_overcommitted();
+            fixture.log.set_fetches_paused(false);
+            tasks.into_iter().for_each(|task| assert_eq!(block_on(task).unwrap(), "3000"));
+            is_overcommitted
+        };
+        assert!(!is_overcommitted_during_fetches(700));
+        let clients: [_; 10] = fixture.begin("BEGIN");
+        for (index, client) in clients.iter().enumerate() {
+            client.run_all(&sum_range(50 * index, 40));
+        }
+        sleep(Duration::from_millis(100));
+        assert!(!fixture.database.is_cache_overcommitted());
+        assert!(is_overcommitted_during_fetches(850));
     });
 }

@@ -1,6 +1,6 @@
 //! Measures the CPU time that one database's sale takes on its owner's event loop, without sockets.
 //!
-//! `cargo bench -p celldb-session -- [cached] [reader] [cold] [small-cache]`
+//! `cargo bench -p celldb-session -- [cached] [reader] [cold] [small-cache] [backlog]`
 //!
 //! Time is virtual, so transactions overlap as they do in a cell, whatever else the machine runs. The
 //! rate is that of an infinitely fast CPU, limited only by the pool and by waits.
@@ -76,11 +76,12 @@ const COLD: Scenario = Scenario {
     page_cache_bytes: 8 << 20,
     ..CACHED
 };
-const SCENARIOS: [Scenario; 4] = [
+const SCENARIOS: [Scenario; 5] = [
     CACHED,
     Scenario { name: "reader", has_reader: true, ..CACHED },
     COLD,
     Scenario { name: "small-cache", page_cache_bytes: 2 << 20, ..COLD },
+    Scenario { name: "backlog", session_count: 1000, page_cache_bytes: 5 << 20, ..COLD },
 ];
 
 struct Directory(Database);

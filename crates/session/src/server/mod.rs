@@ -95,7 +95,8 @@ impl QueuedJob {
     }
 
     fn waits_for_disks(&self) -> bool {
-        self.slot.attachment.database.get_log().has_fetch_backlog()
+        let database = &self.slot.attachment.database;
+        database.get_log().has_fetch_backlog() || database.is_cache_overcommitted()
     }
 }
 
