@@ -23,6 +23,8 @@ pub(super) struct Survey {
     pub origins: BTreeMap<NodeId, DirectoryOrigin>,
     /// The incarnation that has answered a quorum read of the cell map.
     pub serving_incarnation: Option<CellIncarnation>,
+    /// Whether every log node that runs has had the time to answer.
+    pub has_timed_out: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -120,7 +122,13 @@ impl Survey {
         if related_origins.iter().copied().any(is_of_cell) {
             check_map_sample(fingerprint, &related_origins)?;
             let is_confirmed = self.confirm_page_sample(fingerprint, &related_origins)?;
-            Ok(if is_confirmed { Decision::Assign(incarnation) } else { Decision::Wait })
+            // Only the answer of the original's node reveals a copy, and it may be the slowest.
+            let may_be_copy = !self.is_complete() && !self.has_timed_out;
+            Ok(if is_confirmed && !may_be_copy {
+                Decision::Assign(incarnation)
+            } else {
+                Decision::Wait
+            })
         } else if self.founders.contains(&node) || self.is_complete() {
             Err(Refusal::UnrelatedData)
         } else {
@@ -246,6 +254,7 @@ mod tests {
                 .map(|(index, state)| (NodeId(index), build_origin(index, state)))
                 .collect(),
             serving_incarnation: None,
+            has_timed_out: true,
         }
     }
 
@@ -293,5 +302,14 @@ mod tests {
         for layout in ["111117777", "nnnnn1111", "1111111117"] {
             assert_eq!(decide_for_last_node(layout), Err(Refusal::UnrelatedData), "{layout}");
         }
+    }
+
+    #[test]
+    fn refuses_copy_whose_original_answers_last() {
+        let (original, copy) = (NodeId(0), NodeId(8));
+        let mut survey = Survey { has_timed_out: false, ..build_survey("---111111") };
+        assert_eq!(survey.decide_admission(copy), Ok(Decision::Wait));
+        survey.origins.insert(original, survey.origins[&copy].clone());
+        assert_eq!(survey.decide_admission(copy), Err(Refusal::Copy("log0".to_owned())));
     }
 }

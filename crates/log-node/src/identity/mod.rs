@@ -26,6 +26,8 @@ use self::directory::DataDirectory;
 
 const PROBLEM_KIND: &str = "identity";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// After this time, a log node that has not answered counts as absent.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(4);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// The timeout of a quorum read of the cell map, and the delay before the first one.
 const MAP_READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -62,12 +64,14 @@ async fn wait_for_admission(
         founders,
         origins: BTreeMap::from([(node.id, directory.get_origin().clone())]),
         serving_incarnation: None,
+        has_timed_out: false,
     };
     network.publish_directory_origin(directory.get_origin().clone());
     let (sender, mut receiver) = network.open_client_channel(Channel::Admin);
     let mut map_read = pin!(find_serving_incarnation(config, &cell.name, node_name));
     let mut poll_timer = interval(POLL_INTERVAL);
     poll_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let survey_deadline = Instant::now() + SURVEY_TIMEOUT;
     let mut next_warning_time = Instant::now() + WARNING_INTERVAL;
     loop {
         tokio::select! {
@@ -84,6 +88,7 @@ async fn wait_for_admission(
                 survey.serving_incarnation = Some(result?);
             }
             now = poll_timer.tick() => {
+                survey.has_timed_out = now >= survey_deadline;
                 match survey.decide_admission(node.id)? {
                     Decision::Admit(incarnation) => return directory.store_identity().map(|()| incarnation),
                     Decision::Assign(incarnation) => {
