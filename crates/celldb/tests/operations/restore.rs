@@ -285,16 +285,20 @@ async fn refuses_damaged_and_incomplete_archive() {
     add_entries(&client, 100).await;
     wait_until_archived(&region, 100).await;
 
-    // `shop` is in group 1, and its 100 entries are the only large segment there.
-    let files = list_objects(&region, "segments/1");
-    let path = files.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    let mut content = fs::read(path).unwrap();
-    *content.last_mut().unwrap() ^= 1;
-    fs::write(path, content).unwrap();
+    // `shop` is in group 1, and its 100 entries are the only large segment there. A fenced writer
+    // may have left a copy of it, to which no head refers.
+    let mut paths = list_objects(&region, "segments/1");
+    paths.retain(|path| path.metadata().unwrap().len() > 100 * 1000);
+    assert!(!paths.is_empty());
+    for path in &paths {
+        let mut content = fs::read(path).unwrap();
+        *content.last_mut().unwrap() ^= 1;
+        fs::write(path, content).unwrap();
+    }
     let error = restore(&region, "").await.unwrap_err();
     assert!(error.ends_with("it is truncated or damaged\n"), "{error}");
 
-    fs::remove_file(path).unwrap();
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     let error = restore(&region, "").await.unwrap_err();
     let lsn = error
         .strip_prefix("error: the archive has a gap after LSN ")
