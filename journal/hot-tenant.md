@@ -38,7 +38,7 @@ It serves one database. With several, one tenant's slow queries would delay anot
 | `de3caa1`, 3 compute nodes and 3 gateways, 30,000/s offered | 17,200-17,700 | 18,900-21,000 |
 | `3850349`, 15 and 9, 36,000/s offered | 14,100-15,400 | 13,700-16,700 |
 
-0.1.0 served 17,500-18,600 in the second benchmark, so most of the rise from 9,000-12,400 comes from spreading the connections over gateways, or from the machine. The fall between the two rows is not explained. Table locks, a new page cache and batching by think time lie between them, and the gateways' CPU time per request more than doubled. A backlog makes the think time zero, which turns batching off and spinning on, so that is the first suspect.
+0.1.0 served 17,500-18,600 in the second benchmark, so most of the rise from 9,000-12,400 comes from spreading the connections over gateways, or from the machine. The fall between the two rows is not explained. Table locks, a new page cache and batching by think time lie between them, and the gateways' CPU time per request more than doubled. A backlog makes the think time zero, which turns batching off and spinning on, so that is the first suspect. Nodes now batch from 32 requests in flight, which has not been timed.
 
 The load generator was the next limit, at 40 to 47 µs per request on one thread. Its threads now share a database.
 
@@ -63,7 +63,7 @@ With the small cache, replays still fetch: receipts, and the siblings of leaves 
 
 ## Admission by pinned pages
 
-On separate machines, a node with about 1,000 backlogged connections of three tenants doubled its page misses and lost over half of its rate. The pages of open transactions had displaced the interior pages. Pins measure that working set, so a database now begins no transaction while it has pinned its share and has 16 pages in flight. The second condition keeps idle transactions from blocking it.
+On separate machines, a node with about 1,000 backlogged connections of three tenants doubled its page misses and lost over half of its rate. The benchmark shows the same rise with one tenant, probably because the pages of open transactions displace the interior pages. Pins measure that working set, so a database now begins no transaction while it has pinned its share and has 16 pages in flight. The second condition keeps idle transactions from blocking it.
 
 | One database, 5 MiB, one run of 50,000 requests each | Fetches per request | Rebases per payment | Requests/s with unlimited CPU and disks |
 |---|---|---|---|
