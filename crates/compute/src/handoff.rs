@@ -78,6 +78,7 @@ pub(crate) async fn run_handoffs(
             client.wake_driver();
         } else {
             let count = previous.map_or(1, |failures| failures.count + 1);
+            tracing::info!(%group, %target, attempt_count = count, "postponed a handoff");
             let delay =
                 HANDOFF_INTERVAL.saturating_mul(2_u32.saturating_pow(count)).min(MAX_RETRY_DELAY);
             failures.insert(
@@ -124,7 +125,9 @@ fn list_handoffs(
         map.groups[group].succession.iter().find(|node| !is_drained(map, **node)) == Some(target)
             && balancer.can_return_group(*group, *target)
     });
-    let shedding = balancer.plan_shedding().into_iter().filter(|_| owner.is_handoff_allowed());
+    // The loss of a zone also undoes recent handoffs, and must not stop the next ones.
+    let may_shed = owner.is_handoff_allowed() || balancer.has_recent_failover();
+    let shedding = balancer.plan_shedding().into_iter().filter(|_| may_shed);
     // The next owner would have to copy a moving database from the start.
     let has_move = |group: &GroupId| {
         let mut moves = map.moves.list_active_moves();

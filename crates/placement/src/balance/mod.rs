@@ -148,6 +148,10 @@ impl Balancer {
             .collect()
     }
 
+    pub fn has_recent_failover(&self) -> bool {
+        self.now < self.failover_until
+    }
+
     /// Returns whether `target` has room for `group`, or at least more room than this node.
     pub fn can_return_group(&self, group: GroupId, target: NodeId) -> bool {
         self.groups.get(&group).is_some_and(|state| {
@@ -187,8 +191,7 @@ impl Balancer {
         let nodes = self.peers.iter().chain([&self.node]);
         let mut loads: Vec<_> = nodes.map(|node| self.get_load(*node)).collect();
         let median_load = *loads.select_nth_unstable_by(self.peers.len() / 2, f32::total_cmp).1;
-        if median_load >= low_watermark && !self.peers.is_empty() && self.now >= self.failover_until
-        {
+        if median_load >= low_watermark && !self.peers.is_empty() && !self.has_recent_failover() {
             let is_continued = self.now < self.cooldown_until;
             self.overload_level =
                 if is_continued { self.overload_level.max(median_load) } else { median_load };
