@@ -370,7 +370,7 @@ mod tests {
     #[test]
     fn plans_pool_from_which_no_node_can_be_removed() {
         let demand =
-            DatabaseDemand { requests_per_second: 50.0, connection_count: 3.0, size_mib: 5000.0 };
+            DatabaseDemand { requests_per_second: 100.0, connection_count: 3.0, size_mib: 5000.0 };
         let pool = plan_pool(4000, &demand, &NODE).unwrap();
         let get_limit = |pool| list_database_limits(&pool, &demand, &NODE)[0].database_count;
         let shrink = |counts: [usize; ZONE_COUNT]| counts.map(|count| count - 1);

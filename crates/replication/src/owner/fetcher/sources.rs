@@ -86,13 +86,17 @@ impl SourceLoads {
 mod tests {
     use super::*;
 
-    fn select_node(loads: &SourceLoads, tried_nodes: &[u32], now: Tick) -> u32 {
-        let candidates = (0..3).map(|index| PageSource {
+    fn build_source(index: u8) -> PageSource {
+        PageSource {
             node: NodeId(index.into()),
             zone: ZoneId(index),
             is_responsive: true,
             has_current_pages: true,
-        });
+        }
+    }
+
+    fn select_node(loads: &SourceLoads, tried_nodes: &[u32], now: Tick) -> u32 {
+        let candidates = (0..3).map(build_source);
         let tried_sources: Vec<_> = tried_nodes.iter().copied().map(NodeId).collect();
         loads.select_source(candidates, Some(ZoneId(1)), &tried_sources, now).unwrap().0
     }
@@ -122,6 +126,20 @@ mod tests {
         loads.record_reply(NodeId(1), PROBE_TICKS);
         loads.remove_pages(NodeId(1), 1);
         assert_eq!(select_node(&loads, &[], PROBE_TICKS + SILENCE_TICKS), 1);
+    }
+
+    #[test]
+    fn leaves_own_zone_while_its_source_is_unresponsive() {
+        for (is_responsive, expected_node) in [(false, 1), (true, 0)] {
+            let candidates = [PageSource { is_responsive, ..build_source(0) }, build_source(1)];
+            let node = SourceLoads::default().select_source(
+                candidates.into_iter(),
+                Some(ZoneId(0)),
+                &[],
+                0,
+            );
+            assert_eq!(node, Some(NodeId(expected_node)));
+        }
     }
 
     #[test]
