@@ -228,6 +228,10 @@ impl SessionContext for TestContext {
 
     fn handle_signal(&self, _: celldb_sql::SessionSignal) {}
 
+    fn get_session_key(&self) -> u128 {
+        1
+    }
+
     fn get_backend_pid(&self) -> i32 {
         1
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use celldb_engine::{SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
-use celldb_protocol::session::SessionState;
+use celldb_protocol::session::{SessionKey, SessionState};
 use celldb_sql::{RaiseLevel, SearchPath, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
@@ -28,6 +28,7 @@ pub struct Context {
     user: String,
     database_name: String,
     process_id: i32,
+    session_key: SessionKey,
     /// The last value of the setting, and its meaning.
     search_path: RefCell<Option<(String, SearchPath)>>,
     notices: RefCell<Vec<(Severity, SqlError)>>,
@@ -35,7 +36,7 @@ pub struct Context {
 
 impl Context {
     /// Fails if a startup setting is invalid.
-    pub fn new(state: &SessionState) -> SqlResult<Self> {
+    pub fn new(session_key: SessionKey, state: &SessionState) -> SqlResult<Self> {
         let mut startup_settings = state.startup_settings.clone();
         if state.login.access == Access::ReadOnly {
             startup_settings.push(("default_transaction_read_only".into(), "on".into()));
@@ -49,6 +50,7 @@ impl Context {
             user: state.user.clone(),
             database_name: state.database_name.clone(),
             process_id: state.process_id,
+            session_key,
             search_path: RefCell::default(),
             notices: RefCell::default(),
         })
@@ -58,7 +60,7 @@ impl Context {
         let (settings, mut cached) = (self.settings.borrow(), self.search_path.borrow_mut());
         let setting = &settings.get_values().search_path;
         cached.take_if(|(cached_setting, _)| cached_setting != setting);
-        let parse = || (setting.clone(), SearchPath::new(setting, &self.user, self.process_id));
+        let parse = || (setting.clone(), SearchPath::new(setting, &self.user, self.session_key));
         cached.get_or_insert_with(parse).1.clone()
     }
 
@@ -92,6 +94,10 @@ impl SessionContext for Context {
 
     fn get_user_name(&self) -> String {
         self.user.clone()
+    }
+
+    fn get_session_key(&self) -> SessionKey {
+        self.session_key
     }
 
     fn get_backend_pid(&self) -> i32 {

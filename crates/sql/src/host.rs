@@ -117,6 +117,8 @@ pub trait Host: TableHost {
     fn get_database_name(&self) -> String;
     fn get_user_name(&self) -> String;
     fn get_backend_pid(&self) -> i32;
+    /// Returns a number that, unlike the process id, no other session has or has had.
+    fn get_session_key(&self) -> u128;
     /// Implements `current_setting`; `None` means that no setting is called `name`.
     fn get_setting(&self, name: &str) -> Option<String>;
     /// Returns the rows of `pg_settings`.

@@ -18,8 +18,8 @@ impl Default for SearchPath {
 }
 
 impl SearchPath {
-    /// `setting` is the value of `search_path` in the session of `user` with `process_id`.
-    pub fn new(setting: &str, user: &str, process_id: i32) -> Self {
+    /// `setting` is the value of `search_path` in the session of `user` with `session_key`.
+    pub fn new(setting: &str, user: &str, session_key: u128) -> Self {
         let mut names = split_schemas(setting);
         names.retain(|name| parse_temporary_schema(name).is_none());
         if !names.iter().any(|name| name == TEMPORARY_SCHEMA) {
@@ -27,14 +27,14 @@ impl SearchPath {
         }
         let expand_alias = |name: String| match name.as_str() {
             "$user" => user.to_owned(),
-            TEMPORARY_SCHEMA => format_temporary_schema(process_id),
+            TEMPORARY_SCHEMA => format_temporary_schema(session_key),
             _ => name,
         };
         Self(names.into_iter().map(expand_alias).collect())
     }
 
     pub(crate) fn from_setting(setting: &str, host: &dyn Host) -> Self {
-        Self::new(setting, &host.get_user_name(), host.get_backend_pid())
+        Self::new(setting, &host.get_user_name(), host.get_session_key())
     }
 
     pub(crate) fn from_host(host: &dyn Host) -> Self {

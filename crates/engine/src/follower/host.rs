@@ -121,6 +121,10 @@ impl Host for FollowerHost {
         self.decline_with_default()
     }
 
+    fn get_session_key(&self) -> u128 {
+        self.decline_with_default()
+    }
+
     fn get_backend_pid(&self) -> i32 {
         self.decline_with_default()
     }

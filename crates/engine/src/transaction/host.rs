@@ -148,6 +148,10 @@ impl Host for Run<'_> {
         self.transaction.session.context.get_user_name()
     }
 
+    fn get_session_key(&self) -> u128 {
+        self.transaction.session.context.get_session_key()
+    }
+
     fn get_backend_pid(&self) -> i32 {
         self.transaction.session.context.get_backend_pid()
     }

@@ -347,19 +347,20 @@ impl SessionServer {
     ) -> Option<Rc<Slot>> {
         let database =
             self.directory.open_database(request.group, request.epoch, request.database)?;
-        let context = Context::new(&request.state).map(Rc::new).inspect_err(|error| {
-            // Only the first request of a session can fail here, and it commits nothing.
-            link.send(ToGateway::Terminate(id, encode_fatal_error(error).into()));
-        });
-        let context = context.ok()?;
-        let engine = database.open_session(Rc::clone(&context) as _);
-        let attachment =
-            Rc::new(Attachment::new(id, Rc::clone(link), request.group, database, engine));
         let key = get_session_key(link, id);
         let receipt_key = ReceiptKey {
             session: request.state.original_key.unwrap_or(key),
             lsn_offset: request.state.lsn_offset,
         };
+        let context =
+            Context::new(receipt_key.session, &request.state).map(Rc::new).inspect_err(|error| {
+                // Only the first request of a session can fail here, and it commits nothing.
+                link.send(ToGateway::Terminate(id, encode_fatal_error(error).into()));
+            });
+        let context = context.ok()?;
+        let engine = database.open_session(Rc::clone(&context) as _);
+        let attachment =
+            Rc::new(Attachment::new(id, Rc::clone(link), request.group, database, engine));
         let session =
             Session::new(receipt_key, Rc::clone(&attachment), context, Rc::clone(&self.shared));
         let session = Cell::new(Some(Box::new(session)));

@@ -29,7 +29,9 @@ use celldb_engine::run_coroutine;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_postgres_wire::{Frame, split_frame};
-use celldb_protocol::session::{Phase, Retry, SessionState, StateChange, TransactionState};
+use celldb_protocol::session::{
+    Phase, Retry, SessionKey, SessionState, StateChange, TransactionState,
+};
 use celldb_protocol::{DatabaseId, Round};
 use celldb_quota::{Account, Pool, WorkingMemory};
 use celldb_sql::{ActivityState, PlanCache};
@@ -59,8 +61,8 @@ pub struct SharedState {
     listeners: ListenerTable,
     /// One entry per database that this process has served.
     accounts: RefCell<FxHashMap<DatabaseId, Rc<Quotas<Account>>>>,
-    /// The database and the process id of each session that has temporary objects.
-    temporary_owners: RefCell<FxHashSet<(DatabaseId, i32)>>,
+    /// The database and the key of each session that has temporary objects.
+    temporary_owners: RefCell<FxHashSet<(DatabaseId, SessionKey)>>,
     pub reader: RefCell<Weak<ReaderClient>>,
 }
 

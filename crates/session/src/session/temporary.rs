@@ -28,7 +28,7 @@ impl Session {
 
     pub(super) fn set_temporary_objects(&mut self, has_objects: bool) {
         if std::mem::replace(&mut self.has_temporary_objects, has_objects) != has_objects {
-            let key = (self.attachment.database.get_id(), self.context.get_backend_pid());
+            let key = (self.attachment.database.get_id(), self.context.get_session_key());
             let mut owners = self.shared.temporary_owners.borrow_mut();
             if has_objects {
                 owners.insert(key)
@@ -41,8 +41,8 @@ impl Session {
     pub(super) fn drop_orphaned_objects(&mut self) -> SqlResult<()> {
         let (catalog, database) = (self.get_catalog()?, self.attachment.database.get_id());
         let is_orphaned = |name: &&String| {
-            parse_temporary_schema(name).is_some_and(|process_id| {
-                !self.shared.temporary_owners.borrow().contains(&(database, process_id))
+            parse_temporary_schema(name).is_some_and(|session_key| {
+                !self.shared.temporary_owners.borrow().contains(&(database, session_key))
             })
         };
         let names = catalog.get_schemas().map(|schema| &schema.name).filter(is_orphaned);

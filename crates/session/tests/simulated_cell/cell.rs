@@ -63,6 +63,8 @@ pub struct Gateway {
     clients: RefCell<BTreeMap<SessionId, UnboundedSender<Delivery>>>,
 }
 
+thread_local!(pub static LAST_PROCESS_ID: Cell<i32> = const { Cell::new(0) });
+
 impl Gateway {
     fn start(node: NodeId, network: &Rc<Network>) -> Rc<Self> {
         let (endpoint, inbox) = network.add_node(node);
@@ -94,7 +96,6 @@ impl Gateway {
     ) -> (SessionId, UnboundedReceiver<Delivery>) {
         let startup_settings =
             startup_settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        thread_local!(static LAST_PROCESS_ID: Cell<i32> = const { Cell::new(0) });
         LAST_PROCESS_ID.set(LAST_PROCESS_ID.get() + 1);
         let state = SessionState {
             process_id: LAST_PROCESS_ID.get(),

@@ -1,6 +1,6 @@
 //! Notifications and temporary objects, which last only while their session keeps its owner.
 
-use crate::cell::{SimulatedCell, run_scenario, sleep_millis};
+use crate::cell::{LAST_PROCESS_ID, SimulatedCell, run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -91,6 +91,28 @@ fn a_takeover_ends_the_sessions_whose_state_it_loses() {
             assert_eq!(client.receive().await, "FATAL 08006");
         });
     }
+}
+
+#[test]
+fn sessions_with_equal_process_ids_share_no_temporary_objects() {
+    run_scenario(async |cell| {
+        let mut clients = Vec::new();
+        for gateway_index in 0..2 {
+            LAST_PROCESS_ID.set(0);
+            let mut client = Client::connect(&cell, gateway_index).await;
+            assert_eq!(client.query("TABLE drafts").await, "ERROR 42P01; idle");
+            client
+                .query(&format!("CREATE TEMP TABLE drafts AS SELECT {gateway_index} AS id"))
+                .await;
+            clients.push(client);
+        }
+        for (gateway_index, client) in clients.iter_mut().enumerate() {
+            assert_eq!(
+                client.query("SELECT id, pg_backend_pid() AS pid FROM drafts").await,
+                format!("<id,pid>; ({gateway_index},1); SELECT 1; idle")
+            );
+        }
+    });
 }
 
 #[test]

@@ -26,12 +26,12 @@ pub struct Schema {
     pub comment: Option<String>,
 }
 
-pub fn format_temporary_schema(process_id: i32) -> String {
-    format!("{TEMPORARY_SCHEMA}_{process_id}")
+pub fn format_temporary_schema(session_key: u128) -> String {
+    format!("{TEMPORARY_SCHEMA}_{session_key}")
 }
 
 /// The inverse of [`format_temporary_schema`].
-pub fn parse_temporary_schema(name: &str) -> Option<i32> {
+pub fn parse_temporary_schema(name: &str) -> Option<u128> {
     name.strip_prefix(TEMPORARY_SCHEMA)?.strip_prefix('_')?.parse().ok()
 }
 

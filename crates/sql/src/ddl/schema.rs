@@ -48,7 +48,7 @@ impl SchemaEditor<'_> {
         let mut schema = name.schema.as_ref().or(default_schema).cloned().ok_or_else(|| {
             sql_error!(INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })?;
-        let temporary_schema = format_temporary_schema(self.host.get_backend_pid());
+        let temporary_schema = format_temporary_schema(self.host.get_session_key());
         if schema == TEMPORARY_SCHEMA || schema == temporary_schema {
             schema = temporary_schema;
             if !self.catalog.has_schema(&schema) {

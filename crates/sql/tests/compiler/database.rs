@@ -148,6 +148,10 @@ impl Host for TestHost {
         "test".to_owned()
     }
 
+    fn get_session_key(&self) -> u128 {
+        1
+    }
+
     fn get_backend_pid(&self) -> i32 {
         1
     }
