@@ -164,7 +164,14 @@ fn compute_bucket(value: f64, low: f64, high: f64, bucket_count: i64) -> SqlResu
     } else if value == high || (value > high) == is_ascending {
         bucket_count + 1
     } else {
-        (bucket_count as f64 * (value - low) / (high - low) + 1.0) as i64
+        let offset = bucket_count as f64 * (value - low) / (high - low);
+        if offset.is_finite() {
+            (offset + 1.0) as i64
+        } else {
+            // This form cannot overflow, but rounds differently from PostgreSQL 15.
+            let fraction = (value / 2.0 - low / 2.0) / (high / 2.0 - low / 2.0);
+            bucket_count.min((bucket_count as f64 * fraction) as i64 + 1)
+        }
     })
 }
 

@@ -53,6 +53,25 @@ fn arithmetic_is_exact_or_fails() {
     );
 }
 
+/// PostgreSQL 15 overflows for some of these, so the differential tests omit them.
+#[test]
+fn width_bucket_is_correct_or_fails_for_extreme_arguments() {
+    for (value, low, high, count, expected) in [
+        ("0.5", "0", "1", "2147483647", "1073741824"),
+        ("2", "0", "1", "2147483647", "22003"),
+        ("0.5", "0", "1", "-2147483648", "2201G"),
+        ("1e300", "0", "1e301", "2147483647", "214748365"),
+        ("0", "-1e308", "1e308", "10", "6"),
+        ("-9e307", "1e308", "-1e308", "10", "10"),
+    ] {
+        for data_type in [Float8, Numeric] {
+            let arguments =
+                [(value, data_type), (low, data_type), (high, data_type), (count, Int4)];
+            assert_eq!(evaluate("width_bucket", &arguments), expected, "{arguments:?}");
+        }
+    }
+}
+
 #[test]
 fn unresolved_calls_distinguish_invalid_from_unsupported() {
     assert_eq!(evaluate("round", &[("1", Float8), ("2", Int4)]), "42883");
