@@ -48,8 +48,16 @@ async fn read_only_user_cannot_write() {
             );
         }
     }
-    let result = connect(&url).await.unwrap().batch_execute("BEGIN; LOCK item").await;
-    assert_eq!(result.map_err(get_sqlstate), Err("42501".to_owned()));
+    for statement in ["BEGIN; LOCK item", "DO $$ BEGIN LOCK item IN SHARE MODE; END $$"] {
+        let result = connect(&url).await.unwrap().batch_execute(statement).await;
+        assert_eq!(result.map_err(get_sqlstate), Err("42501".to_owned()), "{statement}");
+    }
+    connect(&url)
+        .await
+        .unwrap()
+        .batch_execute("BEGIN; LOCK item IN ACCESS SHARE MODE")
+        .await
+        .unwrap();
     create_url(&region, "db rotate-password --read-only shop").await;
     assert!(is_refused(&url).await);
     assert_eq!(read_value(&owner_url).await, Ok(1));

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use celldb_sql::TableLockMode::{AccessExclusive, AccessShare};
 use celldb_sql::catalog::Oid;
 use celldb_sql::{IndexBuild, Plan, TableHost, TableLock};
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::lock_set::LockingMode;
 use super::pinning::PrefixState;
@@ -119,6 +119,12 @@ impl TableHost for Run<'_> {
 
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool> {
         let TransactionContext { session, locks, .. } = self.transaction;
+        if lock.mode != AccessShare && !session.context.is_owner() {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "a read-only user can lock a table only in ACCESS SHARE mode"
+            ));
+        }
         if self.kind == RunKind::ReplayWithoutLocks {
             return Ok(true);
         }

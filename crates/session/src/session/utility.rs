@@ -5,7 +5,6 @@ use std::rc::Rc;
 use bytes::Bytes;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
-use celldb_protocol::credentials::Access;
 use celldb_protocol::session::StateChange;
 use celldb_sql::{CommandTag, Plan, RowSink, compile};
 use celldb_sql_parser::ast::{
@@ -43,15 +42,6 @@ impl Session {
                     CopyDirection::In(target) => self.begin_copy_in(target, &copy.options),
                     CopyDirection::Out(query) => self.run_copy_out(query, &copy.options),
                 };
-            }
-            Statement::Lock(lock)
-                if lock.mode != ast::LockMode::AccessShare
-                    && self.context.access == Access::ReadOnly =>
-            {
-                return Err(sql_error!(
-                    INSUFFICIENT_PRIVILEGE,
-                    "a read-only user can lock a table only in ACCESS SHARE mode"
-                ));
             }
             Statement::Lock(_) => self.require_block("LOCK TABLE")?,
             Statement::SetConstraints { .. } => self.warn_outside_block("SET CONSTRAINTS"),
