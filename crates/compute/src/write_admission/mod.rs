@@ -71,7 +71,7 @@ impl WriteAdmission {
         }
         if let Some(limits) = &self.client_limits {
             limits.quota.record_append(payload.len());
-            limits.space_throttle.record_append(payload.len());
+            limits.space_throttle.record_append(payload.len(), || find_rate_limit(log));
             limits.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
         }
         Ok(())
@@ -83,10 +83,13 @@ fn check_disk_space(log: &GroupLog, size_mib: u32) -> Result<(), LogError> {
     has_space.then_some(()).ok_or(LogError::DiskFull)
 }
 
+fn find_rate_limit(log: &GroupLog) -> Option<u64> {
+    log.client.borrow_owner().find_write_rate_limit(log.get_group())
+}
+
 async fn wait_for_space(throttle: &SpaceThrottle, log: &GroupLog) -> Result<(), LogError> {
-    let find_rate_limit = || log.client.borrow_owner().find_write_rate_limit(log.get_group());
     for _ in 0..MAX_SPACE_POLL_COUNT {
-        if !throttle.is_exceeded(find_rate_limit) {
+        if !throttle.is_exceeded(|| find_rate_limit(log)) {
             return Ok(());
         }
         check_disk_space(log, 0)?;
