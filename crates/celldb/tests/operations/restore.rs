@@ -222,6 +222,9 @@ async fn restores_time_between_first_base_and_next_round() {
         config.cells[0].settings.archive_interval_ms = 4000;
     })
     .await;
+    // A round between the creation of the database and its schema would archive an empty base.
+    let old_heads = list_objects(&region, "heads/1");
+    wait_until("a round has ended", async || list_objects(&region, "heads/1") != old_heads).await;
     let client = create_source(&region).await;
     // Each commit has several records, and the base follows its round by a few commits.
     let mut entry_count = 0;
