@@ -2,11 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
 use celldb_sql::{LockMode, RowId, TableLock, TableLockMode};
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, SqlState};
 use rustc_hash::FxHashSet;
 
 use super::table_set::TableSet;
@@ -117,6 +118,25 @@ impl LockSet {
             self.mode.update(|mode| mode.max(LockingMode::Optimistic));
         }
         Ok(acquisition)
+    }
+
+    /// Like [`lock_database_exclusively`](Self::lock_database_exclusively), but returns `false` after
+    /// `timeout`, or beside a pinned transaction, for whose tables the holder might have to wait.
+    pub fn try_lock_database_exclusively(&self, timeout: Duration) -> SqlResult<bool> {
+        let SessionState { database, lock_owner, interrupt, .. } = &*self.session;
+        let locks = &database.locks;
+        if locks.is_locked(LockTarget::Maintenance) {
+            return Ok(false);
+        }
+        match locks.wait_for_lock(lock_owner, EXCLUSIVE_DATABASE, Some(timeout), interrupt) {
+            Err(error) if error.state == SqlState::LOCK_NOT_AVAILABLE => return Ok(false),
+            result => result?,
+        }
+        if locks.is_locked(LockTarget::Maintenance) {
+            self.session.release_lock(EXCLUSIVE_DATABASE);
+            return Ok(false);
+        }
+        self.lock_database_exclusively(true).map(|_| true)
     }
 
     /// Takes the locks that a transaction which is not pinned needs for the use `table`.

@@ -40,6 +40,7 @@ mod workspace;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_sql::TableLock;
 use celldb_sql::catalog::{Catalog, Oid};
@@ -176,6 +177,14 @@ impl Transaction {
         }
         self.context.options = options;
         Ok(())
+    }
+
+    /// Makes an unused transaction [exclusive](TransactionOptions::is_exclusive), unless the other
+    /// writers could then queue behind a third one for more than `timeout`. Returns whether it is.
+    pub fn try_exclude_writers(&mut self, timeout: Duration) -> SqlResult<bool> {
+        let TransactionContext { options, locks, .. } = &mut self.context;
+        options.is_exclusive = locks.try_lock_database_exclusively(timeout)?;
+        Ok(options.is_exclusive)
     }
 
     /// Declares that the transaction's only statement is `CREATE TABLE AS`. No other transaction can

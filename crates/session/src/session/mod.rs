@@ -100,6 +100,12 @@ pub struct Restoration {
     pub retry: Option<Retry>,
 }
 
+/// New writers queue behind a restart that waits for the database lock. Each restart of a request
+/// waits this much longer than the previous one.
+const RESTART_TIMEOUT_STEP: Duration = Duration::from_millis(20);
+/// Later restarts have no such timeout, so that a transaction which always conflicts still ends.
+const MAX_TIMED_RESTART_COUNT: u32 = 16;
+
 /// A point in the current request from which the open transaction can run again.
 struct RestartPoint {
     output: OutputMark,
@@ -124,6 +130,8 @@ pub struct Session {
     copy: Option<Box<CopyIn>>,
     listener: Option<Rc<Listener>>,
     restart_point: Option<RestartPoint>,
+    /// Within the current request.
+    restart_count: u32,
     /// Whether the running statement shares its implicit transaction with others.
     is_multi_statement: bool,
     /// Whether a Sync or the end of the query follows the running statement.
@@ -160,6 +168,7 @@ impl Session {
             copy: None,
             listener: None,
             restart_point: None,
+            restart_count: 0,
             is_multi_statement: false,
             is_last_statement: false,
             has_temporary_objects: false,
@@ -214,7 +223,7 @@ impl Session {
     /// An error ends the session.
     fn run_request(&mut self, job: Job) -> SqlResult<()> {
         self.attachment.check_open()?;
-        (self.sequence, self.step_count) = (job.sequence, 0);
+        (self.sequence, self.step_count, self.restart_count) = (job.sequence, 0, 0);
         let retry = job.restoration.as_ref().and_then(|restoration| restoration.retry);
         // An overloaded node still accepts logins.
         self.block.refusal = find_refusal(false, retry);
@@ -392,8 +401,8 @@ impl Session {
         }
     }
 
-    /// After a conflict, prepares to run the transaction again under the database lock, where it
-    /// cannot conflict. That is possible only if the client has seen nothing of it.
+    /// After a conflict, prepares to run the transaction again, preferably under the database lock,
+    /// where it cannot conflict. That is possible only if the client has seen nothing of it.
     fn restart_transaction(&mut self) -> SqlResult<bool> {
         let Some(point) = self.restart_point.take() else { return Ok(false) };
         // Holdable cursors change outside the transaction.
@@ -410,7 +419,11 @@ impl Session {
         self.context.discard_notices();
         self.statements.roll_back(point.statement_version);
         self.roll_back_transaction();
-        self.block.is_exclusive = true;
+        self.restart_count += 1;
+        let has_timeout = self.restart_count <= MAX_TIMED_RESTART_COUNT;
+        self.block.is_exclusive = !has_timeout;
+        self.block.database_lock_timeout =
+            has_timeout.then(|| RESTART_TIMEOUT_STEP * self.restart_count);
         self.block.restore_state(self.output.progress.transaction, &mut self.output.gate);
         Ok(true)
     }

@@ -1,6 +1,7 @@
 //! The state of a session's transaction block, and its savepoints.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_engine::{Isolation, Transaction, TransactionOptions};
 use celldb_postgres_wire::backend::TransactionStatus;
@@ -40,6 +41,8 @@ pub struct TransactionBlock {
     has_statements: bool,
     /// The transaction takes the database lock.
     pub is_exclusive: bool,
+    /// After this wait for the database lock, the transaction runs without it.
+    pub database_lock_timeout: Option<Duration>,
     /// Why the current request may not use the database.
     pub refusal: Option<SqlError>,
     /// Also present in an idle session that has read the catalog for a Parse or Describe.
@@ -57,6 +60,7 @@ impl TransactionBlock {
             is_lost: false,
             has_statements: false,
             is_exclusive: false,
+            database_lock_timeout: None,
             refusal: None,
             transaction: None,
             has_snapshot: false,
@@ -182,6 +186,11 @@ impl TransactionBlock {
         if let Some(error) = &self.refusal {
             return Err(error.clone());
         }
+        if let Some(timeout) = self.database_lock_timeout
+            && !self.has_snapshot
+        {
+            self.is_exclusive = self.get_transaction(gate).try_exclude_writers(timeout)?;
+        }
         if self.get_transaction(gate).get_options().isolation == Isolation::ReadCommitted {
             gate.begin_snapshot();
         }
@@ -234,6 +243,7 @@ impl TransactionBlock {
         self.savepoints = Vec::new();
         self.status = Status::Idle;
         (self.is_lost, self.has_statements, self.is_exclusive) = (false, false, false);
+        self.database_lock_timeout = None;
     }
 
     pub fn create_savepoint(

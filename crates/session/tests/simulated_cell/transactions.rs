@@ -205,6 +205,32 @@ fn overload_refuses_statements_but_keeps_transaction_boundaries() {
 }
 
 #[test]
+fn a_retry_does_not_queue_writers_behind_a_long_transaction() {
+    for statement in ["SELECT 1", "CREATE INDEX ON notes (id)"] {
+        run_scenario(async |cell| {
+            let mut holder = Client::connect(&cell, 0).await;
+            let (mut retrier, mut writer) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            holder.query("CREATE TABLE notes (id int); CREATE TABLE counters (id int PRIMARY KEY, value int);
+                     INSERT INTO counters VALUES (1, 0), (2, 0), (3, 0)").await;
+            let format_update =
+                |id| format!("UPDATE counters SET value = value + 1 WHERE id = {id}");
+            holder.query(&format!("BEGIN; {}; TABLE notes; {statement}", format_update(1))).await;
+            writer.query(&format!("BEGIN; {} RETURNING value", format_update(2))).await;
+            let sql = format!("SELECT value FROM counters WHERE id = 2; {}", format_update(2));
+            retrier.submit(Messages::new().query(&sql));
+            sleep_millis(100).await;
+            let start_time = tokio::time::Instant::now();
+            writer.query("COMMIT").await;
+            assert_eq!(writer.query(&format_update(3)).await, "UPDATE 1; idle", "{statement}");
+            assert_eq!(retrier.receive().await, "<value>; (1); SELECT 1; UPDATE 1; idle");
+            assert!(start_time.elapsed().as_millis() < 200, "{statement}");
+            assert_eq!(holder.query("COMMIT").await, "COMMIT; idle");
+        });
+    }
+}
+
+#[test]
 fn a_conflict_is_retried_unseen_while_the_output_fits_one_reply() {
     run_scenario(async |cell| {
         let (mut first, mut second) =
