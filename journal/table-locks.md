@@ -44,6 +44,12 @@ and one hash, so concurrent DDL would need a merge of its own.
   its row locks. A deadlock remains only if it needs one of those rows.
 - **An overtaken transaction took the database lock too**, and so waited for every idle writer, with
   all new ones behind it. It now stops only commits, and lets go before any wait for another session.
+- **The server-side retry still took the database lock.** The independent check found small writes
+  stalled for 35 to 60 s beside a bulk load of another table: one retry held that lock while it waited
+  for the load's share of the busy table. The first guesses, the prefix and admission, did not explain
+  why the stalls began with a transaction that reads and then writes in one request. A retry now gives
+  the lock up after a short wait, and skips it beside a pinned transaction. Never taking it would let a
+  slow transaction conflict for ever, so the 17th attempt waits.
 - **A long statement was always stale**, because the record of recent commits forgets all after 4,096
   locks. A lock that was held before the snapshot needs no such check.
 

@@ -50,6 +50,7 @@ impl Transaction {
             return Ok(());
         }
         self.check_replayable()?;
+        locks.tables.borrow_mut().step_index = self.history.steps.len();
         let lock_count = locks.get_lock_count();
         loop {
             locks.prepare_to_wait()?;

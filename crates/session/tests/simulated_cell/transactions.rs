@@ -215,7 +215,7 @@ fn a_retry_does_not_queue_writers_behind_a_long_transaction() {
                      INSERT INTO counters VALUES (1, 0), (2, 0), (3, 0)").await;
             let format_update =
                 |id| format!("UPDATE counters SET value = value + 1 WHERE id = {id}");
-            holder.query(&format!("BEGIN; {}; TABLE notes; {statement}", format_update(1))).await;
+            holder.query(&format!("BEGIN; {}; {statement}", format_update(1))).await;
             writer.query(&format!("BEGIN; {} RETURNING value", format_update(2))).await;
             let sql = format!("SELECT value FROM counters WHERE id = 2; {}", format_update(2));
             retrier.submit(Messages::new().query(&sql));
@@ -226,6 +226,25 @@ fn a_retry_does_not_queue_writers_behind_a_long_transaction() {
             assert_eq!(retrier.receive().await, "<value>; (1); SELECT 1; UPDATE 1; idle");
             assert!(start_time.elapsed().as_millis() < 200, "{statement}");
             assert_eq!(holder.query("COMMIT").await, "COMMIT; idle");
+        });
+    }
+}
+
+#[test]
+fn a_definition_does_not_lock_the_table_of_the_previous_statement() {
+    for isolation in ["SERIALIZABLE", "READ COMMITTED"] {
+        run_scenario(async |cell| {
+            let (mut holder, mut writer) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            holder.query("CREATE TABLE notes (id int); CREATE TABLE counters (id int)").await;
+            holder.query(&format!("BEGIN ISOLATION LEVEL {isolation}")).await;
+            holder.query("INSERT INTO counters VALUES (1); CREATE INDEX ON notes (id)").await;
+            assert_eq!(writer.query("INSERT INTO counters VALUES (2)").await, "INSERT 0 1; idle");
+            assert_eq!(holder.query("COMMIT").await, "COMMIT; idle");
+            assert_eq!(
+                writer.query("SELECT sum(id) FROM counters").await,
+                "<sum>; (3); SELECT 1; idle"
+            );
         });
     }
 }
