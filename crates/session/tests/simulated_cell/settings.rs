@@ -65,6 +65,29 @@ fn validates_and_normalizes_values() {
 }
 
 #[test]
+fn validation_calls_a_function_with_the_search_path_of_the_session() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client
+            .query(
+                "CREATE TABLE limits AS SELECT 100 AS amount;
+                 CREATE SCHEMA billing; SET search_path = billing;
+                 CREATE TABLE limits AS SELECT 10 AS amount; CREATE DOMAIN cents AS int;
+                 CREATE TABLE payments (amount cents); INSERT INTO payments VALUES (50);
+                 CREATE FUNCTION get_limit() RETURNS int LANGUAGE sql AS 'TABLE limits'",
+            )
+            .await;
+        client
+            .check_queries(&[
+                ("ALTER TABLE payments ADD CHECK (amount < get_limit())", "ERROR 23514; idle"),
+                ("ALTER DOMAIN cents ADD CHECK (VALUE < get_limit())", "ERROR 23514; idle"),
+                ("ALTER TABLE payments ADD CHECK (amount > get_limit())", "ALTER TABLE; idle"),
+            ])
+            .await;
+    });
+}
+
+#[test]
 fn search_path_without_public_resolves_no_name_to_it() {
     run_scenario(async |cell| {
         Client::connect(&cell, 0)

@@ -263,7 +263,16 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<(CommandTag, Vec<Vec<Value>>)> {
         let plan = crate::compile(statement, &[], &Rc::new(catalog))?;
         let mut rows = Vec::new();
-        Ok((crate::execute(&plan, self.connection, &[], self.host, &mut rows)?, rows))
+        let path = Some(&**self.catalog.get_search_path());
+        let tag = crate::execute::execute_with_search_path(
+            &plan,
+            path,
+            self.connection,
+            &[],
+            self.host,
+            &mut rows,
+        )?;
+        Ok((tag, rows))
     }
 
     /// Returns the error for a missing relation, table, index, sequence, view, type or schema.

@@ -58,9 +58,24 @@ pub fn execute(
     host: &dyn Host,
     sink: &mut dyn RowSink,
 ) -> SqlResult<CommandTag> {
+    execute_with_search_path(plan, None, connection, parameters, host, sink)
+}
+
+/// The functions that `plan` calls look their names up through `search_path`, instead of the path
+/// with which it was compiled.
+pub(crate) fn execute_with_search_path(
+    plan: &Plan,
+    search_path: Option<&[String]>,
+    connection: &SqlConnection,
+    parameters: &[Value],
+    host: &dyn Host,
+    sink: &mut dyn RowSink,
+) -> SqlResult<CommandTag> {
     let restricted_plan = restrict_new_enum_labels(plan, connection)?;
     let plan = restricted_plan.as_deref().unwrap_or(plan);
-    let catalog = plan.get_catalog();
+    let catalog =
+        search_path.and_then(|path| plan.get_catalog().replace_search_path(path)).map(Rc::new);
+    let catalog = catalog.as_ref().unwrap_or(plan.get_catalog());
     let environment = &Environment::new(catalog, host, connection).with_tables(plan.get_tables());
     let executor = Executor { connection, environment };
     let row_count = match plan.get_kind() {
