@@ -58,3 +58,9 @@ The prediction is each session's longest recent transaction. A client that opens
 The original scenario exposed a second fault. With a threshold of 30%, ordinary load made the whole cell count as overloaded, and a saturated node shed nothing. A node with 1.5 times the median load now sheds in spite of that. At the default threshold the rule never applies, because the median is then above 83%.
 
 With both fixes the scenario still failed in 4 of 10 runs, so long transactions had been only part of the cause. All four targets were among the six databases that had a compute node to themselves: 24 databases do not give each of 15 nodes two. Such a node has nothing to shed. Shedding its empty groups would have passed the scenario and helped nobody. The suites now have 30 databases, and count only the handoffs of the saturated node, where any takeover in the cell used to count.
+
+## Busy time is not load
+
+On cold data, compute nodes used 0.46, 0.60, 0.77 and 0.84 of a core for 1,800, 2,800, 5,300 and 7,800 round trips a second, because batches grow with the rate. After a zone loss one saturated node shed nothing until 12 s after the load had ended, which matches the 10 s pause of a cell that counts as overloaded. [9,597 requests failed](page-fetches.md#runs). The squares, 0.21, 0.36, 0.59 and 0.71, are nearly proportional to the rate, so the balancer now compares those.
+
+In the next run a node had shed a group to the zone that then went dark. That handoff had not lasted, which paused all others for 10 s, and a payment took 28 s. The pause no longer applies right after a failover.
