@@ -30,11 +30,13 @@ HANDOFF_DATABASE_COUNT = 30
 OVERLOADING_CLIENT_COUNT = 240
 MEMORY_GROWTH_LIMIT_MIB = 256
 ROWS_PER_MIB = 1024
-PADDING = "repeat(md5(id::text), 30)"
+RANDOM_BYTES = f"'\\x{random.Random(0).randbytes(8 * 944).hex()}'::bytea"
+# 960 bytes that differ from those of the other rows of a page, so that the page does not compress.
+PADDING = f"(decode(md5(id::text), 'hex') || substr({RANDOM_BYTES}, 1 + mod(id, 8) * 944, 944))"
 
 
 def insert_padding(connection: Connection, size_mib: int) -> None:
-    connection.execute("CREATE TABLE IF NOT EXISTS padding (id int, content text)")
+    connection.execute("CREATE TABLE IF NOT EXISTS padding (id int, content bytea)")
     connection.execute(f"""INSERT INTO padding SELECT id, {PADDING}
         FROM generate_series(1, {size_mib * ROWS_PER_MIB}) AS id""")
 
