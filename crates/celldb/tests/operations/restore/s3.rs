@@ -9,7 +9,8 @@ use tokio::time::sleep;
 
 use super::mock_s3::{MockS3, Operation, Verdict};
 use super::{
-    SCHEMA, add_entries, create_source, list_log_nodes, restore, sum_metric, wait_until_archived,
+    SCHEMA, add_entries, create_source, list_log_nodes, read_metric, restore, sum_metric,
+    wait_until_archived,
 };
 use crate::harness::{connect, wait_until};
 
@@ -107,6 +108,14 @@ async fn resumes_base_on_another_process() {
     store.set_rule(|_| Verdict::Deny);
     let client = create_source(&region).await;
     add_entries(&client, 12_000).await;
+    // A writer that is fenced during the election loses the progress of its uploads.
+    store.set_rule(|operation| hold_if(operation.is_match(Method::PUT, "pages/1")));
+    let group_count = f64::from(region.get_config().cells[0].settings.group_count);
+    wait_until("every group has exactly one writer", async || {
+        read_metric(&region, "time_seconds").await.iter().all(|&time| time > 0.0)
+            && sum_metric(&region, "groups").await == group_count
+    })
+    .await;
     // The first two chunks are stored, and the third never is.
     store.set_rule(|operation| hold_if(operation.key.ends_with("/0000002048")));
     let mut operations = Vec::new();
