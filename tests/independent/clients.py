@@ -328,8 +328,9 @@ class Client:
         host, port = self.address.split(":")
         while not stop_event.wait(0.2):
             try:
+                # With the URL's timeout, the client itself would leave a frozen gateway.
                 with psycopg.connect(
-                    self.database.url, host=host, port=port, autocommit=True
+                    self.database.url, host=host, port=port, autocommit=True, tcp_user_timeout=0
                 ) as connection:
                     self.run_session(connection, stop_event)
             except psycopg.OperationalError:
