@@ -12,9 +12,11 @@ creates tables.
 import argparse
 import sys
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from random import Random
 
+from namesakes import generate_namesake_statements
 from nested_queries import generate_nested_statements
 from psycopg import pq
 from psycopg.pq.abc import PGconn, PGresult
@@ -25,6 +27,7 @@ REFUSAL_STATE = "0A000"
 MAX_REFUSAL_RATIO = 0.02
 STATEMENTS_PER_DATA_SET = 500
 NESTED_STATEMENTS_PER_DATA_SET = 100
+NAMESAKE_STATEMENTS_PER_DATA_SET = 150
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 Answer = dict[str, object]
 
@@ -136,6 +139,13 @@ class Comparison:
                 print(f"  in the nested statements of --seed {seed}")
                 return
 
+    def run_independent_statements(self, statements: Iterator[Statement], seed: int) -> None:
+        """Runs statements of which none depends on the outcome of another."""
+        self.compare(Statement("ROLLBACK"))
+        for statement in statements:
+            if not self.compare(statement, may_refuse=True):
+                print(f"  with --seed {seed}")
+
     def compare_tables(self) -> bool:
         return all(self.compare(Statement(f"TABLE {table}")) for table in TABLES)
 
@@ -162,6 +172,9 @@ def main() -> int:
     for seed in range(arguments.seed, arguments.seed + arguments.data_sets):
         comparison.run_data_set(seed)
         comparison.run_nested_statements(seed)
+        comparison.run_independent_statements(
+            generate_namesake_statements(seed, NAMESAKE_STATEMENTS_PER_DATA_SET), seed
+        )
     counts = comparison.counts
     print(f"same={counts['same']} refused={counts['refused']} different={counts['different']}")
     return int(counts["different"] > 0 or counts["refused"] > MAX_REFUSAL_RATIO * counts["same"])

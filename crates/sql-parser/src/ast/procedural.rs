@@ -20,6 +20,8 @@ pub enum NamePriority {
     Ambiguous,
     Column,
     Variable,
+    /// The language `sql`: like `Column`, and the name of the function hides a row parameter as a qualifier.
+    SqlFunction,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -62,6 +62,7 @@ impl<'a> Binder<'a> {
     ) -> SqlResult<()> {
         if let Some(alias) = alias {
             range.name.clone_from(&alias.name);
+            range.qualifier = None;
         }
         let column_aliases = alias.map_or(&[][..], |alias| &alias.column_names);
         let (catalog, relation_id) = (self.catalog, range.relation_id);

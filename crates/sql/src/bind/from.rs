@@ -9,7 +9,9 @@ use super::call::{check_plain_call, create_internal_call, create_undefined_error
 use super::expression::check_no_set_call;
 use super::limits::check_list_length;
 use super::rewrite::create_function_item;
-use super::scope::{NamedColumn, Namespace, Range, RangeKind, check_distinct_names, find_column};
+use super::scope::{
+    NamedColumn, Namespace, Qualifier, Range, RangeKind, check_distinct_names, find_column,
+};
 use super::{Binder, Clause, Locate, NameUse};
 use crate::ResultColumn;
 use crate::catalog::{
@@ -42,6 +44,7 @@ pub(super) fn create_range(
         relation_id: None,
         row_type_oid: None,
         is_nullable: false,
+        qualifier: None,
     }
 }
 
@@ -139,7 +142,7 @@ impl Binder<'_> {
                 let id = self.allocate_source_id();
                 self.record_table_scan(table);
                 self.queried_table_ids.insert(table.id);
-                (FromItem::Table { id, table_id: table.id }, Range::from_table(table, "", id))
+                (FromItem::Table { id, table_id: table.id }, Range::from_table(table, None, id))
             }
             Relation::View(view) => self.bind_view(view)?,
             Relation::Sequence(sequence) => {
@@ -150,7 +153,15 @@ impl Binder<'_> {
                 return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
             }
         };
-        Ok((item, Range { name: name.name.clone(), relation_id: Some(relation.get_id()), ..range }))
+        Ok((
+            item,
+            Range {
+                name: name.name.clone(),
+                relation_id: Some(relation.get_id()),
+                qualifier: Some(Qualifier::Schema(relation.get_id())),
+                ..range
+            },
+        ))
     }
 
     pub(super) fn record_table_scan(&mut self, table: &Table) {
@@ -183,7 +194,10 @@ impl Binder<'_> {
         let id = self.allocate_source_id();
         (
             FromItem::Computed { id, callee },
-            create_range(name, id, RangeKind::Computed(oid), &columns),
+            Range {
+                qualifier: Some(Qualifier::Schema(oid)),
+                ..create_range(name, id, RangeKind::Computed(oid), &columns)
+            },
         )
     }
 

@@ -169,7 +169,7 @@ impl Binder<'_> {
         assignments: &[ast::Assignment],
         filter: Option<&ast::Expr>,
     ) -> SqlResult<ConflictUpdate> {
-        self.add_namespace(Range::from_table(table, "excluded", SourceId::EXCLUDED).into())?;
+        self.add_namespace(Range::from_table(table, Some("excluded"), SourceId::EXCLUDED).into())?;
         let assignments = self.bind_assignments(table, assignments)?;
         let filter = self.bind_filter(filter, Clause::Where)?;
         self.get_scope_mut().namespaces.pop();

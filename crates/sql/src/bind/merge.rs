@@ -62,11 +62,8 @@ impl Binder<'_> {
         self.record_table_scan(table);
         let (source, source_names) = self.bind_from_item(&merge.source)?;
         let (target_id, stored_id) = (self.allocate_source_id(), self.allocate_source_id());
-        let mut target_names = Namespace::from(Range::from_table(
-            table,
-            merge.alias.as_deref().unwrap_or(&table.name),
-            target_id,
-        ));
+        let mut target_names =
+            Namespace::from(Range::from_table(table, merge.alias.as_deref(), target_id));
         target_names.mark_nullable();
         check_distinct_names(source_names.ranges.iter(), &target_names, self.catalog)?;
         let rowid = target_names.ranges[0].get_rowid();

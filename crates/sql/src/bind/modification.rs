@@ -39,9 +39,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn add_target(&mut self, table: &Table, alias: Option<&str>) -> SqlResult<()> {
-        self.add_namespace(
-            Range::from_table(table, alias.unwrap_or(&table.name), SourceId::TARGET).into(),
-        )
+        self.add_namespace(Range::from_table(table, alias, SourceId::TARGET).into())
     }
 
     fn bind_update(&mut self, update: &ast::Update) -> SqlResult<Modification> {

@@ -1,13 +1,19 @@
 //! The names that an expression can see, and their resolution.
 
+use std::rc::Rc;
+
 use celldb_sql_parser::ast::procedural::NamePriority;
 use celldb_sql_parser::ast::{self, Position, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::call::create_record;
+use super::variable::Referent;
 use super::{Binder, NameUse, row_identifier};
 use crate::catalog::{Catalog, ColumnId, Oid, Table, get_row_type_oid};
+use crate::system_catalog;
 use crate::tree::{Expr, ExprKind, Field, SourceId};
+
+const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
 
 /// The part of a statement that an expression is in, which decides what it may contain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +104,17 @@ pub(super) struct Range {
     pub row_type_oid: Option<Oid>,
     /// The range is on the nullable side of an outer join.
     pub is_nullable: bool,
+    /// `None` if no name can precede the name of the range.
+    pub qualifier: Option<Qualifier>,
+}
+
+/// What `qualifier` stands for in `qualifier.range.column`.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Qualifier {
+    /// The schema of this relation, which the statement names without an alias.
+    Schema(Oid),
+    /// The function or the block that declares a row variable.
+    Label(Rc<str>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,6 +130,8 @@ pub(super) enum RangeKind {
     Derived,
     /// A row variable of a function, with the parameter that says whether it is null.
     Variable(usize),
+    /// The scalar variables of a function or of a block with a label.
+    Label,
 }
 
 #[derive(Clone)]
@@ -124,13 +143,13 @@ pub(super) struct NamedColumn {
 }
 
 impl Range {
-    pub fn from_table(table: &Table, name: &str, source: SourceId) -> Self {
+    pub fn from_table(table: &Table, alias: Option<&str>, source: SourceId) -> Self {
         let columns = table.columns.iter().enumerate().map(|(index, column)| NamedColumn {
             name: column.name.clone(),
             expr: Expr::from_table_column(source, table, index),
             origin: Some((table.id, column.id)),
         });
-        let (name, kind) = (name.to_owned(), RangeKind::Table(table.id));
+        let (name, kind) = (alias.unwrap_or(&table.name).to_owned(), RangeKind::Table(table.id));
         Self {
             name,
             source,
@@ -140,6 +159,7 @@ impl Range {
             relation_id: Some(table.id),
             row_type_oid: Some(get_row_type_oid(table.id)),
             is_nullable: false,
+            qualifier: alias.is_none().then_some(Qualifier::Schema(table.id)),
         }
     }
 
@@ -266,27 +286,97 @@ impl Binder<'_> {
         Ok(())
     }
 
-    pub(super) fn find_range(&self, name: &QualifiedName) -> Option<&Range> {
-        let is_in_schema = |range: &Range| match (name.schema.as_deref(), range.relation_id) {
-            (None, _) => true,
-            (Some(_), Some(id)) => self.catalog.find_search_index(id, name).is_some(),
-            (Some(schema), None) => self.catalog.has_schema(schema),
+    /// Returns the levels that belong to the statement, innermost first.
+    pub(super) fn list_query_scopes(&self) -> impl Iterator<Item = &Scope> {
+        self.scopes.iter().rev().filter(|scope| scope.variable_priority.is_none())
+    }
+
+    /// Returns the innermost range of the statement that `name` refers to.
+    fn find_query_range(&self, name: &QualifiedName) -> Option<&Range> {
+        let list_namesakes = || {
+            self.list_query_scopes()
+                .flat_map(Scope::get_ranges)
+                .filter(|range| range.name == name.name)
         };
-        let mut ranges = self.scopes.iter().rev().flat_map(Scope::get_ranges);
-        ranges.find(|range| range.name == name.name && is_in_schema(range))
+        let is_in_schema = |id| match system_catalog::find_relation_by_oid(id) {
+            Some(_) => {
+                matches!(system_catalog::find_relation(name), Ok(Some(found)) if found.oid == id)
+            }
+            None => self.catalog.find_search_index(id, name).is_some(),
+        };
+        let found = list_namesakes().find(|range| {
+            name.schema.is_none()
+                || matches!(range.qualifier, Some(Qualifier::Schema(id)) if is_in_schema(id))
+        });
+        // A stored view may qualify an alias, which earlier versions accepted.
+        found.or_else(|| list_namesakes().next().filter(|_| !self.bindings.ranges.is_empty()))
+    }
+
+    /// Returns the range that `name.*` refers to, or `None` if there is none or it is ambiguous.
+    pub(super) fn find_range(&self, name: &QualifiedName) -> Option<&Range> {
+        self.resolve_range(name).ok()
     }
 
     fn resolve_range(&self, name: &QualifiedName) -> SqlResult<&Range> {
-        self.find_range(name).ok_or_else(|| {
-            sql_error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{}\"", name.name)
-        })
+        self.resolve_conflict(
+            format_args!("{name}.*"),
+            self.find_query_range(name),
+            self.find_row_variable(name),
+        )?
+        .ok_or_else(|| create_missing_range_error(name))
     }
 
-    /// Returns the column that an unqualified name refers to, in the innermost level that has one.
-    pub(super) fn find_visible_column(&self, name: &str) -> SqlResult<Option<&NamedColumn>> {
+    /// Returns what an unqualified name refers to. Within the statement, a column of any level
+    /// hides a whole row.
+    fn resolve_name(&self, name: &str) -> SqlResult<Option<Referent<'_>>> {
         let find_in_scope = |scope| find_column(Scope::get_columns(scope), name).transpose();
-        let column = self.scopes.iter().rev().find_map(find_in_scope).transpose()?;
-        column.map(|column| self.resolve_variable_conflict(name, column)).transpose()
+        let in_query = match self.list_query_scopes().find_map(find_in_scope) {
+            Some(Err(_))
+                if self.get_variable_priority() == Some(NamePriority::Variable)
+                    && self.find_variable(name).is_some() =>
+            {
+                None
+            }
+            Some(column) => Some(Referent::Column(column?)),
+            None => self.find_query_range(&QualifiedName::new(name)).map(Referent::Row),
+        };
+        self.resolve_conflict(name, in_query, self.find_variable(name))
+    }
+
+    /// Returns what `table.name` refers to, or `None` if the range `table` has no such column.
+    fn resolve_qualified_name(
+        &self,
+        table: &QualifiedName,
+        name: &str,
+    ) -> SqlResult<Option<Referent<'_>>> {
+        let range = self.find_query_range(table);
+        let column =
+            range.map(|range| find_column(range.columns.iter(), name)).transpose()?.flatten();
+        let is_system_column = range.is_some() && SYSTEM_COLUMNS.contains(&name);
+        if matches!(
+            self.get_variable_priority(),
+            Some(NamePriority::Column | NamePriority::SqlFunction)
+        ) && (column.is_some() || is_system_column)
+        {
+            return Ok(column.map(Referent::Column));
+        }
+        let variable = self.find_qualified_variable(table, name)?;
+        if range.is_none() && variable.is_none() {
+            return Err(create_missing_range_error(table));
+        }
+        self.resolve_conflict(
+            format_args!("{table}.{name}"),
+            column.map(Referent::Column),
+            variable,
+        )
+    }
+
+    /// Returns the column or the scalar variable that an unqualified name refers to.
+    pub(super) fn find_visible_column(&self, name: &str) -> SqlResult<Option<&NamedColumn>> {
+        Ok(match self.resolve_name(name)? {
+            Some(Referent::Column(column)) => Some(column),
+            Some(Referent::Row(_)) | None => None,
+        })
     }
 
     /// Binds a column reference that is written at `position`.
@@ -315,27 +405,30 @@ impl Binder<'_> {
         table: Option<&QualifiedName>,
         name: &str,
     ) -> SqlResult<NamedColumn> {
-        let column = match table {
-            Some(table) => find_column(self.resolve_range(table)?.columns.iter(), name)?,
-            None => self.find_visible_column(name)?,
+        let referent = match table {
+            Some(table) => self.resolve_qualified_name(table, name)?,
+            None => self.resolve_name(name)?,
         };
-        if let Some(column) = column.cloned() {
-            self.findings.usage.table_columns.extend(column.origin);
-            return Ok(column);
-        }
-        let range_name = QualifiedName::new(name);
-        match table {
-            None if self.find_range(&range_name).is_some() => {
-                let expr = self.bind_whole_row(&range_name)?;
-                Ok(NamedColumn { name: range_name.name, expr, origin: None })
+        match referent {
+            Some(Referent::Column(column)) => {
+                let column = column.clone();
+                self.findings.usage.table_columns.extend(column.origin);
+                return Ok(column);
             }
+            Some(Referent::Row(range)) => {
+                let expr = self.create_whole_row(range.clone())?;
+                return Ok(NamedColumn { name: name.to_owned(), expr, origin: None });
+            }
+            None => {}
+        }
+        match table {
             _ if name == row_identifier::COLUMN_NAME => self.bind_row_identifier(table),
             _ if name == "tableoid"
                 && let Some(oid) = self.find_table_oid(table) =>
             {
                 Ok(NamedColumn { name: name.to_owned(), expr: oid, origin: None })
             }
-            _ if ["xmin", "xmax", "cmin", "cmax", "tableoid"].contains(&name) => {
+            _ if SYSTEM_COLUMNS.contains(&name) => {
                 Err(SqlError::unsupported(format!("the system column {name}")))
             }
             None => Err(sql_error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")),
@@ -347,14 +440,21 @@ impl Binder<'_> {
 
     /// Returns the range `name` with all columns of its whole row, which depends on none of them.
     pub(super) fn use_whole_range(&mut self, name: &QualifiedName) -> SqlResult<Range> {
-        let mut range = self.resolve_range(name)?.clone();
+        self.expose_row_fields(self.resolve_range(name)?.clone())
+    }
+
+    fn expose_row_fields(&mut self, mut range: Range) -> SqlResult<Range> {
         range.columns = range.row_fields.take().unwrap_or(range.columns);
         self.count_nodes(range.columns.len())?;
         Ok(range)
     }
 
     pub(super) fn bind_whole_row(&mut self, name: &QualifiedName) -> SqlResult<Expr> {
-        let range = self.use_whole_range(name)?;
+        self.create_whole_row(self.resolve_range(name)?.clone())
+    }
+
+    fn create_whole_row(&mut self, range: Range) -> SqlResult<Expr> {
+        let range = self.expose_row_fields(range)?;
         range.columns.iter().try_for_each(|column| {
             row_identifier::check_not_row_identifier(column.expr.data_type)
         })?;
@@ -372,7 +472,10 @@ impl Binder<'_> {
                     Expr::from_condition(ExprKind::IsNull(Box::new(range.get_rowid())));
                 Ok(record.replace_with_null_if(is_missing))
             }
-            RangeKind::Subquery | RangeKind::Computed(_) | RangeKind::Derived => {
+            RangeKind::Subquery
+            | RangeKind::Computed(_)
+            | RangeKind::Derived
+            | RangeKind::Label => {
                 self.marked_sources.push(range.source);
                 let marker = Expr::from_column(
                     range.source,
@@ -424,6 +527,10 @@ impl Binder<'_> {
         });
         Ok(columns)
     }
+}
+
+fn create_missing_range_error(name: &QualifiedName) -> SqlError {
+    sql_error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{}\"", name.name)
 }
 
 /// Checks that no range of `namespace` has the name of one of `ranges`.

@@ -19,9 +19,7 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         self.enter_scope(clause, |binder| {
             if let Some(table) = table {
-                binder.add_namespace(
-                    Range::from_table(table, &table.name, SourceId::TARGET).into(),
-                )?;
+                binder.add_namespace(Range::from_table(table, None, SourceId::TARGET).into())?;
             }
             match clause {
                 Clause::Check => binder.bind_condition(expr, "CHECK"),
@@ -44,7 +42,7 @@ impl Binder<'_> {
         let sources = [SourceId::TARGET, SourceId::EXCLUDED];
         let bound = self.enter_scope(Clause::Check, |binder| {
             for ((name, _), source) in rows.into_iter().zip(sources) {
-                binder.add_namespace(Range::from_table(table, name, source).into())?;
+                binder.add_namespace(Range::from_table(table, Some(name), source).into())?;
             }
             binder.bind_condition(condition, "WHEN")
         })?;

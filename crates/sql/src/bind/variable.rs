@@ -2,14 +2,15 @@
 //! statement's parameters.
 
 use std::collections::HashSet;
+use std::fmt::Display;
 use std::rc::Rc;
 
-use celldb_sql_parser::ast;
 use celldb_sql_parser::ast::procedural::NamePriority;
+use celldb_sql_parser::ast::{self, QualifiedName};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::from::create_range;
-use super::scope::{NamedColumn, Namespace, Range, RangeKind, Scope, find_column};
+use super::scope::{NamedColumn, Namespace, Qualifier, Range, RangeKind, Scope, find_column};
 use super::{Binder, Clause};
 use crate::ResultColumn;
 use crate::catalog::{Catalog, Oid, TypeDescriptor, get_row_type_oid};
@@ -51,6 +52,13 @@ impl Shape {
     }
 }
 
+/// What a column reference stands for.
+#[derive(Clone, Copy)]
+pub(super) enum Referent<'s> {
+    Column(&'s NamedColumn),
+    Row(&'s Range),
+}
+
 fn create_column(name: &str, index: usize, descriptor: TypeDescriptor) -> NamedColumn {
     NamedColumn {
         name: name.to_owned(),
@@ -79,13 +87,13 @@ impl Binder<'_> {
                     self.parameters.set_nominal_oid(*first_index, descriptor.nominal_oid);
                     let column = create_column(name, *first_index, descriptor);
                     if let Some(qualifier) = qualifier {
-                        self.find_or_add_range(&mut namespace, qualifier, RangeKind::Derived)
+                        self.find_or_add_range(&mut namespace, qualifier, RangeKind::Label)
                             .columns
                             .push(column.clone());
                     }
                     namespace.columns.extend(is_visible.then_some(column));
                 }
-                Shape::Row { ref columns, relation_id } if is_visible => {
+                Shape::Row { ref columns, relation_id } => {
                     let fields = (first_index + 1..)
                         .zip(columns.iter())
                         .map(|(index, field)| create_column(&field.name, index, field.get_type()));
@@ -96,9 +104,9 @@ impl Binder<'_> {
                     );
                     range.columns = fields.collect();
                     range.relation_id = relation_id;
+                    range.qualifier = qualifier.clone().map(Qualifier::Label);
                     range.row_type_oid = relation_id.map(get_row_type_oid);
                 }
-                Shape::Row { .. } => {}
             }
         }
         self.enter_scope(Clause::Values, |binder| {
@@ -125,25 +133,96 @@ impl Binder<'_> {
         &mut namespace.ranges[index]
     }
 
-    /// Returns what `name` refers to, given that `column` is its innermost meaning.
-    pub(super) fn resolve_variable_conflict<'s>(
+    /// Returns `None` outside a function.
+    pub(super) fn get_variable_priority(&self) -> Option<NamePriority> {
+        self.scopes.first()?.variable_priority
+    }
+
+    fn find_variable_scope(&self) -> Option<&Scope> {
+        self.scopes.first().filter(|scope| scope.variable_priority.is_some())
+    }
+
+    /// Returns the row variables and the labels, innermost first.
+    fn list_variable_ranges(&self) -> impl Iterator<Item = &Range> {
+        self.find_variable_scope().into_iter().flat_map(Scope::get_ranges)
+    }
+
+    /// Finds `row` or `label.row`.
+    pub(super) fn find_row_variable(&self, name: &QualifiedName) -> Option<&Range> {
+        let label = name.schema.as_deref().map(|label| Qualifier::Label(label.into()));
+        let list_rows =
+            || self.list_variable_ranges().filter(|range| range.kind != RangeKind::Label);
+        let Some(label) = label else { return list_rows().find(|row| row.name == name.name) };
+        let (index, found) = list_rows()
+            .enumerate()
+            .find(|(_, row)| row.name == name.name && row.qualifier.as_ref() == Some(&label))?;
+        // A row variable hides the label of its own block and of those around it.
+        let is_hidden = self.get_variable_priority() != Some(NamePriority::SqlFunction)
+            && list_rows().enumerate().any(|(other_index, other)| {
+                Some(&other.name) == name.schema.as_ref()
+                    && (other_index < index || other.qualifier == found.qualifier)
+            });
+        (!is_hidden).then_some(found)
+    }
+
+    pub(super) fn find_variable(&self, name: &str) -> Option<Referent<'_>> {
+        let scalar = self.find_variable_scope()?.get_columns().find(|column| column.name == name);
+        scalar
+            .map(Referent::Column)
+            .or_else(|| self.find_row_variable(&QualifiedName::new(name)).map(Referent::Row))
+    }
+
+    /// Finds `row.field`, `label.row.field` or `label.variable`. Fails if the row lacks the field.
+    pub(super) fn find_qualified_variable<'s>(
         &'s self,
+        prefix: &QualifiedName,
         name: &str,
-        column: &'s NamedColumn,
-    ) -> SqlResult<&'s NamedColumn> {
-        let Some(scope @ Scope { variable_priority: Some(priority), .. }) = self.scopes.first()
-        else {
-            return Ok(column);
+    ) -> SqlResult<Option<Referent<'s>>> {
+        let label = Qualifier::Label(prefix.name.as_str().into());
+        let find_in_label = |range: &'s Range| match range {
+            _ if prefix.schema.is_some() => None,
+            Range { kind: RangeKind::Label, name: label_name, columns, .. }
+                if *label_name == prefix.name =>
+            {
+                columns.iter().find(|column| column.name == name).map(Referent::Column)
+            }
+            _ => (range.name == name && range.qualifier.as_ref() == Some(&label))
+                .then_some(Referent::Row(range)),
         };
-        match (find_column(scope.get_columns(), name)?, priority) {
-            (Some(variable), NamePriority::Variable) => Ok(variable),
-            (Some(variable), NamePriority::Ambiguous) if !std::ptr::eq(variable, column) => {
+        let Some(row) = self.find_row_variable(prefix) else {
+            return Ok(self.list_variable_ranges().find_map(find_in_label));
+        };
+        let field = find_column(row.columns.iter(), name)?.map(Referent::Column);
+        if self.get_variable_priority() == Some(NamePriority::SqlFunction) {
+            return Ok(self.list_variable_ranges().find_map(find_in_label).or(field));
+        }
+        // Only the label of an inner block hides the row.
+        let inner_ranges =
+            self.list_variable_ranges().take_while(|range| range.source != row.source);
+        let in_label =
+            inner_ranges.filter(|_| row.qualifier.as_ref() != Some(&label)).find_map(find_in_label);
+        let referent = in_label.or(field).ok_or_else(|| {
+            sql_error!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", row.name)
+        })?;
+        Ok(Some(referent))
+    }
+
+    /// Chooses between the meanings that `name` has in the statement and among the variables.
+    pub(super) fn resolve_conflict<T>(
+        &self,
+        name: impl Display,
+        in_query: Option<T>,
+        variable: Option<T>,
+    ) -> SqlResult<Option<T>> {
+        match self.get_variable_priority() {
+            Some(NamePriority::Variable) => Ok(variable.or(in_query)),
+            Some(NamePriority::Ambiguous) if in_query.is_some() && variable.is_some() => {
                 let error =
                     sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous");
                 Err(error
                     .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
             }
-            _ => Ok(column),
+            _ => Ok(in_query.or(variable)),
         }
     }
 }

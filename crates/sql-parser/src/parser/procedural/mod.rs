@@ -36,7 +36,7 @@ impl Parser<'_> {
         let instructions = statements.into_iter().map(Instruction::Perform).chain(result).collect();
         Ok(Body {
             block: Block { instructions, ..Block::default() },
-            name_priority: NamePriority::Column,
+            name_priority: NamePriority::SqlFunction,
             assigned_fields: None,
         })
     }
