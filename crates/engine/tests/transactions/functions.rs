@@ -203,3 +203,54 @@ fn never_repeats_a_transaction_id_after_takeover() {
         assert_eq!(fixture.take_over().run("SELECT txid_current() > 4"), "t");
     });
 }
+
+#[test]
+fn stable_function_sees_commit_of_lock_holder_that_its_caller_waited_for() {
+    for lock in ["pg_advisory_xact_lock(1)", "FROM accounts WHERE id = 1 FOR UPDATE"] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE ledger (amount int); INSERT INTO ledger VALUES (100);
+                 CREATE FUNCTION sum_ledger() RETURNS bigint LANGUAGE sql STABLE
+                     AS 'SELECT sum(amount) FROM ledger';
+                 CREATE FUNCTION get_balance() RETURNS bigint LANGUAGE sql STABLE
+                     AS 'SELECT sum_ledger()'",
+            );
+            let body = format!(
+                "PERFORM {lock};
+                 IF get_balance() < 100 THEN RETURN false; END IF;
+                 INSERT INTO ledger VALUES (-100);
+                 RETURN true;"
+            );
+            create_function(&fixture, "withdraw() RETURNS boolean", &body);
+            let [first, second] = fixture.begin(BEGIN_READ_COMMITTED);
+            assert_eq!(first.run("SELECT withdraw()"), "t");
+            let second_withdrawal = second.start_blocked("SELECT withdraw()");
+            first.run_all("COMMIT");
+            assert_eq!(second_withdrawal.finish(), "f", "{lock}");
+            second.run_all("COMMIT");
+            assert_eq!(fixture.run("SELECT get_balance()"), "0");
+        });
+    }
+}
+
+#[test]
+fn handler_catches_no_violation_that_lock_holder_has_removed() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE orders (account_id int REFERENCES accounts)");
+        create_function(
+            &fixture,
+            "add_order() RETURNS boolean",
+            "PERFORM pg_advisory_xact_lock(1);
+             BEGIN
+                 INSERT INTO orders VALUES (4);
+                 RETURN true;
+             EXCEPTION WHEN foreign_key_violation THEN RETURN false;
+             END;",
+        );
+        let [holder, waiter] = fixture.begin(BEGIN_READ_COMMITTED);
+        holder.run_all("SELECT pg_advisory_xact_lock(1); INSERT INTO accounts VALUES (4, 0)");
+        let order = waiter.start_blocked("SELECT add_order()");
+        holder.run_all("COMMIT");
+        assert_eq!(order.finish(), "t");
+    });
+}

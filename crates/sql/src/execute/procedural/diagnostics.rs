@@ -47,6 +47,10 @@ impl Interpreter<'_> {
         undo_log
             .roll_back(mark, &self.create_environment())
             .map_err(|failure| failure.with_detail(error.to_string()))?;
+        // No lock protects the absence of a parent row, or the presence of a child row.
+        if error.state == SqlState::FOREIGN_KEY_VIOLATION {
+            self.caller.host.refresh_snapshot()?;
+        }
         let outer_error = self.caught_error.replace(error.clone());
         let result = self.run_in_scope(|interpreter| {
             interpreter.frame.declare_value("sqlstate", Type::Text, error.state.as_str().into());

@@ -59,6 +59,9 @@ pub(crate) struct ProceduralState {
     cursor_count: Cell<u64>,
     /// The value of `pg_trigger_depth`.
     trigger_depth: Cell<u32>,
+    /// A running call is volatile, so each statement below it needs the snapshot that PostgreSQL
+    /// would have taken for that call's current statement.
+    has_volatile_call: Cell<bool>,
     /// The innermost running function that has `SET search_path`.
     search_path_owner_id: Cell<Option<Oid>>,
     /// Deferred triggers are running for a commit, which has already fixed its writes.
@@ -174,19 +177,29 @@ impl<'a> Interpreter<'a> {
         }
     }
 
+    /// Applies the attributes of `function`. `table_id` is that of a trigger's table, or 0.
+    fn from_attributes(caller: &'a Environment<'a>, function: &Function, table_id: Oid) -> Self {
+        let search_path = function
+            .format_search_path()
+            .map(|setting| SearchPath::from_setting(&setting, caller.host));
+        Self {
+            new_catalog: search_path
+                .and_then(|path| caller.catalog.replace_search_path(&path.0))
+                .map(Rc::new),
+            is_volatile: function.volatility == Volatility::Volatile,
+            bindings: function.body.bindings.clone(),
+            returns_set: function.returns_set,
+            is_sql: function.body.language == Language::Sql,
+            ..Self::new(caller, &function.body.tree, Some((function.id, table_id)))
+        }
+    }
+
     fn for_function(
         caller: &'a Environment<'a>,
         function: &Function,
         arguments: &[Value],
     ) -> SqlResult<Self> {
-        let search_path = function
-            .format_search_path()
-            .map(|setting| SearchPath::from_setting(&setting, caller.host));
         let mut interpreter = Self {
-            new_catalog: search_path
-                .and_then(|path| caller.catalog.replace_search_path(&path.0))
-                .map(Rc::new),
-            is_volatile: function.volatility == Volatility::Volatile,
             result_kind: match function.result {
                 FunctionResult::Value(ValueType::Scalar(Type::Void)) => ResultKind::Nothing,
                 FunctionResult::Value(
@@ -198,10 +211,7 @@ impl<'a> Interpreter<'a> {
                 FunctionResult::Outputs => ResultKind::Outputs,
             },
             result_columns: function.get_columns(caller.catalog).into(),
-            bindings: function.body.bindings.clone(),
-            returns_set: function.returns_set,
-            is_sql: function.body.language == Language::Sql,
-            ..Self::new(caller, &function.body.tree, Some((function.id, 0)))
+            ..Self::from_attributes(caller, function, 0)
         };
         interpreter.declare_parameters(function, arguments)?;
         Ok(interpreter)
@@ -245,6 +255,10 @@ impl<'a> Interpreter<'a> {
         &self.caller.connection.procedural
     }
 
+    fn needs_new_snapshots(&self) -> bool {
+        self.is_volatile || self.get_state().has_volatile_call.get()
+    }
+
     fn run_function(self, function: &Function) -> SqlResult<Vec<Vec<Value>>> {
         let owner_id = &self.get_state().search_path_owner_id;
         let own_id = function.search_path.as_ref().map(|_| function.id);
@@ -259,7 +273,11 @@ impl<'a> Interpreter<'a> {
         if !self.is_sql {
             self.frame.declare_found();
         }
-        let flow = self.run_block(&body.block)?;
+        let has_volatile_call = &self.get_state().has_volatile_call;
+        let has_volatile_caller = has_volatile_call.replace(self.needs_new_snapshots());
+        let flow = self.run_block(&body.block);
+        has_volatile_call.set(has_volatile_caller);
+        let flow = flow?;
         if !self.is_sql && !self.returns_set {
             match (self.result_kind, flow) {
                 (ResultKind::Outputs, _) => self.add_result(None)?,

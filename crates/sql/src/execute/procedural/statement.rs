@@ -269,7 +269,7 @@ impl Interpreter<'_> {
         if program.writes_rows() && state.is_committing.get() {
             return Err(SqlError::unsupported("writing rows in a deferred trigger"));
         }
-        if self.is_volatile
+        if self.needs_new_snapshots()
             && !(tables.scanned.is_empty() && tables.scanned_by_arguments.is_empty())
         {
             self.caller.host.refresh_snapshot()?;

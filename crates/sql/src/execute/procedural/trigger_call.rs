@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::TriggerOperation;
-use celldb_sql_types::{SqlResult, Type, Value, Volatility};
+use celldb_sql_types::{SqlResult, Type, Value};
 
 use super::{Access, Interpreter, ResultKind};
 use crate::ResultColumn;
@@ -65,10 +65,9 @@ pub(in crate::execute) fn fire_trigger(
         (catalog.get_function(trigger.function_id)?, catalog.get_table(trigger.table_id)?);
     let columns: Rc<[_]> = catalog.get_row_columns(table.id).into();
     let mut interpreter = Interpreter {
-        is_volatile: function.volatility == Volatility::Volatile,
         result_kind: ResultKind::Row,
         result_columns: Rc::clone(&columns),
-        ..Interpreter::new(environment, &function.body.tree, Some((function.id, table.id)))
+        ..Interpreter::from_attributes(environment, function, table.id)
     };
     if trigger.is_before && table.columns.iter().any(Column::is_generated) {
         // Generated columns are computed after the `BEFORE` triggers, so `NEW` has nulls in them.
