@@ -7,19 +7,23 @@ use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type,
 use super::SchemaEditor;
 use super::naming::{check_column_name, create_missing_column_error};
 use crate::bind::check_not_row_identifier;
-use crate::catalog::{Column, ColumnDefault, ColumnId, Oid, SequenceOwner, StoredExpr, Table};
+use crate::catalog::{
+    Column, ColumnDefault, ColumnId, Oid, SequenceOwner, StoredExpr, Table, TypeDescriptor,
+};
 use crate::schema_support::bind_table_expression;
 
 /// PostgreSQL's limit, which also counts dropped columns.
 const MAX_COLUMN_COUNT: ColumnId = 1600;
 
 impl SchemaEditor<'_> {
-    pub(super) fn resolve_column_type(&self, type_name: &TypeName) -> SqlResult<(Type, i32)> {
-        match find_serial_type(type_name) {
+    pub(super) fn describe_column_type(&self, type_name: &TypeName) -> SqlResult<TypeDescriptor> {
+        let (data_type, type_modifier) = match find_serial_type(type_name) {
             Some(_) if type_name.is_array => Err(SqlError::unsupported("an array of serial")),
             Some(data_type) => Ok((data_type, NO_TYPMOD)),
             None => self.catalog.resolve_base_type(type_name),
-        }
+        }?;
+        let nominal_oid = self.catalog.find_domain(type_name).map(|domain| domain.id);
+        Ok(TypeDescriptor { data_type, type_modifier, nominal_oid })
     }
 
     pub(super) fn update_column(
@@ -38,11 +42,6 @@ impl SchemaEditor<'_> {
         column_id: ColumnId,
         definition: &ColumnDefinition,
     ) -> SqlResult<bool> {
-        if let Some(domain_id) =
-            self.catalog.find_domain(&definition.type_name).map(|domain| domain.id)
-        {
-            self.update_column(table_id, column_id, |column| column.domain_id = Some(domain_id))?;
-        }
         let is_serial = find_serial_type(&definition.type_name).is_some();
         let has_sequence =
             is_serial || matches!(definition.default, Some(ast::ColumnDefault::Identity(_)));
@@ -96,10 +95,9 @@ impl SchemaEditor<'_> {
         if let Err(error) = check_column_name(self.get_table(table_id)?, &definition.name) {
             return self.skip_or_fail(if_not_exists, error).map(|()| false);
         }
-        let (data_type, type_modifier) = self.resolve_column_type(&definition.type_name)?;
-        self.catalog.update_table(table_id, |table| {
-            append_column(table, &definition.name, data_type, type_modifier)
-        })?;
+        let column_type = self.describe_column_type(&definition.type_name)?;
+        self.catalog
+            .update_table(table_id, |table| append_column(table, &definition.name, column_type))?;
         let column_id = self.get_table(table_id)?.last_column_id;
         let is_not_null = self.define_column(table_id, column_id, definition)?;
         let table = self.get_table(table_id)?;
@@ -214,8 +212,7 @@ impl SchemaEditor<'_> {
 pub(super) fn append_column(
     table: &mut Table,
     name: &str,
-    data_type: Type,
-    type_modifier: i32,
+    TypeDescriptor { data_type, type_modifier, nominal_oid }: TypeDescriptor,
 ) -> SqlResult<()> {
     check_column_name(table, name)?;
     check_column_type(name, data_type)?;
@@ -226,7 +223,8 @@ pub(super) fn append_column(
         ));
     }
     table.last_column_id += 1;
-    table.columns.push(Column::new(table.last_column_id, name, data_type, type_modifier));
+    let column = Column::new(table.last_column_id, name, data_type, type_modifier);
+    table.columns.push(Column { domain_id: nominal_oid, ..column });
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use celldb_sql_types::{SqlError, SqlResult};
 
 use super::SchemaEditor;
 use super::column::append_column;
-use crate::catalog::{Composite, Object, Table};
+use crate::catalog::{Composite, Object, Table, TypeDescriptor};
 use crate::routine::internal::is_object_name;
 
 impl SchemaEditor<'_> {
@@ -23,7 +23,8 @@ impl SchemaEditor<'_> {
             if is_object_name(data_type) {
                 return Err(SqlError::unsupported(format!("a field of type {data_type}")));
             }
-            append_column(&mut table, field_name, data_type, type_modifier)?;
+            let field_type = TypeDescriptor { type_modifier, ..data_type.into() };
+            append_column(&mut table, field_name, field_type)?;
         }
         let id = self.catalog.allocate_member_id(&name)?;
         assert_eq!(self.catalog.allocate_id()?, id + Composite::ARRAY_OID_OFFSET);

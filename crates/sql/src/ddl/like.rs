@@ -15,7 +15,7 @@ use crate::catalog::{
 };
 
 impl SchemaEditor<'_> {
-    fn resolve_source(&self, name: &QualifiedName) -> SqlResult<&Table> {
+    pub(super) fn resolve_source(&self, name: &QualifiedName) -> SqlResult<&Table> {
         if let Relation::View(_) = self.resolve_relation(name)? {
             return Err(SqlError::unsupported("LIKE with a view"));
         }
@@ -24,17 +24,23 @@ impl SchemaEditor<'_> {
 
     pub(super) fn copy_columns(
         &self,
-        source: &QualifiedName,
+        source: &Table,
         properties: &[LikeProperty],
     ) -> SqlResult<Vec<ColumnDefinition>> {
+        // The defaults are bound after the new table and its sequences exist, which can hide names.
+        let qualifying_catalog = self.catalog.replace_search_path(&[]);
+        let qualifying_catalog = qualifying_catalog.as_ref().unwrap_or(&self.catalog);
         let copy_column = |column: &Column| {
             self.host.check_interrupt()?;
             let type_name = match self.catalog.get_column_domain(column) {
                 Some(domain) => self.catalog.qualify_name(domain.id, &domain.name).quote(),
                 None => self.catalog.format_type(column.data_type, column.type_modifier),
             };
-            let default =
-                column.default.as_ref().map(|default| self.copy_default(default)).transpose()?;
+            let default = column
+                .default
+                .as_ref()
+                .map(|default| self.copy_default(default, qualifying_catalog))
+                .transpose()?;
             Ok(ColumnDefinition {
                 name: column.name.clone(),
                 type_name: parse_type_name(&type_name)?,
@@ -45,22 +51,23 @@ impl SchemaEditor<'_> {
                 }),
             })
         };
-        self.resolve_source(source)?.columns.iter().map(copy_column).collect()
+        source.columns.iter().map(copy_column).collect()
     }
 
     /// Returns the definition of `default`, and the property that includes it.
     fn copy_default(
         &self,
         default: &ColumnDefault,
+        catalog: &Catalog,
     ) -> SqlResult<(LikeProperty, ast::ColumnDefault)> {
         Ok(match default {
             ColumnDefault::Expression(value) => (
                 LikeProperty::Defaults,
-                ast::ColumnDefault::Expression(value.create_syntax(&self.catalog)?),
+                ast::ColumnDefault::Expression(value.create_syntax(catalog)?),
             ),
             ColumnDefault::Generated(value) => (
                 LikeProperty::Generated,
-                ast::ColumnDefault::Generated(value.create_syntax(&self.catalog)?),
+                ast::ColumnDefault::Generated(value.create_syntax(catalog)?),
             ),
             &ColumnDefault::Identity { sequence_id, is_always } => {
                 let options = copy_sequence_options(self.get_sequence(sequence_id)?);
@@ -76,10 +83,9 @@ impl SchemaEditor<'_> {
     pub(super) fn copy_table_members(
         &mut self,
         table_id: Oid,
-        source: &QualifiedName,
+        source: &Table,
         properties: &[LikeProperty],
     ) -> SqlResult<()> {
-        let source = self.resolve_source(source)?.clone();
         for check in
             source.checks.iter().filter(|_| properties.contains(&LikeProperty::Constraints))
         {
@@ -93,7 +99,7 @@ impl SchemaEditor<'_> {
             )?;
         }
         for index in source.indexes.iter().filter(|_| properties.contains(&LikeProperty::Indexes)) {
-            self.copy_index(table_id, &source, index)?;
+            self.copy_index(table_id, source, index)?;
         }
         if properties.contains(&LikeProperty::Comments) {
             self.catalog.update_table(table_id, |table| {

@@ -21,12 +21,15 @@ impl SchemaEditor<'_> {
         if !self.should_create_relation(name, *if_not_exists)? {
             return Ok(());
         }
-        let mut columns = Vec::new();
+        // Sources and types are resolved before the new table exists, because it can hide them.
+        let (mut columns, mut sources) = (Vec::new(), Vec::new());
         for element in elements {
             match element {
                 TableElement::Column(column) => columns.push(column.clone()),
                 TableElement::Like { source, properties } => {
+                    let source = self.resolve_source(source)?;
                     columns.extend(self.copy_columns(source, properties)?);
+                    sources.push((source.clone(), properties));
                     check_distinct_columns(columns.iter().map(|column| &column.name))?;
                 }
             }
@@ -34,8 +37,7 @@ impl SchemaEditor<'_> {
         check_distinct_columns(columns.iter().map(|column| &column.name))?;
         let mut table = self.create_empty_table(name)?;
         for column in &columns {
-            let (data_type, type_modifier) = self.resolve_column_type(&column.type_name)?;
-            append_column(&mut table, &column.name, data_type, type_modifier)?;
+            append_column(&mut table, &column.name, self.describe_column_type(&column.type_name)?)?;
         }
         let constraints = order_constraints(constraints, &table.name)?;
         table.rowid_column_id = constraints.iter().find_map(|c| find_rowid_column(&table, &c.kind));
@@ -51,10 +53,8 @@ impl SchemaEditor<'_> {
             columns.for_each(|(column, is_not_null)| column.is_not_null = is_not_null);
             Ok(())
         })?;
-        for element in elements {
-            if let TableElement::Like { source, properties } = element {
-                self.copy_table_members(table_id, source, properties)?;
-            }
+        for (source, properties) in sources {
+            self.copy_table_members(table_id, &source, properties)?;
         }
         constraints.iter().try_for_each(|constraint| self.add_constraint(table_id, constraint))
     }
@@ -80,9 +80,8 @@ impl SchemaEditor<'_> {
             return Err(SqlError::unsupported("a column that is an array of a domain"));
         }
         let mut table = self.create_empty_table(name)?;
-        for (column, column_id) in description.columns.into_iter().zip(1..) {
-            append_column(&mut table, &column.name, column.data_type, column.type_modifier)?;
-            table.get_column_mut(column_id)?.domain_id = column.nominal_oid;
+        for column in description.columns {
+            append_column(&mut table, &column.name, column.get_type())?;
         }
         self.create_sqlite_table(&table)?;
         if !has_data {

@@ -13,13 +13,14 @@ use super::Executor;
 use super::procedural::{
     Access, TriggerEvent, create_conflict_error, fire_trigger, test_trigger_condition,
 };
-use super::search::ColumnSet;
+use super::search::{ColumnSet, find_target_columns};
 use super::transaction_state::DeferrableEvent;
 use super::write::check_interrupt;
 use crate::SqlConnection;
 use crate::catalog::{Catalog, Object, Oid, Table, Trigger};
 use crate::environment::Environment;
 use crate::row_buffer::MemoryBudget;
+use crate::tree::TableRules;
 
 /// The enabled triggers of one kind of write to one table.
 #[derive(Debug)]
@@ -122,6 +123,29 @@ impl TriggerSet {
             .collect();
         triggers.sort_by_key(|trigger| &trigger.name);
         Self { operation, trigger_ids: triggers.iter().map(|trigger| trigger.id).collect() }
+    }
+
+    /// As in PostgreSQL, a generated column counts as assigned if one of its operands is, or if the
+    /// table has any `BEFORE UPDATE` row trigger, which could change them.
+    pub fn for_update(
+        catalog: &Catalog,
+        table: &Table,
+        rules: &TableRules,
+        assigned_columns: &ColumnSet,
+    ) -> Self {
+        let has_before_trigger = catalog.get_triggers().any(|trigger| {
+            trigger.table_id == table.id
+                && trigger.is_before
+                && trigger.is_per_row
+                && trigger.operations.contains(&TriggerOperation::Update)
+        });
+        let generated_columns = rules.generated_columns.iter().filter(|generated| {
+            has_before_trigger
+                || !find_target_columns([&generated.value]).is_disjoint(assigned_columns)
+        });
+        let mut columns = assigned_columns.clone();
+        columns.extend(generated_columns.map(|generated| generated.column_index));
+        Self::new(catalog, table, TriggerOperation::Update, &columns)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,6 +1,5 @@
 //! The update of one row, for `UPDATE` and for `ON CONFLICT DO UPDATE`.
 
-use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlResult, Value};
 
 use super::WriteRun;
@@ -43,8 +42,7 @@ impl RowUpdate {
     ) -> SqlResult<Self> {
         let mut assigned_columns =
             assignments.iter().map(|assignment| assignment.column_index).collect();
-        let triggers =
-            TriggerSet::new(lowering.catalog, table, TriggerOperation::Update, &assigned_columns);
+        let triggers = TriggerSet::for_update(lowering.catalog, table, rules, &assigned_columns);
         assigned_columns.extend(triggers.find_assigned_columns(lowering.catalog, table)?);
         let writer = TableWriter::new(table, rules, assigned_columns, &ColumnSet::new(), lowering)?;
         let keys = KeyWatcher::for_update(table, &writer.written_columns, lowering.catalog)?;
