@@ -4,7 +4,8 @@ use crate::context::get_enum;
 use crate::datetime::MICROS_PER_DAY;
 use crate::{
     Category, Context, Cost, Interval, Jsonb, Numeric, SqlError, SqlResult, Type, Value,
-    Volatility, float, format_text, integer, parse_text, run_with_context, vector,
+    Volatility, check_value_size, float, format_text, integer, parse_text, run_with_context,
+    vector,
 };
 
 /// Ordered from the context that allows the fewest casts to the one that allows all.
@@ -138,7 +139,9 @@ fn apply_cast(value: Value, source: Type, target: Type, context: &dyn Context) -
             parse_text(&format_text(&value, &context.get_time_zone()), target, context)
         }
         (value, ..) if is_string(target) => {
-            parse_text(&cast_to_text(&value, context), target, context)
+            let text = cast_to_text(&value, context);
+            check_value_size(text.len())?;
+            parse_text(&text, target, context)
         }
         (value, ..) => convert_value(value, target, context),
     }

@@ -70,7 +70,7 @@ pub use offload::{
     ContextSnapshot, Cost, Workers, drop_in_background, offload, offload_call, run_with_context,
     run_with_cost, set_workers, should_offload,
 };
-pub use record::split_record;
+pub use record::{build_record, split_record};
 pub use sql_state::SqlState;
 pub use text::CaseMapping;
 pub use text::keyword::{KeywordCategory, get_keyword_category};

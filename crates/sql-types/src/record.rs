@@ -1,7 +1,39 @@
 //! Anonymous rows, which can be printed and converted to JSON.
 
 use crate::codec::text::is_space;
-use crate::{TimeZone, Value, format_text};
+use crate::{SqlResult, TimeZone, Value, check_value_size, format_text};
+
+const JSONB_BYTES_PER_QUOTE: usize = 8;
+
+/// Fails with 54000 if the text format of the row would exceed the size limit of a value. Each
+/// level of nesting doubles the quotes, so a small row can have a text of any size.
+pub fn build_record(fields: Vec<(String, Value)>) -> SqlResult<Value> {
+    let is_nested =
+        fields.iter().any(|(_, value)| matches!(value, Value::Record(_) | Value::Array(_)));
+    let record = Value::Record(fields);
+    if is_nested {
+        check_value_size(count_escaped_characters(&record))?;
+    }
+    Ok(record)
+}
+
+/// Estimates the number of quotes and backslashes in the text format of `value`.
+fn count_escaped_characters(value: &Value) -> usize {
+    let count_in_part = |part: &Value| match (part, count_escaped_characters(part)) {
+        (Value::Record(_) | Value::Array(_), count) | (_, count @ 1..) => 2 * count + 2,
+        _ => 0,
+    };
+    match value {
+        Value::Text(text) | Value::Json(text) => {
+            text.bytes().filter(|byte| matches!(byte, b'"' | b'\\')).count()
+        }
+        Value::Bytea(_) => 1,
+        Value::Jsonb(json) => json.get_size() / JSONB_BYTES_PER_QUOTE,
+        Value::Array(elements) => elements.iter().map(count_in_part).sum(),
+        Value::Record(fields) => fields.iter().map(|(_, field)| count_in_part(field)).sum(),
+        _ => 0,
+    }
+}
 
 pub(crate) fn write(fields: &[(String, Value)], time_zone: &TimeZone, output: &mut Vec<u8>) {
     output.push(b'(');

@@ -75,6 +75,40 @@ impl Value {
         }
     }
 
+    /// Returns whether `self` is null or has the representation of `data_type`.
+    pub fn has_type(&self, data_type: Type) -> bool {
+        match (self, data_type) {
+            (Value::Null, _)
+            | (Value::Bool(_), Type::Bool)
+            | (Value::Int(_), Type::Tid | Type::Xid8)
+            | (Value::Numeric(_), Type::Numeric)
+            | (Value::Float4(_), Type::Float4)
+            | (Value::Float8(_), Type::Float8)
+            | (
+                Value::Text(_),
+                Type::Text | Type::Varchar | Type::Bpchar | Type::Char | Type::Name,
+            )
+            | (Value::Text(_), Type::Enum(_) | Type::Int2Vector | Type::OidVector)
+            | (Value::Text(_), Type::Unknown | Type::Void)
+            | (Value::Bytea(_), Type::Bytea)
+            | (Value::Uuid(_), Type::Uuid)
+            | (Value::Inet(_), Type::Inet)
+            | (Value::Date(_), Type::Date)
+            | (Value::Time(_), Type::Time)
+            | (Value::Timestamp(_), Type::Timestamp)
+            | (Value::Timestamptz(_), Type::Timestamptz)
+            | (Value::Interval(_), Type::Interval)
+            | (Value::Json(_), Type::Json)
+            | (Value::Jsonb(_), Type::Jsonb)
+            | (Value::Record(_), Type::Record) => true,
+            (Value::Int(_), _) => data_type.is_integer() || data_type.is_object_id(),
+            (Value::Array(elements), Type::Array(element)) => {
+                elements.iter().all(|value| value.has_type(element.get_type()))
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the approximate number of bytes that the value occupies in memory.
     pub fn get_size(&self) -> usize {
         size_of::<Self>()

@@ -37,6 +37,9 @@ impl Binder<'_> {
             ExprKind::Call { callee, arguments } if callee.get_name() == internal::ROW.name => {
                 self.cast_fields(arguments, id, context)?
             }
+            ExprKind::Call { callee, arguments } if callee.get_name() == internal::RECORD.name => {
+                self.cast_fields(arguments.into_iter().skip(1).step_by(2).collect(), id, context)?
+            }
             ExprKind::Call { callee, arguments } if callee.get_name() == internal::ARRAY.name => {
                 let element_type = ValueType::Row(id).describe(self.catalog);
                 let elements = arguments

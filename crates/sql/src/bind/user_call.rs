@@ -236,20 +236,8 @@ impl<'a> Binder<'a> {
         if let Some(domain) = catalog.find_type_domain(target) {
             return self.cast_to_domain(value, domain, CastContext::Assignment);
         }
-        if let (ValueType::CompositeArray(id), _) | (ValueType::Row(id), Type::Unknown) =
-            (input_type, value.data_type)
-        {
+        if let ValueType::Row(id) | ValueType::CompositeArray(id) = input_type {
             return self.cast_to_rows(value, id, target, CastContext::Assignment);
-        }
-        if let ValueType::Row(id) = input_type
-            && value.data_type == Type::Record
-            && value.nominal_oid != target.nominal_oid
-            && (value.nominal_oid.is_some()
-                || catalog.get_row_columns(id).iter().any(|column| column.nominal_oid.is_some()))
-        {
-            return Err(SqlError::unsupported(
-                "converting this argument to the row type of a table",
-            ));
         }
         self.coerce(value, target.data_type)
     }

@@ -396,6 +396,12 @@ fn run_statement<'v>(
 ) -> SqlResult<()> {
     let mut cursor = Cursor::open(text, executor.connection, executor.environment)?;
     for (value, data_type) in values {
+        if !value.has_type(data_type) {
+            return Err(SqlError::internal(format_args!(
+                "a value for a column of type {data_type} in table \"{}\" has another type",
+                table.name
+            )));
+        }
         cursor.bind(value, data_type)?;
     }
     let connection = executor.connection;

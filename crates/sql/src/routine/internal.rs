@@ -6,7 +6,8 @@ use std::rc::Rc;
 use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
 use celldb_sql_types::{
     Category, Context, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod,
-    assign_json_subscripts, cast_value, check_value_size, compare_values, count_steps, sql_error,
+    assign_json_subscripts, build_record, cast_value, check_value_size, compare_values,
+    count_steps, sql_error,
 };
 
 use super::{Body, Builtin, Callee, PureBody, ScalarBody, enumeration, is_distinct, is_null};
@@ -140,9 +141,7 @@ pub static FLOAT_FROM_BITS: Builtin =
         Ok(Value::Float8(f64::from_bits(bits.cast_unsigned())))
     });
 /// Options: the index of the field.
-pub static FIELD: Builtin = define_strict("field", Immutable, |callee, arguments, _| {
-    Ok(into_field_values(arguments[0].clone()).swap_remove(callee.options[0] as usize))
-});
+pub static FIELD: Builtin = define_strict("field", Immutable, get_field);
 /// Checks the value of `LIMIT`, and converts it to SQLite's.
 pub static LIMIT: Builtin = define_scalar("limit", Immutable, check_limit);
 pub static OFFSET: Builtin = define_scalar("offset", Immutable, check_offset);
@@ -378,7 +377,20 @@ fn get_slice(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult
 
 fn create_row(_: &Callee, values: &[Value], _: &dyn Context) -> SqlResult<Value> {
     let fields = (1..).zip(values).map(|(number, value)| (format!("f{number}"), value.clone()));
-    Ok(Value::Record(fields.collect()))
+    build_record(fields.collect())
+}
+
+fn get_field(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
+    let [Value::Record(fields)] = arguments else { return Err(callee.create_misuse_error()) };
+    let (index, data_type) = (callee.options[0] as usize, callee.get_result_type());
+    match fields.get(index) {
+        Some((_, value)) if value.has_type(data_type) => Ok(value.clone()),
+        _ => Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "the row has no field number {} of type {data_type}",
+            index + 1
+        )),
+    }
 }
 
 fn create_record(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
@@ -386,7 +398,7 @@ fn create_record(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlRe
         [Value::Text(name), value] => Ok((name.clone(), value.clone())),
         _ => Err(callee.create_misuse_error()),
     };
-    arguments.chunks(2).map(create_field).collect::<SqlResult<_>>().map(Value::Record)
+    arguments.chunks(2).map(create_field).collect::<SqlResult<_>>().and_then(build_record)
 }
 
 fn check_limit(_: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {

@@ -151,3 +151,17 @@ fn plans_a_chain_of_common_tables_that_each_use_a_column_twice() {
         format!("WITH c0 AS (SELECT a::bigint FROM generate_series(1, 1) a){tables} TABLE c40");
     assert_eq!(Database::new("").run(&query).unwrap(), [(1u64 << 40).to_string()]);
 }
+
+#[test]
+fn refuses_rows_whose_text_doubles_at_each_level() {
+    let mut database = Database::new(SCHEMA);
+    for template in ["ROW(@)", "ROW(ARRAY[@])", "ROW(@)::text", "ARRAY[@]::text"] {
+        let create_query =
+            |depth| format!("SELECT length({}::text)", nest(template, "'a b'", depth));
+        assert!(database.run(&create_query(8)).is_ok(), "{template}");
+        let error = database.run(&create_query(29)).unwrap_err();
+        assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED, "{template}: {error}");
+    }
+    let error = database.run(&format!("SELECT {} IS NULL", nest("ROW(@)", "'a b'", 29)));
+    assert_eq!(error.unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+}
