@@ -42,6 +42,7 @@ pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
 pub use log::{DatabaseLog, LogError};
 pub use pages::HEADER_PAGE_COUNT;
+pub use preemption::is_running_sql_code;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
 pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions, read_clock};

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use celldb_sql::{is_in_host, run_with_host_flag};
 use celldb_sql_types::{
     Cost, SqlError, SqlResult, Workers, count_steps, reset_step_count, run_with_cost,
     set_interrupt_handler, set_workers, sql_error,
@@ -50,6 +51,12 @@ pub(crate) fn run_preemptible<T>(
     SCOPE.replace(outer_scope).and_then(|scope| scope.error).map_or(result, Err)
 }
 
+/// Returns whether the running coroutine is inside [`run_preemptible`], and not in a call from there
+/// back into the engine.
+pub fn is_running_sql_code() -> bool {
+    find_interrupt().is_some() && !is_in_host()
+}
+
 /// Runs `compile`, on a worker if `cost` is high. SQLite's allocations are limited and may yield.
 pub(crate) fn run_compilation(cost: Cost, compile: &mut (dyn FnMut() + Send)) {
     let worker_error = run_with_cost(cost, || {
@@ -66,7 +73,7 @@ pub(crate) fn run_compilation(cost: Cost, compile: &mut (dyn FnMut() + Send)) {
 /// Hides the state of the running coroutine from those that run during `suspend`.
 pub(crate) fn suspend_scope<T>(suspend: impl FnOnce() -> T) -> T {
     let (scope, compilation_bytes) = (SCOPE.take(), COMPILATION_BYTES.take());
-    let result = suspend();
+    let result = run_with_host_flag(false, suspend);
     SCOPE.set(scope);
     COMPILATION_BYTES.set(compilation_bytes);
     result

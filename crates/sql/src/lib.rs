@@ -13,6 +13,7 @@ mod execute;
 mod explanation;
 mod hash_table;
 mod host;
+mod host_boundary;
 mod lower;
 mod normalize;
 mod plan;
@@ -37,6 +38,7 @@ pub use host::{
     AdvisoryKey, AdvisoryRequest, CursorPosition, Host, KeyId, LockMark, LockMode, RaiseLevel,
     RowId, RowSink, SettingDescription, WaitPolicy,
 };
+pub use host_boundary::{is_in_host, run_with_host_flag};
 pub use normalize::is_data_statement;
 pub use plan::{
     CommandTag, KeyField, KeySearch, Plan, ResultColumn, compile, compile_row_insert,

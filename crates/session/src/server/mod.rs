@@ -7,7 +7,6 @@ mod work_timer;
 
 use std::cell::{Cell, RefCell};
 use std::panic::Location;
-use std::path::Path;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -446,14 +445,17 @@ impl SessionServer {
 
 /// Returns whether a panic at `location` may unwind and end only its session. That holds for the
 /// SQL compiler, the types and the workers, which change nothing that outlives the transaction. A
-/// panic in the engine or the log must end the process.
+/// panic in the engine or the log must end the process. One in a library counts as its caller's.
 pub fn is_panic_confined(location: &Location<'_>) -> bool {
-    let mut components = Path::new(location.file()).iter();
-    let is_sql_crate = components.any(|name| name == "crates")
-        && components
-            .next()
-            .is_some_and(|name| name == "sql" || name == "sql-parser" || name == "sql-types");
-    is_sql_crate && celldb_engine::is_on_coroutine() || celldb_engine::find_job_database().is_some()
+    // Cargo gives the compiler relative paths only for the members of the workspace.
+    let crate_name =
+        location.file().strip_prefix("crates/").and_then(|path| path.split('/').next());
+    let is_sql_code = match crate_name {
+        Some("sql" | "sql-parser" | "sql-types") => celldb_engine::is_on_coroutine(),
+        Some(_) => false,
+        None => celldb_engine::is_running_sql_code(),
+    };
+    is_sql_code || celldb_engine::find_job_database().is_some()
 }
 
 /// Ends the session of a request that has panicked. An earlier part of it may have committed.

@@ -75,7 +75,9 @@ impl Session {
     }
 
     pub(super) fn compile_statement(&mut self, statement: &Statement) -> SqlResult<Rc<Plan>> {
-        let plan = self.compile_on_locked_schema(|_, catalog| compile(statement, &[], catalog))?;
+        let plan = self.compile_on_locked_schema(|session, catalog| {
+            session.attachment.engine.run_preemptible(|| compile(statement, &[], catalog))
+        })?;
         check_no_parameters(&plan)?;
         Ok(plan)
     }

@@ -35,6 +35,7 @@ pub use transaction_state::TransactionState;
 pub(crate) use trigger::run_with_truncate_triggers;
 
 use crate::environment::Environment;
+use crate::host_boundary::TrackedHost;
 use crate::plan::{Plan, PlanKind};
 use crate::routine::internal::{convert_value, is_object_name};
 use crate::{CommandTag, Host, ResultColumn, RowSink, SqlConnection, ddl};
@@ -58,7 +59,7 @@ pub fn execute(
     host: &dyn Host,
     sink: &mut dyn RowSink,
 ) -> SqlResult<CommandTag> {
-    execute_with_search_path(plan, None, connection, parameters, host, sink)
+    execute_with_search_path(plan, None, connection, parameters, &TrackedHost(host), sink)
 }
 
 /// The functions that `plan` calls look their names up through `search_path`, instead of the path

@@ -13,6 +13,7 @@ use celldb_sql_types::{
 use rusqlite::ffi;
 
 use crate::environment::Environment;
+use crate::run_with_host_flag;
 
 #[derive(Default)]
 pub(super) struct CallbackState {
@@ -51,7 +52,9 @@ impl CallbackState {
     pub fn run(&self, body: impl FnOnce(&Environment) -> SqlResult<()>) -> bool {
         // SQLite finalizes aggregates when a statement is reset early. Their results are unused.
         let Some(environment) = self.get_environment() else { return false };
-        let result = catch_unwind(AssertUnwindSafe(|| body(environment)))
+        // The host's steps of an index build come back here.
+        let run_body = || run_with_host_flag(false, || body(environment));
+        let result = catch_unwind(AssertUnwindSafe(run_body))
             .unwrap_or_else(|_| Err(SqlError::internal("a function panicked")));
         let Err(error) = result else { return true };
         self.error.set(self.error.take().or(Some(error)));

@@ -25,6 +25,7 @@ use super::trigger::{TriggerQueue, fire_deferred_triggers};
 use super::write::check_interrupt;
 use crate::catalog::{Catalog, ColumnId, ForeignKey, Oid, Table};
 use crate::environment::Environment;
+use crate::host_boundary::TrackedHost;
 use crate::row_buffer::MemoryBudget;
 use crate::search_path::SearchPath;
 use crate::{Host, SqlConnection};
@@ -117,7 +118,7 @@ impl SqlConnection {
         catalog: &Rc<Catalog>,
         host: &dyn Host,
     ) -> SqlResult<()> {
-        let mut catalog = Rc::clone(catalog);
+        let (mut catalog, host) = (Rc::clone(catalog), &TrackedHost(host));
         if self.transaction_state.borrow().deferred_triggers.iter().next().is_some() {
             catalog = catalog.with_search_path(&SearchPath::from_host(host));
         }
