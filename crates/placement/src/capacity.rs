@@ -1,6 +1,6 @@
 //! The static capacity check: how many databases fit in a cell that has lost a zone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Mul;
 use std::{array, fmt};
 
@@ -169,18 +169,21 @@ pub fn find_database_limit(map: &CellMap) -> Option<DatabaseLimit> {
 /// is past its limit can thus still delete databases, add nodes and repair itself.
 pub(crate) fn check_capacity(map: &CellMap, next: &CellMap) -> ChangeResult {
     let Some(limit) = find_database_limit(next) else { return Ok(()) };
-    let count_databases = |map: &CellMap| {
-        map.databases.len()
-            + map.moves.incoming.values().filter(|copy| !map.is_local_move(copy)).count()
-    };
     let previous_excess = find_database_limit(map)
-        .map_or(0, |limit| count_databases(map).saturating_sub(limit.database_count));
-    let database_count = count_databases(next);
+        .map_or(0, |limit| count_names(map).saturating_sub(limit.database_count));
+    let database_count = count_names(next);
     require(database_count.saturating_sub(limit.database_count) <= previous_excess, || {
         format!(
             "the cell refuses the change: it would have {database_count} databases, but {limit}"
         )
     })
+}
+
+/// Counts a database and its copies once. No step of a move after `Prepare` adds a name to a map, so
+/// none is refused for lack of room.
+fn count_names(map: &CellMap) -> usize {
+    let copies = map.moves.incoming.values().map(|incoming| &incoming.entry);
+    map.databases.values().chain(copies).map(|entry| &entry.name).collect::<HashSet<_>>().len()
 }
 
 /// Returns the cache that each compute node of `pool` needs for `database_count` databases.

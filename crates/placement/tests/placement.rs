@@ -1,8 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use celldb_placement::capacity::find_database_limit;
 use celldb_placement::{apply_change, create_map, plan_repair};
 use celldb_protocol::credentials::Credentials;
-use celldb_protocol::map::{GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
+use celldb_protocol::map::{CapacityPlan, GroupPlacement, Member, NodeEntry, Role, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::moves::{DatabaseAddress, Forward, IncomingMove, MoveAttempt, MoveChange};
 use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
@@ -312,4 +313,47 @@ fn spreads_copies_over_groups_and_bounds_forwards() {
     source.moves.forwards = (10..10 + 8191).map(|id| (DatabaseId(id), forward.clone())).collect();
     let begin = |id| MoveChange::Begin { database: DatabaseId(id), destination: "cell2".into() };
     assert_eq!([1, 2].map(|id| try_move_step(&mut source, begin(id))), [true, false]);
+}
+
+#[test]
+fn finishes_local_move_at_and_above_database_limit() {
+    for database_limit in [2, 1] {
+        let mut map = apply_change(&build_map(3, 1, 2), &build_creation(&["a", "b"], 1)).unwrap();
+        map.nodes.extend(
+            (0..3).map(|zone| (NodeId(200 + u32::from(zone)), build_node(Role::Gateway, zone))),
+        );
+        map.capacity_plan = Some(CapacityPlan {
+            requests_per_second: 1,
+            connection_count: 2_000_000,
+            size_mib: 1,
+            max_client_connections: database_limit,
+            session_memory_mib: 1024,
+            page_disk_mib: 1024,
+            disk_iops: 1024,
+            compute_cache_mib: 1024,
+        });
+        assert_eq!(find_database_limit(&map).unwrap().database_count as u64, database_limit);
+        let (database, copy, cell) = (DatabaseId(1), DatabaseId(4), || "cell1".to_owned());
+        let entry = map.databases[&database].clone();
+        let [aborted, attempt] = [1, 4].map(|offset| build_attempt(map.version + offset, 1));
+        let prepare = |attempt| {
+            MoveChange::Prepare(IncomingMove { source_cell: cell(), attempt, entry: entry.clone() })
+        };
+        for step in [
+            MoveChange::Begin { database, destination: cell() },
+            prepare(aborted),
+            MoveChange::Abort { attempt: aborted, reason: String::new() },
+            MoveChange::Begin { database, destination: cell() },
+            prepare(attempt),
+            MoveChange::Activate { database: copy, source_cell: cell(), attempt, lsn_offset: 1 },
+            MoveChange::Finish {
+                database,
+                target: DatabaseAddress { cell: cell(), database: copy },
+            },
+        ] {
+            map = apply_change(&map, &MapChange::Move(step)).unwrap();
+            assert!(apply_change(&map, &build_creation(&["c"], 1)).is_err());
+        }
+        assert_eq!(Vec::from_iter(map.databases.keys()), [&DatabaseId(2), &copy]);
+    }
 }
