@@ -59,6 +59,15 @@ pub(super) enum Referent<'s> {
     Row(&'s Range),
 }
 
+/// Blocks may have equal labels, but each has its own allocation.
+fn is_in_block(range: &Range, label: &Rc<str>) -> bool {
+    matches!(&range.qualifier, Some(Qualifier::Label(own)) if Rc::ptr_eq(own, label))
+}
+
+fn are_in_one_block(left: &Range, right: &Range) -> bool {
+    matches!(&right.qualifier, Some(Qualifier::Label(label)) if is_in_block(left, label))
+}
+
 fn create_column(name: &str, index: usize, descriptor: TypeDescriptor) -> NamedColumn {
     NamedColumn {
         name: name.to_owned(),
@@ -87,7 +96,7 @@ impl Binder<'_> {
                     self.parameters.set_nominal_oid(*first_index, descriptor.nominal_oid);
                     let column = create_column(name, *first_index, descriptor);
                     if let Some(qualifier) = qualifier {
-                        self.find_or_add_range(&mut namespace, qualifier, RangeKind::Label)
+                        self.find_or_add_label(&mut namespace, qualifier)
                             .columns
                             .push(column.clone());
                     }
@@ -97,15 +106,17 @@ impl Binder<'_> {
                     let fields = (first_index + 1..)
                         .zip(columns.iter())
                         .map(|(index, field)| create_column(&field.name, index, field.get_type()));
-                    let range = self.find_or_add_range(
-                        &mut namespace,
+                    let mut range = create_range(
                         name,
+                        self.allocate_source_id(),
                         RangeKind::Variable(*first_index),
+                        &[],
                     );
                     range.columns = fields.collect();
                     range.relation_id = relation_id;
                     range.qualifier = qualifier.clone().map(Qualifier::Label);
                     range.row_type_oid = relation_id.map(get_row_type_oid);
+                    namespace.ranges.push(range);
                 }
             }
         }
@@ -116,20 +127,21 @@ impl Binder<'_> {
         })
     }
 
-    fn find_or_add_range<'n>(
+    fn find_or_add_label<'n>(
         &mut self,
         namespace: &'n mut Namespace,
-        name: &str,
-        kind: RangeKind,
+        label: &Rc<str>,
     ) -> &'n mut Range {
-        let index = namespace
-            .ranges
-            .iter()
-            .take_while(|range| range.name != name || range.kind != kind)
-            .count();
-        if index == namespace.ranges.len() {
-            namespace.ranges.push(create_range(name, self.allocate_source_id(), kind, &[]));
-        }
+        let mut ranges = namespace.ranges.iter();
+        let index = ranges
+            .position(|range| range.kind == RangeKind::Label && is_in_block(range, label))
+            .unwrap_or_else(|| {
+                let range = create_range(label, self.allocate_source_id(), RangeKind::Label, &[]);
+                namespace
+                    .ranges
+                    .push(Range { qualifier: Some(Qualifier::Label(Rc::clone(label))), ..range });
+                namespace.ranges.len() - 1
+            });
         &mut namespace.ranges[index]
     }
 
@@ -160,7 +172,7 @@ impl Binder<'_> {
         let is_hidden = self.get_variable_priority() != Some(NamePriority::SqlFunction)
             && list_rows().enumerate().any(|(other_index, other)| {
                 Some(&other.name) == name.schema.as_ref()
-                    && (other_index < index || other.qualifier == found.qualifier)
+                    && (other_index < index || are_in_one_block(other, found))
             });
         (!is_hidden).then_some(found)
     }
@@ -186,8 +198,10 @@ impl Binder<'_> {
             {
                 columns.iter().find(|column| column.name == name).map(Referent::Column)
             }
-            _ => (range.name == name && range.qualifier.as_ref() == Some(&label))
-                .then_some(Referent::Row(range)),
+            _ => (range.kind != RangeKind::Label
+                && range.name == name
+                && range.qualifier.as_ref() == Some(&label))
+            .then_some(Referent::Row(range)),
         };
         let Some(row) = self.find_row_variable(prefix) else {
             return Ok(self.list_variable_ranges().find_map(find_in_label));
@@ -200,7 +214,7 @@ impl Binder<'_> {
         let inner_ranges =
             self.list_variable_ranges().take_while(|range| range.source != row.source);
         let in_label =
-            inner_ranges.filter(|_| row.qualifier.as_ref() != Some(&label)).find_map(find_in_label);
+            inner_ranges.filter(|range| !are_in_one_block(range, row)).find_map(find_in_label);
         let referent = in_label.or(field).ok_or_else(|| {
             sql_error!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", row.name)
         })?;
