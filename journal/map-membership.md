@@ -30,7 +30,7 @@ A removed member counts against the fault budget until it is back, so removal is
 
 The first version also planned removals while the map had no majority. They committed once the absent nodes were back, and left the map stuck at the next zone loss, in 2 of 1,500 seeds. A node that looked healthy but could not recover was removed and added every 2.3 s, so additions back off.
 
-Random removals then showed a cold start that waited for a sixth responder, beside a removed member that was running. An empty machine in its slot had been enough before, so such a node now counts like one.
+Random removals then showed a cold start that waited for a sixth responder, beside a removed member that was running. An empty machine in its slot had been enough before, so such a node was counted like one. That [lost writes](bug-cold-start-counts-removed-member.md), and was removed.
 
 ## The grace period of a cold start
 

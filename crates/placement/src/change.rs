@@ -70,6 +70,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::LiftQuarantine(database) => drop(next.crashes.remove(database)),
         MapChange::SetCapacityPlan(plan) => next.capacity_plan = Some(*plan),
         MapChange::RecordUsage(usage) => next.group_usage.extend(usage),
+        MapChange::StartGroups(groups) => next.unstarted_groups.retain(|id| !groups.contains(id)),
         MapChange::NameHistory(id) => next.history_id = map.history_id.or(Some(*id)),
         MapChange::RenameHistory { previous_id, id } => {
             if map.history_id == Some(*previous_id) {

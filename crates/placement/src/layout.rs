@@ -13,6 +13,7 @@ use crate::MEMBERS_PER_ZONE;
 pub fn create_map(nodes: BTreeMap<NodeId, NodeEntry>, group_count: u16) -> CellMap {
     let mut map = CellMap { nodes, version: 1, ..CellMap::default() };
     map.groups = (1..=group_count).map(|id| (GroupId(id), GroupPlacement::default())).collect();
+    map.unstarted_groups = map.groups.keys().copied().collect();
     assign_successions(&mut map);
     assign_members(&mut map);
     map.groups.insert(GroupId::MAP, place_map_group(&map));

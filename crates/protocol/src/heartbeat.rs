@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{GroupPlacement, GroupUsage};
-use crate::{BootId, Epoch, GroupId, LogSpace, NodeId, ZoneId};
+use crate::{BootId, Epoch, GroupId, LogSpace, Lsn, NodeId, ZoneId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -95,12 +95,17 @@ pub struct LogHeartbeat {
     pub absent_nodes: BTreeSet<NodeId>,
     /// One entry per voting replica, in ascending group order.
     pub replicas: Vec<ReplicaReport>,
+    /// The groups whose pages the sender can serve without a page copy, with the LSN that they have
+    /// reached. It includes groups of which the sender is a former member.
+    pub page_lsns: BTreeMap<GroupId, Lsn>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub group: GroupId,
     pub promised: Epoch,
+    /// Whether the replica would count as intact after a power loss.
+    pub is_durable: bool,
     /// `None` unless the writer of `promised` still claims the group.
     pub owner_progress: Option<Progress>,
     /// Generation of the epoch at the replica's truncation point. Members that were removed

@@ -1,8 +1,8 @@
-//! Decoding of cell maps of formats 1 and 2. The next change stores the map in the current format.
+//! Decoding of cell maps of formats 1 to 3. The next change stores the map in the current format.
 //!
 //! A struct is encoded as the tuple of its fields.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::credentials::Credentials;
 use crate::encoding::{DecodeError, decode};
@@ -56,7 +56,7 @@ pub fn decode_format_2(bytes: &[u8]) -> Result<CellMap, DecodeError> {
     });
     let forwards =
         convert_values(forwards, |(entry, target)| Forward { entry: convert_entry(entry), target });
-    Ok(CellMap {
+    Ok(mark_unstarted_groups(CellMap {
         databases: convert_values(databases, convert_entry),
         deleted_databases,
         last_database_id,
@@ -69,5 +69,40 @@ pub fn decode_format_2(bytes: &[u8]) -> Result<CellMap, DecodeError> {
         crashes,
         capacity_plan: Option::map(capacity_plan, convert_plan),
         ..CellMap::default()
-    })
+    }))
+}
+
+pub fn decode_format_3(bytes: &[u8]) -> Result<CellMap, DecodeError> {
+    let (
+        (databases, deleted_databases, last_database_id, nodes, groups, version, history_id),
+        (moves, control_term, crashes, capacity_plan, staged_databases, group_usage),
+    ) = decode(bytes)?;
+    Ok(mark_unstarted_groups(CellMap {
+        databases,
+        deleted_databases,
+        last_database_id,
+        nodes,
+        groups,
+        version,
+        history_id,
+        moves,
+        control_term,
+        crashes,
+        capacity_plan,
+        staged_databases,
+        group_usage,
+        ..CellMap::default()
+    }))
+}
+
+/// These formats do not say which groups have started. One without a database may still wait for
+/// its first member, and has no data to lose.
+fn mark_unstarted_groups(mut map: CellMap) -> CellMap {
+    let copies = map.moves.incoming.values().map(|incoming| &incoming.entry);
+    let used_groups: BTreeSet<_> = (map.databases.values().chain(copies).map(|entry| entry.group))
+        .chain(map.deleted_databases.values().copied())
+        .chain([GroupId::MAP])
+        .collect();
+    map.unstarted_groups = &map.groups.keys().copied().collect() - &used_groups;
+    map
 }

@@ -11,7 +11,7 @@ use crate::quarantine::{CrashCause, CrashRecord};
 use crate::{DatabaseId, GroupId, NodeId, ZoneId};
 
 /// Version of the stored encoding of [`CellMap`].
-pub const MAP_FORMAT_VERSION: u8 = 3;
+pub const MAP_FORMAT_VERSION: u8 = 4;
 
 /// The replicas of the cell map in each zone. It has fewer only while log nodes are absent.
 pub const MAP_MEMBERS_PER_ZONE: usize = 3;
@@ -43,6 +43,9 @@ pub struct CellMap {
     pub staged_databases: BTreeSet<DatabaseId>,
     /// What the data groups used when that last changed noticeably.
     pub group_usage: BTreeMap<GroupId, GroupUsage>,
+    /// The data groups whose members may rightly all be empty. No node takes one of them over, so
+    /// they have no data.
+    pub unstarted_groups: BTreeSet<GroupId>,
 }
 
 /// What a group takes of each of its page replicas. The rates are averages of about the last hour.

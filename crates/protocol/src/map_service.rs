@@ -135,6 +135,8 @@ pub enum MapChange {
     },
     /// Replaces entries of `CellMap::group_usage`.
     RecordUsage(BTreeMap<GroupId, GroupUsage>),
+    /// Removes entries of `CellMap::unstarted_groups`.
+    StartGroups(Vec<GroupId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,8 +1,8 @@
 //! Quorum arithmetic.
 
-use celldb_protocol::NodeId;
 use celldb_protocol::log::LogSummary;
 use celldb_protocol::map::Member;
+use celldb_protocol::{NodeId, ZONE_COUNT, ZoneId};
 
 /// The nine replicas of the cell map form the largest replica set.
 const MAX_MEMBER_COUNT: usize = 9;
@@ -25,6 +25,14 @@ pub(crate) fn has_write_quorum(members: &[Member], is_counted: impl Fn(NodeId) -
 /// Returns whether a read quorum of `members` is `is_counted`.
 pub(crate) fn has_read_quorum(members: &[Member], is_counted: impl Fn(NodeId) -> bool) -> bool {
     has_quorum(members, get_read_quorum(members.len()), is_counted)
+}
+
+/// Returns whether all of `lost_members`, or all but one, are in one zone.
+pub(crate) fn is_within_fault_budget<'a>(
+    lost_members: impl Iterator<Item = &'a Member> + Clone,
+) -> bool {
+    (0..ZONE_COUNT as u8)
+        .any(|zone| lost_members.clone().filter(|member| member.zone != ZoneId(zone)).count() <= 1)
 }
 
 /// This runs for every group on every tick, so it stops as soon as no quorum is left.

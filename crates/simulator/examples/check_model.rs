@@ -30,6 +30,9 @@ struct Arguments {
     /// Restarts with an empty or rolled-back disk.
     #[arg(long, default_value_t = 0)]
     disk_losses: u8,
+    /// Restarts with an empty disk.
+    #[arg(long, default_value_t = 0)]
+    empty_disks: u8,
     #[arg(long, default_value_t = 0)]
     grace_expiries: u8,
     /// Replicas that a writer takes for dark.
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         repair_attempts,
         restarts,
         disk_losses,
+        empty_disks,
         grace_expiries,
         member_changes,
         suspicions,
@@ -61,6 +65,7 @@ fn main() -> ExitCode {
         repair_attempts,
         restarts,
         disk_losses,
+        empty_disks,
         grace_expiries,
         member_changes,
         suspicions,

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use celldb_simulator::{
-    Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_partial_failures,
+    Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_outages,
+    run_seed_with_partial_failures,
 };
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -24,14 +25,18 @@ struct Arguments {
     /// Draw partial failures, and check that clients keep committing while they last
     #[arg(long, conflicts_with = "read_leases")]
     partial_failures: bool,
+    /// Draw cold starts with late nodes, and failures during page copies
+    #[arg(long, conflicts_with_all = ["read_leases", "partial_failures"])]
+    outages: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, threads, read_leases, partial_failures } =
+    let Arguments { first_seed, seed_count, threads, read_leases, partial_failures, outages } =
         Arguments::parse();
-    let run = match (read_leases, partial_failures) {
-        (true, _) => run_seed_with_leases,
-        (_, true) => run_seed_with_partial_failures,
+    let run = match (read_leases, partial_failures, outages) {
+        (true, _, _) => run_seed_with_leases,
+        (_, true, _) => run_seed_with_partial_failures,
+        (_, _, true) => run_seed_with_outages,
         _ => run_seed,
     };
     if let Ok(filter) = EnvFilter::try_from_default_env() {

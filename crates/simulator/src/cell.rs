@@ -347,6 +347,7 @@ impl Node {
                 let result =
                     process.run_step(&mut inbox.messages, tick_count, is_stalled, environment);
                 environment.send_messages(id, &mut process.output.messages)?;
+                process.recovery_check.observe_server(id, &process.server)?;
                 if let Some(map) =
                     process.server.get_map().filter(|map| map.version != process.map_version)
                 {

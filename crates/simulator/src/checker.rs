@@ -57,6 +57,10 @@ impl LogChecker {
         Ok(())
     }
 
+    pub fn get_commit_lsn(&self) -> Lsn {
+        self.committed_records.last_key_value().map_or(Lsn::ZERO, |(lsn, _)| *lsn)
+    }
+
     pub fn get_committed_checksum(&self, lsn: Lsn) -> Option<u64> {
         self.committed_records.get(&lsn).copied()
     }
@@ -91,6 +95,10 @@ impl Checker {
         let ticket = Ticket(self.outcomes.len());
         self.outcomes.push(None);
         Request { ticket, database, access, min_state: self.databases[&database].visible_state }
+    }
+
+    pub fn list_commit_lsns(&self) -> BTreeMap<GroupId, Lsn> {
+        self.logs.iter().map(|(group, log)| (*group, log.get_commit_lsn())).collect()
     }
 
     pub fn get_newest_map(&self) -> Option<&Arc<CellMap>> {

@@ -4,6 +4,7 @@
 //!   clocks, and checks every safety property after every step.
 //! - [`run_seed`] derives a cell, a workload and faults from one number, and also checks liveness.
 //! - [`run_seed_with_partial_failures`] checks that clients keep committing while faults last.
+//! - [`run_seed_with_outages`] draws cold starts with late nodes, and failures during page copies.
 //! - [`model`] explores every interleaving of a few writers and replicas.
 //!
 //! `docs/simulation.md` lists the faults and the properties.
@@ -22,7 +23,9 @@ mod log_node;
 mod map_client;
 pub mod model;
 mod network;
+mod outages;
 mod partial_failure;
+mod recovery_check;
 mod run;
 mod schedule;
 mod session_server;
@@ -35,6 +38,7 @@ pub use checker::{Statistics, Ticket};
 pub use database::{Access, Outcome};
 pub use fault::{Crash, Fault};
 pub use network::{Envelope, Impairment, NetworkConditions};
+pub use outages::run_seed_with_outages;
 pub use partial_failure::run_seed_with_partial_failures;
 pub use run::{RandomRun, run_seed, run_seed_with_leases};
 pub use time::{SECOND, Step};

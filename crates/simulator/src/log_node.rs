@@ -19,6 +19,7 @@ use rand::seq::SliceRandom;
 
 use crate::cell::Environment;
 use crate::database::get_group;
+use crate::recovery_check::RecoveryCheck;
 use crate::time::Step;
 
 /// The sender of the fetches with which the simulator inspects a replica.
@@ -47,6 +48,7 @@ pub(crate) struct LogProcess {
     pub server: LogServer,
     pub output: LogServerOutput,
     pub map_version: u64,
+    pub recovery_check: RecoveryCheck,
     pages: PageService,
     page_events: Vec<PageEvent>,
     flush_job: Option<FlushJob>,
@@ -99,6 +101,7 @@ impl LogProcess {
             server: LogServer::open(options, store, &report, environment.initial_map.clone())?,
             output: LogServerOutput::default(),
             map_version: 0,
+            recovery_check: RecoveryCheck::new(environment.checker.list_commit_lsns()),
             pages: PageService::open(page_disk, page_options)?,
             page_events: Vec::new(),
             flush_job: None,

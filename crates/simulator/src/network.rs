@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use celldb_protocol::NodeId;
 use celldb_protocol::session::SessionMessage;
+use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::Message;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -41,6 +42,8 @@ pub enum Impairment {
     Delay(Step),
     /// A full send queue delays the log channel, while heartbeats pass.
     Backlog(Step),
+    /// No page copy makes progress, like one of a database that takes hours to copy.
+    StalledPageCopies,
     /// Single messages are lost, which TCP never does but replication must tolerate. For session
     /// messages this is `PacketLoss`.
     MessageLoss {
@@ -63,6 +66,7 @@ pub(crate) struct Inbox {
 #[derive(Clone, Default)]
 struct Link {
     cut_count: i32,
+    copy_stall_count: i32,
     backlog: Step,
     delay: Step,
     message_loss_percent: u32,
@@ -113,7 +117,12 @@ impl Network {
             return self.held_messages.push(envelope);
         }
         let link = &mut self.links[envelope.sender.0 as usize][envelope.recipient.0 as usize];
-        if link.cut_count > 0 || draw_loss(link.message_loss_percent, random) {
+        let is_copy =
+            matches!(envelope.message, Message::Transfer(TransferMessage::PageService(_)));
+        if link.cut_count > 0
+            || (is_copy && link.copy_stall_count > 0)
+            || draw_loss(link.message_loss_percent, random)
+        {
             return;
         }
         let link_delay =
@@ -216,6 +225,7 @@ impl Link {
         };
         match impairment {
             None => self.cut_count += sign,
+            Some(Impairment::StalledPageCopies) => self.copy_stall_count += sign,
             Some(Impairment::Delay(delay)) => add_delay(&mut self.delay, delay),
             Some(Impairment::Backlog(delay)) => add_delay(&mut self.backlog, delay),
             Some(Impairment::MessageLoss { percent }) => {

@@ -1,6 +1,8 @@
 //! One simulation, derived entirely from a seed.
 
-use celldb_protocol::NodeId;
+use celldb_protocol::map::MAP_MEMBERS_PER_ZONE;
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::{GroupId, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -83,7 +85,7 @@ fn run_cell(options: CellOptions, random: SmallRng) -> Result<Statistics, Violat
 
     let RandomRun { mut cell, budget, mut random, .. } = run;
     let lost_nodes = match random.random_range(0..4) {
-        0 => budget.zone_nodes,
+        0 => lose_zone(&mut cell, &budget)?,
         1 => lose_zone_and_node(&mut cell, &budget)?,
         _ => Vec::new(),
     };
@@ -92,6 +94,18 @@ fn run_cell(options: CellOptions, random: SmallRng) -> Result<Statistics, Violat
     cell.verify_map()?;
     cell.verify_replicas()?;
     Ok(cell.summarize_run())
+}
+
+/// A node that the map lacks counts against the budget, so the other zones regain their members first.
+fn lose_zone(cell: &mut Cell, budget: &FaultBudget) -> Result<Vec<NodeId>, Violation> {
+    cell.wait_until("the map has all members of the other zones", |cell| {
+        let members = cell.get_placement(GroupId::MAP).members.iter();
+        let survivors = members.filter(|member| !budget.zone_nodes.contains(&member.node));
+        let mut changes = cell.map_client.pending_changes.values();
+        survivors.count() == 2 * MAP_MEMBERS_PER_ZONE
+            && !changes.any(|change| matches!(change, MapChange::SetMapMembers { .. }))
+    })?;
+    Ok(budget.zone_nodes.clone())
 }
 
 /// A node that restarts counts against the budget, so the survivors recover first.

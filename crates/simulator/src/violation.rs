@@ -20,6 +20,10 @@ pub enum Violation {
     ForkedHistory { database: DatabaseId },
     #[error("node {node} has a wrong version of page {page_number} of database {database}")]
     WrongPage { node: NodeId, database: DatabaseId, page_number: PageNumber },
+    #[error(
+        "node {node} recovered group {group} up to LSN {last_lsn}, but {commit_lsn} had committed"
+    )]
+    IncompleteRecovery { node: NodeId, group: GroupId, last_lsn: Lsn, commit_lsn: Lsn },
     #[error("two different cell maps have version {version}")]
     ConflictingMap { version: u64 },
     #[error("map version {actual} was returned after version {expected} had been seen")]

@@ -48,3 +48,13 @@ fn checks_removal_of_map_member() {
 fn checks_addition_of_map_member() {
     check_model(3, Bounds { takeovers: 1, member_changes: 1, reads: 1, ..Bounds::default() });
 }
+
+#[test]
+fn checks_cold_start_with_disk_loss_and_late_member() {
+    check_model(3, Bounds { restarts: 1, disk_losses: 1, grace_expiries: 1, ..Bounds::default() });
+}
+
+#[test]
+fn checks_empty_disks_on_every_member() {
+    check_model(3, Bounds { empty_disks: 3, ..Bounds::default() });
+}

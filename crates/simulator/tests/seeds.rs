@@ -1,7 +1,8 @@
 //! The simulator on fixed seeds. Replay one with `cargo run -p celldb-simulator --example simulate SEED`.
 
 use celldb_simulator::{
-    Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_partial_failures,
+    Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_outages,
+    run_seed_with_partial_failures,
 };
 
 const SAFETY_EVENTS: &[&str] = &[
@@ -60,6 +61,13 @@ fn passes_seeds_0_to_199_with_partial_failures() {
         "slow survivors",
     ];
     check_seeds(0..200, run_seed_with_partial_failures, &expected_events);
+}
+
+#[test]
+fn passes_seeds_0_to_99_with_outages() {
+    let expected_events =
+        ["cold starts with late nodes", "cold starts without disks", "failures during page copies"];
+    check_seeds(0..100, run_seed_with_outages, &expected_events);
 }
 
 #[test]

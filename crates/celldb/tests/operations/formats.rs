@@ -1,20 +1,28 @@
 //! Data directories that an earlier build wrote.
 //!
 //! If a test here fails after a change of a format, raise that format's version and record it in
-//! `CHANGELOG.md`. `create_fixture` writes the fixture of the new format.
+//! `CHANGELOG.md`. The module `generator` writes the fixture of a release.
+
+mod generator;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use celldb_config::{ArchiveLocation, RegionConfig, Secret};
 use celldb_protocol::map::Role;
-use tokio::process::Command;
+
 use tokio_postgres::Client;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::harness::{TestRegion, connect, get_sqlstate, list_files, wait_until};
+use crate::harness::{TestRegion, connect, get_sqlstate, list_files, replace_hosts, write_value};
 
 /// The data directories of the log nodes of a `TestRegion`, with a database `shop`.
 const FIXTURE_NAME: &str = "format-1.tar.gz";
+
+/// All data directories and archives of a `TestRegion` with two cells, as `generator` describes.
+const REGION_FIXTURE_NAME: &str = "region-4ea0cca.tar.gz";
+/// The file of that fixture with the URLs that `db create` printed, one per line.
+const URL_FILE_NAME: &str = "fixture-urls";
 
 const FIXTURE_SQL: &str = r#"
     CREATE TYPE state AS ENUM ('open', 'paid');
@@ -46,12 +54,17 @@ async fn query_text(client: &Client, sql: &str) -> String {
     client.query_one(sql, &[]).await.unwrap().get(0)
 }
 
-#[tokio::test]
-async fn reads_and_changes_rows_of_fixture() {
-    let region = start_from_fixture(FIXTURE_NAME).await;
-    // Passwords derive from the control secret, which is new.
-    let url = region.run("db rotate-password shop").await.unwrap();
-    let client = connect(url.trim_end()).await.unwrap();
+/// Gives a region the secrets and the archives of `REGION_FIXTURE_NAME`.
+fn configure_fixture_region(config: &mut RegionConfig, directory: &Path) {
+    config.control.secret = Secret::new("control secret of the fixture");
+    for cell in &mut config.cells {
+        cell.secret = Secret::new(format!("secret of {} in the fixture", cell.name));
+        cell.archive = Some(ArchiveLocation::Directory(directory.join("archive").join(&cell.name)));
+        (cell.settings.archive_interval_ms, cell.settings.restore_window_days) = (100, 36_500.0);
+    }
+}
+
+async fn assert_fixture_rows(client: &Client) {
     for id in 1..=100 {
         let sql = format!(
             "SELECT concat_ws('|', id, name, state, amount, ratio, token, time, span, data, tags, raw)
@@ -61,17 +74,80 @@ async fn reads_and_changes_rows_of_fixture() {
             "{id}|Zoë {id}|paid|{id}.50|0.25|11111111-1111-4111-8111-111111111111|\
              2030-01-31 12:00:00.5+00|1 mon 2 days|{{\"a\": [1]}}|{{x,NULL}}|\\x00ff"
         );
-        assert_eq!(query_text(&client, &sql).await, expected);
+        assert_eq!(query_text(client, &sql).await, expected);
     }
-    assert_eq!(query_text(&client, "SELECT sum::text FROM total").await, "5100.00");
+    assert_eq!(query_text(client, "SELECT sum::text FROM total").await, "5100.00");
+}
+
+async fn assert_padding_rows(client: &Client) {
+    let sql = "SELECT count(*)::text FROM padding WHERE content = repeat(md5(id::text), 1000)";
+    assert_eq!(query_text(client, sql).await, generator::PADDING_ROW_COUNT.to_string());
+}
+
+async fn change_fixture_rows(client: &Client) {
     let insert = "INSERT INTO payment (name) VALUES ('new') RETURNING (id > 100)::text";
-    assert_eq!(query_text(&client, insert).await, "true");
+    assert_eq!(query_text(client, insert).await, "true");
     for (values, expected) in [("'Zoë 7', 1", "23505"), ("'other', 0", "23514")] {
         let sql = format!("INSERT INTO payment (name, amount) VALUES ({values})");
         assert_eq!(
             client.batch_execute(&sql).await.map_err(get_sqlstate),
             Err(expected.to_owned())
         );
+    }
+}
+
+#[tokio::test]
+async fn reads_and_changes_rows_of_fixture() {
+    let region = start_from_fixture(FIXTURE_NAME).await;
+    // Passwords derive from the control secret, which is new.
+    let url = region.run("db rotate-password shop").await.unwrap();
+    let client = connect(url.trim_end()).await.unwrap();
+    assert_fixture_rows(&client).await;
+    change_fixture_rows(&client).await;
+    create_database_in_every_group(&region).await;
+}
+
+#[tokio::test]
+async fn serves_and_restores_region_of_fixture() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        unpack_fixture(REGION_FIXTURE_NAME, directory);
+        configure_fixture_region(config, directory);
+    })
+    .await;
+    // `moved` is reached through its forward in the first cell.
+    let gateway = region.get_config().cells[0].list_nodes(Role::Gateway).next().unwrap();
+    let urls = fs::read_to_string(region.directory.path().join(URL_FILE_NAME)).unwrap();
+    let urls = urls.lines().map(|url| replace_hosts(url, gateway.client_address.as_ref().unwrap()));
+    let urls: Vec<_> = urls.collect();
+    assert_eq!(urls.len(), generator::DATABASES.len());
+    for (name, url) in generator::DATABASES.into_iter().zip(&urls) {
+        let copy_url = region.run(&format!("db restore {name} copy")).await.unwrap();
+        for url in [copy_url.trim_end(), url] {
+            let client = connect(url).await.unwrap();
+            assert_fixture_rows(&client).await;
+            if name == "shop" {
+                assert_padding_rows(&client).await;
+            }
+            change_fixture_rows(&client).await;
+        }
+        region.run("db delete copy").await.unwrap();
+    }
+    create_database_in_every_group(&region).await;
+
+    // The maps are stored in the current format by now.
+    let list_names = || region.get_config().list_processes().map(|process| process.name);
+    list_names().for_each(|name| region.region.kill_node(name).unwrap());
+    list_names().for_each(|name| region.region.start_node(name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    for url in &urls {
+        assert_fixture_rows(&connect(url).await.unwrap()).await;
+    }
+}
+
+/// The map of a fixture does not say which of its groups have started.
+async fn create_database_in_every_group(region: &TestRegion) {
+    for index in 0..region.get_config().cells[0].settings.group_count {
+        write_value(&region.create_database(&format!("--cell cell1 new{index}")).await, 1).await;
     }
 }
 
@@ -100,29 +176,4 @@ fn set_format_version(path: &Path, version: u32) {
         bytes[end..end + 8].copy_from_slice(&checksum.to_le_bytes());
         fs::write(path, bytes).unwrap();
     }
-}
-
-#[tokio::test]
-#[ignore = "overwrites the fixture"]
-async fn create_fixture() {
-    let region = TestRegion::start(1).await;
-    let client = connect(&region.create_database("shop").await).await.unwrap();
-    client.batch_execute(FIXTURE_SQL).await.unwrap();
-    let nodes: Vec<_> = region.get_config().cells[0].list_nodes(Role::Log).collect();
-    // The fixture must cover the page files too, not only the log.
-    wait_until("a page file has the rows", async || {
-        nodes.iter().flat_map(|node| list_files(&node.data_dir)).any(|path| {
-            let is_cell_map = path.ends_with("00000.tables");
-            let bytes = fs::read(path).unwrap_or_default();
-            bytes.starts_with(b"celldbPT") && !is_cell_map
-        })
-    })
-    .await;
-    nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
-    let directory = region.directory.path();
-    let mut command = Command::new("tar");
-    command.args(["--owner=0", "--group=0", "-czf"]).arg(get_fixture_path(FIXTURE_NAME));
-    command.arg("-C").arg(directory);
-    command.args(nodes.iter().map(|node| node.data_dir.strip_prefix(directory).unwrap()));
-    assert!(command.status().await.unwrap().success());
 }

@@ -48,13 +48,8 @@ impl TestRegion {
     ) -> Self {
         let cores = acquire_cores().unwrap();
         let directory = tempfile::tempdir().unwrap();
-        let mut options = LaunchOptions::new(EXECUTABLE, directory.path());
+        let mut options = build_launch_options(directory.path(), cell_count);
         options.environment = environment.clone();
-        options.layout.cell_count = cell_count;
-        options.layout.compute_nodes_per_zone = 1;
-        options.layout.gateways_per_zone = 1;
-        options.layout.has_routers = true;
-        options.layout.settings.group_count = 6;
         let region = LocalRegion::spawn(options, |config| {
             edit_config(config, directory.path());
             Ok(())
@@ -102,6 +97,16 @@ impl Drop for TestRegion {
             eprintln!("the region's logs and data remain in {}", self.directory.path().display());
         }
     }
+}
+
+pub fn build_launch_options(directory: &Path, cell_count: u16) -> LaunchOptions {
+    let mut options = LaunchOptions::new(EXECUTABLE, directory);
+    options.layout.cell_count = cell_count;
+    options.layout.compute_nodes_per_zone = 1;
+    options.layout.gateways_per_zone = 1;
+    options.layout.has_routers = true;
+    options.layout.settings.group_count = 6;
+    options
 }
 
 pub fn build_command(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {

@@ -47,7 +47,7 @@ pub use self::log_reads::{LogRead, LogReadResult};
 use self::map_service::{MapService, load_map_placement, store_map_placement};
 use self::page_feed::{GroupFeed, PageFeed};
 use self::peer_health::PeerHealth;
-use self::replica_host::{HostedReplica, ReplicaHost};
+use self::replica_host::ReplicaHost;
 use crate::Message;
 use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
 
@@ -182,11 +182,7 @@ impl LogServer {
             now,
         );
         replicas.tick(peers, pages, environment);
-        if replicas.get_replica(GroupId::MAP).is_some_and(HostedReplica::is_recovering)
-            && map_service.has_map_substitute()
-        {
-            replicas.record_map_substitute();
-        }
+
         replicas.disk.tick(now);
         pages.tick(replicas, now);
         self.catch_up.tick(replicas, pages, map_service.get_health(), environment);
@@ -256,7 +252,7 @@ impl LogServer {
         if let Some((map, changed_groups)) = self.map_service.adopt_new_map() {
             self.observe_map_placement(&map.groups[&GroupId::MAP]);
             for group in changed_groups {
-                self.update_placement(group, &map, &map.groups[&group]);
+                self.update_placement(group, &map);
             }
             self.replicas.record_adopted_map();
             self.is_heartbeat_due = true;
@@ -368,14 +364,14 @@ impl LogServer {
 
     fn set_map_placement(&mut self, placement: &GroupPlacement) {
         let map = self.map_service.map_owner.set_placement(placement.clone());
-        self.update_placement(GroupId::MAP, &map, placement);
+        self.update_placement(GroupId::MAP, &map);
         self.is_heartbeat_due = true;
     }
 
-    fn update_placement(&mut self, group: GroupId, map: &CellMap, placement: &GroupPlacement) {
+    fn update_placement(&mut self, group: GroupId, map: &CellMap) {
         let Self { environment, replicas, pages, .. } = self;
-        if let Some(hosted) = replicas.update_placement(group, placement, pages, environment) {
-            let sources = list_sources(group, map, placement, environment.options.node);
+        if let Some(hosted) = replicas.update_placement(group, map, pages, environment) {
+            let sources = list_sources(group, map, &map.groups[&group], environment.options.node);
             if hosted.replica.get_metadata().has_pages {
                 pages.add_group(group, sources.clone());
             }

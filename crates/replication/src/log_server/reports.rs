@@ -1,5 +1,6 @@
 //! What a log node says about itself: its heartbeats and its status.
 
+use celldb_protocol::Lsn;
 use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat, ReplicaReport};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
@@ -48,6 +49,10 @@ impl LogServer {
             silent_zone: self.peers.zones.get_silent_zone(),
             absent_nodes: self.peers.absences.get_absent_nodes().clone(),
             replicas: voters.map(|hosted| self.build_replica_report(hosted)).collect(),
+            page_lsns: (self.replicas.list_replicas())
+                .filter(|_| !is_disk_stalled)
+                .filter_map(|hosted| Some((hosted.group, self.find_page_lsn(hosted)?)))
+                .collect(),
         });
         let owner_heartbeat = Heartbeat::Owner(map_owner.owner.build_heartbeat());
         let map = self.map_service.get_map().unwrap_or(map_owner.owner.get_map());
@@ -59,12 +64,20 @@ impl LogServer {
         }
     }
 
+    /// Returns the LSN of the pages, if the records in the group's log suffice to make them current.
+    fn find_page_lsn(&self, hosted: &HostedReplica) -> Option<Lsn> {
+        let feed = self.pages.get_feed(hosted.group).filter(|_| !hosted.is_recovering())?;
+        let is_connected = feed.get_next_lsn()? > hosted.replica.get_metadata().truncate_lsn;
+        is_connected.then_some(feed.get_progress().applied_lsn)
+    }
+
     fn build_replica_report(&self, hosted: &HostedReplica) -> ReplicaReport {
         let ReplicaMetadata { promised, history, truncate_lsn, .. } = hosted.replica.get_metadata();
         let feed = self.pages.get_feed(hosted.group);
         ReplicaReport {
             group: hosted.group,
             promised: *promised,
+            is_durable: hosted.replica.is_durable(self.replicas.disk.store.get_durable_position()),
             owner_progress: self.peers.witness.get_progress(hosted.group, *promised),
             truncated_generation: history
                 .get_epoch_at(*truncate_lsn)

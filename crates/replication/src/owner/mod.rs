@@ -375,6 +375,7 @@ impl Owner {
     /// A known epoch of a later generation means that the map is out of date.
     fn can_start_writer(&self, group: GroupId) -> bool {
         self.is_available
+            && !self.map.unstarted_groups.contains(&group)
             && !self.writers.contains_key(&group)
             && self
                 .highest_epochs

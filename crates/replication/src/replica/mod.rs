@@ -20,7 +20,7 @@ use celldb_protocol::log::{
     Append, AppendReply, DiskClocks, Incarnation, Incarnations, LogBody, LogSummary,
     RecoveryRequestId, ReplicaState,
 };
-use celldb_protocol::map::GroupPlacement;
+use celldb_protocol::map::{GroupPlacement, Member};
 use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::LogPosition;
 
@@ -64,7 +64,11 @@ pub struct Replica {
     group: GroupId,
     mode: Mode,
     generation: u32,
-    members: Vec<NodeId>,
+    members: Vec<Member>,
+    /// Whether the cell map says that the group has never had an owner.
+    is_unstarted: bool,
+    /// The write that made the replica complete when it began to vote.
+    voting_position: LogPosition,
     metadata: ReplicaMetadata,
     commit_lsn: Lsn,
     /// Every record after `commit_lsn`.
@@ -93,6 +97,8 @@ impl Replica {
             mode: Mode::Starting,
             generation: 0,
             members: Vec::new(),
+            is_unstarted: false,
+            voting_position: LogPosition(0),
             metadata,
             commit_lsn,
             tail: tail.into(),
@@ -133,6 +139,11 @@ impl Replica {
         self.tail.back().map_or(self.commit_lsn, |record| record.lsn)
     }
 
+    /// Returns whether the state in which the replica began to vote is within `durable_position`.
+    pub fn is_durable(&self, durable_position: LogPosition) -> bool {
+        self.voting_position <= durable_position
+    }
+
     pub fn has_pending_replies(&self) -> bool {
         !self.pending_replies.is_empty()
     }
@@ -148,7 +159,7 @@ impl Replica {
     pub fn update_placement(&mut self, placement: &GroupPlacement, context: &mut ReplicaContext) {
         let is_new_generation =
             std::mem::replace(&mut self.generation, placement.generation) != placement.generation;
-        self.members = placement.members.iter().map(|member| member.node).collect();
+        self.members.clone_from(&placement.members);
         match self.mode {
             _ if placement.list_participants().all(|member| member.node != self.node) => {
                 self.mode = Mode::Retired

@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use celldb_protocol::log::{
     DiskClocks, Incarnation, Incarnations, LogBody, RecoverReply, RecoveryRequestId, ReplicaState,
 };
+use celldb_protocol::map::Member;
 use celldb_protocol::{GroupId, Lsn, NodeId};
 
 use super::{Mode, Replica, ReplicaContext, are_records_valid};
-use crate::quorum::{get_read_quorum, get_write_quorum, select_log};
+use crate::quorum::{get_read_quorum, get_write_quorum, is_within_fault_budget, select_log};
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 
 /// How long a cold start waits for every member before it proceeds with fewer.
@@ -25,51 +26,13 @@ pub(super) struct Recovery {
     pub incarnation: Option<Incarnation>,
     replies: BTreeMap<NodeId, RecoverReply>,
     elapsed: Tick,
-    has_substitute: bool,
 }
 
-/// What the recovering replica contributes to its own quorum, if it is a member.
+/// What a member has said about its disk.
 #[derive(Clone, Copy)]
-struct LocalState {
-    is_complete: bool,
+struct Response {
+    is_intact: bool,
     last_lsn: Lsn,
-}
-
-impl Recovery {
-    /// Returns whether the replies contain every committed record and every counted promise.
-    fn has_quorum(
-        &self,
-        member_count: usize,
-        read_quorum: usize,
-        local: Option<LocalState>,
-        disk_clocks: &DiskClocks,
-    ) -> bool {
-        let voting_count =
-            self.replies.values().filter(|reply| reply.status == ReplicaState::Voting).count();
-        if voting_count >= read_quorum {
-            return true;
-        }
-
-        // A cold start: too few peers are voting, so disks that show no sign of loss count too.
-        let intact_replies = self.replies.iter().filter(|(peer, reply)| {
-            reply.status == ReplicaState::Recovering
-                && reply.disk_clocks.get(**peer) >= disk_clocks.get(**peer)
-        });
-        let intact_count = voting_count
-            + intact_replies.count()
-            + usize::from(local.is_some_and(|local| local.is_complete));
-        let responder_count = self.replies.len() + usize::from(local.is_some());
-        if responder_count == member_count {
-            let last_lsns = self.replies.values().map(|reply| reply.log.get_last_lsn());
-            let is_new_group =
-                last_lsns.chain(local.map(|local| local.last_lsn)).all(|lsn| lsn == Lsn::ZERO);
-            return intact_count >= read_quorum || is_new_group;
-        }
-        // One responder more than a read quorum tolerates one disk that is empty or secretly old.
-        self.elapsed >= GRACE_TICKS
-            && responder_count + usize::from(self.has_substitute) > read_quorum
-            && intact_count >= read_quorum
-    }
 }
 
 impl Replica {
@@ -94,19 +57,17 @@ impl Replica {
     /// Ends the grace period of a recovery that waits only for members that are `is_absent`.
     pub fn end_grace_period(&mut self, is_absent: impl Fn(NodeId) -> bool) {
         let Mode::Recovering(recovery) = &mut self.mode else { return };
-        let is_settled = |member: &NodeId| {
-            *member == self.node || recovery.replies.contains_key(member) || is_absent(*member)
+        let is_settled = |&Member { node, .. }: &Member| {
+            node == self.node || recovery.replies.contains_key(&node) || is_absent(node)
         };
         if self.members.iter().all(is_settled) {
             recovery.elapsed = recovery.elapsed.max(GRACE_TICKS);
         }
     }
 
-    /// Counts a running log node that the map lacks like a member with an empty disk.
-    pub(crate) fn record_substitute(&mut self) {
-        if let Mode::Recovering(recovery) = &mut self.mode {
-            recovery.has_substitute = true;
-        }
+    /// Tells the replica of a data group whether the cell map lists the group as unstarted.
+    pub fn set_unstarted(&mut self, is_unstarted: bool) {
+        self.is_unstarted = is_unstarted;
     }
 
     pub(super) fn handle_recover(
@@ -135,11 +96,7 @@ impl Replica {
         context: &mut ReplicaContext,
     ) {
         self.merge_incarnations(&reply.incarnations, context);
-        let local = self.members.contains(&self.node).then(|| LocalState {
-            is_complete: self.metadata.is_complete,
-            last_lsn: self.get_last_lsn(),
-        });
-        let read_quorum = self.get_recovery_quorum();
+
         let Mode::Recovering(recovery) = &mut self.mode else { return };
         // A peer that has not closed the earlier generations may still let them commit a record that
         // its reply lacks, and that this replica had acknowledged to a repair.
@@ -157,9 +114,10 @@ impl Replica {
         recovery.replies.retain(|peer, reply| {
             reply.incarnations.get(*peer) >= self.metadata.incarnations.get(*peer)
         });
-        if !recovery.has_quorum(self.members.len(), read_quorum, local, context.disk_clocks) {
+        if !self.has_recovery_quorum(context.disk_clocks) {
             return;
         }
+        let Mode::Recovering(recovery) = &mut self.mode else { return };
         let (elapsed, replies) = (recovery.elapsed, std::mem::take(&mut recovery.replies));
         match recovery.incarnation {
             None => self.announce_incarnation(elapsed, context),
@@ -171,6 +129,62 @@ impl Replica {
         self.mode = Mode::Voting(incarnation);
         self.metadata.is_complete = true;
         context.log.put_metadata(self.group, &self.metadata);
+        self.voting_position = context.log.get_write_position();
+    }
+
+    /// Returns whether the replies contain every committed record and every counted promise.
+    fn has_recovery_quorum(&self, disk_clocks: &DiskClocks) -> bool {
+        let Mode::Recovering(Recovery { replies, elapsed, .. }) = &self.mode else { return false };
+        let read_quorum = self.get_recovery_quorum();
+        let voting_count =
+            replies.values().filter(|reply| reply.status == ReplicaState::Voting).count();
+        if voting_count >= read_quorum {
+            return true;
+        }
+
+        // A cold start: too few peers are voting, so disks that show no sign of loss count too.
+        let get_response = |member: &Member| self.get_response(member.node, replies, disk_clocks);
+        let responses: Vec<_> = self.members.iter().filter_map(get_response).collect();
+        let intact_count = responses.iter().filter(|response| response.is_intact).count();
+        if responses.len() == self.members.len() {
+            let is_empty = responses.iter().all(|response| response.last_lsn == Lsn::ZERO);
+            return intact_count >= read_quorum || (is_empty && self.may_be_new(disk_clocks));
+        }
+        // One intact disk more than a read quorum tolerates one that is secretly old. A member that
+        // has lost its data is no such disk. It is taken for the tolerated loss only if the fault
+        // budget covers it, together with the absent members.
+        let lost_members = (self.members.iter())
+            .filter(|member| get_response(member).is_none_or(|response| !response.is_intact));
+        *elapsed >= GRACE_TICKS
+            && responses.len() > read_quorum
+            && intact_count >= read_quorum
+            && (intact_count > read_quorum || is_within_fault_budget(lost_members))
+    }
+
+    fn get_response(
+        &self,
+        member: NodeId,
+        replies: &BTreeMap<NodeId, RecoverReply>,
+        disk_clocks: &DiskClocks,
+    ) -> Option<Response> {
+        if member == self.node {
+            let (is_intact, last_lsn) = (self.metadata.is_complete, self.get_last_lsn());
+            return Some(Response { is_intact, last_lsn });
+        }
+        let reply = replies.get(&member)?;
+        let is_intact = reply.status == ReplicaState::Voting
+            || (reply.status == ReplicaState::Recovering
+                && reply.disk_clocks.get(member) >= disk_clocks.get(member));
+        Some(Response { is_intact, last_lsn: reply.log.get_last_lsn() })
+    }
+
+    /// Returns whether nothing shows that the group has had data. Empty members alone cannot show
+    /// that it has had none. A disk clock advances only once its node has read a cell map.
+    fn may_be_new(&self, disk_clocks: &DiskClocks) -> bool {
+        match self.group {
+            GroupId::MAP => self.generation == 0 && *disk_clocks == DiskClocks::default(),
+            _ => self.is_unstarted,
+        }
     }
 
     /// Half of an even number of members overlaps the write quorums of their own generation only.
@@ -221,22 +235,17 @@ impl Replica {
         context: &mut ReplicaContext,
     ) {
         self.last_request.sequence += 1;
-        self.mode = Mode::Recovering(Recovery {
-            incarnation,
-            replies: BTreeMap::new(),
-            elapsed,
-            has_substitute: false,
-        });
+        self.mode = Mode::Recovering(Recovery { incarnation, replies: BTreeMap::new(), elapsed });
         self.send_recover(context);
     }
 
     fn send_recover(&self, context: &mut ReplicaContext) {
-        for peer in self.members.iter().filter(|member| **member != self.node) {
+        for peer in self.members.iter().filter(|member| member.node != self.node) {
             let request = LogBody::Recover {
                 request: self.last_request,
                 incarnations: self.metadata.incarnations.clone(),
             };
-            context.outbox.send_log(*peer, self.group, request);
+            context.outbox.send_log(peer.node, self.group, request);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use celldb_protocol::log::{LogBody, LogMessage};
+use celldb_protocol::log::{LogBody, LogMessage, ReplicaState};
 use celldb_protocol::map::{GroupPlacement, Member};
 use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Round, ZoneId};
 use celldb_replication::{Message, Outbox, Writer, count_ticks};
@@ -210,7 +210,9 @@ impl Group {
             _ => self.placement.generation,
         };
         let placement = self.get_placement(generation).clone();
-        let outbox = self.nodes[node as usize].update(|state| state.restart(log, &placement));
+        let commit_lsn = self.checker.get_commit_lsn();
+        let outbox =
+            self.nodes[node as usize].update(|state| state.restart(log, commit_lsn, &placement));
         self.send_packets(NodeId(node), outbox);
     }
 
@@ -237,6 +239,18 @@ impl Group {
         let mut outbox = node.update(|node| {
             node.drive_replica(|replica, context| replica.handle_message(sender, body, context))
         });
+        if node.required_lsn > Lsn::ZERO && node.replica.get_state() == ReplicaState::Voting {
+            let commit_lsn = node.update(|node| std::mem::take(&mut node.required_lsn));
+            let last_lsn = node.replica.get_last_lsn();
+            if last_lsn < commit_lsn {
+                self.violation = Some(Violation::IncompleteRecovery {
+                    node: recipient,
+                    group: self.id,
+                    last_lsn,
+                    commit_lsn,
+                });
+            }
+        }
         for record in node.log.list_committed_records() {
             if self.checker.get_committed_checksum(record.lsn) != Some(record.checksum) {
                 self.violation = Some(Violation::WrongRecord {

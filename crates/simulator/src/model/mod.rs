@@ -18,7 +18,7 @@ use self::shared::Shared;
 
 const GROUP: GroupId = GroupId(1);
 const MIN_MEMBER_COUNT: usize = 3;
-const SAFETY: &str = "commits agree and no superseded epoch confirms a read";
+const SAFETY: &str = "commits agree, recoveries find them, and no superseded epoch confirms a read";
 
 /// How often each event may happen. In a state, it is what remains.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -36,6 +36,8 @@ pub struct Bounds {
     pub restarts: u8,
     /// Restarts with an empty or rolled-back disk.
     pub disk_losses: u8,
+    /// Restarts with an empty disk. No number of them may make a data group serve a shorter log.
+    pub empty_disks: u8,
     pub grace_expiries: u8,
     /// Replicas that a serving writer takes for dark, rightly or not.
     pub suspicions: u8,
@@ -70,6 +72,7 @@ pub enum Action {
     ToggleMember { node: u32 },
     LearnPlacement { node: u32, generation: u32 },
     Restart { node: u32, content: DiskContent },
+    EraseDisk { node: u32 },
     EndGracePeriod { node: u32 },
     Suspect { writer: usize, node: u32 },
 }
@@ -145,6 +148,7 @@ impl GroupModel {
             let contents = [DiskContent::Empty, DiskContent::RolledBack];
             actions.extend(contents.map(|content| Action::Restart { node, content }));
         }
+        actions.extend((remaining.empty_disks > 0).then_some(Action::EraseDisk { node }));
         if remaining.suspicions > 0 {
             let writers =
                 (0..group.writers.len()).filter(|index| group.writers[*index].is_serving());
@@ -265,6 +269,12 @@ impl Model for GroupModel {
                 remaining.disk_losses -= u8::from(content != DiskContent::Intact);
                 used_node = Some(node);
                 group.restart_node(node, content);
+                run_first_recovery_phase(group, node);
+            }
+            Action::EraseDisk { node } => {
+                remaining.empty_disks -= 1;
+                used_node = Some(node);
+                group.restart_node(node, DiskContent::Empty);
                 run_first_recovery_phase(group, node);
             }
             Action::EndGracePeriod { node } => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use celldb_protocol::log::DiskClocks;
+use celldb_protocol::log::{DiskClocks, ReplicaState};
 use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{BootId, GroupId, Lsn, NodeId, Record};
 use celldb_replication::{Outbox, Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
@@ -49,17 +49,26 @@ pub struct Node {
     pub log: MemoryLog,
     /// The generation of the placement that the node knows.
     pub generation: u32,
+    /// While the node recovers: the end of the group's committed log at its restart.
+    pub required_lsn: Lsn,
 }
 
 impl Node {
     pub fn new(id: NodeId, group: GroupId) -> Node {
         let (boot, log) = (BootId(0), MemoryLog::default());
-        Node { id, group, boot, replica: Replica::create(id, boot, group), log, generation: 0 }
+        let replica = Replica::create(id, boot, group);
+        Node { id, group, boot, replica, log, generation: 0, required_lsn: Lsn::ZERO }
     }
 
     /// Starts a new process on `log`. It starts from `placement`.
-    pub fn restart(&mut self, log: MemoryLog, placement: &GroupPlacement) -> Outbox {
+    pub fn restart(
+        &mut self,
+        log: MemoryLog,
+        required_lsn: Lsn,
+        placement: &GroupPlacement,
+    ) -> Outbox {
         self.boot.0 += 1;
+        self.required_lsn = required_lsn;
         let tail =
             log.records.range(log.commit_lsn.next()..).map(|(_, record)| record.clone()).collect();
         self.replica = Replica::open(
@@ -76,7 +85,13 @@ impl Node {
 
     pub fn update_placement(&mut self, placement: &GroupPlacement) -> Outbox {
         self.generation = placement.generation;
-        self.drive_replica(|replica, context| replica.update_placement(placement, context))
+        let outbox =
+            self.drive_replica(|replica, context| replica.update_placement(placement, context));
+        // A data group enlists a retired replica without a recovery.
+        if self.group != GroupId::MAP && self.replica.get_state() == ReplicaState::Retired {
+            self.required_lsn = Lsn::ZERO;
+        }
+        outbox
     }
 
     /// There are no disk clocks, so every rollback goes undetected.

@@ -1,7 +1,7 @@
 //! Read leases: each way in which an epoch can end while its owner still holds one.
 
-use celldb_protocol::NodeId;
 use celldb_protocol::log::{LogBody, ReplicaState};
+use celldb_protocol::{GroupId, NodeId};
 use celldb_simulator::{
     Access, Cell, CellOptions, Crash, Envelope, Fault, Outcome, SECOND, Step, Ticket, Violation,
 };
@@ -106,13 +106,15 @@ fn repair_waits_for_lease() -> TestResult {
 fn restarted_replicas_assume_lease() -> TestResult {
     let mut cell = start_cell_with_lease()?;
     isolate_owner(&mut cell)?;
-    cell.restart_nodes(&list_nodes(&[0]), Crash::EmptyDisk);
+    // The owner of the map would first have to copy the map's pages.
+    assert_ne!(cell.get_epoch(GroupId::MAP).node, NodeId(1));
+    cell.restart_nodes(&list_nodes(&[1]), Crash::EmptyDisk);
     cell.hold_messages(|envelope| {
-        envelope.sender == NodeId(0) && matches!(get_body(envelope), Some(LogBody::Promise { .. }))
+        envelope.sender == NodeId(1) && matches!(get_body(envelope), Some(LogBody::Promise { .. }))
     });
     force_takeover(&mut cell);
     cell.run_for(SECOND / 3)?;
-    assert_eq!(get_state(&cell, 0), Some(ReplicaState::Voting));
+    assert_eq!(get_state(&cell, 1), Some(ReplicaState::Voting));
     assert!(cell.take_held_messages().is_empty());
     let read = read_after_successor_write(&mut cell)?;
     assert_no_answer(&mut cell, read)

@@ -1,5 +1,6 @@
 //! Named fault scenarios. Besides their own assertions, all run under the simulator's safety checks.
 
+mod cold_starts;
 mod dark_zones;
 mod harness;
 mod incidents;
@@ -7,6 +8,7 @@ mod known_mistakes;
 mod leases;
 mod map_membership;
 mod outages;
+mod page_sources;
 mod partial_failures;
 mod placement;
 mod safety_rules;

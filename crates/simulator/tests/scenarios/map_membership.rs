@@ -85,14 +85,19 @@ fn map_returns_to_nine_members_and_then_survives_the_loss_of_another_zone() -> T
     cell.verify_map()
 }
 
+/// The removed member has no part in the map's last commits, so it cannot expose an old disk.
 #[test]
-fn removed_member_that_returns_lets_four_members_start() -> TestResult {
+fn four_members_start_with_a_fifth_and_not_with_a_removed_member() -> TestResult {
     let (mut cell, loss) = lose_zone_and_node()?;
-    stop_nodes(&mut cell, &[0, 1, 2, 8], Crash::PowerLoss);
+    stop_nodes(&mut cell, &[0, 1, 2], Crash::PowerLoss);
+    let member_stop = stop_nodes(&mut cell, &[8], Crash::PowerLoss);
     cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
     cell.run_for(20 * SECOND)?;
     assert_eq!(cell.list_owners(GROUP), []);
     cell.end_fault(&loss);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(cell.list_owners(GROUP), []);
+    cell.end_fault(&member_stop);
     assert_eq!(read_write_count(&mut cell)?, 2);
     Ok(())
 }

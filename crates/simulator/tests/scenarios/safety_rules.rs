@@ -264,7 +264,7 @@ fn replica_does_not_supply_divergent_tail() -> TestResult {
 #[test]
 fn new_map_owner_publishes_change_that_its_predecessor_committed() -> TestResult {
     let mut cell = start_cell()?;
-    let map_owner = cell.get_epoch(GroupId::MAP).node;
+    let (map_owner, version) = (cell.get_epoch(GroupId::MAP).node, cell.get_map().version);
     cell.hold_messages(move |envelope| {
         envelope.recipient == map_owner && matches!(envelope.message, Message::Log(_))
     });
@@ -272,7 +272,7 @@ fn new_map_owner_publishes_change_that_its_predecessor_committed() -> TestResult
     target[5] = Member { node: NodeId(8), ..target[5] };
     cell.submit_map_change(MapChange::BeginRepair { group: GROUP, generation: 0, target });
     cell.run_for(SECOND / 20)?;
-    assert_eq!(cell.get_map().version, 1);
+    assert_eq!(cell.get_map().version, version);
     stop_nodes(&mut cell, &[map_owner.0], Crash::PowerLoss);
     cell.take_held_messages();
     // A repeated request would publish the map too.

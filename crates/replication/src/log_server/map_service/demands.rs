@@ -10,6 +10,7 @@ use celldb_protocol::heartbeat::{OwnerHeartbeat, Progress};
 use celldb_protocol::map::{Member, Role};
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
+use super::page_sources::PageSources;
 use crate::Owner;
 use crate::log_server::peer_health::OwnerWitness;
 use crate::owner::HealthView;
@@ -78,9 +79,40 @@ impl<'a> Connectivity<'a> {
         let is_heard = |node| self.health.is_heard_by_any(node);
         let silent_nodes = map.list_nodes(Role::Log).filter(|node| !is_heard(*node)).collect();
         has_read_quorum(&map.groups[&group].members, is_heard)
-            && plan_repair(map, group, &silent_nodes)
+            && self
+                .plan_target(group, map, &silent_nodes)
                 .is_some_and(|target| has_write_quorum(&target, is_heard))
             && !self.compute_heartbeats.is_empty()
+    }
+
+    /// Returns a replica set for `group` that has a page source, and as few `avoided_nodes` as possible.
+    pub fn plan_target(
+        &self,
+        group: GroupId,
+        map: &CellMap,
+        avoided_nodes: &BTreeSet<NodeId>,
+    ) -> Option<Vec<Member>> {
+        let target = plan_repair(map, group, avoided_nodes)?;
+        PageSources::collect(group, map, self.health).ensure_source(target, avoided_nodes)
+    }
+
+    /// Returns a replica set with a former page replica, if `group` would otherwise wait for a page
+    /// copy or a long replay.
+    pub fn find_target_with_pages(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
+        let placement = &map.groups[&group];
+        let members = &placement.members;
+        let is_current = |member: &Member| {
+            member.keeps_pages && self.health.has_current_pages(member.node, group)
+        };
+        if placement.target.is_some() || members.iter().any(is_current) {
+            return None;
+        }
+        let views = self.build_views(group, LinkQuality::Working);
+        let sources = PageSources::collect(group, map, self.health);
+        sources.enlist_better_source(members, &views.own_view).filter(|target| {
+            views.can_repair(members, target)
+                && views.count_capable_owners(target) >= views.count_capable_owners(members)
+        })
     }
 
     pub fn build_views(&self, group: GroupId, quality: LinkQuality) -> GroupViews {
@@ -113,7 +145,7 @@ impl<'a> Connectivity<'a> {
     pub fn find_demanded_target(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
         let placement = &map.groups[&group];
         let views = self.build_views(group, LinkQuality::Timely);
-        let mut targets = views.list_better_targets(group, map);
+        let mut targets = views.list_better_targets(group, map, self);
         let has_page_source = |node: &NodeId, target: &[Member]| {
             let sources = target.iter().filter(|member| {
                 member.keeps_pages && !views.owner_views[node].contains(&member.node)
@@ -135,7 +167,7 @@ impl<'a> Connectivity<'a> {
             None if views.count_capable_owners(placement.get_next_members()) == 0 => {
                 targets.next().or_else(|| {
                     self.build_views(group, LinkQuality::Working)
-                        .list_better_targets(group, map)
+                        .list_better_targets(group, map, self)
                         .next()
                 })
             }
@@ -164,6 +196,7 @@ impl GroupViews {
         &self,
         group: GroupId,
         map: &CellMap,
+        connectivity: &Connectivity,
     ) -> impl Iterator<Item = (NodeId, Vec<Member>)> {
         let placement = &map.groups[&group];
         let members = placement.get_next_members();
@@ -172,7 +205,7 @@ impl GroupViews {
             .filter_map(|node| self.owner_views.get_key_value(node))
             .flat_map(|(&node, view)| [(node, view | &self.own_view), (node, view.clone())])
             .filter_map(move |(node, avoided_nodes)| {
-                Some((node, plan_repair(map, group, &avoided_nodes)?))
+                Some((node, connectivity.plan_target(group, map, &avoided_nodes)?))
             })
             .filter(|(node, target)| {
                 self.can_repair(&placement.members, target)

@@ -6,6 +6,7 @@ mod follower;
 mod membership;
 mod owner;
 mod page_copies;
+mod page_sources;
 mod pages;
 mod placement;
 mod rebalancer;
@@ -105,7 +106,9 @@ impl MapService {
         let previous_map = self.map.replace(map.clone()).unwrap_or_default();
         let changed_groups = (map.groups.iter())
             .filter(|(group, placement)| {
-                **group != GroupId::MAP && previous_map.groups.get(group) != Some(placement)
+                **group != GroupId::MAP
+                    && (previous_map.groups.get(group) != Some(placement)
+                        || previous_map.unstarted_groups.contains(group))
             })
             .map(|(group, _)| *group)
             .collect();

@@ -20,6 +20,8 @@ use crate::log_server::environment::{Environment, LogServerOptions};
 use crate::log_server::page_feed::{GroupFeed, PageFeed};
 use crate::log_server::peer_health::OwnerWitness;
 use crate::log_server::replica_host::HostedReplica;
+use crate::owner::HealthView;
+use crate::quorum::has_write_quorum;
 use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 use crate::{Message, Outbox, Owner, OwnerEvent};
 
@@ -174,6 +176,9 @@ impl MapOwner {
             self.planner.observe_cell(map, &connectivity, *now);
             self.membership.observe_cell(map, connectivity.health, *now);
             if let Some(editor) = &mut self.editor {
+                if let Some(change) = plan_group_starts(map, connectivity.health) {
+                    editor.apply_change(&change);
+                }
                 self.planner.apply_due_changes(map, editor, &connectivity, *now);
                 // A change of the map's own members fences this node, which would interrupt a repair.
                 if !self.planner.has_pending_repair()
@@ -210,4 +215,15 @@ impl MapOwner {
             self.editor = None;
         }
     }
+}
+
+/// Starts the groups that would recover from their members' disks after a power loss.
+fn plan_group_starts(map: &CellMap, health: &HealthView) -> Option<MapChange> {
+    let is_ready = |group: &GroupId| {
+        has_write_quorum(&map.groups[group].members, |node| {
+            health.get_report(node, *group).is_some_and(|report| report.is_durable)
+        })
+    };
+    let groups: Vec<_> = map.unstarted_groups.iter().copied().filter(is_ready).collect();
+    (!groups.is_empty()).then_some(MapChange::StartGroups(groups))
 }

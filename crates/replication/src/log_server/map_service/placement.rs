@@ -4,11 +4,10 @@
 //! heartbeats. A stale one is harmless, because its recovery would find no quorum (LOG-5).
 
 use celldb_protocol::encoding::DecodeError;
-use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Role};
+use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{CellMap, GroupId};
 use celldb_storage::LogStore;
 
-use super::MapService;
 use crate::replica::{decode_metadata, encode_metadata};
 
 /// This group has no log. Its metadata is the placement, once that differs from the initial one.
@@ -29,19 +28,4 @@ pub fn store_map_placement(placement: &GroupPlacement, store: &mut LogStore) {
     let members: Vec<_> = placement.members.iter().map(|member| member.node.0).collect();
     tracing::info!(placement.generation, ?members, "the cell map has a new replica set");
     store.put_metadata(MAP_PLACEMENT_KEY, encode_metadata(placement));
-}
-
-impl MapService {
-    /// A log node that has returned is added only once the map has recovered. Its removal must not
-    /// keep it from helping with that. Returns whether there is such a node.
-    pub fn has_map_substitute(&self) -> bool {
-        let (owner, members) = (&self.map_owner.owner, &self.map_owner.get_placement().members);
-        owner.get_map().list_nodes(Role::Log).any(|node| {
-            let mut zone_members =
-                members.iter().filter(|member| member.zone == owner.get_map().nodes[&node].zone);
-            owner.get_health().get_heartbeat(node).is_some()
-                && zone_members.clone().count() < MAP_MEMBERS_PER_ZONE
-                && zone_members.all(|member| member.node != node)
-        })
-    }
 }

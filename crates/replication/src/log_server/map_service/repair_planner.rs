@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_placement::plan_repair;
 use celldb_protocol::heartbeat::Progress;
 use celldb_protocol::map::{Member, Role};
 use celldb_protocol::map_service::MapChange;
@@ -166,7 +165,10 @@ impl RepairPlanner {
         let generation = placement.generation;
         let begin_repair = |target| MapChange::BeginRepair { group, generation, target };
         if self.timers[&group].is_demand_due {
-            return connectivity.find_demanded_target(group, map).map(begin_repair);
+            let target = connectivity.find_demanded_target(group, map);
+            return target
+                .or_else(|| connectivity.find_target_with_pages(group, map))
+                .map(begin_repair);
         }
         let failed_nodes = self.list_failed_nodes(URGENT_REPAIR_DELAY_TICKS, now);
         if let Some(target) = &placement.target {
@@ -175,7 +177,7 @@ impl RepairPlanner {
                     .build_views(group, LinkQuality::Timely)
                     .can_repair(&placement.members, target)
             };
-            let new_target = plan_repair(map, group, &failed_nodes).filter(can_finish);
+            let new_target = connectivity.plan_target(group, map, &failed_nodes).filter(can_finish);
             return new_target.filter(|_| !can_finish(target)).map(begin_repair);
         }
         // A promotion does not interrupt the owner, and the log grows until it is done.
@@ -213,7 +215,7 @@ impl RepairPlanner {
             return None;
         }
         let avoided_nodes = &self.list_failed_nodes(URGENT_REPAIR_DELAY_TICKS, now) | &slow_nodes;
-        let target = plan_repair(map, group, &avoided_nodes)?;
+        let target = connectivity.plan_target(group, map, &avoided_nodes)?;
         let is_harmless = [LinkQuality::Timely, LinkQuality::Working].into_iter().all(|quality| {
             let views = connectivity.build_views(group, quality);
             views.can_repair(members, &target)
@@ -240,12 +242,14 @@ impl GroupTimers {
         {
             self.backoff.record_attempt(now);
         }
-        let is_demanded = connectivity.find_demanded_target(group, map).is_some();
+        let lacks_pages = connectivity.find_target_with_pages(group, map).is_some();
+        let is_demanded = lacks_pages || connectivity.find_demanded_target(group, map).is_some();
         self.demanded_since = is_demanded.then(|| self.demanded_since.unwrap_or(now));
         let is_quorum_lost =
             !has_write_quorum(&placement.members, |node| connectivity.health.is_heard_by_any(node));
         let delay = match connectivity.health.find_claim(group, placement) {
             _ if is_quorum_lost => LOST_QUORUM_DELAY_TICKS,
+            _ if lacks_pages => URGENT_REPAIR_DELAY_TICKS,
             Some((Progress::Timely | Progress::Slow, _)) => {
                 SLOW_REPAIR_DELAY_TICKS * self.backoff.get_factor(now)
             }

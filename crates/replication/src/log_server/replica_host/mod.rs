@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use celldb_protocol::encoding::DecodeError;
 use celldb_protocol::log::{DiskClocks, LogBody};
 use celldb_protocol::map::GroupPlacement;
-use celldb_protocol::{Epoch, GroupId, Lsn, NodeId, Record};
+use celldb_protocol::{CellMap, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::{LogStore, OpenReport};
 
 use self::disk_clock::DISK_CLOCK_KEY;
@@ -128,11 +128,6 @@ impl ReplicaHost {
         self.replicas.entry(group).and_modify(|hosted| hosted.archived_lsn = lsn);
     }
 
-    /// Tells the recovering replica of the map that a log node can take an absent member's role.
-    pub fn record_map_substitute(&mut self) {
-        self.replicas.entry(GroupId::MAP).and_modify(|hosted| hosted.replica.record_substitute());
-    }
-
     /// Stores committed `records` that fill a hole in the log of `group`.
     pub fn store_backfill(&mut self, group: GroupId, records: &[Record]) {
         if let Some((hosted, first_record)) = self.replicas.get_mut(&group).zip(records.first()) {
@@ -162,11 +157,11 @@ impl ReplicaHost {
     pub fn update_placement(
         &mut self,
         group: GroupId,
-        placement: &GroupPlacement,
+        map: &CellMap,
         pages: &PageFeed,
         environment: &mut Environment,
     ) -> Option<&HostedReplica> {
-        let node = environment.options.node;
+        let (node, placement) = (environment.options.node, &map.groups[&group]);
         if placement.list_participants().any(|member| member.node == node)
             && !self.replicas.contains_key(&group)
         {
@@ -175,6 +170,7 @@ impl ReplicaHost {
         }
         let hosted = self.replicas.get_mut(&group)?;
         hosted.drive_replica(&mut self.disk, pages, environment, |replica, context| {
+            replica.set_unstarted(map.unstarted_groups.contains(&group));
             replica.update_placement(placement, context)
         });
         if is_page_replica(placement, node) && !hosted.replica.get_metadata().has_pages {

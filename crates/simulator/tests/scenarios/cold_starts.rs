@@ -1,0 +1,157 @@
+//! Cold starts in which nodes are late, or lack their data.
+
+use celldb_protocol::log::{LogBody, LogMessage, ReplicaState};
+use celldb_protocol::{GroupId, NodeId};
+use celldb_replication::Message;
+use celldb_simulator::{Cell, CellOptions, Crash, Fault, SECOND};
+
+use crate::harness::*;
+
+fn get_map_state(cell: &Cell, node: u32) -> Option<ReplicaState> {
+    cell.get_replica_status(NodeId(node), GroupId::MAP).map(|replica| replica.state)
+}
+
+/// Node 2 runs, but the map has removed it. Node 7 is the only responder that took part in the map's
+/// last changes.
+#[test]
+fn four_of_seven_map_members_wait_for_a_fifth_beside_a_removed_member() -> TestResult {
+    let mut cell = start_cell()?;
+    stop_nodes(&mut cell, &[3], Crash::PowerLoss);
+    let first_stop = stop_nodes(&mut cell, &[0, 1, 2], Crash::PowerLoss);
+    cell.run_for(5 * SECOND)?;
+    let second_stop = stop_nodes(&mut cell, &[6], Crash::PowerLoss);
+    cell.start_fault(&Fault::TakeBackup { node: NodeId(7) });
+    let write_count = write_page(&mut cell)?;
+
+    let late_start = stop_nodes(&mut cell, &[4, 5, 8], Crash::PowerLoss);
+    cell.restart_nodes(&[NodeId(7)], Crash::Rollback);
+    cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+    [first_stop, second_stop].iter().for_each(|stop| cell.end_fault(stop));
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(get_map_state(&cell, 7), Some(ReplicaState::Recovering));
+    cell.end_fault(&late_start);
+    assert_eq!(read_write_count(&mut cell)?, write_count);
+    Ok(())
+}
+
+/// Three of the four that have the write are empty or late, one in each zone.
+#[test]
+fn empty_disks_do_not_vouch_for_a_read_quorum_past_the_fault_budget() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.start_fault(&Fault::TakeBackup { node: NodeId(1) });
+    let lag = stop_nodes(&mut cell, &[4, 7], Crash::PowerLoss);
+    assert_eq!(write_page(&mut cell)?, 2);
+    let late_start = stop_nodes(&mut cell, &[2, 6], Crash::PowerLoss);
+    cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+    cell.restart_nodes(&list_nodes(&[0, 3]), Crash::EmptyDisk);
+    cell.restart_nodes(&[NodeId(1)], Crash::Rollback);
+    cell.end_fault(&lag);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(cell.list_owners(GROUP), []);
+    cell.end_fault(&late_start);
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}
+
+#[test]
+fn group_with_six_empty_disks_stops_until_its_disks_return() -> TestResult {
+    let mut cell = Cell::new(1, CellOptions { log_nodes_per_zone: 4, ..CellOptions::default() });
+    write_page(&mut cell)?;
+    // Six members of the map keep their disks.
+    let members = [2, 3, 6, 7, 10, 11];
+    change_members(&mut cell, members)?;
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.verify_replicas()?;
+    cell.run_for(2 * SECOND)?;
+
+    cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+    members.iter().for_each(|&node| cell.start_fault(&Fault::TakeBackup { node: NodeId(node) }));
+    cell.restart_nodes(&list_nodes(&members), Crash::EmptyDisk);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(get_map_state(&cell, 2), Some(ReplicaState::Voting));
+    assert_eq!(members.map(|node| get_state(&cell, node)), [Some(ReplicaState::Incomplete); 6]);
+
+    cell.restart_nodes(&list_nodes(&members), Crash::Rollback);
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}
+
+#[test]
+fn map_does_not_start_empty_once_a_member_has_heard_of_its_predecessor() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.restart_nodes(&list_nodes(&LOG_NODES[1..]), Crash::EmptyDisk);
+    cell.run_for(SECOND)?;
+    cell.restart_nodes(&[NodeId(0)], Crash::EmptyDisk);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(
+        LOG_NODES.map(|node| get_map_state(&cell, node)),
+        [Some(ReplicaState::Incomplete); 9]
+    );
+    Ok(())
+}
+
+#[test]
+fn group_starts_after_a_power_loss_at_any_time_of_its_first_start() -> TestResult {
+    for step_count in (0..2 * SECOND).step_by(3) {
+        let mut cell = Cell::new(step_count, CellOptions::default());
+        cell.run_for(step_count)?;
+        cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+        assert_eq!(write_page(&mut cell)?, 1, "step_count={step_count}");
+    }
+    Ok(())
+}
+
+/// Its members could otherwise lose acknowledged writes, and then start as a new group.
+#[test]
+fn group_has_no_owner_until_the_map_calls_it_started() -> TestResult {
+    let mut cell = Cell::new(1, CellOptions::default());
+    cell.wait_until("every log node has the map", |cell| {
+        LOG_NODES
+            .iter()
+            .all(|node| cell.get_status(NodeId(*node)).is_some_and(|status| status.map_version > 0))
+    })?;
+    cell.hold_messages(|envelope| {
+        matches!(
+            envelope.message,
+            Message::Log(LogMessage { group: GroupId::MAP, body: LogBody::Append(_) })
+        )
+    });
+    cell.run_for(5 * SECOND)?;
+    assert_eq!(MEMBERS.map(|node| get_state(&cell, node)), [Some(ReplicaState::Voting); 6]);
+    assert!(cell.get_map().unstarted_groups.contains(&GROUP));
+    assert_eq!(cell.list_owners(GROUP), []);
+    cell.take_held_messages();
+    assert_eq!(write_page(&mut cell)?, 1);
+    Ok(())
+}
+
+/// The members vote, but their disks have yet to store that.
+#[test]
+fn group_does_not_start_before_its_replicas_are_durable() -> TestResult {
+    let mut cell = Cell::new(
+        1,
+        CellOptions { log_nodes_per_zone: 4, group_count: 4, ..CellOptions::default() },
+    );
+    // Six members of the map are no members of this group.
+    let (group, members) = (cell.get_map().groups.iter())
+        .map(|(group, placement)| {
+            (*group, Vec::from_iter(placement.members.iter().map(|member| member.node)))
+        })
+        .find(|(_, members)| *members == list_nodes(&[2, 3, 6, 7, 10, 11]))
+        .unwrap();
+    let mut stalls = Vec::new();
+    while stalls.len() < members.len() && cell.get_time() < 2 * SECOND {
+        cell.run_step()?;
+        for &node in &members {
+            let state = cell.get_replica_status(node, group).map(|replica| replica.state);
+            if state == Some(ReplicaState::Voting) && !stalls.contains(&Fault::StallDisk { node }) {
+                stalls.push(start_fault(&mut cell, Fault::StallDisk { node }));
+            }
+        }
+    }
+    assert!(stalls.len() >= 4, "stall_count={}", stalls.len());
+    cell.run_for(SECOND)?;
+    cell.restart_nodes(&members, Crash::PowerLoss);
+    stalls.iter().for_each(|stall| cell.end_fault(stall));
+    cell.verify_databases()
+}
