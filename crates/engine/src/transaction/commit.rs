@@ -73,7 +73,6 @@ impl Transaction {
         }
         let (context, workspace) = self.split_workspace();
         workspace.connection.stage_writes()?;
-        context.locks.upgrade_blind_locks(workspace.snapshot_lsn)?;
         context.session.regain_revoked_locks(true)?;
         attempts.stop_head(&context.session)?;
         workspace.advance(&context.session)?;

@@ -28,6 +28,8 @@ pub(super) struct RecordedStatement {
     pub parameters: Vec<Value>,
     pub inputs: Inputs,
     pub outcome: Outcome,
+    /// See [`Workspace::hash_hidden_writes`](super::workspace::Workspace::hash_hidden_writes).
+    pub write_hash: Option<u64>,
     /// Such a statement is still replayed, because the client has seen its outcome.
     pub is_rolled_back: bool,
 }

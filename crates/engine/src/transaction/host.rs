@@ -4,18 +4,20 @@ use std::time::{Duration, SystemTime};
 
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
-    AdvisoryRequest, Host, KeyId, LockMark, LockMode, RaiseLevel, RowId, SettingDescription,
+    AdvisoryRequest, Host, KeyId, LockMark, LockMode, Plan, RaiseLevel, RowId, SettingDescription,
     WaitPolicy,
 };
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
 
 use super::inputs::{AmbientSettings, Call, Reply};
+use super::row_changes::hash_row;
 use super::run::Run;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::create_advisory_lock;
 use crate::header::Position;
 use crate::locks::{Lock, LockTarget, Mode};
+use crate::preemption::fail_statement;
 
 pub fn read_clock() -> Timestamp {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -39,6 +41,21 @@ impl Run<'_> {
             self.inputs.record_call(call, reply.clone(), max_size);
         }
         reply
+    }
+
+    /// Precedes a value that grows with each call. PostgreSQL's row locks would put it in commit order.
+    fn begin_ordered_call(&self) -> SqlResult<()> {
+        self.transaction.has_ordered_input.set(true);
+        self.upgrade_blind_locks()
+    }
+
+    /// Remembers the content of `row`, which the run has locked and is about to change.
+    fn record_row_hash(&self, row: RowId) -> SqlResult<()> {
+        if !self.findings.borrow().row_hashes.contains_key(&row) {
+            let hash = self.workspace.connection.use_sqlite(|sqlite| hash_row(sqlite, row))?;
+            self.findings.borrow_mut().row_hashes.insert(row, hash);
+        }
+        Ok(())
     }
 
     fn acquire_advisory_lock(
@@ -94,14 +111,17 @@ impl Run<'_> {
 
 impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
+        self.transaction.has_ordered_input.set(true);
         self.transaction.start_time
     }
 
     fn get_statement_time(&self) -> Timestamp {
+        self.transaction.has_ordered_input.set(true);
         self.inputs.statement_time
     }
 
     fn get_clock_time(&self) -> Timestamp {
+        self.begin_ordered_call().unwrap_or_else(fail_statement);
         Timestamp(self.make_call(Call::GetClockTime, || Ok(read_clock().0)).unwrap_or_default())
     }
 
@@ -173,6 +193,7 @@ impl Host for Run<'_> {
         if let Some(id) = id.get() {
             return Ok(id);
         }
+        self.begin_ordered_call()?;
         let new_id = session.database.allocate_transaction_id();
         session.observe_database();
         new_id.inspect(|&new_id| id.set(Some(new_id)))
@@ -200,6 +221,7 @@ impl Host for Run<'_> {
     }
 
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {
+        self.begin_ordered_call()?;
         self.make_call(Call::AdvanceSequence { id: sequence.id }, || {
             self.inputs.check_writable("nextval()")?;
             self.lock_sequence(sequence)?;
@@ -218,6 +240,7 @@ impl Host for Run<'_> {
     }
 
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)> {
+        self.begin_ordered_call()?;
         let position = self.make_call(Call::GetSequenceState { id: sequence.id }, || {
             self.effects.borrow_mut().get_sequence_position(&self.transaction.session, sequence)
         })?;
@@ -259,8 +282,11 @@ impl Host for Run<'_> {
         if self.is_own_row(row) {
             return Ok(true);
         }
-        let mode = match (mode, self.transaction.options.isolation) {
-            (LockMode::BlindUpdate, Isolation::ReadCommitted) => LockMode::NoKeyUpdate,
+        let is_read_committed = self.transaction.options.isolation == Isolation::ReadCommitted;
+        // Another blind update could change anything else that the statement has observed.
+        let may_be_blind = || !is_read_committed && self.plan.is_some_and(Plan::observes_only_keys);
+        let mode = match mode {
+            LockMode::BlindUpdate if !may_be_blind() => LockMode::NoKeyUpdate,
             _ => mode,
         };
         let lock = Lock { target: LockTarget::Row(row), mode: Mode::Row(mode) };
@@ -271,10 +297,14 @@ impl Host for Run<'_> {
             skipped_rows.borrow_mut().extend((!is_acquired).then_some(row));
             return Ok(is_acquired);
         }
-        match self.acquire_lock(lock, policy == WaitPolicy::Wait)? {
-            true => Ok(true),
-            false => Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row")),
+        if !self.acquire_lock(lock, policy == WaitPolicy::Wait)? {
+            return Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row"));
         }
+        let precedes_write = matches!(mode, LockMode::NoKeyUpdate | LockMode::Delete);
+        if precedes_write && is_read_committed && !self.is_pinned() {
+            self.record_row_hash(row)?;
+        }
+        Ok(true)
     }
 
     fn lock_key(&self, key: KeyId) -> SqlResult<()> {

@@ -76,6 +76,7 @@ impl LockSet {
         let mut acquisition = self.session.acquire_lock(lock, false)?;
         if acquisition == Acquisition::Blocked && should_wait {
             self.prepare_to_wait()?;
+            self.release_later_blind_locks(lock.target);
             acquisition = self.session.acquire_lock(lock, true)?;
         }
         let has_pages = self.session.regain_revoked_locks(should_wait);
@@ -268,7 +269,10 @@ impl LockSet {
         let is_probe = match self.mode.get() {
             LockingMode::Reading => panic!("TXN-4 violated: a reader requests {lock:?}"),
             LockingMode::Optimistic | LockingMode::Queued => lock.mode == Mode::KEY_PROBE,
-            LockingMode::Pinned => true,
+            LockingMode::Pinned => {
+                debug_assert!(self.has_pages_of(lock), "{lock:?} is neither held nor covered");
+                true
+            }
         };
         if !is_probe {
             return self.hold_lock(lock, should_wait);
@@ -278,6 +282,13 @@ impl LockSet {
             self.session.release_lock(lock);
         }
         Ok(acquisition)
+    }
+
+    /// Returns `false` if `lock` is for a row of a table that other transactions can write.
+    fn has_pages_of(&self, lock: Lock) -> bool {
+        let LockTarget::Row(RowId { table_id, .. }) = lock.target else { return true };
+        let lock = TableLock { table_id, mode: TableLockMode::Exclusive };
+        self.tables.borrow_mut().has_page_lock(lock)
     }
 
     /// Takes a lock that is held until the transaction or the savepoint ends.
@@ -394,22 +405,32 @@ impl LockSet {
             && database.recent_commits.borrow().has_conflict(lock, snapshot_lsn)
     }
 
-    /// Turns the blind update locks into ordinary ones, before a query can show the client their
-    /// rows. Returns whether any of the rows has changed after `snapshot_lsn`.
-    pub fn upgrade_blind_locks(&self, snapshot_lsn: Lsn) -> SqlResult<bool> {
-        let mut is_stale = false;
+    /// Passes the ordinary lock for each blind update lock to `acquire`.
+    pub fn upgrade_blind_locks(
+        &self,
+        mut acquire: impl FnMut(Lock) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        if self.is_pinned() {
+            return Ok(());
+        }
         let blind_locks = self.blind_locks.borrow().clone();
         for blind_lock in blind_locks {
-            let lock = Lock { mode: Mode::Row(LockMode::NoKeyUpdate), ..blind_lock };
-            self.hold_lock(lock, true)?;
-            is_stale |= self.is_stale(lock, snapshot_lsn);
+            acquire(Lock { mode: Mode::Row(LockMode::NoKeyUpdate), ..blind_lock })?;
         }
         self.blind_locks.borrow_mut().clear();
-        Ok(is_stale)
+        Ok(())
     }
 
-    pub fn has_blind_locks(&self) -> bool {
-        !self.blind_locks.borrow().is_empty()
+    /// Precedes a wait for `target`. If that renews or upgrades a blind update lock, the later ones
+    /// count as revoked, so that the transaction does not wait against the order of its statements.
+    fn release_later_blind_locks(&self, target: LockTarget) {
+        let blind_locks = self.blind_locks.borrow();
+        let Some(index) = blind_locks.iter().position(|lock| lock.target == target) else { return };
+        let (earlier_locks, later_locks) = blind_locks.split_at(index + 1);
+        let earlier_locks = FxHashSet::from_iter(earlier_locks);
+        for lock in later_locks.iter().filter(|lock| !earlier_locks.contains(lock)) {
+            self.session.release_lock(*lock);
+        }
     }
 
     /// Returns a blind update lock that another transaction has revoked.

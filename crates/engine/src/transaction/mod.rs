@@ -9,6 +9,8 @@
 //! - TXN-2: a serializable rebase runs every statement again, failed and rolled-back ones included,
 //!   and fails with 40001 unless the client would have seen the same. With TXN-1, a writer is
 //!   equivalent to one that ran alone at its commit, and a reader to one that ran at its snapshot.
+//!   Sequence values, times and the transaction id date from before the rebase, so a transaction
+//!   that has obtained one must also write the same values again.
 //! - TXN-3: a statement that locks a row or key that has changed since the snapshot is discarded
 //!   and runs again after a rebase, so writers of one row queue instead of failing.
 //! - TXN-4: a transaction holds all its locks when it commits, so no rebase finds a locked row changed.
@@ -85,6 +87,8 @@ struct TransactionContext {
     should_refresh: Cell<bool>,
     /// Assigned by the first call of `txid_current`.
     id: Cell<Option<i64>>,
+    /// Whether a run has obtained a sequence value, a time or the transaction id.
+    has_ordered_input: Cell<bool>,
     /// Whether a run has stopped because its statement must run in a pinned transaction.
     needs_pinning: Cell<bool>,
     /// See [`Transaction::serialize_at_snapshot`].
@@ -131,6 +135,7 @@ impl Transaction {
             start_time: host::read_clock(),
             should_refresh: Cell::new(false),
             id: Cell::new(None),
+            has_ordered_input: Cell::new(false),
             needs_pinning: Cell::new(false),
             is_serialized_at_snapshot: false,
             prefix: RefCell::default(),

@@ -1,9 +1,12 @@
 //! Pinned transactions: DDL and bulk writes, which lock whole tables and never rebase.
 //!
 //! A transaction often changes a few rows of a busy table before its bulk work on another. Locking
-//! both would stop the busy table's writers until the end. Such leading steps are therefore left out
-//! of the overlay, as its [`Prefix`]. They keep their row locks, and are repeated at the commit, or
-//! before the first statement that needs one of their tables.
+//! both would stop the busy table's writers until the end. At READ COMMITTED, such leading steps are
+//! therefore left out of the overlay, as its [`Prefix`]. They keep their row locks, and their rows are
+//! copied at the commit, or before the first statement that needs one of their tables.
+//!
+//! A serializable transaction has no prefix. Its statements would have to run again at the commit,
+//! where they could reach rows that it has not locked.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,8 +17,7 @@ use celldb_sql_types::{SqlResult, SqlState};
 
 use super::history::Step;
 use super::run::{Run, RunKind};
-use super::workspace::Workspace;
-use super::{Isolation, Transaction, create_serialization_error};
+use super::{Transaction, create_serialization_error};
 use crate::locks::Lock;
 use crate::session::SessionState;
 
@@ -28,8 +30,6 @@ pub(super) struct Prefix {
     pub steps: Vec<Step>,
     /// The schema before the transaction's own DDL, which the steps must not see.
     pub catalog: Rc<Catalog>,
-    /// Whether the steps have their outcomes on a version that has all the locked tables as they are.
-    pub is_verified: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -110,26 +110,6 @@ impl Transaction {
 }
 
 impl Run<'_> {
-    /// Follows each request for a table. A serializable transaction must not show its client a table
-    /// of a version on which the prefix has other outcomes, although it could not commit anyway.
-    pub(super) fn verify_prefix(&self, is_new_table: bool) -> SqlResult<()> {
-        let context = self.transaction;
-        let Some(prefix) = &mut *context.prefix.borrow_mut() else { return Ok(()) };
-        prefix.is_verified &= !is_new_table;
-        if !prefix.is_verified
-            && context.options.isolation == Isolation::Serializable
-            && context.prefix_state.get() == PrefixState::Pending
-        {
-            let mut scratch = Workspace::open(&context.session)?;
-            let result = prefix.replay(context, &mut scratch);
-            context.prefix_state.set(PrefixState::Pending);
-            context.session.database.release_connection(scratch.connection);
-            result?;
-            prefix.is_verified = true;
-        }
-        Ok(())
-    }
-
     /// Precedes a pinned run's use of the table `table_id`, or of any table.
     pub(super) fn check_prefix(&self, table_id: Option<Oid>) -> SqlResult<()> {
         let context = self.transaction;

@@ -86,7 +86,7 @@ impl Transaction {
             let mut steps = std::mem::take(&mut self.history.steps);
             steps.truncate(self.context.locks.tables.borrow().find_prefix_length());
             let catalog = self.split_workspace().1.connection.catalog.clone();
-            let prefix = (!steps.is_empty()).then(|| Prefix { steps, catalog, is_verified: false });
+            let prefix = (!steps.is_empty()).then(|| Prefix { steps, catalog });
             self.context.prefix.replace(prefix.map(Box::new));
             self.history.discard();
         }
@@ -150,11 +150,7 @@ impl Transaction {
 }
 
 impl Prefix {
-    pub fn replay(
-        &mut self,
-        context: &TransactionContext,
-        workspace: &mut Workspace,
-    ) -> SqlResult<()> {
+    fn replay(&mut self, context: &TransactionContext, workspace: &mut Workspace) -> SqlResult<()> {
         context.prefix_state.set(PrefixState::Replaying);
         workspace.inserted_rows = InsertedRows::default();
         let catalog = std::mem::replace(&mut workspace.connection.catalog, self.catalog.clone());
@@ -206,7 +202,8 @@ fn replay_statement(
     workspace: &mut Workspace,
     statement: &mut RecordedStatement,
 ) -> Result<(), ReplayError> {
-    let RecordedStatement { plan, parameters, inputs, outcome, is_rolled_back } = statement;
+    let RecordedStatement { plan, parameters, inputs, outcome, write_hash, is_rolled_back } =
+        statement;
     update_plan(plan, &workspace.connection.catalog).map_err(|_| create_serialization_error())?;
     let kind = if *is_rolled_back { RunKind::ReplayWithoutLocks } else { RunKind::Replay };
     let (run, trace) = workspace.run_statement(context, kind, (plan, parameters), inputs, None);
@@ -219,6 +216,18 @@ fn replay_statement(
     }
     workspace.inserted_rows.add_inserts(&trace.writes);
     workspace.has_changes |= trace.has_changes;
+    if !*is_rolled_back && outcome.result.is_ok() {
+        let new_hash = workspace.hash_hidden_writes(&trace)?;
+        if *write_hash != new_hash && context.has_ordered_input.get() {
+            return Err(create_serialization_error()
+                .with_detail(
+                    "Another transaction has changed rows from which this transaction has computed \
+                     a write, after it had obtained a sequence value, a time or its id.",
+                )
+                .into());
+        }
+        *write_hash = new_hash;
+    }
     Ok(())
 }
 

@@ -2,14 +2,21 @@
 //!
 //! Its statements cannot run again, because they may now match other rows. Their results can be
 //! copied instead: row locks have kept the rows unchanged, and key locks have kept new keys free.
+//! A hash of each row as it was locked verifies that, so a fault in locking overwrites no commit.
+
+use std::hash::{Hash, Hasher};
 
 use celldb_sql::RowId;
 use celldb_sql::row_image::{
     RowImage, delete_row, get_image_size, insert_row, read_row, restore_row, update_row,
 };
+use celldb_sql_types::SqlResult;
 use rusqlite::Connection;
+use rusqlite::types::Value;
 use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::Xxh3Default;
 
+use super::create_serialization_error;
 use crate::vfs::{RowWrite, WriteKind};
 
 /// No table has id 0, so this matches nothing.
@@ -91,6 +98,8 @@ pub(super) struct RowChange {
     row: RowReference,
     /// The row at the end of its statement, or `None` if it no longer existed.
     image: Option<RowImage>,
+    /// The [`hash_row`] of a committed row before its statement changed it.
+    previous_hash: Option<u64>,
 }
 
 impl RowChange {
@@ -99,10 +108,45 @@ impl RowChange {
     }
 }
 
-/// Reads the rows of `writes`, and adds the inserted ones to `inserted_rows`.
+/// Returns a hash of the columns of `row`, which need not exist.
+pub(super) fn hash_row(sqlite: &Connection, row: RowId) -> rusqlite::Result<u64> {
+    let mut hasher = Xxh3Default::new();
+    for value in read_row(sqlite, row)?.iter().flatten() {
+        std::mem::discriminant(value).hash(&mut hasher);
+        match value {
+            Value::Null => {}
+            Value::Integer(integer) => integer.hash(&mut hasher),
+            Value::Real(real) => real.to_bits().hash(&mut hasher),
+            Value::Text(text) => text.hash(&mut hasher),
+            Value::Blob(bytes) => bytes.hash(&mut hasher),
+        }
+    }
+    Ok(hasher.finish())
+}
+
+/// Returns a hash of the rows of `writes`. It depends neither on their order nor on the rowids of
+/// `inserted_rows`.
+pub(super) fn hash_writes(
+    sqlite: &Connection,
+    writes: &[RowWrite],
+    inserted_rows: &InsertedRows,
+) -> rusqlite::Result<u64> {
+    writes.iter().try_fold(0, |sum: u64, &RowWrite { kind, row }| {
+        let mut hasher = Xxh3Default::new();
+        let rowid = (!inserted_rows.contains(row)).then_some(row.rowid);
+        let content_hash =
+            (kind != WriteKind::Delete).then(|| hash_row(sqlite, row)).transpose()?;
+        (row.table_id, rowid, content_hash).hash(&mut hasher);
+        Ok(sum.wrapping_add(hasher.finish()))
+    })
+}
+
+/// Reads the rows of `writes`, and adds the inserted ones to `inserted_rows`. `previous_hashes` has
+/// the [`hash_row`] of each row that the statement has locked for a write.
 pub(super) fn capture_changes(
     sqlite: &Connection,
     writes: &[RowWrite],
+    previous_hashes: &FxHashMap<RowId, u64>,
     inserted_rows: &mut InsertedRows,
 ) -> rusqlite::Result<Vec<RowChange>> {
     let mut written_rows = FxHashSet::default();
@@ -136,17 +180,22 @@ pub(super) fn capture_changes(
             Some(&index) => RowReference::Inserted { index },
             None => RowReference::Committed { rowid: row.rowid },
         };
-        Ok(RowChange { kind, table_id: row.table_id, row: reference, image })
+        let replaces_committed_row = matches!(reference, RowReference::Committed { .. })
+            && matches!(kind, ChangeKind::Update | ChangeKind::Delete);
+        let previous_hash = previous_hashes.get(&row).copied().filter(|_| replaces_committed_row);
+        debug_assert_eq!(previous_hash.is_some(), replaces_committed_row, "{row:?} has no lock");
+        Ok(RowChange { kind, table_id: row.table_id, row: reference, image, previous_hash })
     };
     steps.into_iter().map(capture_change).collect()
 }
 
+/// The inner result is an error if another transaction has changed one of the rows.
 pub(super) fn apply_changes(
     sqlite: &Connection,
     changes: &[RowChange],
     inserted_rows: &mut InsertedRows,
-) -> rusqlite::Result<()> {
-    for &RowChange { kind, table_id, row, ref image } in changes {
+) -> rusqlite::Result<SqlResult<()>> {
+    for &RowChange { kind, table_id, row, ref image, previous_hash } in changes {
         if kind == ChangeKind::Insert {
             // A row that its own statement has deleted has no image.
             let inserted =
@@ -158,6 +207,10 @@ pub(super) fn apply_changes(
             RowReference::Committed { rowid } => RowId { table_id, rowid },
             RowReference::Inserted { index } => inserted_rows.rows[index],
         };
+        if previous_hash.is_some() && previous_hash != Some(hash_row(sqlite, row)?) {
+            let detail = format!("A locked row of the table with OID {table_id} has changed.");
+            return Ok(Err(create_serialization_error().with_detail(detail)));
+        }
         match image {
             _ if row.table_id != table_id => {}
             Some(image) if kind == ChangeKind::Restore => restore_row(sqlite, row, image)?,
@@ -166,5 +219,35 @@ pub(super) fn apply_changes(
             None => {}
         }
     }
-    Ok(())
+    Ok(Ok(()))
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_sql_types::SqlState;
+
+    use super::*;
+
+    #[test]
+    fn refuses_to_replace_a_row_that_has_changed_since_its_lock() {
+        let row = RowId { table_id: 1, rowid: 1 };
+        for kind in [WriteKind::Update, WriteKind::Delete] {
+            for (other_commit, is_accepted) in
+                [("", true), ("UPDATE t1 SET balance = 7", false), ("DELETE FROM t1", false)]
+            {
+                let sqlite = Connection::open_in_memory().unwrap();
+                sqlite
+                    .execute_batch("CREATE TABLE t1 (balance); INSERT INTO t1 VALUES (5)")
+                    .unwrap();
+                let hashes = FxHashMap::from_iter([(row, hash_row(&sqlite, row).unwrap())]);
+                let inserted_rows = &mut InsertedRows::default();
+                let changes =
+                    capture_changes(&sqlite, &[RowWrite { kind, row }], &hashes, inserted_rows);
+                sqlite.execute_batch(other_commit).unwrap();
+                let result = apply_changes(&sqlite, &changes.unwrap(), inserted_rows).unwrap();
+                let expected = (!is_accepted).then_some(SqlState::SERIALIZATION_FAILURE);
+                assert_eq!(result.err().map(|error| error.state), expected, "{other_commit}");
+            }
+        }
+    }
 }

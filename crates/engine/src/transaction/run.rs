@@ -14,6 +14,7 @@ use std::cell::{Cell, RefCell};
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{Plan, RowId, TableLock, TableLockMode};
 use celldb_sql_types::{SqlError, SqlResult};
+use rustc_hash::FxHashMap;
 
 use super::effects::Effects;
 use super::inputs::{AmbientSettings, Inputs};
@@ -22,7 +23,7 @@ use super::output::RowBuffer;
 use super::table_host::Grant;
 use super::workspace::Workspace;
 use super::{Isolation, TransactionContext, create_serialization_error, is_transient};
-use crate::locks::Lock;
+use crate::locks::{Lock, Mode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RunKind {
@@ -50,6 +51,16 @@ enum RunState {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Progress(usize);
 
+/// What a run has learned about its statement, for the history.
+#[derive(Default)]
+pub(super) struct RunFindings {
+    /// Whether its writes may depend on rows that it has not locked and that its result does not show.
+    pub has_hidden_reads: bool,
+    /// At READ COMMITTED, the [`hash_row`](super::row_changes::hash_row) of each committed row before
+    /// the run's first write to it.
+    pub row_hashes: FxHashMap<RowId, u64>,
+}
+
 /// The [`Host`](celldb_sql::Host) of a running statement.
 pub(super) struct Run<'a> {
     pub transaction: &'a TransactionContext,
@@ -61,6 +72,7 @@ pub(super) struct Run<'a> {
     pub effects: RefCell<Effects>,
     /// `inputs.settings`, with the changes that `set_config` has made during the run.
     pub settings: RefCell<AmbientSettings>,
+    pub findings: RefCell<RunFindings>,
     state: Cell<RunState>,
     /// Whether the previous holder of one of the run's locks may have seen a newer version.
     pub may_follow_newer_holder: Cell<bool>,
@@ -97,6 +109,7 @@ impl<'a> Run<'a> {
             inputs,
             effects: RefCell::new(Effects::new(transaction, &workspace.connection.sql)),
             settings: RefCell::new(inputs.settings.clone()),
+            findings: RefCell::default(),
             state: Cell::new(RunState::Tentative),
             may_follow_newer_holder: Cell::new(false),
             has_slept_past_commit: Cell::new(false),
@@ -112,7 +125,16 @@ impl<'a> Run<'a> {
         let has_wait_error = self.has_failed_wait.get() && result.as_ref().is_err_and(is_transient);
         // PostgreSQL checks constraints on the newest version, where the statement may succeed.
         let violates_constraint = |error: &SqlError| error.state.as_str().starts_with("23");
-        if self.may_follow_newer_holder.get() && result.as_ref().is_err_and(violates_constraint) {
+        // Procedural code would also see the objects that the holder has created or dropped.
+        let has_outdated_catalog = || {
+            self.is_original()
+                && self.plan.is_some_and(Plan::may_run_functions)
+                && !self.workspace.has_newest_schema(&self.transaction.session)
+                && self.may_leave_snapshot()
+        };
+        if self.may_follow_newer_holder.get()
+            && (result.as_ref().is_err_and(violates_constraint) || has_outdated_catalog())
+        {
             self.mark_stale();
         }
         if !self.is_original() {
@@ -251,6 +273,25 @@ impl<'a> Run<'a> {
         if self.kind == RunKind::ReplayWithoutLocks {
             return Ok(true);
         }
+        if lock.mode != Mode::BLIND_UPDATE {
+            self.upgrade_blind_locks()?;
+        }
+        self.acquire_current_lock(lock, should_wait)
+    }
+
+    /// Precedes an ordinary lock, and a value that must be in the order of the row locks. Only the
+    /// last locks of a transaction are therefore blind, and regaining them keeps the client's order.
+    pub fn upgrade_blind_locks(&self) -> SqlResult<()> {
+        if !self.is_original() {
+            return Ok(());
+        }
+        self.transaction
+            .locks
+            .upgrade_blind_locks(|lock| self.acquire_current_lock(lock, true).map(drop))
+    }
+
+    /// Takes `lock`, and marks the run as stale if what it protects has changed since the snapshot.
+    fn acquire_current_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
         let locks = &self.transaction.locks;
         self.begin_writing()?;
         self.escalate_if_large()?;

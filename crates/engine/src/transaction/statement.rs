@@ -172,12 +172,14 @@ impl Transaction {
         if plan.always_writes() {
             session.database.store.free_abandoned_pages(&session.interrupt)?;
         }
-        if !plan.writes_rows()
-            && locks.has_blind_locks()
-            && !locks.is_pinned()
+        if !plan.observes_only_keys()
             && let Some(workspace) = &mut self.workspace
         {
-            workspace.is_valid &= !locks.upgrade_blind_locks(workspace.snapshot_lsn)?;
+            locks.upgrade_blind_locks(|lock| {
+                locks.hold_lock(lock, true)?;
+                workspace.is_valid &= !locks.is_stale(lock, workspace.snapshot_lsn);
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -200,13 +202,16 @@ impl Transaction {
         parameters: &[Value],
         inputs: Inputs,
         result: &SqlResult<CommandTag>,
-        StatementTrace { output_hash, writes, .. }: StatementTrace,
+        trace: StatementTrace,
     ) -> SqlResult<()> {
+        let StatementTrace { output_hash, ref writes, .. } = trace;
         let size = self.history.get_size() + writes.len() * ROW_CHANGE_SIZE;
         let step_index = self.history.steps.len();
         let (context, workspace) = self.split_workspace();
-        // Later steps may depend on such a step even if they share no table with it.
-        if !plan.is_data_statement() || workspace.connection.sql.has_pending_rows() {
+        if context.options.isolation == Isolation::Serializable {
+            context.locks.tables.borrow_mut().limit_prefix(0);
+        } else if !plan.is_data_statement() || workspace.connection.sql.has_pending_rows() {
+            // Later steps may depend on such a step even if they share no table with it.
             context.locks.tables.borrow_mut().limit_prefix(step_index);
         }
         if size > context.session.database.engine.options.escalation.history_bytes {
@@ -215,22 +220,25 @@ impl Transaction {
         match context.options.isolation {
             _ if context.locks.is_pinned() => {}
             Isolation::Serializable if !inputs.is_exact() => {
-                workspace.inserted_rows.add_inserts(&writes);
+                workspace.inserted_rows.add_inserts(writes);
                 self.history.discard();
             }
             Isolation::Serializable => {
-                workspace.inserted_rows.add_inserts(&writes);
+                workspace.inserted_rows.add_inserts(writes);
+                let write_hash =
+                    if result.is_ok() { workspace.hash_hidden_writes(&trace)? } else { None };
                 self.history.add_step(Step::Statement(Box::new(RecordedStatement {
                     plan,
                     parameters: parameters.to_vec(),
                     inputs,
                     outcome: Outcome { result: result.clone(), output_hash },
+                    write_hash,
                     is_rolled_back: false,
                 })));
             }
             Isolation::ReadCommitted if result.is_err() || writes.is_empty() => {}
             Isolation::ReadCommitted => {
-                let changes = workspace.capture_changes(&writes)?;
+                let changes = workspace.capture_changes(&trace)?;
                 self.history.add_step(Step::RowChanges(changes));
             }
         }

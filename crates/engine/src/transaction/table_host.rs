@@ -44,7 +44,7 @@ impl Run<'_> {
     }
 
     /// Returns whether a rebase is permitted, so that a statement sees what it has waited for.
-    fn may_leave_snapshot(&self) -> bool {
+    pub fn may_leave_snapshot(&self) -> bool {
         let TransactionContext { options, locks, .. } = self.transaction;
         locks.get_mode() != LockingMode::Reading
             || options.isolation == Isolation::ReadCommitted
@@ -97,16 +97,16 @@ impl Run<'_> {
     }
 
     fn lock_and_advance(&self, acquire: impl Fn(bool) -> SqlResult<Acquisition>) -> SqlResult<()> {
-        let is_new = self.request_grant(true, acquire)? != Some(Grant::Earlier);
-        if is_new {
+        if self.request_grant(true, acquire)? != Some(Grant::Earlier) {
             self.workspace.advance(&self.transaction.session)?;
         }
-        self.verify_prefix(is_new)
+        Ok(())
     }
 }
 
 impl TableHost for Run<'_> {
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()> {
+        self.findings.borrow_mut().has_hidden_reads |= !is_self_contained;
         if !self.is_pinned() {
             return tables.iter().try_for_each(|&table| self.open_shared_table(table));
         }

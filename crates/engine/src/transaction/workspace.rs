@@ -11,8 +11,8 @@ use super::TransactionContext;
 use super::history::SavepointCommand;
 use super::inputs::Inputs;
 use super::output::RunOutput;
-use super::row_changes::{InsertedRows, RowChange, apply_changes, capture_changes};
-use super::run::{FinishedRun, Run, RunKind};
+use super::row_changes::{InsertedRows, RowChange, apply_changes, capture_changes, hash_writes};
+use super::run::{FinishedRun, Run, RunFindings, RunKind};
 use crate::connection::Connection;
 use crate::pages::Snapshot;
 use crate::preemption::run_preemptible;
@@ -22,9 +22,10 @@ use crate::vfs::RowWrite;
 /// What the history needs to know of one run of a statement.
 pub(super) struct StatementTrace {
     pub output_hash: u64,
-    /// Empty if the transaction is pinned.
+    /// Empty after an original run in a pinned transaction.
     pub writes: Vec<RowWrite>,
     pub has_changes: bool,
+    pub findings: RunFindings,
 }
 
 pub(super) struct Workspace {
@@ -131,7 +132,8 @@ impl Workspace {
     ) -> (FinishedRun<CommandTag>, StatementTrace) {
         let Connection { sql, vfs, .. } = &*self.connection;
         let (change_count, mut output_hash) = (sql.get_sqlite().total_changes(), 0);
-        if !transaction.locks.is_pinned() {
+        let mut findings = RunFindings::default();
+        if !transaction.locks.is_pinned() || client.is_none() {
             vfs.start_recording();
         }
         let run = self.run_function(transaction, kind, Some(plan), inputs, |run| {
@@ -144,16 +146,30 @@ impl Workspace {
             let mut output = RunOutput::new(run, client.map(|client| client as _));
             let result = celldb_sql::execute(plan, sql, parameters, run, &mut output);
             output_hash = output.finish_hash();
+            findings = run.findings.take();
             result
         });
         let has_changes =
             self.runs_definition.get() || sql.get_sqlite().total_changes() != change_count;
-        (run, StatementTrace { output_hash, writes: vfs.stop_recording(), has_changes })
+        findings.has_hidden_reads |= plan.may_hide_reads();
+        (run, StatementTrace { output_hash, writes: vfs.stop_recording(), has_changes, findings })
     }
 
-    pub fn capture_changes(&mut self, writes: &[RowWrite]) -> SqlResult<Vec<RowChange>> {
-        self.connection
-            .use_sqlite(|sqlite| capture_changes(sqlite, writes, &mut self.inserted_rows))
+    /// Returns a hash of the rows that a statement has just written, unless its locks and its row
+    /// count determine them. `inserted_rows` must have the statement's rows.
+    pub fn hash_hidden_writes(&self, trace: &StatementTrace) -> SqlResult<Option<u64>> {
+        if !trace.findings.has_hidden_reads || trace.writes.is_empty() {
+            return Ok(None);
+        }
+        let hash = |sqlite: &_| hash_writes(sqlite, &trace.writes, &self.inserted_rows);
+        self.connection.use_sqlite(hash).map(Some)
+    }
+
+    pub fn capture_changes(&mut self, trace: &StatementTrace) -> SqlResult<Vec<RowChange>> {
+        let StatementTrace { writes, findings, .. } = trace;
+        self.connection.use_sqlite(|sqlite| {
+            capture_changes(sqlite, writes, &findings.row_hashes, &mut self.inserted_rows)
+        })
     }
 
     pub fn apply_changes(
@@ -168,7 +184,8 @@ impl Workspace {
         let inputs = transaction.create_inputs();
         let run = self.run_function(transaction, RunKind::Replay, None, &inputs, |run| {
             connection.sql.with_context(&connection.catalog, run, || {
-                connection.use_sqlite(|sqlite| apply_changes(sqlite, changes, &mut inserted_rows))
+                connection
+                    .use_sqlite(|sqlite| apply_changes(sqlite, changes, &mut inserted_rows))?
             })
         });
         self.inserted_rows = inserted_rows;

@@ -2,6 +2,7 @@
 
 mod harness;
 
+mod blind_updates;
 mod cold_reads;
 mod database_lock;
 mod durability;
@@ -10,6 +11,7 @@ mod functions;
 mod large_transactions;
 mod limits;
 mod old_snapshots;
+mod ordered_inputs;
 mod random_histories;
 mod read_committed;
 mod row_locks;

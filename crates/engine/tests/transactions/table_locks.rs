@@ -10,7 +10,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 
-use crate::harness::{BEGIN_READ_COMMITTED, Client, Fixture, run_test, run_test_with_options};
+use crate::harness::{
+    BEGIN_READ_COMMITTED, Client, Fixture, run_test, run_test_with_options, sleep,
+};
 
 const CREATE_INDEX: &str = "CREATE UNIQUE INDEX CONCURRENTLY by_code ON notes (code DESC)";
 const LOAD_NOTES: &str = "BEGIN; INSERT INTO notes SELECT generate_series(1, 21000)";
@@ -174,5 +176,58 @@ fn set_not_null_reads_no_row_that_a_validated_check_covers() {
         assert_eq!(fixture.run(SET_NOT_NULL), "ALTER TABLE");
         let fetch_count = fixture.log.get_statistics().fetch_count;
         assert!(fetch_count < 10, "{fetch_count} fetches for a table of 1,700 pages");
+    });
+}
+
+/// The account appears after the function has run, and the deposit arrives during the `COMMIT`.
+#[test]
+fn pinned_commit_and_concurrent_deposit_lose_no_write() {
+    run_interleaved_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE ledger (id int, amount int)");
+        let create_function = "CREATE FUNCTION pay_interest(first_id int) RETURNS void LANGUAGE sql AS $$
+            WITH paid AS (UPDATE accounts SET balance = balance + 100 WHERE id >= first_id RETURNING id)
+            INSERT INTO ledger SELECT id, 100 FROM paid $$";
+        fixture.connect().run_all(create_function);
+        let spawn_client = |statements: String| {
+            let client = fixture.connect();
+            spawn_local(run_coroutine(move || client.run_all(&statements)))
+        };
+        let mut commit_yield_count = usize::MAX;
+        // The first round measures the `COMMIT`, and the others approach its end.
+        for (id, lead) in (4..).zip([0, 1, 2, 3, 4, 6, 8, 12, 16, 32]) {
+            let [batch] = fixture.begin(&format!(
+                "BEGIN; SELECT pay_interest({id}); UPDATE notes SET code = code + 1"
+            ));
+            let insert = spawn_client(format!("INSERT INTO accounts VALUES ({id}, 0)"));
+            sleep(Duration::from_millis(1));
+            let commit = start_statement(&batch, "COMMIT");
+            let yield_count = (0..commit_yield_count.saturating_sub(lead))
+                .take_while(|_| !commit.is_finished())
+                .inspect(|_| block_on(yield_now()))
+                .count();
+            if lead == 0 {
+                commit_yield_count = yield_count;
+            }
+            let deposit = spawn_client(format!(
+                "{BEGIN_READ_COMMITTED};
+                 WITH paid AS (UPDATE accounts SET balance = balance + 1 WHERE id = {id} RETURNING id)
+                 INSERT INTO ledger SELECT id, 1 FROM paid; COMMIT"
+            ));
+            let locking_deposit = spawn_client(format!(
+                "{BEGIN_READ_COMMITTED}; SELECT FROM accounts WHERE id = {id} FOR UPDATE;
+                 WITH paid AS (UPDATE accounts SET balance = balance + 1 WHERE id = {id} RETURNING id)
+                 INSERT INTO ledger SELECT id, 1 FROM paid; COMMIT"
+            ));
+            for task in [insert, deposit, locking_deposit] {
+                block_on(task).unwrap();
+            }
+            assert!(["COMMIT", "40001"].contains(&&*block_on(commit).unwrap()));
+            assert_eq!(
+                fixture.run(&format!("SELECT balance FROM accounts WHERE id = {id}")),
+                fixture
+                    .run(&format!("SELECT coalesce(sum(amount), 0) FROM ledger WHERE id = {id}")),
+                "after {yield_count} yields"
+            );
+        }
     });
 }

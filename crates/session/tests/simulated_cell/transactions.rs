@@ -206,7 +206,9 @@ fn overload_refuses_statements_but_keeps_transaction_boundaries() {
 
 #[test]
 fn a_retry_does_not_queue_writers_behind_a_long_transaction() {
-    for statement in ["SELECT 1", "CREATE INDEX ON notes (id)"] {
+    for (isolation, statement) in
+        [("SERIALIZABLE", "SELECT 1"), ("READ COMMITTED", "CREATE INDEX ON notes (id)")]
+    {
         run_scenario(async |cell| {
             let mut holder = Client::connect(&cell, 0).await;
             let (mut retrier, mut writer) =
@@ -215,7 +217,8 @@ fn a_retry_does_not_queue_writers_behind_a_long_transaction() {
                      INSERT INTO counters VALUES (1, 0), (2, 0), (3, 0)").await;
             let format_update =
                 |id| format!("UPDATE counters SET value = value + 1 WHERE id = {id}");
-            holder.query(&format!("BEGIN; {}; {statement}", format_update(1))).await;
+            holder.query(&format!("BEGIN ISOLATION LEVEL {isolation}")).await;
+            holder.query(&format!("{}; {statement}", format_update(1))).await;
             writer.query(&format!("BEGIN; {} RETURNING value", format_update(2))).await;
             let sql = format!("SELECT value FROM counters WHERE id = 2; {}", format_update(2));
             retrier.submit(Messages::new().query(&sql));
@@ -231,16 +234,19 @@ fn a_retry_does_not_queue_writers_behind_a_long_transaction() {
 }
 
 #[test]
-fn a_definition_does_not_lock_the_table_of_the_previous_statement() {
-    for isolation in ["SERIALIZABLE", "READ COMMITTED"] {
+fn a_definition_locks_the_table_of_the_previous_statement_only_if_serializable() {
+    for (isolation, expected_reply_count) in [("SERIALIZABLE", 0), ("READ COMMITTED", 1)] {
         run_scenario(async |cell| {
             let (mut holder, mut writer) =
                 (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
             holder.query("CREATE TABLE notes (id int); CREATE TABLE counters (id int)").await;
             holder.query(&format!("BEGIN ISOLATION LEVEL {isolation}")).await;
             holder.query("INSERT INTO counters VALUES (1); CREATE INDEX ON notes (id)").await;
-            assert_eq!(writer.query("INSERT INTO counters VALUES (2)").await, "INSERT 0 1; idle");
+            writer.submit(Messages::new().query("INSERT INTO counters VALUES (2)"));
+            sleep_millis(100).await;
+            assert_eq!(writer.count_unread_replies(), expected_reply_count);
             assert_eq!(holder.query("COMMIT").await, "COMMIT; idle");
+            assert_eq!(writer.receive().await, "INSERT 0 1; idle");
             assert_eq!(
                 writer.query("SELECT sum(id) FROM counters").await,
                 "<sum>; (3); SELECT 1; idle"

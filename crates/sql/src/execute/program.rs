@@ -13,6 +13,7 @@ use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
 use crate::catalog::Catalog;
 use crate::lower::{Lowering, SqliteQuery};
+use crate::plan::Observation;
 use crate::row_buffer::RowBuffer;
 use crate::tree::{self, Expr};
 use crate::{RowSink, TableLock, TableLockMode};
@@ -126,6 +127,17 @@ impl Program {
 
     pub fn writes_rows(&self) -> bool {
         self.merge_clauses.is_some() || self.steps.iter().any(|(step, _)| step.is_write())
+    }
+
+    pub fn get_observation(&self, scans_tables: bool) -> Observation {
+        match &self.steps[..] {
+            [(Step::Write(write), _)]
+                if self.merge_clauses.is_none() && !self.may_run_functions =>
+            {
+                write.get_observation(scans_tables)
+            }
+            _ => Observation::Anything,
+        }
     }
 
     pub fn has_statement_triggers(&self, catalog: &Catalog) -> bool {

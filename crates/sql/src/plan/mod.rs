@@ -83,6 +83,18 @@ impl fmt::Display for CommandTag {
     }
 }
 
+/// The stored rows on which a statement's result and writes depend, apart from its constraints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Observation {
+    /// It is an `INSERT` without `ON CONFLICT` that reads no table.
+    Nothing,
+    /// It selects the rows to change by their unique keys, and returns no other column.
+    TargetKeys,
+    /// It reads only the table that it changes, and its command tag counts the changed rows.
+    TargetRows,
+    Anything,
+}
+
 /// A statement compiled against one catalog. It is immutable and holds nothing of a session or a
 /// database, so every database with an equal catalog can share it.
 #[derive(Debug)]
@@ -334,6 +346,34 @@ impl Plan {
     /// Returns whether the statement is a query or a modification.
     pub fn is_data_statement(&self) -> bool {
         matches!(self.kind, PlanKind::Program(_))
+    }
+
+    /// Returns whether the statement may run a block, a trigger or a function of the user's.
+    pub fn may_run_functions(&self) -> bool {
+        self.is_block()
+            || matches!(&self.kind, PlanKind::Program(program) if program.may_run_functions)
+    }
+
+    /// Returns whether the statement is a modification on which a concurrent change of any column
+    /// outside the unique keys has no effect, unless it locks that row.
+    pub fn observes_only_keys(&self) -> bool {
+        self.get_observation() <= Observation::TargetKeys
+    }
+
+    /// Returns whether two runs with equal results and row counts can write different rows or values,
+    /// even if the rows that the first has locked are unchanged.
+    pub fn may_hide_reads(&self) -> bool {
+        self.get_observation() == Observation::Anything
+    }
+
+    fn get_observation(&self) -> Observation {
+        let TableUse { scanned, scanned_by_arguments, .. } = &self.tables;
+        match &self.kind {
+            PlanKind::Program(program) => {
+                program.get_observation(!scanned.is_empty() || !scanned_by_arguments.is_empty())
+            }
+            _ => Observation::Anything,
+        }
     }
 
     /// Returns whether the statement reads rows only to check a constraint.

@@ -267,6 +267,9 @@ fn find_missing_wait(
                 && time.end < holder.end_time.start
                 && !may_be_blind(holder, &locking.operation)
                 && !may_be_blind(waiter, operation)
+                // Only a replay may have reached the row.
+                && !locking.operation.has_hidden_writes()
+                && !operation.has_hidden_writes()
         })
     };
     let mut locks = explanation.model.work.locks.iter();

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use super::index_builds::rebuild_indexes;
-use super::operation::{Operation, TABLES};
+use super::operation::{Operation, TABLES, Table};
 use crate::cell::{SimulatedCell, sleep_millis};
 use crate::client::{Client, Messages};
 
@@ -105,8 +105,18 @@ fn parse_answers(summary: &str) -> Vec<Answer> {
     answers
 }
 
-/// With `has_lookups`, clients also send single queries, and readers answer them.
-pub async fn record_history(cell: &SimulatedCell, has_lookups: bool) -> History {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Workload {
+    Basic,
+    /// Clients also send single queries, and readers answer them.
+    Lookups,
+    /// Serializable transactions also run [`Operation::HIDDEN_KINDS`], beside READ COMMITTED ones.
+    HiddenWrites,
+}
+
+pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History {
+    let (has_lookups, has_hidden_writes) =
+        (workload == Workload::Lookups, workload == Workload::HiddenWrites);
     let environment = &cell.environment;
     let mut client = Client::connect(cell, 0).await;
     let summary = client.query(include_str!("schema.sql")).await;
@@ -116,6 +126,7 @@ pub async fn record_history(cell: &SimulatedCell, has_lookups: bool) -> History 
     let kinds = Operation::KINDS
         .filter(|_| environment.draw_number(1..=100) <= percent)
         .chain([3, 20])
+        .chain(Operation::HIDDEN_KINDS.repeat(if has_hidden_writes { 2 } else { 0 }))
         .collect();
     if has_lookups {
         cell.start_readers();
@@ -124,7 +135,11 @@ pub async fn record_history(cell: &SimulatedCell, has_lookups: bool) -> History 
         cell,
         lookups_per_transaction: if has_lookups { 2 } else { 0 },
         kinds,
-        serializable_percent: environment.choose(&[0, 50, 100]),
+        serializable_percent: environment.choose(if has_hidden_writes {
+            &[50]
+        } else {
+            &[0, 50, 100]
+        }),
         clock: Cell::new(0),
         transactions: RefCell::default(),
     };
@@ -133,7 +148,8 @@ pub async fn record_history(cell: &SimulatedCell, has_lookups: bool) -> History 
     let index_builds = rebuild_indexes(cell, || !has_index_builds || recorder.is_finished());
     futures_util::future::join(futures_util::future::join_all(clients), index_builds).await;
 
-    let scans = TABLES.map(Operation::Scan).into_iter().chain([Operation::Commit]).collect();
+    let tables = TABLES.into_iter().chain([Table::Postings]);
+    let scans = tables.map(Operation::Scan).chain([Operation::Commit]).collect();
     let mut audit = Transaction::default();
     recorder.run_pipelined(&mut client, &mut audit, scans).await;
     let mut transactions = recorder.transactions.take();
@@ -168,7 +184,11 @@ impl Recorder<'_> {
             self.transactions.borrow_mut().push(Transaction::default());
             let is_serializable = environment.draw_number(1..=100) <= self.serializable_percent;
             let mut transaction = Transaction { is_serializable, ..Transaction::default() };
-            let operations = self.draw_operations(index);
+            let mut operations = self.draw_operations(index);
+            if !is_serializable {
+                operations =
+                    operations.into_iter().map(Operation::adapt_to_read_committed).collect();
+            }
             let has_copy =
                 operations.iter().any(|operation| matches!(operation, Operation::CopyItems { .. }));
             if has_copy || environment.choose(&[false, true, true]) {

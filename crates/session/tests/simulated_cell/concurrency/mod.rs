@@ -18,7 +18,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use self::history::{History, record_history};
+use self::history::{History, Workload, record_history};
 use crate::cell::{SimulatedCell, get_seeds, simulate_with_options};
 use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
@@ -67,10 +67,10 @@ async fn advance_time_at_random_yields(cell: Rc<SimulatedCell>) {
     }
 }
 
-fn run_seed(seed: u64, has_lookups: bool) -> History {
+fn run_seed(seed: u64, workload: Workload) -> History {
     simulate_with_options(seed, None, draw_options(seed), async |cell| {
         tokio::task::spawn_local(advance_time_at_random_yields(Rc::clone(&cell)));
-        record_history(&cell, has_lookups).await
+        record_history(&cell, workload).await
     })
 }
 
@@ -106,13 +106,13 @@ fn format_trace(history: &History, failed_index: usize) -> String {
 }
 
 /// Checks the history of each seed, and that some seed has reached each of `counter_names`.
-fn check_seeds(seeds: Range<u64>, has_lookups: bool, counter_names: &[&str]) {
+fn check_seeds(seeds: Range<u64>, workload: Workload, counter_names: &[&str]) {
     let counters = Counters::default();
     let (mut transaction_count, mut commit_count) = (0, 0);
     for seed in get_seeds(seeds) {
         // The test harness shows this only after a failure, which may be a panic in the engine.
         println!("seed {seed}");
-        let history = counters.record(|| run_seed(seed, has_lookups));
+        let history = counters.record(|| run_seed(seed, workload));
         if let Err((description, index)) = checker::check_history(&history) {
             panic!(
                 "seed {seed}, transaction {index}: {description}\n{}\n{:?}",
@@ -129,18 +129,24 @@ fn check_seeds(seeds: Range<u64>, has_lookups: bool, counter_names: &[&str]) {
 
 #[test]
 fn passes_seeds_of_concurrent_transactions() {
-    check_seeds(0..80, false, &RARE_PATH_COUNTERS);
+    check_seeds(0..80, Workload::Basic, &RARE_PATH_COUNTERS);
 }
 
 #[test]
 fn passes_seeds_with_lookups_on_a_reader() {
-    check_seeds(80..120, true, &[ANSWERED_LOOKUPS, DECLINED_LOOKUPS]);
+    check_seeds(80..120, Workload::Lookups, &[ANSWERED_LOOKUPS, DECLINED_LOOKUPS]);
+}
+
+#[test]
+fn passes_seeds_with_writes_that_no_answer_shows() {
+    check_seeds(120..180, Workload::HiddenWrites, &["celldb_compute_pinned_transactions_total"]);
 }
 
 #[test]
 fn equal_seeds_give_equal_histories() {
     for seed in 0..4 {
-        let format_history = || format!("{:?}", run_seed(seed, seed == 3));
+        let workload = if seed == 3 { Workload::Lookups } else { Workload::Basic };
+        let format_history = || format!("{:?}", run_seed(seed, workload));
         assert!(format_history() == format_history(), "seed {seed}");
     }
 }

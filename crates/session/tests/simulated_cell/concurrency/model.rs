@@ -170,6 +170,15 @@ impl Execution<'_> {
             Operation::DeleteItems { ref ids } => {
                 list_ids(self.delete(Items, |id, _| ids.contains(&id)))
             }
+            Operation::RaiseItems { ref ids } => {
+                self.update(Items, |id, _| ids.contains(&id), |row| row[0] += 1);
+                Answer::from_rows([vec![0]])
+            }
+            Operation::InsertPosting { amount } => {
+                let total = self.find_row((Postings, 1)).unwrap_or_default()[0] + amount;
+                self.write_row((Postings, 1), Some([total, total, 0]));
+                Answer::from_count(1)
+            }
             Operation::DrawTicket => {
                 Answer::from_rows([actual_rows.first().cloned().unwrap_or_default()])
             }

@@ -88,6 +88,14 @@ pub enum Operation {
     DeleteItems {
         ids: RangeInclusive<i64>,
     },
+    /// An `UpdateItems` in a function, which returns nothing about the rows.
+    RaiseItems {
+        ids: RangeInclusive<i64>,
+    },
+    /// Computes its row from the newest one.
+    InsertPosting {
+        amount: i64,
+    },
     TruncateItems,
     /// DDL that changes no answer.
     Alter(&'static str),
@@ -118,6 +126,8 @@ pub enum Table {
     Charges,
     Jobs,
     Items,
+    /// The model has one row, with the newest balance and the sum of the amounts.
+    Postings,
     /// It has no rows, but its keys can be locked.
     AdvisoryLocks,
 }
@@ -190,6 +200,8 @@ impl Operation {
                 table: environment.choose(&[Table::Accounts, Table::Items]),
                 mode: environment.choose(&TABLE_MODES),
             },
+            27 => Self::RaiseItems { ids: first_item..=first_item + 60 },
+            28 => Self::InsertPosting { amount },
             _ if flag => Self::Alter(environment.choose(&ALTERATIONS)),
             _ if id > 2 => Self::RestartTickets { first: serial_number * 1_000_000 },
             _ => Self::TruncateItems,
@@ -197,6 +209,22 @@ impl Operation {
     }
 
     pub const KINDS: RangeInclusive<u64> = 0..=26;
+    /// The kinds for which [`has_hidden_writes`](Self::has_hidden_writes) holds.
+    pub const HIDDEN_KINDS: [u64; 2] = [27, 28];
+
+    /// Returns whether a replay can write other rows or values and still give the same answer.
+    pub fn has_hidden_writes(&self) -> bool {
+        matches!(self, Self::RaiseItems { .. } | Self::InsertPosting { .. })
+    }
+
+    /// Returns an operation whose writes the checker can infer without a serial order.
+    pub fn adapt_to_read_committed(self) -> Self {
+        match self {
+            Self::RaiseItems { ids } => Self::UpdateItems { ids },
+            Self::InsertPosting { .. } => Self::Scan(Table::Postings),
+            operation => operation,
+        }
+    }
 
     pub fn is_query(&self) -> bool {
         matches!(self, Self::Scan(_) | Self::SumItems { .. } | Self::ListEntries { .. })
@@ -216,6 +244,9 @@ impl Operation {
                     Table::Charges => "account_id, amount, 0 FROM charges",
                     Table::Jobs => "queue, 0, 0 FROM jobs JOIN job_notes ON job_id = id",
                     Table::Items => "value, 0, 0 FROM items WHERE length(padding) = 700",
+                    Table::Postings =>
+                        "balance, total, 0 FROM (SELECT 1 AS id, balance, sum(amount) OVER () AS total \
+                         FROM postings ORDER BY postings.id DESC LIMIT 1) AS newest",
                     Table::AdvisoryLocks => unreachable!("it is not a table"),
                 }
             ),
@@ -290,6 +321,13 @@ impl Operation {
             Self::DeleteItems { ids } => {
                 format!("DELETE FROM items WHERE id {} RETURNING id", between(ids))
             }
+            Self::RaiseItems { ids } => {
+                format!("SELECT raise_items({}, {})", ids.start(), ids.end())
+            }
+            Self::InsertPosting { amount } => format!(
+                "INSERT INTO postings (amount, balance) VALUES ({amount}, \
+                 {amount} + coalesce((SELECT balance FROM postings ORDER BY id DESC LIMIT 1), 0))"
+            ),
             Self::TruncateItems => "TRUNCATE items".to_owned(),
             Self::Alter(sql) => (*sql).to_owned(),
             Self::LockTable { table, mode } => format!("LOCK {table:?} IN {} MODE", mode.name),

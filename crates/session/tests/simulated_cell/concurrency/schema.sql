@@ -49,3 +49,11 @@ CREATE TABLE job_notes (job_id numeric REFERENCES jobs ON DELETE CASCADE);
 
 CREATE TABLE items (id int PRIMARY KEY, value int NOT NULL, padding text DEFAULT repeat('x', 700));
 CREATE INDEX ON items (value);
+-- Its result does not show which rows it has changed.
+CREATE FUNCTION raise_items(first_id int, last_id int) RETURNS int LANGUAGE sql AS $$
+    UPDATE items SET value = value + 1 WHERE id BETWEEN first_id AND last_id;
+    SELECT 0
+$$;
+
+-- Each balance is that of the row with the previous id, plus the amount.
+CREATE TABLE postings (id bigserial PRIMARY KEY, amount int NOT NULL, balance int NOT NULL);

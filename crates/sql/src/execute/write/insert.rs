@@ -90,6 +90,10 @@ enum Conflict {
 }
 
 impl InsertPlan {
+    pub fn has_conflict_clause(&self) -> bool {
+        !self.arbiter_ids.is_empty()
+    }
+
     /// Also returns the columns of the source query.
     pub fn new(
         table: &Table,

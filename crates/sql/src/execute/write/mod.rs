@@ -20,6 +20,7 @@ use super::trigger::TriggerSet;
 use crate::bind::check_join_filter;
 use crate::catalog::{Oid, Table};
 use crate::lower::{Lowering, SqliteQuery};
+use crate::plan::Observation;
 use crate::row_buffer::MemoryBudget;
 use crate::tree::{
     Action, Assignment, ColumnRef, Expr, Field, FromItem, Modification, Search, Select, SourceId,
@@ -47,6 +48,7 @@ enum WriteAction {
         search: RowSearch,
         /// A join can find a row more than once, and only the first time counts.
         has_join: bool,
+        observation: Observation,
         operation: RowOperation,
     },
 }
@@ -117,6 +119,16 @@ impl WritePlan {
         }
     }
 
+    /// Classifies a statement that has only this step, and runs no function of the user's.
+    pub fn get_observation(&self, scans_tables: bool) -> Observation {
+        match &self.action {
+            WriteAction::Modify { observation, .. } => *observation,
+            WriteAction::Insert(_) if scans_tables => Observation::Anything,
+            WriteAction::Insert(insert) if insert.has_conflict_clause() => Observation::TargetRows,
+            WriteAction::Insert(_) => Observation::Nothing,
+        }
+    }
+
     /// Returns whether a subquery runs between the writes of two rows.
     pub fn reads_tables_for_each_row(&self) -> bool {
         self.returning.iter().any(RowExpr::reads_tables)
@@ -179,7 +191,7 @@ impl WritePlan {
         };
         match &self.action {
             WriteAction::Insert(insert) => run.insert_rows(insert, inputs)?,
-            WriteAction::Modify { search, has_join, operation } => {
+            WriteAction::Modify { search, has_join, operation, .. } => {
                 search.visit_rows(executor, inputs, |row| {
                     run.modify_row(operation, *has_join, row, inputs)
                 })?
@@ -209,6 +221,14 @@ fn plan_search(
     let is_simple = !has_join && !search.filter.iter().chain(returning).any(Expr::has_subquery);
     let observed_columns =
         is_simple.then(|| find_target_columns(search.filter.iter().chain(returning)));
+    let key_columns = find_target_columns(rules.unique_keys.iter().flat_map(|key| &key.keys));
+    let assigns_subquery =
+        assignments.iter().flatten().any(|assignment| assignment.value.has_subquery());
+    let observation = match observed_columns.as_ref().filter(|_| !assigns_subquery) {
+        Some(columns) if columns.is_subset(&key_columns) => Observation::TargetKeys,
+        Some(_) => Observation::TargetRows,
+        None => Observation::Anything,
+    };
     let (outputs, joined_columns) = select_joined_values(
         &search.joined,
         assignments.as_deref_mut().unwrap_or_default(),
@@ -254,7 +274,7 @@ fn plan_search(
     let select =
         Select { outputs, from: search.joined, filter: search.filter, ..Select::default() };
     let search = RowSearch::new(table, SourceId::TARGET, &columns, select, lowering)?;
-    Ok((WriteAction::Modify { search, has_join, operation }, joined_columns))
+    Ok((WriteAction::Modify { search, has_join, observation, operation }, joined_columns))
 }
 
 /// Returns the values that the search must compute besides the target's columns, and the

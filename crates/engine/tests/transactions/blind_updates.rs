@@ -1,0 +1,68 @@
+//! Blind updates must not make a transaction fail that would succeed with PostgreSQL's row locks.
+
+use crate::harness::run_test;
+
+const CREDIT_FIRST: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
+const CREDIT_SECOND: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 2";
+const DEBIT_SECOND: &str = "UPDATE accounts SET balance = balance - 10 WHERE id = 2";
+const READ_FIRST: &str = "SELECT balance FROM accounts WHERE id = 1";
+
+#[test]
+fn update_that_observes_another_column_excludes_other_updates() {
+    for clause in ["AND status = 'open'", "RETURNING status"] {
+        run_test(move |fixture| {
+            fixture.connect().run_all("ALTER TABLE accounts ADD status text DEFAULT 'open'");
+            let [client] = fixture.begin(&format!("BEGIN; {CREDIT_FIRST} {clause}"));
+            let update = fixture
+                .connect()
+                .start_blocked("UPDATE accounts SET status = 'frozen' WHERE id = 1");
+            client.run_all("COMMIT");
+            assert_eq!(update.finish(), "UPDATE 1");
+        });
+    }
+}
+
+#[test]
+fn writing_statement_that_reads_the_row_excludes_other_credits() {
+    for statement in [
+        "INSERT INTO ledger SELECT balance FROM accounts WHERE id = 1 RETURNING balance",
+        "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance > 110",
+        "DO $$ BEGIN END $$",
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all("CREATE TABLE ledger (balance int)");
+            let [client] = fixture.begin(&format!("BEGIN; {CREDIT_FIRST}; {statement}"));
+            let credit = fixture.connect().start_blocked(CREDIT_FIRST);
+            client.run_all("COMMIT");
+            assert_eq!(credit.finish(), "UPDATE 1");
+        });
+    }
+}
+
+#[test]
+fn ordinary_lock_after_a_blind_one_keeps_their_order() {
+    run_test(|fixture| {
+        let [first, second] = fixture.begin(&format!("BEGIN; {CREDIT_FIRST}"));
+        second.run_all(DEBIT_SECOND);
+        let read = first.start_blocked(READ_FIRST);
+        second.run_all(&format!("{READ_FIRST}; COMMIT"));
+        assert_eq!(read.finish(), "120");
+        first.run_all(&format!("{DEBIT_SECOND}; COMMIT"));
+        assert_eq!(fixture.get_balances(), "120, 80, 100");
+    });
+}
+
+#[test]
+fn wait_for_a_revoked_lock_releases_the_later_blind_locks() {
+    run_test(|fixture| {
+        let [debtor, creditor] = fixture.begin(&format!("BEGIN; {CREDIT_FIRST}"));
+        creditor.run_all(CREDIT_SECOND);
+        debtor.run_all(READ_FIRST);
+        let debit = debtor.start_blocked(DEBIT_SECOND);
+        let commit = creditor.start_blocked("COMMIT");
+        assert_eq!(debit.finish(), "UPDATE 1");
+        debtor.run_all("COMMIT");
+        assert_eq!(commit.finish(), "COMMIT");
+        assert_eq!(fixture.get_balances(), "120, 100, 100");
+    });
+}

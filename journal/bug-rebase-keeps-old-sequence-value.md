@@ -1,0 +1,38 @@
+# A rebase combined old sequence values with newer rows
+
+**Found by** the independent tester of applications (a model).
+
+**Symptom.** A ledger computes each row from the one with the highest id. Two such transactions
+overlapped at the default level, and both committed. Withdrawals of 80, 15 and 85 from 100 were all
+acknowledged, in spite of `CHECK (balance >= 0)`.
+
+**Cause.** A replay reads the newest rows, but gets the recorded `nextval`, clock and `txid_current`
+values, and only the client's output was compared. The transaction with id 2 read the row with id 3,
+and no later transaction read its balance.
+
+**Fix.** Each statement whose writes can depend on rows that its result does not show records a hash
+of the rows that it has written. Once the transaction has obtained a sequence value, a time or its
+id, a replay with another hash gives 40001. Its writes are then right both on the snapshot under which
+it took those values, and at its commit. Provisional rowids are left out of the hash.
+
+Blind locks become ordinary ones before such a value is taken, so that `UPDATE accounts` followed by
+the insert queues as in PostgreSQL.
+
+**Failed attempt.** The first version stored the new hash before it failed. After `ROLLBACK TO`, the next
+replay matched that hash and committed. The new workload of the concurrency test found this at seed 138.
+
+**Rejected.** Fresh values in the replay: the client may have seen the old ones, or a value computed
+from them. Failing every transaction whose sequence another commit has advanced: no two inserts with
+a serial key could overlap.
+
+**What remains.** A statement that waits for a row continues on a newer snapshot, where PostgreSQL's
+`SERIALIZABLE` gives 40001. An id that an *earlier* statement took can then be lower than the ids that
+it reads, as at PostgreSQL's `READ COMMITTED`. Failing there would fail every payment that inserts its
+ledger rows before it debits a busy account.
+
+**Cost.** Such statements read their rows back. Plain inserts, and updates without subqueries or
+functions, do not. Interactive transactions can get 40001 where they committed a value from a newer
+snapshot. An insert with a serial key after a credit makes that credit exclusive.
+
+**Tests.** `ordered_inputs` in the engine's `transactions` suite, and
+`passes_seeds_with_writes_that_no_answer_shows`, which failed at its first seed without the fix.
