@@ -19,6 +19,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A drained node aborts open transactions once its attempts have failed for this long. A slow node
 /// does so at once, since its transactions outlast the hold. Other handoffs never abort any.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(24);
+/// The same for a group that has yet to wait for its transactions, which groups do one at a time.
+const MAX_DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 /// The failed attempts to hand one group off.
 #[derive(Clone, Copy)]
@@ -29,37 +31,77 @@ struct Failures {
     drained_since: Option<Instant>,
 }
 
+impl Failures {
+    fn is_grace_period_over(&self, now: Instant) -> bool {
+        let period = if self.count > 1 { DRAIN_GRACE_PERIOD } else { MAX_DRAIN_GRACE_PERIOD };
+        self.drained_since.is_some_and(|time| now >= time + period)
+    }
+}
+
+/// Orders the attempts, and decides when one may abort transactions.
+#[derive(Default)]
+struct Schedule(FxHashMap<GroupId, Failures>);
+
+impl Schedule {
+    /// Returns the next of `handoffs`, and its earlier failures.
+    fn select_handoff(
+        &mut self,
+        handoffs: &[(GroupId, NodeId)],
+        is_slow: bool,
+        now: Instant,
+    ) -> Option<(GroupId, NodeId, Option<Failures>)> {
+        // A group that waits for its turn keeps its failures, or its grace period would never end.
+        self.0.retain(|group, failures| {
+            now < failures.retry_time + DRAIN_GRACE_PERIOD
+                || handoffs.iter().any(|(other, _)| other == group)
+        });
+        let (group, target, _) = (handoffs.iter())
+            .map(|&(group, target)| (group, target, self.0.get(&group)))
+            .filter(|(.., failures)| is_slow || failures.is_none_or(|last| last.retry_time <= now))
+            .min_by_key(|(.., failures)| {
+                failures.map(|last| (!last.is_grace_period_over(now), last.count))
+            })?;
+        Some((group, target, self.0.remove(&group)))
+    }
+
+    /// Returns the number of failed attempts.
+    fn record_failure(
+        &mut self,
+        group: GroupId,
+        previous: Option<Failures>,
+        is_drained: bool,
+        now: Instant,
+    ) -> u32 {
+        let count = previous.map_or(1, |failures| failures.count + 1);
+        let delay =
+            HANDOFF_INTERVAL.saturating_mul(2_u32.saturating_pow(count)).min(MAX_RETRY_DELAY);
+        let drained_since =
+            is_drained.then(|| previous.and_then(|failures| failures.drained_since).unwrap_or(now));
+        self.0.insert(group, Failures { count, retry_time: now + delay, drained_since });
+        count
+    }
+}
+
 pub(crate) async fn run_handoffs(
     node: NodeId,
     balancer: Rc<RefCell<Balancer>>,
     client: Rc<LogClient>,
     sessions: Rc<SessionServer>,
 ) {
-    let mut failures = FxHashMap::<GroupId, Failures>::default();
+    let mut schedule = Schedule::default();
     loop {
         sleep(HANDOFF_INTERVAL).await;
         let is_drained = is_drained(&client.get_map(), node);
         let is_slow = client.borrow_owner().is_slow();
         let handoffs = list_handoffs(&balancer.borrow(), &client, is_drained || is_slow);
-        failures.retain(|_, failures| failures.retry_time.elapsed() < DRAIN_GRACE_PERIOD);
-        let is_ready = |(group, _): &(GroupId, NodeId)| {
-            is_slow
-                || failures.get(group).is_none_or(|failures| failures.retry_time <= Instant::now())
-        };
-        let count_failures =
-            |(group, _): &(GroupId, NodeId)| failures.get(group).map(|failures| failures.count);
-        let Some((group, target)) =
-            handoffs.into_iter().filter(is_ready).min_by_key(count_failures)
+        let now = Instant::now();
+        let Some((group, target, previous)) = schedule.select_handoff(&handoffs, is_slow, now)
         else {
             continue;
         };
 
-        let previous = failures.remove(&group);
-        let drained_since = is_drained.then(|| {
-            previous.and_then(|failures| failures.drained_since).unwrap_or_else(Instant::now)
-        });
-        let is_forced =
-            is_slow || drained_since.is_some_and(|time| time.elapsed() >= DRAIN_GRACE_PERIOD);
+        let is_forced = is_slow
+            || (is_drained && previous.is_some_and(|failures| failures.is_grace_period_over(now)));
         let hold = if is_forced {
             let hold = sessions.hold_requests(HoldScope::Group(group));
             if !is_slow {
@@ -77,14 +119,9 @@ pub(crate) async fn run_handoffs(
             hold.keep_until_group_drop();
             client.wake_driver();
         } else {
-            let count = previous.map_or(1, |failures| failures.count + 1);
-            tracing::info!(%group, %target, attempt_count = count, "postponed a handoff");
-            let delay =
-                HANDOFF_INTERVAL.saturating_mul(2_u32.saturating_pow(count)).min(MAX_RETRY_DELAY);
-            failures.insert(
-                group,
-                Failures { count, retry_time: Instant::now() + delay, drained_since },
-            );
+            let attempt_count =
+                schedule.record_failure(group, previous, is_drained, Instant::now());
+            tracing::info!(%group, %target, attempt_count, "postponed a handoff");
         }
     }
 }
@@ -138,4 +175,34 @@ fn list_handoffs(
 
 fn is_drained(map: &CellMap, node: NodeId) -> bool {
     map.nodes.get(&node).is_some_and(|entry| entry.is_drained)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forces_every_handoff_of_drained_node_whose_groups_are_never_idle() {
+        for group_count in [1, 2, 4, 8, 64] {
+            let mut handoffs = Vec::from_iter((1..=group_count).map(|id| (GroupId(id), NodeId(1))));
+            let (mut schedule, start_time) = (Schedule::default(), Instant::now());
+            let mut now = start_time;
+            while !handoffs.is_empty() {
+                now += HANDOFF_INTERVAL;
+                assert!(now - start_time < Duration::from_secs(120), "{group_count} groups");
+                let Some((group, _, previous)) = schedule.select_handoff(&handoffs, false, now)
+                else {
+                    continue;
+                };
+                if previous.is_some_and(|failures| failures.is_grace_period_over(now)) {
+                    assert!(now - start_time >= DRAIN_GRACE_PERIOD);
+                    handoffs.retain(|(other, _)| *other != group);
+                    now += Duration::from_millis(100);
+                } else {
+                    now += Duration::from_millis(if previous.is_some() { 10_100 } else { 100 });
+                    schedule.record_failure(group, previous, true, now);
+                }
+            }
+        }
+    }
 }
