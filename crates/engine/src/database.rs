@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use celldb_protocol::session::RequestPoint;
 use celldb_protocol::{DatabaseId, Lsn};
 use celldb_quota::Account;
 use celldb_sql::catalog::Sequence;
@@ -146,6 +147,13 @@ impl Database {
         self.0.release_connection(connection);
         status
     }
+
+    /// Returns the last position at which an attempt of the request of `point` may have called
+    /// `setval`. Call it after [`find_receipt`](Self::find_receipt), whose conditions apply.
+    pub fn find_setval_position(&self, point: RequestPoint, sent_after: Lsn) -> Option<u64> {
+        let next_lsn = self.0.log.get_next_lsn();
+        self.0.header.borrow().setval_marks.find_position(point, sent_after, next_lsn)
+    }
 }
 
 impl DatabaseState {
@@ -277,10 +285,18 @@ impl DatabaseState {
         self.header.borrow_mut().allocate_transaction_id(|header| self.append_header(header))
     }
 
-    pub fn set_sequence_position(&self, sequence: &Sequence, position: Position) -> SqlResult<()> {
-        self.header
-            .borrow_mut()
-            .set_sequence_position(sequence, position, |header| self.append_header(header))
+    /// `caller` is logged with the position, so that its retry does not repeat the call.
+    pub fn set_sequence_position(
+        &self,
+        sequence: &Sequence,
+        position: Position,
+        caller: Option<RequestPoint>,
+    ) -> SqlResult<()> {
+        let mut header = self.header.borrow_mut();
+        if let Some(point) = caller {
+            header.setval_marks.add_mark(point, self.log.get_next_lsn());
+        }
+        header.set_sequence_position(sequence, position, |header| self.append_header(header))
     }
 
     fn append_header(&self, header: &[u8]) -> SqlResult<()> {

@@ -1,6 +1,8 @@
 //! The state of a database that is logged but is outside its snapshots: the fingerprint of the
 //! schema, and the positions of sequences.
 
+mod setval_marks;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -8,12 +10,13 @@ use celldb_sql::catalog::{Catalog, Sequence};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use serde::{Deserialize, Serialize};
 
+use self::setval_marks::SetvalMarks;
 use crate::connection::SchemaFingerprint;
 use crate::pages::MAX_HEADER_SIZE;
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_SEQUENCE_COUNT: usize = 1000;
-// A sequence takes at most 16 bytes, and the other fields fewer than 64.
+// A sequence takes at most 16 bytes, and the other fields fewer than 64 without `setval` marks.
 const _: () = assert!((MAX_SEQUENCE_COUNT + 1) * 16 + 64 <= MAX_HEADER_SIZE);
 /// A takeover skips the rest of a reservation. The first is as large as PostgreSQL's, and later
 /// ones double so that a busy sequence seldom costs a record.
@@ -89,12 +92,15 @@ pub(crate) struct Header {
     /// snapshot has other definitions.
     #[serde(skip)]
     sequence_definitions: Rc<[Sequence]>,
+    /// They follow the other fields. A release without them ignores the further bytes.
+    #[serde(skip)]
+    pub setval_marks: SetvalMarks,
 }
 
 impl Header {
     pub fn decode(bytes: &[u8]) -> SqlResult<Self> {
         match bytes.split_first() {
-            Some((&FORMAT_VERSION, fields)) => postcard::from_bytes(fields).map_err(|error| {
+            Some((&FORMAT_VERSION, fields)) => Self::decode_fields(fields).map_err(|error| {
                 sql_error!(DATA_CORRUPTED, "the database header is malformed: {error}")
             }),
             _ => Err(sql_error!(
@@ -105,8 +111,18 @@ impl Header {
         }
     }
 
+    fn decode_fields(bytes: &[u8]) -> postcard::Result<Self> {
+        match postcard::take_from_bytes(bytes)? {
+            (header, []) => Ok(header),
+            (header, marks) => Ok(Self { setval_marks: postcard::from_bytes(marks)?, ..header }),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("a header is serializable")
+        let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]).and_then(|bytes| {
+            postcard::to_extend(&self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len()), bytes)
+        });
+        bytes.expect("a header is serializable")
     }
 
     /// Returns the header after a change of schema, without the sequences that `catalog` lacks.
@@ -116,7 +132,8 @@ impl Header {
             .chain([TRANSACTION_IDS.state_id])
             .filter_map(|id| Some((id, *self.sequences.get(&id)?)));
         let sequence_definitions = catalog.get_sequences().cloned().collect();
-        Self { schema, sequences: sequences.collect(), sequence_definitions }
+        let setval_marks = self.setval_marks.clone();
+        Self { schema, sequences: sequences.collect(), sequence_definitions, setval_marks }
     }
 
     /// Returns whether `sequence`, from a snapshot with an older schema, is still defined that way.
@@ -271,4 +288,20 @@ fn create_exhausted_error(sequence: &Sequence) -> SqlError {
         "nextval: reached {bound_name} value of sequence \"{}\" ({bound})",
         sequence.name
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_is_readable_with_and_without_setval_marks() {
+        // The version, a fingerprint, and sequence 9 at (5, true).
+        let unmarked = [&[1][..], &[7; 32], &[1, 9, 10, 1]].concat();
+        let header = Header::decode(&unmarked).unwrap();
+        assert_eq!(header.sequences[&9].logged, Position { value: 5, is_called: true });
+        let marked = header.encode();
+        assert!(marked.len() > unmarked.len() && marked.starts_with(&unmarked));
+        assert!(postcard::from_bytes::<Header>(&marked[1..]).is_ok());
+    }
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
+use celldb_protocol::session::RequestPoint;
 use celldb_sql::{KeySearch, Plan, RaiseLevel, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, StoredValue, TimeZone, Value};
 
@@ -14,7 +15,7 @@ use crate::interrupt::Interrupt;
 use crate::locks::{Acquisition, Lock, LockOwner};
 use crate::preemption::run_preemptible;
 use crate::session_changes::{SequenceValues, SessionChanges};
-use crate::{Transaction, TransactionOptions};
+use crate::{Receipt, Transaction, TransactionOptions};
 
 /// Restores the settings that a session had when this was created.
 pub type SettingsRestorer = Box<dyn FnOnce()>;
@@ -44,6 +45,15 @@ pub trait SessionContext {
     fn send_notice(&self, notice: SqlError);
     /// Sends the `message` of `RAISE` to the client with the severity `level`.
     fn send_raised(&self, level: RaiseLevel, message: SqlError);
+    /// Precedes each `setval` that other sessions can see. Returns the running statement, if a retry
+    /// could repeat it, and fails if this is such a repetition.
+    fn prepare_setval(&self) -> SqlResult<Option<RequestPoint>> {
+        Ok(None)
+    }
+    /// Adds what deferred triggers have changed in the session to the `receipt` of their commit.
+    fn complete_receipt(&self, receipt: Receipt) -> Receipt {
+        receipt
+    }
 }
 
 /// A cloneable handle. It runs one transaction at a time.
@@ -60,6 +70,7 @@ pub(crate) struct SessionState {
     /// What the kept runs have changed since [`Session::set_restart_point`].
     pub changes: RefCell<SessionChanges>,
     visible_lsn: Cell<Lsn>,
+    has_live_read: Cell<bool>,
 }
 
 impl Session {
@@ -73,6 +84,7 @@ impl Session {
             sequence_values: RefCell::default(),
             changes: RefCell::default(),
             visible_lsn: Cell::default(),
+            has_live_read: Cell::default(),
         });
         session.database.sessions.add_session(&session);
         Self(session)
@@ -118,6 +130,12 @@ impl Session {
     /// Returns the LSN on which everything that this session has read or committed depends.
     pub fn get_visible_lsn(&self) -> Lsn {
         self.0.visible_lsn.get()
+    }
+
+    /// Returns whether the session has used an advisory lock, a sequence or a transaction id since
+    /// the last call. These are outside its snapshot.
+    pub fn take_live_read(&self) -> bool {
+        self.0.has_live_read.take()
     }
 
     /// Returns whether the session holds advisory locks, which do not survive a takeover.
@@ -173,6 +191,7 @@ impl SessionState {
 
     /// Records that the session has seen the position of a sequence, which depends on no later commit.
     pub fn observe_header(&self) {
+        self.has_live_read.set(true);
         self.visible_lsn.update(|lsn| lsn.max(self.database.header_lsn.get()));
     }
 
@@ -235,6 +254,7 @@ impl SessionState {
         should_wait: bool,
     ) -> SqlResult<bool> {
         self.advisory_locks.borrow().check_capacity()?;
+        self.has_live_read.set(true);
         let is_acquired = self.acquire_lock(lock, should_wait)? != Acquisition::Blocked;
         if is_acquired {
             self.advisory_locks.borrow_mut().add_lock(lock, scope);

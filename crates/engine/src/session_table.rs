@@ -4,9 +4,12 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
+use celldb_sql_types::{SqlResult, sql_error};
+
 use crate::session::SessionState;
 
-/// The key is the process id and the address, because two gateways may choose the same id.
+/// The key is the process id and the address, because a session that a move has brought from
+/// another cell may have the id of a session of this one.
 #[derive(Default)]
 pub(crate) struct SessionTable(RefCell<BTreeMap<(i32, usize), Weak<SessionState>>>);
 
@@ -23,8 +26,19 @@ impl SessionTable {
         self.0.borrow_mut().remove(&get_key(session));
     }
 
-    pub fn find_session(&self, process_id: i32) -> Option<Rc<SessionState>> {
-        self.0.borrow().range((process_id, 0)..=(process_id, usize::MAX)).next()?.1.upgrade()
+    /// Ignores a session that has ended, which may be the previous attachment of an open one.
+    pub fn find_session(&self, process_id: i32) -> SqlResult<Option<Rc<SessionState>>> {
+        let table = self.0.borrow();
+        let entries = table.range((process_id, 0)..=(process_id, usize::MAX));
+        let sessions = entries.filter_map(|(_, session)| session.upgrade());
+        let mut sessions = sessions.filter(|session| session.context.describe_activity().is_some());
+        match (sessions.next(), sessions.next()) {
+            (session, None) => Ok(session),
+            _ => Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "several sessions have the process id {process_id}"
+            )),
+        }
     }
 
     pub fn list_sessions(&self) -> Vec<Rc<SessionState>> {

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use crate::mailbox::Mailbox;
 use crate::multiplexer::Delivery;
+use crate::process_ids::ProcessIds;
 use crate::quotas::{Quotas, charge_bytes};
 use crate::stream::SMALL_INPUT_BYTES;
 use crate::throttle::RequestThrottle;
@@ -35,6 +36,7 @@ pub struct DatabaseClients {
 }
 
 pub struct ClientTable {
+    pub process_ids: ProcessIds,
     clients: FxHashMap<SessionId, Client>,
     sessions_by_key: FxHashMap<CancelKey, SessionId>,
     databases: FxHashMap<DatabaseId, DatabaseClients>,
@@ -44,8 +46,9 @@ pub struct ClientTable {
 }
 
 impl ClientTable {
-    pub fn new(settings: &CellSettings) -> Self {
+    pub fn new(settings: &CellSettings, process_ids: ProcessIds) -> Self {
         Self {
+            process_ids,
             clients: FxHashMap::default(),
             sessions_by_key: FxHashMap::default(),
             databases: FxHashMap::default(),
@@ -95,6 +98,7 @@ impl ClientTable {
     pub fn remove(&mut self, id: SessionId) {
         let Some(client) = self.clients.remove(&id) else { return };
         self.sessions_by_key.remove(&client.cancel_key);
+        self.process_ids.release_id(client.cancel_key.process_id);
         if let Entry::Occupied(mut clients) = self.databases.entry(client.database) {
             clients.get_mut().count -= 1;
             if clients.get().count == 0 {

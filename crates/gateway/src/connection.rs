@@ -141,19 +141,29 @@ impl Connection<'_> {
                 }
                 Delivery::Notification(data) => stream.write_output(&data).await?,
                 Delivery::Fatal(error) => return Ok(error),
-                Delivery::Moved => return Box::pin(self.follow_database(stream)).await,
+                Delivery::Moved => {
+                    if let Some(outcome) = Box::pin(self.follow_database(stream)).await {
+                        return outcome;
+                    }
+                }
                 Delivery::Cancel => {}
             }
         }
     }
 
-    async fn follow_database(&self, stream: &mut ClientStream) -> Result<Bytes, ConnectionEnd> {
-        let Self { gateway, registration } = self;
-        let session =
-            gateway.update_multiplexer(|multiplexer| multiplexer.export_session(registration.id));
-        let forward = gateway.databases.find_forward(registration.database);
-        let (session, forward) = session.zip(forward).ok_or_else(create_deletion_error)?;
-        gateway.forwarder.forward_session(forward, session, stream, registration).await
+    /// Returns `None` if the multiplexer has ended the session, whose error is then in the mailbox.
+    async fn follow_database(
+        &self,
+        stream: &mut ClientStream,
+    ) -> Option<Result<Bytes, ConnectionEnd>> {
+        let Self { gateway, registration: registration @ Registration { id, database, .. } } = self;
+        let Some(forward) = gateway.databases.find_forward(*database) else {
+            let error = create_deletion_error();
+            gateway.update_multiplexer(|multiplexer| multiplexer.abort_session(*id, error));
+            return None;
+        };
+        let session = gateway.update_multiplexer(|multiplexer| multiplexer.export_session(*id))?;
+        Some(gateway.forwarder.forward_session(forward, session, stream, registration).await)
     }
 
     /// Returns whether the input held a request.

@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_event_loop::{Phase, adapt_to_load};
-use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::credentials::Login;
 use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
@@ -17,7 +16,6 @@ use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId};
 use celldb_quota::Account;
 use celldb_sql_types::{SqlResult, SqlState};
 use celldb_transport::{Event, Sender, set_problem};
-use rand::Rng;
 use tokio::sync::{Notify, watch};
 use tokio_rustls::TlsAcceptor;
 
@@ -29,6 +27,7 @@ use crate::handshake::AuthenticatedClient;
 use crate::keepalive::Keepalive;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, ExportedSession, Multiplexer, MultiplexerOptions};
+use crate::process_ids::ProcessIds;
 use crate::quotas::Quotas;
 use crate::throttle::RequestThrottle;
 
@@ -75,8 +74,8 @@ impl Gateway {
             pending_lookups: PendingLookups::default(),
             is_isolated: watch::Sender::new(false),
             ticks: Notify::new(),
+            clients: RefCell::new(ClientTable::new(settings, ProcessIds::new(&options))),
             multiplexer: RefCell::new(Multiplexer::new(options)),
-            clients: RefCell::new(ClientTable::new(settings)),
             sender,
             request_counter: metrics::counter!("celldb_gateway_requests_total"),
         }
@@ -159,9 +158,8 @@ impl Gateway {
             if map.moves.forwards.contains_key(&database) {
                 self.update_multiplexer(|multiplexer| multiplexer.suspend_session(id));
             } else {
-                let error = encode_fatal_error(&create_deletion_error());
-                self.update_multiplexer(|multiplexer| multiplexer.close_session(id));
-                self.clients.borrow().deliver(id, Delivery::Fatal(error.into()));
+                let error = create_deletion_error();
+                self.update_multiplexer(|multiplexer| multiplexer.abort_session(id, error));
             }
         }
         let refusals = self
@@ -235,9 +233,8 @@ impl Gateway {
         let map = self.databases.get_map().ok_or_else(create_deletion_error)?;
         let group = find_entry(&map, database).ok_or_else(create_deletion_error)?.group;
         check_session(&map, database, login)?;
-        let mut random = rand::rng();
-        let cancel_key =
-            CancelKey { process_id: random.random_range(1..=i32::MAX), secret: random.random() };
+        let process_id = self.clients.borrow_mut().process_ids.allocate_id();
+        let cancel_key = CancelKey { process_id, secret: rand::random() };
         let lsn_offset = map.moves.get_lsn_offset(database);
         let id = open_session(&mut self.multiplexer.borrow_mut(), group, lsn_offset, cancel_key);
         let mailbox = Rc::<Mailbox>::default();

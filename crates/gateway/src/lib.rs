@@ -16,6 +16,7 @@ mod keepalive;
 mod listener;
 mod mailbox;
 pub mod multiplexer;
+mod process_ids;
 mod quotas;
 mod read_ahead;
 mod scram;

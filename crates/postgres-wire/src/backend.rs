@@ -1,6 +1,6 @@
 //! Messages to a client. Every function appends one message to `output`.
 
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 
 use crate::{Format, MAX_MESSAGE_BYTES};
 
@@ -245,6 +245,16 @@ pub fn encode_fatal_error(error: &SqlError) -> Vec<u8> {
     let mut output = Vec::new();
     write_error(&mut output, Severity::Fatal, error);
     output
+}
+
+/// Returns the FATAL ErrorResponse that ends an open session. Any state but 08007 tells the client
+/// that its request has not committed (I4), so that state replaces it if `may_have_committed`.
+pub fn encode_session_error(error: &SqlError, may_have_committed: bool) -> Vec<u8> {
+    let mut error = error.clone();
+    if may_have_committed {
+        error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+    }
+    encode_fatal_error(&error)
 }
 
 /// Appends `text` and a terminator. A NUL inside `text` would end the field, so it is omitted.

@@ -107,6 +107,17 @@ impl SessionId {
     }
 }
 
+/// One statement of one request, in all its attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestPoint {
+    pub session: SessionKey,
+    pub sequence: u64,
+    /// Increases with each statement of the request.
+    pub position: u64,
+    /// See [`SessionState::lsn_offset`].
+    pub lsn_offset: u64,
+}
+
 /// One attachment of a session to an owner. Messages for earlier attachments are ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttachmentId {
@@ -232,6 +243,11 @@ pub enum Phase {
     CopyQuery { has_more_statements: bool },
     /// In a `COPY FROM` that an Execute message began.
     CopyExecute,
+}
+
+impl Phase {
+    /// After the last statement of the Query at `message_offset`. Only ReadyForQuery remains.
+    pub const QUERY_END: Self = Self::Query { statement_index: u32::MAX };
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,13 +1,13 @@
 //! The handle through which the server and a running request signal each other.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_engine::{Database, block_on};
 use celldb_event_loop::ThinkTimer;
-use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_postgres_wire::backend::encode_session_error;
 use celldb_protocol::GroupId;
 use celldb_protocol::session::{
     AttachmentId, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, ToGateway, count_ticks,
@@ -37,8 +37,12 @@ pub struct Attachment {
 struct Signals {
     is_closed: Cell<bool>,
     is_running: Cell<bool>,
-    /// Whether the running request may have committed a transaction.
+    /// A `COPY FROM` runs between its requests too.
+    is_copying: Cell<bool>,
+    /// Whether any attempt of the running request may have committed a transaction.
     may_have_committed: Cell<bool>,
+    /// Ends the session once the running request has been answered.
+    deferred_error: RefCell<Option<SqlError>>,
     acknowledged_count: Cell<u32>,
     /// The reason for which the session ends after this many more ticks.
     deadline: Cell<Option<(Expiry, u32)>>,
@@ -48,7 +52,7 @@ struct Signals {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Expiry {
     IdleInTransaction,
-    NoQuorum { may_have_committed: bool },
+    NoQuorum,
 }
 
 impl Attachment {
@@ -90,10 +94,20 @@ impl Attachment {
         self.close();
     }
 
-    /// Closes the attachment and the client's connection.
+    /// Closes the attachment and the client's connection. The state of `error` becomes 08007 if the
+    /// running request may have committed (I4).
     pub fn terminate(&self, error: &SqlError) {
-        self.send(ToGateway::Terminate(self.id, encode_fatal_error(error).into()));
+        let message = encode_session_error(error, self.signals.may_have_committed.get());
+        self.send(ToGateway::Terminate(self.id, message.into()));
         self.close();
+    }
+
+    /// Like [`terminate`](Self::terminate), but first answers a request that may have committed.
+    pub fn terminate_after_commit(&self, error: SqlError) {
+        match self.signals.may_have_committed.get() {
+            true => _ = self.signals.deferred_error.replace(Some(error)),
+            false => self.terminate(&error),
+        }
     }
 
     pub fn cancel_statement(&self, error: SqlError) {
@@ -103,7 +117,7 @@ impl Attachment {
 
     /// Handles a cancel request of the client, or `pg_cancel_backend`.
     pub fn cancel_on_request(&self) {
-        if self.is_running() {
+        if self.is_running() || self.signals.is_copying.get() {
             self.cancel_statement(sql_error!(
                 QUERY_CANCELED,
                 "canceling statement due to user request"
@@ -111,14 +125,14 @@ impl Attachment {
         }
     }
 
-    /// Handles `pg_terminate_backend`. A client must not take a commit for a failure (I4).
+    /// Handles `pg_terminate_backend`.
     pub fn terminate_on_request(&self) {
-        self.terminate(&match self.signals.may_have_committed.get() {
-            true => create_unknown_outcome_error("An administrator has terminated the connection."),
-            false => {
-                sql_error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
-            }
-        });
+        let message = "terminating connection due to administrator command";
+        self.terminate(&sql_error!(ADMIN_SHUTDOWN, "{message}"));
+    }
+
+    pub fn set_copying(&self, is_copying: bool) {
+        self.signals.is_copying.set(is_copying);
     }
 
     pub fn record_possible_commit(&self) {
@@ -158,6 +172,7 @@ impl Attachment {
         self.think_timer.record_reply();
         self.signals.is_running.set(false);
         self.signals.may_have_committed.set(false);
+        self.signals.deferred_error.take().inspect(|error| self.terminate(error));
         let tick_count = idle_timeout.map(|timeout| count_ticks(timeout).saturating_add(1));
         self.signals.deadline.set(tick_count.map(|count| (Expiry::IdleInTransaction, count)));
         self.signals.changed.notify_waiters();
@@ -170,7 +185,9 @@ impl Attachment {
 
     pub fn handle_tick(&self) {
         match self.signals.deadline.get() {
-            Some((expiry, ..=1)) => self.terminate(&expiry.create_error()),
+            Some((expiry, ..=1)) => {
+                self.terminate(&expiry.create_error(self.signals.may_have_committed.get()))
+            }
             Some((expiry, count)) => self.signals.deadline.set(Some((expiry, count - 1))),
             None => {}
         }
@@ -182,13 +199,8 @@ impl Attachment {
 
     /// Waits for the output gate's `condition`. A cancellation does not end the wait, because the
     /// client must get the true outcome of a commit.
-    pub async fn wait_for_quorum(
-        &self,
-        condition: GateCondition,
-        may_have_committed: bool,
-    ) -> SqlResult<()> {
-        let expiry = Expiry::NoQuorum { may_have_committed };
-        self.signals.deadline.set(Some((expiry, count_ticks(HOLD_TIMEOUT))));
+    pub async fn wait_for_quorum(&self, condition: GateCondition) -> SqlResult<()> {
+        self.signals.deadline.set(Some((Expiry::NoQuorum, count_ticks(HOLD_TIMEOUT))));
         if self.engine.holds_contended_lock() {
             self.database.get_log().expedite_round();
         }
@@ -272,16 +284,16 @@ impl Attachment {
 }
 
 impl Expiry {
-    fn create_error(self) -> SqlError {
+    fn create_error(self, may_have_committed: bool) -> SqlError {
         match self {
             Self::IdleInTransaction => sql_error!(
                 IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 "terminating connection due to idle-in-transaction timeout"
             ),
-            Self::NoQuorum { may_have_committed: true } => create_unknown_outcome_error(
+            Self::NoQuorum if may_have_committed => create_unknown_outcome_error(
                 "The owner of the database cannot reach a quorum of log replicas.",
             ),
-            Self::NoQuorum { may_have_committed: false } => {
+            Self::NoQuorum => {
                 sql_error!(CANNOT_CONNECT_NOW, "the database cannot reach a quorum of log replicas")
                     .with_hint("Reconnect and retry the transaction.")
             }

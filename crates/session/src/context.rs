@@ -4,16 +4,18 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use celldb_engine::{SessionContext, SettingsRestorer};
+use celldb_engine::{Receipt, SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
-use celldb_protocol::session::{SessionKey, SessionState};
+use celldb_protocol::session::{RequestPoint, SessionKey, SessionState};
 use celldb_sql::{RaiseLevel, SearchPath, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::activity::Activity;
 use crate::attachment::Attachment;
-use crate::settings::Settings;
+use crate::receipt;
+use crate::settings::{Settings, Values};
+use crate::setval::SetvalGuard;
 
 /// Further notices of the same statement are dropped.
 const MAX_NOTICE_COUNT: usize = 1000;
@@ -25,6 +27,9 @@ pub struct Context {
     pub access: Access,
     pub activity: RefCell<Activity>,
     pub attachment: RefCell<Weak<Attachment>>,
+    pub setval_guard: SetvalGuard,
+    /// The settings that the receipt of the running commit reports.
+    pub receipt_settings: Cell<Option<Rc<Values>>>,
     user: String,
     database_name: String,
     process_id: i32,
@@ -47,6 +52,8 @@ impl Context {
             access: state.login.access,
             activity: RefCell::new(Activity::new(state.process_id)),
             attachment: RefCell::default(),
+            setval_guard: SetvalGuard::new(session_key, state.lsn_offset),
+            receipt_settings: Cell::default(),
             user: state.user.clone(),
             database_name: state.database_name.clone(),
             process_id: state.process_id,
@@ -58,9 +65,9 @@ impl Context {
 
     pub fn get_search_path(&self) -> SearchPath {
         let (settings, mut cached) = (self.settings.borrow(), self.search_path.borrow_mut());
-        let setting = &settings.get_values().search_path;
+        let setting = settings.get_values().get_search_path();
         cached.take_if(|(cached_setting, _)| cached_setting != setting);
-        let parse = || (setting.clone(), SearchPath::new(setting, &self.user, self.session_key));
+        let parse = || (setting.to_owned(), SearchPath::new(setting, &self.user, self.session_key));
         cached.get_or_insert_with(parse).1.clone()
     }
 
@@ -165,6 +172,22 @@ impl SessionContext for Context {
             SessionSignal::Cancel => attachment.cancel_on_request(),
             SessionSignal::Terminate => attachment.terminate_on_request(),
         }
+    }
+
+    fn prepare_setval(&self) -> SqlResult<Option<RequestPoint>> {
+        self.setval_guard.admit_call().map(Some)
+    }
+
+    fn complete_receipt(&self, mut receipt: Receipt) -> Receipt {
+        let reported = self.receipt_settings.take();
+        let settings = self.settings.borrow();
+        if let Some(change) =
+            reported.as_ref().and_then(|old| settings.get_values().find_change(old))
+        {
+            receipt.result = receipt::append_change(&receipt.result, change).unwrap_or_default();
+        }
+        self.receipt_settings.set(reported);
+        receipt
     }
 
     fn get_lock_timeout(&self) -> Option<Duration> {

@@ -6,6 +6,7 @@
 //!    owner had acknowledged a write before the request began.
 
 use celldb_protocol::{Lsn, Round};
+use celldb_sql::Plan;
 
 /// What the log must confirm before pending output leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +33,8 @@ pub struct OutputGate {
     snapshot: Snapshot,
     /// Pending output depends on an unconfirmed snapshot, perhaps of a finished transaction.
     needs_round: bool,
+    /// The open transaction has called [`record_live_read`](Self::record_live_read).
+    has_live_read: bool,
 }
 
 impl OutputGate {
@@ -51,6 +54,25 @@ impl OutputGate {
             self.snapshot = Snapshot::Unconfirmed;
             self.needs_round = true;
         }
+    }
+
+    /// Records the use of state that is outside the snapshot, such as a lock or a sequence. A later
+    /// owner has its own, so the confirmation of the snapshot does not cover it.
+    pub fn record_live_read(&mut self) {
+        (self.needs_round, self.has_live_read) = (true, true);
+    }
+
+    /// Call this before `plan` runs. It may lock rows or tables without writing any.
+    pub fn record_plan(&mut self, plan: &Plan) {
+        let is_plain_query = plan.is_read_only() && plan.is_data_statement();
+        if !plan.always_writes() && !is_plain_query {
+            self.record_live_read();
+        }
+    }
+
+    /// A commit tells the client that the transaction has held its locks until now.
+    pub fn finish_transaction(&mut self, is_committed: bool) {
+        self.needs_round |= std::mem::take(&mut self.has_live_read) && is_committed;
     }
 
     /// Records that the session has read the log up to `last_lsn` outside its transactions: it

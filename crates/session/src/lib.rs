@@ -23,6 +23,7 @@ mod running;
 mod server;
 mod session;
 mod settings;
+mod setval;
 mod spool;
 
 pub use link::MessageSender;

@@ -3,7 +3,7 @@
 //! All sessions of a database run on its owner, so nothing is stored. A listener that loses its
 //! owner may have missed a notification, and its gateway ends it with an error.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{HashSet, VecDeque};
 use std::rc::{Rc, Weak};
 
@@ -50,6 +50,8 @@ impl Queue {
 /// One session's subscription, which ends when this is dropped.
 pub struct Listener {
     pub channels: RefCell<HashSet<String>>,
+    /// It has missed a notification, so its session ends.
+    has_overflowed: Cell<bool>,
     attachment: Rc<Attachment>,
     queue: watch::Sender<Queue>,
     task: JoinHandle<Option<()>>,
@@ -63,10 +65,14 @@ impl Listener {
     }
 
     fn push_notification(&self, notification: &Notification) {
+        if self.has_overflowed.get() {
+            return;
+        }
         self.queue.send_modify(|queue| {
             let byte_count = queue.byte_count + notification.get_size();
             if let Err(error) = queue.charge.resize(byte_count) {
-                return self.attachment.terminate(&error);
+                self.has_overflowed.set(true);
+                return self.attachment.terminate_after_commit(error);
             }
             queue.byte_count = byte_count;
             queue.notifications.push_back(notification.clone());
@@ -118,6 +124,7 @@ impl ListenerTable {
             tokio::task::spawn_local(send_notifications(queue.clone(), Rc::clone(attachment)));
         let listener = Rc::new(Listener {
             channels: RefCell::default(),
+            has_overflowed: Cell::new(false),
             attachment: Rc::clone(attachment),
             queue,
             task,

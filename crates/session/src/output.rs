@@ -5,12 +5,13 @@ use std::rc::Rc;
 
 use celldb_engine::block_on;
 use celldb_protocol::Round;
-use celldb_protocol::session::{Progress, Reply, Retry};
+use celldb_protocol::session::{Progress, Reply, Retry, StateChange};
 use celldb_quota::{Account, Charge};
 use celldb_sql_types::SqlResult;
 
 use crate::attachment::Attachment;
 use crate::gate::OutputGate;
+use crate::settings::Values;
 
 /// Output is sent in replies of about this size.
 pub const FULL_REPLY_BYTES: usize = 64 << 10;
@@ -28,8 +29,10 @@ pub struct Output {
     pub gate: OutputGate,
     /// The number of replies sent for the request, by all its attempts.
     pub reply_count: u32,
-    /// Whether any attempt of the request may have committed a write.
-    pub may_have_committed: bool,
+    /// The committed settings at the end of `buffer`. A reply carries only their last version.
+    pub settings: Rc<Values>,
+    /// The version that the gateway has.
+    saved_settings: Rc<Values>,
     /// The sizes of the latest replies of the request, which the gateway may still hold.
     unread_sizes: VecDeque<usize>,
     unread_charge: Charge,
@@ -37,23 +40,25 @@ pub struct Output {
 }
 
 /// A point to which pending output can be rolled back.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct OutputMark {
     reply_count: u32,
     buffer_length: usize,
     change_count: usize,
     /// Without its changes.
     progress: Progress,
+    settings: Rc<Values>,
 }
 
 impl Output {
-    pub fn new(attachment: Rc<Attachment>, account: &Account) -> Self {
+    pub fn new(attachment: Rc<Attachment>, account: &Account, settings: Rc<Values>) -> Self {
         Self {
             buffer: Vec::new(),
             progress: Progress::default(),
             gate: OutputGate::default(),
             reply_count: 0,
-            may_have_committed: false,
+            saved_settings: Rc::clone(&settings),
+            settings,
             unread_sizes: VecDeque::new(),
             unread_charge: account.create_charge(),
             attachment,
@@ -65,7 +70,16 @@ impl Output {
         self.buffer.reserve(INITIAL_BUFFER_BYTES.saturating_sub(self.buffer.len()));
         self.reply_count = retry.map_or(0, |retry| retry.reply_count);
         self.progress.message_offset = retry.map_or(0, |retry| retry.message_offset);
-        self.may_have_committed = retry.is_some();
+    }
+
+    /// Declares that the gateway has `settings`, or gets them with the pending progress.
+    pub fn restore_settings(&mut self, settings: &Rc<Values>) {
+        (self.settings, self.saved_settings) = (Rc::clone(settings), Rc::clone(settings));
+    }
+
+    /// Returns the change that the next reply adds to those of `progress`.
+    pub fn find_settings_change(&self) -> Option<StateChange> {
+        self.settings.find_change(&self.saved_settings)
     }
 
     pub fn create_mark(&self) -> OutputMark {
@@ -74,6 +88,7 @@ impl Output {
             buffer_length: self.buffer.len(),
             change_count: self.progress.changes.len(),
             progress: Progress { changes: Vec::new(), ..self.progress },
+            settings: Rc::clone(&self.settings),
         }
     }
 
@@ -86,6 +101,7 @@ impl Output {
         let mut changes = std::mem::take(&mut self.progress.changes);
         changes.truncate(mark.change_count);
         self.progress = Progress { changes, ..mark.progress };
+        self.settings = mark.settings;
         true
     }
 
@@ -133,11 +149,16 @@ impl Output {
 
     /// Sends the pending output once the gate allows it. It fails only if the attachment closes.
     pub async fn send_reply(&mut self, is_last: bool) -> SqlResult<()> {
+        if self.attachment.engine.take_live_read() {
+            self.gate.record_live_read();
+        }
         if let Some(condition) = self.gate.get_condition(self.attachment.engine.get_visible_lsn()) {
-            self.attachment.wait_for_quorum(condition, self.may_have_committed).await?;
+            self.attachment.wait_for_quorum(condition).await?;
             self.gate.confirm(condition);
         }
 
+        self.progress.changes.extend(self.find_settings_change());
+        self.saved_settings = Rc::clone(&self.settings);
         let data = std::mem::take(&mut self.buffer).into();
         let progress =
             Progress { changes: std::mem::take(&mut self.progress.changes), ..self.progress };

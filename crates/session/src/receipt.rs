@@ -4,10 +4,12 @@
 //! when the gateway has every earlier reply, so the receipt is either the next reply that the
 //! gateway expects or one that it already has.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus};
 use celldb_protocol::encoding;
-use celldb_protocol::session::{Progress, Retry, SessionKey};
+use celldb_protocol::session::{Progress, Retry, SessionKey, StateChange};
 use celldb_sql_types::{SqlResult, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -35,12 +37,23 @@ pub fn encode_reply(output: &Output) -> Option<Bytes> {
     if output.buffer.len() > MAX_RECEIPT_RESULT_SIZE {
         return None;
     }
-    let reply = StoredReply {
-        reply_index: output.reply_count,
-        data: &output.buffer,
-        progress: &output.progress,
-    };
-    let mut encoded = Vec::with_capacity(output.buffer.len() + 32);
+    let mut progress = Cow::Borrowed(&output.progress);
+    if let Some(change) = output.find_settings_change() {
+        progress.to_mut().changes.push(change);
+    }
+    let reply_index = output.reply_count;
+    encode_stored_reply(StoredReply { reply_index, data: &output.buffer, progress: &*progress })
+}
+
+/// Returns the `encoded` reply with `change` as its last one, or `None` if that is too large.
+pub fn append_change(encoded: &[u8], change: StateChange) -> Option<Bytes> {
+    let (_, mut reply) = encoding::decode::<(u8, StoredReply<Progress>)>(encoded).ok()?;
+    reply.progress.changes.push(change);
+    encode_stored_reply(reply)
+}
+
+fn encode_stored_reply(reply: StoredReply<impl Serialize>) -> Option<Bytes> {
+    let mut encoded = Vec::with_capacity(reply.data.len() + 32);
     encoding::encode_into(&(RECEIPT_FORMAT_VERSION, reply), &mut encoded);
     (encoded.len() <= MAX_RECEIPT_RESULT_SIZE).then(|| encoded.into())
 }

@@ -22,6 +22,12 @@ impl Cell {
         self.get_compute_process(node)?.owner.get_writer(group)
     }
 
+    /// Returns whether `node` is running and names `group` in the `covered_groups` of its pongs.
+    pub fn is_group_covered(&mut self, node: NodeId, group: GroupId) -> bool {
+        let process = self.get_compute_process(node);
+        process.is_some_and(|process| process.owner.list_covered_groups().contains(&group))
+    }
+
     /// Starts a fetch whose result [`Self::take_fetched_pages`] returns, unless the epoch ends.
     pub fn start_fetch(
         &mut self,

@@ -56,7 +56,7 @@ impl ActivityHost for Run<'_> {
     fn list_blocking_sessions(&self, process_id: i32) -> SqlResult<Vec<i32>> {
         let database = &self.transaction.session.database;
         self.make_call(Call::ListBlockingSessions { process_id }, || {
-            let session = database.sessions.find_session(process_id);
+            let session = database.sessions.find_session(process_id)?;
             Ok(session
                 .map_or_else(Vec::new, |session| database.locks.list_blockers(&session.lock_owner)))
         })
@@ -65,7 +65,7 @@ impl ActivityHost for Run<'_> {
     fn signal_session(&self, process_id: i32, signal: SessionSignal) -> SqlResult<bool> {
         self.make_call(Call::SignalSession { process_id, signal }, || {
             let sessions = &self.transaction.session.database.sessions;
-            let Some(target) = sessions.find_session(process_id) else { return Ok(false) };
+            let Some(target) = sessions.find_session(process_id)? else { return Ok(false) };
             if !self.has_privileges_of(&target.context.get_user_name()) {
                 return Err(sql_error!(
                     INSUFFICIENT_PRIVILEGE,

@@ -6,6 +6,7 @@ use super::attempts::Attempts;
 use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
+use crate::connection::SchemaFingerprint;
 use crate::{MAX_RECEIPT_RESULT_SIZE, Receipt};
 
 /// The replay of a transaction with this many locks yields, so other commits would overtake it.
@@ -13,13 +14,16 @@ const LONG_REPLAY_LOCK_COUNT: usize = 256;
 
 impl Transaction {
     /// Appends the transaction to the log, with `receipt`, and releases its locks without waiting
-    /// for a quorum. A transaction without writes appends nothing.
+    /// for a quorum. A transaction without writes appends only `receipt`.
     ///
     /// An error means that the transaction has not committed and never will.
     pub fn commit(mut self, receipt: Option<&Receipt>) -> SqlResult<()> {
         self.check_not_failed()?;
         if !self.has_writes() {
-            return Ok(());
+            if receipt.is_none() {
+                return Ok(());
+            }
+            self.become_empty_writer()?;
         }
         if let Some(size) = receipt
             .map(|receipt| receipt.result.len())
@@ -55,6 +59,19 @@ impl Transaction {
             attempts.add_attempt(context, checks.discard(context, workspace)?)?;
         }
         self.commit_pinned(receipt, attempts)
+    }
+
+    /// Lets a transaction without writes commit a receipt. It keeps its locks, and stays serialized
+    /// at its snapshot, so its reads are not replayed.
+    fn become_empty_writer(&mut self) -> SqlResult<()> {
+        (self.history, self.savepoints) = Default::default();
+        self.context.locks.begin_writing(true)?;
+        // The first schema change creates the table of receipts.
+        if self.update_workspace()?.connection.schema == Some(SchemaFingerprint::default()) {
+            self.pin_for_definition(&[])?;
+            self.split_workspace().1.connection.schema = None;
+        }
+        Ok(())
     }
 
     /// A pinned transaction has one attempt, so the head stands still during it.
@@ -119,8 +136,9 @@ fn try_commit(
         let checks = pending_checks.take_if(|checks| has_locks && !checks.is_stale(context));
         Ok(checks.map(|checks| checks.keep(context)).transpose()?.is_some())
     };
+    let receipt = receipt.map(|receipt| session.context.complete_receipt(receipt.clone()));
     if let Some(lsn) =
-        session.database.try_commit(connection, receipt, &session.interrupt, confirm)?
+        session.database.try_commit(connection, receipt.as_ref(), &session.interrupt, confirm)?
     {
         locks.publish_commit(lsn);
         if let Some(watch) = session.database.row_watch.borrow().upgrade() {

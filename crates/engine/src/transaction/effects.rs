@@ -128,7 +128,8 @@ impl Effects {
         for PrivateSequence { sequence, shared_position, position } in
             self.private_sequences.drain(..)
         {
-            session.database.set_sequence_position(&sequence, position)?;
+            let caller = shared_position.map_or(Ok(None), |_| session.context.prepare_setval())?;
+            session.database.set_sequence_position(&sequence, position, caller)?;
             session.observe_database();
             if let Some(from) = shared_position {
                 let state_id = sequence.state_id;
@@ -141,7 +142,7 @@ impl Effects {
             }
         }
         for (process_id, signal) in self.signals.drain(..) {
-            if let Some(target) = session.database.sessions.find_session(process_id) {
+            if let Ok(Some(target)) = session.database.sessions.find_session(process_id) {
                 target.context.handle_signal(signal);
                 changes.add_signal();
             }
@@ -200,7 +201,7 @@ impl Effects {
         session: &SessionState,
         sequence: &Sequence,
     ) -> SqlResult<Position> {
-        session.observe_database();
+        session.observe_header();
         match self.find_private_sequence(sequence) {
             Some(private) => Ok(private.position),
             None => session.database.get_sequence_position(sequence),

@@ -195,7 +195,7 @@ impl Host for Run<'_> {
         }
         self.begin_ordered_call()?;
         let new_id = session.database.allocate_transaction_id();
-        session.observe_database();
+        session.observe_header();
         new_id.inspect(|&new_id| id.set(Some(new_id)))
     }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::SystemTime;
 
-use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_postgres_wire::backend::encode_session_error;
 use celldb_protocol::credentials::Login;
 use celldb_protocol::session::HOLD_TIMEOUT;
 use celldb_sql_types::{SqlError, SqlResult, SqlState};
@@ -65,13 +65,10 @@ async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection
     Ok(Connection { gateway, registration })
 }
 
-fn create_refusal(mut error: SqlError, is_in_doubt: bool) -> OfferReply {
+fn create_refusal(error: SqlError, is_in_doubt: bool) -> OfferReply {
     let is_retryable =
         [SqlState::TOO_MANY_CONNECTIONS, SqlState::CANNOT_CONNECT_NOW].contains(&error.state);
-    if is_in_doubt {
-        error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
-    }
-    OfferReply::Refused { error: encode_fatal_error(&error).into(), is_retryable }
+    OfferReply::Refused { error: encode_session_error(&error, is_in_doubt).into(), is_retryable }
 }
 
 #[cfg(test)]

@@ -18,13 +18,13 @@ mod session;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_postgres_wire::backend::encode_session_error;
 use celldb_protocol::session::{
     AttachmentId, Envelope, LinkId, Reply, ServedGroup, SessionId, SessionMessage, SessionState,
     ToCompute, ToGateway,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, ZoneId};
-use celldb_sql_types::{SqlError, SqlState};
+use celldb_sql_types::SqlError;
 use rustc_hash::FxHashMap;
 
 use self::link::Link;
@@ -151,18 +151,21 @@ impl Multiplexer {
 
     pub fn close_session(&mut self, id: SessionId) {
         self.send_to_owner(id, ToCompute::Close);
-        self.sessions.remove(&id);
+        self.remove_session(id);
+    }
+
+    fn remove_session(&mut self, id: SessionId) -> Option<Session> {
         self.busy_sessions.remove(&id);
         self.lock_holders.remove(&id);
+        self.sessions.remove(&id)
     }
 
     /// Ends a session with `error`. Its state becomes 08007 if a request may have committed (I4).
-    pub fn abort_session(&mut self, id: SessionId, mut error: SqlError) {
+    /// Every error with which the gateway ends a session during a request passes through here.
+    pub fn abort_session(&mut self, id: SessionId, error: SqlError) {
         let request = self.sessions.get(&id).and_then(|session| session.request.as_ref());
-        if request.is_some_and(|request| request.attempt_count > 0) {
-            error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
-        }
-        self.terminate_session(id, encode_fatal_error(&error).into());
+        let may_have_committed = request.is_some_and(|request| request.attempt_count > 0);
+        self.terminate_session(id, encode_session_error(&error, may_have_committed).into());
     }
 
     /// Sends `data` to the owner, or holds it until there is one.
@@ -190,13 +193,12 @@ impl Multiplexer {
     /// Asks the owner to cancel the session's statement. The request still gets its true outcome.
     /// Returns whether the session exists.
     pub fn cancel_request(&mut self, id: SessionId) -> bool {
-        if let Some(request) =
-            self.sessions.get_mut(&id).and_then(|session| session.request.as_mut())
-        {
-            request.is_cancelled = true;
+        let Some(session) = self.sessions.get_mut(&id) else { return false };
+        session.request.iter_mut().for_each(|request| request.is_cancelled = true);
+        if session.request.is_some() || session.is_copying() {
             self.send_to_owner(id, ToCompute::Cancel);
         }
-        self.sessions.contains_key(&id)
+        true
     }
 
     /// Returns the node to which the session's next request would go.
@@ -277,8 +279,8 @@ impl Multiplexer {
             };
             request.held_tick_count += 1;
             if request.held_tick_count >= self.options.hold_tick_count {
-                let error = encode_fatal_error(&request.create_timeout_error());
-                self.terminate_session(id, error.into());
+                let error = request.create_timeout_error();
+                self.abort_session(id, error);
             }
         }
         held_sessions.len()

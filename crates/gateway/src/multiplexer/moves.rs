@@ -25,8 +25,7 @@ impl Multiplexer {
 
     /// Removes a suspended session. Returns it, and the bytes of any request in flight.
     pub fn export_session(&mut self, id: SessionId) -> Option<(ExportedSession, Bytes)> {
-        self.busy_sessions.remove(&id);
-        Some(self.sessions.remove(&id)?.into_exported(self.options.boot))
+        Some(self.remove_session(id)?.into_exported(self.options.boot))
     }
 
     /// Opens a session that sends nothing until [`confirm_import`](Self::confirm_import).

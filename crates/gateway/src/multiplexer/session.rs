@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use celldb_protocol::session::{
-    Attachment, AttachmentId, FRAGMENT_BYTES, LinkId, Reply, Request, Retry, SavedStatement,
+    Attachment, AttachmentId, FRAGMENT_BYTES, LinkId, Phase, Reply, Request, Retry, SavedStatement,
     ServedGroup, SessionId, SessionState, StateChange, ToCompute, TransactionState, join_fragments,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn};
@@ -156,6 +156,11 @@ impl Session {
 
     pub fn has_session_locks(&self) -> bool {
         self.state.has_session_locks
+    }
+
+    /// Returns whether a `COPY FROM` awaits its data. It runs between requests too.
+    pub fn is_copying(&self) -> bool {
+        matches!(self.state.phase, Phase::CopyQuery { .. } | Phase::CopyExecute)
     }
 
     pub fn has_open_transaction(&self) -> bool {

@@ -116,8 +116,12 @@ impl<Job> AdmissionQueue<Job> {
     /// Returns whether a request may skip the queue, because nothing waits in it.
     pub fn try_bypass(&mut self, group: GroupId, database: DatabaseId) -> bool {
         self.is_empty()
-            && !self.holds.keys().any(|scope| scope.contains(group, database))
+            && !self.is_held(group, database)
             && self.budget.try_charge(database, self.current_tick)
+    }
+
+    pub fn is_held(&self, group: GroupId, database: DatabaseId) -> bool {
+        self.holds.keys().any(|scope| scope.contains(group, database))
     }
 
     pub fn push(&mut self, group: GroupId, database: DatabaseId, job: Job) {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use celldb_config::CellSettings;
 use celldb_engine::Database;
-use celldb_postgres_wire::backend::encode_fatal_error;
+use celldb_postgres_wire::backend::encode_session_error;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{
     self as messages, AttachmentId, Envelope, Request, ServedGroup, SessionKey, SessionMessage,
@@ -75,6 +75,8 @@ struct Slot {
     attachment: Rc<Attachment>,
     /// Empty while a request has the session.
     session: Cell<Option<Box<Session>>>,
+    /// [`Session::has_session_state`] as of the end of the last request.
+    has_session_state: Cell<bool>,
     work: WorkTimer,
     /// When the latest request arrived.
     arrival_time: Cell<Instant>,
@@ -195,14 +197,10 @@ impl SessionServer {
         }
     }
 
-    /// Returns whether an idle session of `group` has advisory locks or a cursor `WITH HOLD`.
+    /// Returns whether a session of `group` has state outside transactions that a handoff loses.
     pub fn has_session_state(&self, group: GroupId) -> bool {
-        self.slots.borrow().values().filter(|slot| slot.attachment.group == group).any(|slot| {
-            let session = slot.session.take();
-            let has_session_state = session.as_deref().is_some_and(Session::has_session_state);
-            slot.session.set(session);
-            has_session_state
-        })
+        let slots = self.slots.borrow();
+        slots.values().any(|slot| slot.attachment.group == group && slot.has_session_state.get())
     }
 
     /// Closes the links to and through `gateway`, which releases the locks of their sessions.
@@ -320,12 +318,16 @@ impl SessionServer {
         let arrival_round = attachment.database.get_log().get_round();
         let job =
             Job { sequence: request.sequence, data, arrival_round, restoration, is_refused: false };
-        let is_continuation = session.has_open_transaction();
+        // A block without a snapshot still waits for admission, but a hold must let it finish.
+        let is_restorable = session.is_transaction_restorable();
+        let is_continuation = session.has_open_transaction()
+            || (!is_restorable && self.queue.borrow().is_held(group, database));
         let job = QueuedJob { slot, session, job, predecessor };
         if is_continuation {
             return self.start_job(Admission { job, is_refused: false });
         }
-        let Some(job) = self.defer_long_job(job) else { return };
+        let job = if is_restorable { self.defer_long_job(job) } else { Some(job) };
+        let Some(job) = job else { return };
         if job.can_start() && self.queue.borrow_mut().try_bypass(group, database) {
             self.start_job(Admission { job, is_refused: false });
         } else {
@@ -353,8 +355,13 @@ impl SessionServer {
         };
         let context =
             Context::new(receipt_key.session, &request.state).map(Rc::new).inspect_err(|error| {
-                // Only the first request of a session can fail here, and it commits nothing.
-                link.send(ToGateway::Terminate(id, encode_fatal_error(error).into()));
+                // The first request of a session commits nothing.
+                let is_in_doubt =
+                    request.retry.is_some() && request.state.database_settings.is_some();
+                link.send(ToGateway::Terminate(
+                    id,
+                    encode_session_error(error, is_in_doubt).into(),
+                ));
             });
         let context = context.ok()?;
         let engine = database.open_session(Rc::clone(&context) as _);
@@ -367,6 +374,7 @@ impl SessionServer {
             key,
             attachment,
             session,
+            has_session_state: Cell::new(false),
             work: WorkTimer::default(),
             arrival_time: Cell::new(Instant::now()),
         }))
@@ -399,7 +407,8 @@ impl SessionServer {
         let latency = slot.arrival_time.get().elapsed();
         self.activity.borrow_mut().record_request(slot.attachment.database.get_id(), latency);
         slot.attachment.finish_request(session.get_idle_timeout());
-        if !session.has_open_transaction() {
+        slot.has_session_state.set(session.has_session_state());
+        if session.is_transaction_restorable() {
             slot.work.end_work();
         }
         if session.is_idle() && !slot.attachment.engine.has_session_locks() {

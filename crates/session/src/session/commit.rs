@@ -1,12 +1,12 @@
 //! Transaction control statements, and the end of statements and transactions.
 
+use std::rc::Rc;
+
 use celldb_engine::Receipt;
 use celldb_postgres_wire::backend::{self, EmptyMessage, Severity};
-use celldb_protocol::session::{
-    IsolationLevel, Phase, StateChange, TransactionModes, TransactionState,
-};
+use celldb_protocol::session::{IsolationLevel, Phase, TransactionModes, TransactionState};
 use celldb_sql::CommandTag;
-use celldb_sql_parser::ast::{self, TransactionStatement};
+use celldb_sql_parser::ast::{self, ChannelCommand, TransactionStatement};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Session;
@@ -188,6 +188,7 @@ impl Session {
         self.context.write_notices(&mut self.output.buffer);
         self.context.settings.borrow_mut().commit();
         self.portals.commit();
+        self.output.gate.finish_transaction(true);
         self.finish_temporary_drop(true);
         self.block.finish();
         self.restart_point = None;
@@ -213,18 +214,21 @@ impl Session {
         self.block.check_not_lost()?;
         let channel_commands = self.block.list_channel_commands();
         self.prepare_listener(&channel_commands)?;
-        let has_writes = self.block.has_writes();
+        let is_notify = |command: &Rc<_>| matches!(**command, ChannelCommand::Notify { .. });
+        let needs_receipt = self.block.has_writes()
+            || self.context.setval_guard.has_call.get()
+            || channel_commands.iter().any(is_notify);
         let (mark, receipt) = loop {
             self.record_progress();
             let mark = self.output.create_mark();
-            let has_earlier_output =
-                !self.output.buffer.is_empty() || !self.output.progress.changes.is_empty();
+            let has_earlier_output = !self.output.buffer.is_empty()
+                || !self.output.progress.changes.is_empty()
+                || self.output.find_settings_change().is_some();
             self.advance_position(completion, next);
             self.output.progress.transaction =
                 chained_modes.map_or(TransactionState::Idle, TransactionState::Begun);
-            let settings = self.context.settings.borrow().find_uncommitted_change();
-            self.output.progress.changes.extend(settings.map(StateChange::Settings));
-            if !has_writes {
+            self.output.settings = Rc::clone(self.context.settings.borrow().get_values());
+            if !needs_receipt {
                 break (mark, None);
             }
             let reply = receipt::encode_reply(&self.output);
@@ -245,7 +249,7 @@ impl Session {
     fn commit_in_engine(&mut self, receipt: Option<Receipt>) -> SqlResult<()> {
         if receipt.is_some() {
             self.attachment.wait_for_acknowledgement(self.output.reply_count, true)?;
-            self.output.may_have_committed = true;
+            self.context.receipt_settings.set(Some(Rc::clone(&self.output.settings)));
             self.attachment.record_possible_commit();
         }
         match self.block.take_transaction() {
@@ -257,6 +261,7 @@ impl Session {
     pub(super) fn roll_back_transaction(&mut self) {
         self.context.settings.borrow_mut().roll_back();
         self.portals.roll_back();
+        self.output.gate.finish_transaction(false);
         self.finish_temporary_drop(false);
         self.block.finish();
         self.restart_point = None;

@@ -44,6 +44,7 @@ impl Session {
         }
         let options = CopyOptions::parse(options, plan.get_columns(), CopyResponse::Out)?;
         let transaction = self.block.access_database(&mut self.output.gate)?;
+        self.output.gate.record_plan(&plan);
         let mut encoder = CopyEncoder::begin(
             &mut self.output,
             options,

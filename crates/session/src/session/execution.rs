@@ -14,7 +14,7 @@ use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_e
 use super::Session;
 use super::commit::Completion;
 use super::explain::get_explain_columns;
-use super::portals::PortalState;
+use super::portals::{Lifetime, PortalState};
 use super::statements::{Command, PreparedStatement};
 use super::utility::get_show_columns;
 use crate::attachment::StatementTimer;
@@ -227,6 +227,10 @@ impl Session {
         destination: &mut Destination,
     ) -> SqlResult<CommandTag> {
         let transaction = self.block.access_database(&mut self.output.gate)?;
+        self.output.gate.record_plan(plan);
+        if self.attachment.engine.take_live_read() {
+            self.output.gate.record_live_read();
+        }
         let columns = plan.returns_rows().then(|| plan.get_columns());
         let mut sink =
             destination.open_sink(&mut self.output, columns, self.context.get_time_zone());
@@ -234,7 +238,14 @@ impl Session {
         if self.context.has_new_time_zone.take() && result.is_ok() {
             check_independent_of_time_zone(plan)?;
         }
-        result.inspect(|_| sink.write_pending_description())
+        let result = result.inspect(|_| sink.write_pending_description());
+        // A replaced owner cannot commit a write, so its locks and sequence values need no round.
+        match (plan.always_writes(), result.is_ok() && transaction.has_writes()) {
+            (true, true) => _ = self.attachment.engine.take_live_read(),
+            (true, false) => self.output.gate.record_live_read(),
+            (false, _) => {}
+        }
+        result
     }
 
     /// Returns a destination that sends `row_limit` rows to the client and spools the rest.
@@ -273,13 +284,20 @@ impl Session {
         if let Some(rows) = rows {
             self.block.check_unfetched_rows(rows.position)?;
         }
+        if portal.lifetime == Lifetime::Held {
+            // The cursor moves outside the transaction.
+            self.restart_point = None;
+        }
+        // After an error the client discards the rows, so the portal must not continue behind them.
+        let (command, mut rows) = (*command, rows.take());
+        portal.state = PortalState::Running;
         let (columns, time_zone) = (columns.as_slice(), self.context.get_time_zone());
         let mut sink = destination
             .map(|destination| destination.open_sink(&mut self.output, Some(columns), time_zone));
         sink.iter_mut().for_each(ClientSink::write_pending_description);
         let mut row_count = 0;
         while Some(row_count) != row_limit
-            && let Some(spool) = rows
+            && let Some(spool) = &mut rows
         {
             self.attachment.engine.check_interrupt()?;
             match self.attachment.engine.run_preemptible(|| spool.reader.read_row(columns))? {
@@ -290,9 +308,10 @@ impl Session {
                     row_count += 1;
                     spool.position.fetched_count += 1;
                 }
-                None => *rows = None,
+                None => rows = None,
             }
         }
+        portal.state = PortalState::Open { command, rows };
         Ok((command, row_count))
     }
 }

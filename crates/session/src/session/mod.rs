@@ -41,7 +41,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::copy::CopyIn;
 use self::portals::PortalTable;
 use self::statements::StatementTable;
-use self::transaction::{Status, TransactionBlock, create_takeover_error};
+pub use self::transaction::create_takeover_error;
+use self::transaction::{Status, TransactionBlock};
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::notifications::{Listener, ListenerTable};
@@ -50,6 +51,7 @@ use crate::quotas::Quotas;
 use crate::reader::{Backoff, ReaderClient};
 use crate::receipt::{self, ReceiptKey};
 use crate::settings::Values;
+use crate::setval::create_repeated_setval_error;
 
 const PLAN_CACHE_BYTES: usize = 128 << 20;
 const STEPS_PER_TIME_CHECK: u32 = 32;
@@ -153,12 +155,17 @@ impl Session {
     ) -> Self {
         context.attachment.replace(Rc::downgrade(&attachment));
         let accounts = shared.get_accounts(attachment.database.get_id());
+        let settings = Rc::clone(context.settings.borrow().get_values());
         Self {
             key,
             sequence: 0,
             step_count: 0,
-            output: Output::new(Rc::clone(&attachment), &accounts.memory),
-            block: TransactionBlock::new(attachment.engine.clone(), Rc::clone(&context)),
+            output: Output::new(Rc::clone(&attachment), &accounts.memory, settings),
+            block: TransactionBlock::new(
+                attachment.engine.clone(),
+                Rc::clone(&context),
+                &accounts.memory,
+            ),
             attachment,
             context,
             shared,
@@ -187,6 +194,13 @@ impl Session {
         self.block.has_open_transaction()
     }
 
+    /// Returns whether another owner could continue the session's transaction block, if it has one.
+    pub fn is_transaction_restorable(&self) -> bool {
+        use TransactionState::{Explicit, Implicit};
+        !self.has_open_transaction()
+            && !matches!(self.output.progress.transaction, Implicit | Explicit)
+    }
+
     /// Returns whether the session has state outside transactions that no other owner can restore.
     pub fn has_session_state(&self) -> bool {
         self.has_session_locks || self.portals.has_held_cursor()
@@ -194,7 +208,7 @@ impl Session {
 
     pub fn get_idle_timeout(&self) -> Option<Duration> {
         let timeout = self.context.settings.borrow().get_values().idle_in_transaction_timeout;
-        timeout.filter(|_| !self.is_idle())
+        timeout.filter(|_| !self.is_idle() && self.copy.is_none())
     }
 
     /// Runs `job` and sends its replies. The last reply waits at the gate without a coroutine.
@@ -214,6 +228,7 @@ impl Session {
             // An error means that the attachment has closed, which the gateway learns separately.
             let _ = self.output.send_reply(true).await;
         }
+        self.attachment.set_copying(self.copy.is_some());
         if self.copy.is_none() {
             self.attachment.clear_cancellation();
         }
@@ -228,6 +243,7 @@ impl Session {
         // An overloaded node still accepts logins.
         self.block.refusal = find_refusal(false, retry);
         self.output.begin_request(job.arrival_round, retry);
+        self.context.setval_guard.begin_request(job.sequence);
         if let Some(restoration) = job.restoration {
             self.restore_state(*restoration, &job.data)?;
         }
@@ -333,7 +349,7 @@ impl Session {
             matches!(self.output.progress.phase, Phase::Query { .. })
                 || point.statement_version != self.statements.get_version()
         };
-        error.state == SqlState::SERIALIZATION_FAILURE
+        (error.state == SqlState::SERIALIZATION_FAILURE && *error != create_repeated_setval_error())
             || (*error == SqlError::changed_result_type()
                 && self.restart_point.as_ref().is_some_and(has_parsed))
     }
@@ -342,6 +358,7 @@ impl Session {
         self.attachment.clear_cancellation();
         self.context.write_notices(&mut self.output.buffer);
         backend::write_error(&mut self.output.buffer, Severity::Error, error);
+        self.portals.fail_running();
         self.fail_transaction();
         if is_ready {
             self.write_ready_for_query();
@@ -363,6 +380,8 @@ impl Session {
             listener.set_paused(!self.is_idle());
         }
         self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
+        self.output.settings = Rc::clone(self.context.settings.borrow().get_committed_values());
+        self.context.setval_guard.record_progress(&self.output.progress);
         let has_locks = self.attachment.engine.has_session_locks()
             || self.has_temporary_objects
             || self.listener.is_some();
@@ -405,9 +424,7 @@ impl Session {
     /// where it cannot conflict. That is possible only if the client has seen nothing of it.
     fn restart_transaction(&mut self) -> SqlResult<bool> {
         let Some(point) = self.restart_point.take() else { return Ok(false) };
-        // Holdable cursors change outside the transaction.
-        let has_lasting_effects =
-            !self.attachment.engine.can_restore_restart_point() || self.portals.has_held_cursor();
+        let has_lasting_effects = !self.attachment.engine.can_restore_restart_point();
         let is_futile = self.block.is_exclusive || self.block.refusal.is_some();
         if is_futile || has_lasting_effects || !self.output.roll_back(point.output) {
             return Ok(false);
@@ -437,6 +454,7 @@ impl Session {
         if let Some(retry) = retry {
             let reply =
                 receipt::find_missing_reply(&self.attachment, self.key, self.sequence, retry)?;
+            self.context.setval_guard.begin_retry(&self.attachment.database, retry.sent_after);
             self.output.gate.record_detached_read(self.attachment.database.get_last_lsn());
             let outcome = if reply.is_some() { "committed" } else { "not_committed" };
             metrics::counter!("celldb_compute_resolved_requests_total", "outcome" => outcome)
@@ -485,6 +503,7 @@ impl Session {
             state.database_settings.take().unwrap_or_default(),
             std::mem::take(&mut state.settings),
         )?;
+        self.output.restore_settings(self.context.settings.borrow().get_values());
         self.statements.restore(std::mem::take(&mut state.statements))
     }
 }

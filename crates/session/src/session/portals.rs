@@ -17,7 +17,7 @@ pub struct Portal {
     pub columns: Option<Columns>,
     pub formats: Formats,
     pub state: PortalState,
-    lifetime: Lifetime,
+    pub lifetime: Lifetime,
     byte_count: usize,
 }
 
@@ -28,8 +28,10 @@ pub enum PortalState {
     Open { command: &'static str, rows: Option<Box<UnfetchedRows>> },
     /// The query has stopped at a row limit, because further rows would have side effects.
     Stopped,
-    /// The statement is running, or has failed.
+    /// The statement or a fetch is running.
     Running,
+    /// The statement or a fetch has failed, and its rows are lost.
+    Failed,
     /// The statement has run, and returns no rows.
     Finished,
 }
@@ -159,6 +161,13 @@ impl PortalTable {
     /// Implements `CLOSE ALL`, which spares the portal that runs it.
     pub fn remove_all(&mut self) {
         self.retain(|portal| matches!(portal.state, PortalState::Running));
+    }
+
+    /// Call this after an error.
+    pub fn fail_running(&mut self) {
+        let states = self.portals.iter_mut().map(|portal| &mut portal.state);
+        let running_states = states.filter(|state| matches!(state, PortalState::Running));
+        running_states.for_each(|state| *state = PortalState::Failed);
     }
 
     pub fn remove_after(&mut self, last_id: u64) {

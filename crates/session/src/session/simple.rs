@@ -16,6 +16,11 @@ use crate::rows::{Destination, Formats};
 
 impl Session {
     pub(super) fn handle_query(&mut self, text: &str) -> SqlResult<()> {
+        // A retry has found the commit of the last statement, so nothing may fail any more.
+        if self.output.progress.phase == Phase::QUERY_END {
+            self.write_ready_for_query();
+            return Ok(());
+        }
         // After a takeover or a restart, the message may be partly done.
         let first_index = match self.output.progress.phase {
             Phase::Query { statement_index } => statement_index,
@@ -50,7 +55,8 @@ impl Session {
             }
             let phase = match self.output.progress.phase {
                 Phase::CopyQuery { .. } => Phase::CopyQuery { has_more_statements },
-                _ => Phase::Query { statement_index: index + 1 },
+                _ if has_more_statements => Phase::Query { statement_index: index + 1 },
+                _ => Phase::QUERY_END,
             };
             let next = Position { message_offset: self.output.progress.message_offset, phase };
             self.complete_statement(completion, next, !has_more_statements)?;

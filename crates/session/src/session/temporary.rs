@@ -39,6 +39,17 @@ impl Session {
     }
 
     pub(super) fn drop_orphaned_objects(&mut self) -> SqlResult<()> {
+        if self.list_orphaned_schemas()?.is_empty() {
+            return Ok(());
+        }
+        // A listed session may create objects again until this one excludes all other DDL. Any
+        // definition waits for that, and moves the transaction to the newest schema.
+        self.drop_schemas(Vec::new())?;
+        let names = self.list_orphaned_schemas()?;
+        self.drop_schemas(names)
+    }
+
+    fn list_orphaned_schemas(&mut self) -> SqlResult<Vec<QualifiedName>> {
         let (catalog, database) = (self.get_catalog()?, self.attachment.database.get_id());
         let is_orphaned = |name: &&String| {
             parse_temporary_schema(name).is_some_and(|session_key| {
@@ -46,7 +57,7 @@ impl Session {
             })
         };
         let names = catalog.get_schemas().map(|schema| &schema.name).filter(is_orphaned);
-        self.drop_schemas(names.map(QualifiedName::new).collect())
+        Ok(names.map(QualifiedName::new).collect())
     }
 
     /// Implements `DISCARD TEMP`.
@@ -55,21 +66,19 @@ impl Session {
             return Ok(());
         }
         let name = self.get_catalog()?.find_temporary_schema().map(QualifiedName::new);
-        self.drop_schemas(Vec::from_iter(name))?;
+        name.map_or(Ok(()), |name| self.drop_schemas(vec![name]))?;
         self.has_dropped_temporary_objects = true;
         Ok(())
     }
 
     fn drop_schemas(&mut self, names: Vec<QualifiedName>) -> SqlResult<()> {
-        if names.is_empty() {
-            return Ok(());
-        }
         let schemas = DropObjects {
             kind: ObjectKind::Schema,
             names,
             if_exists: true,
             is_cascade: true,
             is_concurrent: false,
+            is_internal: true,
         };
         let plan =
             self.compile_statement(&Statement::Definition(Box::new(Definition::Drop(schemas))))?;

@@ -7,6 +7,7 @@ use celldb_engine::{Isolation, Transaction, TransactionOptions};
 use celldb_postgres_wire::backend::TransactionStatus;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
+use celldb_quota::{Account, Charge};
 use celldb_sql::CursorPosition;
 use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
@@ -31,6 +32,8 @@ struct Savepoint {
     settings: Rc<Values>,
     modes: TransactionModes,
     last_portal_id: u64,
+    /// For the part of `settings` that the previous savepoint does not have.
+    _charge: Charge,
 }
 
 pub struct TransactionBlock {
@@ -51,10 +54,11 @@ pub struct TransactionBlock {
     savepoints: Vec<Savepoint>,
     engine: celldb_engine::Session,
     context: Rc<Context>,
+    memory: Account,
 }
 
 impl TransactionBlock {
-    pub fn new(engine: celldb_engine::Session, context: Rc<Context>) -> Self {
+    pub fn new(engine: celldb_engine::Session, context: Rc<Context>, memory: &Account) -> Self {
         Self {
             status: Status::Idle,
             is_lost: false,
@@ -67,6 +71,7 @@ impl TransactionBlock {
             savepoints: Vec::new(),
             engine,
             context,
+            memory: memory.clone(),
         }
     }
 
@@ -241,6 +246,7 @@ impl TransactionBlock {
     pub fn finish(&mut self) {
         self.take_transaction();
         self.savepoints = Vec::new();
+        self.context.setval_guard.has_call.set(false);
         self.status = Status::Idle;
         (self.is_lost, self.has_statements, self.is_exclusive) = (false, false, false);
         self.database_lock_timeout = None;
@@ -252,8 +258,11 @@ impl TransactionBlock {
         last_portal_id: u64,
         gate: &mut OutputGate,
     ) -> SqlResult<()> {
-        let engine = self.access_database(gate)?.create_savepoint()?;
         let settings = Rc::clone(self.context.settings.borrow().get_values());
+        let previous = self.savepoints.last();
+        let growth = previous.map_or(0, |previous| settings.measure_growth(&previous.settings));
+        let _charge = self.memory.charge(growth)?;
+        let engine = self.access_database(gate)?.create_savepoint()?;
         let modes = self.get_modes();
         self.savepoints.push(Savepoint {
             name: name.to_owned(),
@@ -261,6 +270,7 @@ impl TransactionBlock {
             settings,
             modes,
             last_portal_id,
+            _charge,
         });
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_postgres_wire::backend::{self, Severity};
-use celldb_protocol::session::{IsolationLevel, TransactionModes};
+use celldb_protocol::session::{IsolationLevel, StateChange, TransactionModes};
 use celldb_sql::SettingDescription;
 use celldb_sql::settings::{
     DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, normalize_value, parse_timeout,
@@ -16,8 +16,11 @@ use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 /// The limit on the names and values that one session sets.
 const MAX_SETTING_BYTES: usize = 1 << 20;
 
-/// Keys are lowercase names, and values are normalized.
-type ValueMap = BTreeMap<String, String>;
+/// The memory of one entry of a [`ValueMap`], apart from its texts.
+const ENTRY_BYTES: usize = 64;
+
+/// Keys are lowercase names, and values are normalized. Versions share their texts.
+type ValueMap = BTreeMap<Rc<str>, Rc<str>>;
 
 /// One version of a session's settings.
 #[derive(Clone)]
@@ -33,7 +36,6 @@ pub struct Values {
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
-    pub search_path: String,
 }
 
 pub struct Settings {
@@ -65,7 +67,6 @@ impl Values {
                 isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
                 is_read_only: get_value("default_transaction_read_only") == "on",
             },
-            search_path: get_value("search_path").to_owned(),
             startup,
             session,
             local,
@@ -75,6 +76,35 @@ impl Values {
     fn find_value(&self, name: &str) -> Option<&str> {
         find_in_maps([&self.local, &self.session, &self.startup], name)
     }
+
+    pub fn get_search_path(&self) -> &str {
+        self.find_value("search_path").unwrap_or_default()
+    }
+
+    /// Returns the change for a gateway that has `saved`, if a commit of `self` makes one.
+    pub fn find_change(&self, saved: &Self) -> Option<StateChange> {
+        let copy_entry =
+            |(name, value): (&Rc<str>, &Rc<str>)| (name.to_string(), value.to_string());
+        (!std::ptr::eq(self, saved) && self.session != saved.session)
+            .then(|| StateChange::Settings(self.session.iter().map(copy_entry).collect()))
+    }
+
+    /// Returns the memory that this version takes in addition to `previous`.
+    pub fn measure_growth(&self, previous: &Self) -> usize {
+        if std::ptr::eq(self, previous) {
+            return 0;
+        }
+        let measure_map = |map: &ValueMap, previous: &ValueMap| -> usize {
+            let is_shared =
+                |name, value| previous.get(name).is_some_and(|old| Rc::ptr_eq(old, value));
+            let new_entries = map.iter().filter(|&(name, value)| !is_shared(name, value));
+            let text_bytes: usize = new_entries.map(|(name, value)| name.len() + value.len()).sum();
+            text_bytes + map.len() * ENTRY_BYTES
+        };
+        size_of::<Self>()
+            + measure_map(&self.session, &previous.session)
+            + measure_map(&self.local, &previous.local)
+    }
 }
 
 /// The parameters of a printed URL that some drivers do not know, and forward to the server.
@@ -82,7 +112,7 @@ const CLIENT_PARAMETERS: [&str; 4] =
     ["connect_timeout", "keepalives_idle", "keepalives_interval", "tcp_user_timeout"];
 
 fn find_in_maps<'a>(maps: [&'a ValueMap; 3], name: &str) -> Option<&'a str> {
-    let value = maps.into_iter().find_map(|map| map.get(name)).map(String::as_str);
+    let value = maps.into_iter().find_map(|map| map.get(name)).map(|value| &**value);
     value.or_else(|| find_definition(name).map(|definition| definition.default))
 }
 
@@ -92,9 +122,9 @@ impl Settings {
         for (name, value) in
             startup_settings.iter().filter(|(name, _)| !CLIENT_PARAMETERS.contains(&name.as_str()))
         {
-            startup.insert(name.clone(), normalize_value(name, value, user)?);
+            startup.insert(name.as_str().into(), normalize_value(name, value, user)?.into());
         }
-        startup.insert("session_authorization".to_owned(), user.to_owned());
+        startup.insert("session_authorization".into(), user.into());
         let values = Values::new(Rc::new(startup), ValueMap::new(), ValueMap::new())?;
         Ok(Self {
             current: Rc::clone(&values),
@@ -114,9 +144,10 @@ impl Settings {
         if database_values.is_empty() && session_values.is_empty() {
             return Ok(());
         }
-        let mut startup = ValueMap::from_iter(database_values);
+        let convert_entry = |(name, value): (String, String)| (name.into(), value.into());
+        let mut startup: ValueMap = database_values.into_iter().map(convert_entry).collect();
         startup.extend(ValueMap::clone(&self.current.startup));
-        let session = ValueMap::from_iter(session_values);
+        let session = session_values.into_iter().map(convert_entry).collect();
         self.current = Values::new(Rc::new(startup), session, ValueMap::new())?;
         self.committed = Rc::clone(&self.current);
         Ok(())
@@ -124,6 +155,10 @@ impl Settings {
 
     pub fn get_values(&self) -> &Rc<Values> {
         &self.current
+    }
+
+    pub fn get_committed_values(&self) -> &Rc<Values> {
+        &self.committed
     }
 
     pub fn get_transaction_modes(&self) -> TransactionModes {
@@ -170,10 +205,10 @@ impl Settings {
         let (mut session, mut local) = (session.clone(), local.clone());
         // As in PostgreSQL, a custom setting exists, with an empty value, once it has been set.
         if self.current.find_value(name).is_none() {
-            session.insert(name.to_owned(), String::new());
+            session.insert(name.into(), Rc::default());
         }
         local.remove(name);
-        if is_local { &mut local } else { &mut session }.insert(name.to_owned(), value);
+        if is_local { &mut local } else { &mut session }.insert(name.into(), value.into());
         let size: usize =
             session.iter().chain(&local).map(|(name, value)| name.len() + value.len()).sum();
         if size > MAX_SETTING_BYTES {
@@ -190,18 +225,11 @@ impl Settings {
         let Values { startup, session, local, .. } = &*self.current;
         let custom_names = session.keys().filter(|name| find_in_maps([startup; 3], name).is_none());
         let reset_session: ValueMap =
-            custom_names.map(|name| (name.clone(), String::new())).collect();
+            custom_names.map(|name| (name.clone(), Rc::default())).collect();
         if reset_session == *session && local.is_empty() {
             return Ok(());
         }
         self.replace_maps(reset_session, ValueMap::new())
-    }
-
-    /// Returns the settings that a commit would make permanent, if they differ from those now.
-    pub fn find_uncommitted_change(&self) -> Option<Vec<(String, String)>> {
-        let is_changed = !Rc::ptr_eq(&self.current, &self.committed)
-            && self.current.session != self.committed.session;
-        is_changed.then(|| self.current.session.clone().into_iter().collect())
     }
 
     pub fn commit(&mut self) {
@@ -233,7 +261,7 @@ impl Settings {
     pub fn roll_back_to(&mut self, mut values: Rc<Values>) {
         for name in self.current.session.keys() {
             if values.find_value(name).is_none() {
-                Rc::make_mut(&mut values).session.insert(name.clone(), String::new());
+                Rc::make_mut(&mut values).session.insert(name.clone(), Rc::default());
             }
         }
         self.current = values;

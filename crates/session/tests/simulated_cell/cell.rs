@@ -1,6 +1,6 @@
 //! Two gateways and two compute nodes that serve one database.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::{Range, RangeInclusive};
@@ -143,6 +143,8 @@ impl Gateway {
 struct Directory {
     served: RefCell<Option<(Epoch, Database)>>,
     is_epoch_ignored: bool,
+    /// The real log's answer to whether the node covers the group while it does not serve it.
+    is_covered: OnceCell<Box<dyn Fn() -> bool>>,
 }
 
 impl DatabaseDirectory for Directory {
@@ -156,7 +158,9 @@ impl DatabaseDirectory for Directory {
     }
 
     fn list_covered_groups(&self) -> Vec<GroupId> {
-        self.served.borrow().iter().map(|_| GROUP).collect()
+        let is_covered = self.served.borrow().is_some()
+            || self.is_covered.get().is_some_and(|is_covered| is_covered());
+        Vec::from_iter(is_covered.then_some(GROUP))
     }
 
     fn open_database(
@@ -186,7 +190,11 @@ impl ComputeNode {
     ) -> Rc<Self> {
         let (endpoint, inbox) = network.add_node(node);
         let is_epoch_ignored = mutation == Some(Mutation::IgnoreEpoch);
-        let directory = Rc::new(Directory { served: RefCell::default(), is_epoch_ignored });
+        let directory = Rc::new(Directory {
+            served: RefCell::default(),
+            is_epoch_ignored,
+            is_covered: OnceCell::new(),
+        });
         let server = SessionServer::new(Rc::clone(&directory) as _, &CellSettings::default());
         let task_server = Rc::clone(&server);
         spawn_local(async move { task_server.serve(Rc::new(endpoint), inbox).await });
@@ -196,6 +204,10 @@ impl ComputeNode {
 
     pub fn serve_database(&self, epoch: Epoch, log: Rc<dyn DatabaseLog>) {
         self.directory.served.replace(Some((epoch, self.engine.open_database(DATABASE, log))));
+    }
+
+    pub fn set_coverage_source(&self, is_covered: impl Fn() -> bool + 'static) {
+        self.directory.is_covered.get_or_init(|| Box::new(is_covered));
     }
 
     pub fn find_database(&self) -> Option<Database> {

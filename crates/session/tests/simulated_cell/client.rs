@@ -92,7 +92,7 @@ impl Messages {
 
 pub struct Client {
     gateway: Rc<Gateway>,
-    id: SessionId,
+    pub id: SessionId,
     deliveries: UnboundedReceiver<Delivery>,
     /// Every ParameterStatus so far, as `name=value`.
     pub parameters: Vec<String>,

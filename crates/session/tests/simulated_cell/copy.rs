@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::cell::run_scenario;
+use crate::cell::{run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -163,5 +163,41 @@ fn requires_the_line_terminator_of_the_first_line() {
             let answer = copy_in(&mut client, "CSV", data.as_bytes(), 100).await;
             assert!(answer.contains("22P04"), "{data:?}: {answer}");
         }
+    });
+}
+
+#[test]
+fn a_cancellation_between_two_messages_fails_the_copy() {
+    for is_signalled in [false, true] {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+            assert_eq!(client.query("COPY items (id) FROM STDIN").await, "copy in");
+            client.send(Messages::new().copy_data(b"1\n")).await;
+            if is_signalled {
+                other
+                    .query(
+                        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query ^@ 'COPY'",
+                    )
+                    .await;
+            } else {
+                client.cancel();
+            }
+            assert_eq!(client.send(Messages::new().copy_done()).await, "ERROR 57014; idle");
+            assert_eq!(client.query("TABLE items").await, "<id,name>; SELECT 0; idle");
+        });
+    }
+}
+
+#[test]
+fn a_slow_copy_is_not_idle() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("SET idle_in_transaction_session_timeout = 500").await;
+        client.query("BEGIN; COPY items (id) FROM STDIN").await;
+        sleep_millis(2000).await;
+        let messages = Messages::new().copy_data(b"1\n").copy_done();
+        assert_eq!(client.send(messages).await, "COPY 1; open");
+        assert_eq!(client.receive().await, "FATAL 25P03");
     });
 }

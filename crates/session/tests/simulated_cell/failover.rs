@@ -434,3 +434,114 @@ fn a_drain_ends_overlapping_long_transactions_without_delaying_short_ones() {
         }
     });
 }
+
+#[test]
+fn a_replaced_owner_grants_no_lock_and_confirms_none() {
+    let cases = [
+        ("TABLE items", "SELECT id FROM items FOR UPDATE", "failed"),
+        ("TABLE items", "SELECT pg_try_advisory_xact_lock(7)", "failed"),
+        ("TABLE items", "SELECT try_lock()", "failed"),
+        ("TABLE items", "SELECT txid_current()", "failed"),
+        ("TABLE items", "SELECT nextval('numbers')", "failed"),
+        ("TABLE items", "LOCK items", "failed"),
+        ("TABLE items", "DELETE FROM items WHERE id = 2", "failed"),
+        ("DELETE FROM items", "SELECT pg_try_advisory_xact_lock(7)", "failed"),
+        ("SELECT id FROM items FOR UPDATE", "COMMIT", "idle"),
+    ];
+    for (first, second, status) in cases {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            let setup = "INSERT INTO items VALUES (1); CREATE SEQUENCE numbers;
+                CREATE FUNCTION try_lock() RETURNS boolean LANGUAGE plpgsql
+                    AS 'BEGIN RETURN pg_try_advisory_xact_lock(7); END';
+                SELECT nextval('numbers'), txid_current()";
+            assert!(client.query(setup).await.ends_with("SELECT 1; idle"));
+            client.query(&format!("BEGIN; {first}")).await;
+            // The gateway hears of the next owner only once the former one has stopped.
+            cell.network.set_cut(COMPUTE_NODES[1], GATEWAYS[0], true);
+            cell.change_owner(COMPUTE_NODES[1], 0);
+            client.submit(Messages::new().query(second));
+            sleep_millis(50).await;
+            cell.network.set_cut(COMPUTE_NODES[1], GATEWAYS[0], false);
+            assert_eq!(client.receive().await, format!("ERROR 40001; {status}"), "{second}");
+        });
+    }
+}
+
+#[test]
+fn a_retry_does_not_repeat_setval() {
+    let set_value = "SELECT setval('numbers', 1000)";
+    let cases = [
+        (set_value.to_owned(), "<setval>; (1000); SELECT 1; idle"),
+        (format!("{set_value}; SELECT pg_sleep(5)"), "ERROR 40001; idle"),
+    ];
+    for is_takeover in [false, true] {
+        for (text, expected) in &cases {
+            run_scenario(async |cell| {
+                let (mut client, mut other) =
+                    (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+                client.query("CREATE SEQUENCE numbers").await;
+                cell.network.set_cut(COMPUTE_NODES[0], GATEWAYS[0], true);
+                client.submit(Messages::new().query(text));
+                sleep_millis(50).await;
+                let advance = "SELECT nextval('numbers') > 1001 AS is_new";
+                assert_eq!(other.query(advance).await, "<is_new>; (f); SELECT 1; idle");
+                if is_takeover {
+                    cell.fail_over(true);
+                }
+                assert_eq!(client.receive().await, *expected);
+                assert_eq!(other.query(advance).await, "<is_new>; (t); SELECT 1; idle");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_retry_runs_each_setval_that_no_earlier_attempt_has_reached() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE SEQUENCE numbers; SELECT setval('numbers', 5)").await;
+        let [first, second] = [10, 20].map(|value| format!("SELECT setval('numbers', {value})"));
+        let messages = Messages::new().query(&first).query("DO 'BEGIN PERFORM pg_sleep(1); END'");
+        client.submit(messages.query(&second));
+        sleep_millis(100).await;
+        cell.fail_over(true);
+        assert_eq!(
+            client.receive().await,
+            "<setval>; (10); SELECT 1; idle; DO; idle; <setval>; (20); SELECT 1; idle"
+        );
+    });
+}
+
+#[test]
+fn a_hold_waits_for_every_transaction_that_another_owner_cannot_continue() {
+    let starts = [
+        Messages::new().query("BEGIN; SET LOCAL lock_timeout = 1000"),
+        Messages::new().query("BEGIN; SET TRANSACTION READ ONLY"),
+        Messages::new().query("BEGIN").parse("", "SHOW ALL").bind("a", "", 0, &[]).sync(),
+    ];
+    for start in starts {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            client.send(start).await;
+            let server = &cell.get_owner().server;
+            let hold = server.hold_requests(HoldScope::Group(GROUP));
+            assert!(!hold.wait_until_idle().await);
+            assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+            assert!(hold.wait_until_idle().await);
+        });
+    }
+}
+
+#[test]
+fn a_busy_session_keeps_its_group_from_a_handoff_as_an_idle_one_does() {
+    for statement in ["SELECT pg_advisory_lock(1)", "DECLARE rows CURSOR WITH HOLD FOR SELECT 1"] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query(statement).await;
+            client.submit(Messages::new().query("SELECT pg_sleep(1)"));
+            sleep_millis(50).await;
+            assert!(cell.get_owner().server.has_session_state(GROUP), "{statement}");
+        });
+    }
+}

@@ -13,6 +13,7 @@ mod faults;
 mod interleavings;
 mod log;
 mod network;
+mod outcomes;
 mod prefetch;
 mod protocol;
 mod reader;

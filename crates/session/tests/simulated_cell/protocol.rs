@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::cell::run_scenario;
+use crate::cell::{run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -280,4 +280,27 @@ fn random_message_sequences_leave_the_session_usable() {
         client.send(Messages::new().add_message(b'f', &[b"\0"]).sync().query("ROLLBACK")).await;
         client.check_queries(&[("SELECT 1 AS n", "<n>; (1); SELECT 1; idle")]).await;
     });
+}
+
+#[test]
+fn a_cursor_cannot_continue_after_a_failed_fetch() {
+    for (start, recovery, status) in [
+        ("BEGIN; DECLARE rows CURSOR FOR QUERY; SAVEPOINT a", "ROLLBACK TO a", "failed"),
+        ("DECLARE rows CURSOR WITH HOLD FOR QUERY", "", "idle"),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            let query = "SELECT repeat('x', 70000) FROM generate_series(1, 100)";
+            client.query(&start.replace("QUERY", query)).await;
+            client.submit(Messages::new().query("FETCH ALL rows"));
+            sleep_millis(500).await;
+            client.cancel();
+            assert!(client.receive().await.ends_with(&format!("ERROR 57014; {status}")));
+            client.query(recovery).await;
+            assert_eq!(client.query("FETCH 1 rows").await, format!("ERROR 55000; {status}"));
+            client.query(recovery).await;
+            client.query("CLOSE ALL").await;
+            assert_eq!(client.query("FETCH 1 rows").await, format!("ERROR 34000; {status}"));
+        });
+    }
 }

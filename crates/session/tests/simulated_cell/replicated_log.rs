@@ -36,6 +36,12 @@ impl ReplicatedLog {
         let mutation = cell.environment.mutation;
         let log = Rc::new(Self { run: run.into(), mutation, step_finished: Notify::new() });
         cell.get_owner().stop_serving(|_| true);
+        for (node, owner) in cell.compute_nodes.iter().zip(OWNERS) {
+            let log = Rc::clone(&log);
+            node.set_coverage_source(move || {
+                log.run.borrow_mut().cell.is_group_covered(owner, GROUP)
+            });
+        }
         tokio::task::spawn_local(Rc::clone(&log).run_steps(Rc::clone(cell)));
         log
     }

@@ -1,6 +1,8 @@
 //! Notifications and temporary objects, which last only while their session keeps its owner.
 
-use crate::cell::{LAST_PROCESS_ID, SimulatedCell, run_scenario, sleep_millis};
+use crate::cell::{
+    COMPUTE_NODES, GATEWAYS, LAST_PROCESS_ID, SimulatedCell, run_scenario, sleep_millis,
+};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -133,5 +135,89 @@ fn temporary_objects_are_private_and_end_with_their_session() {
         drop(owner);
         sleep_millis(100).await;
         assert_eq!(other.query("DROP TYPE state").await, "DROP TYPE; idle");
+    });
+}
+
+#[test]
+fn ddl_on_an_old_snapshot_keeps_the_temporary_table_that_another_session_has_created_since() {
+    run_scenario(async |cell| {
+        let mut owner = connect_with_table(&cell).await;
+        let (mut other, mut blocker) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 0).await);
+        owner.query("CREATE TEMP TABLE drafts ()").await;
+        other.query("BEGIN; TABLE items").await;
+        owner.query("DROP TABLE drafts").await;
+        blocker.query("BEGIN; CREATE TABLE first ()").await;
+        owner.submit(Messages::new().query("CREATE TEMP TABLE drafts AS SELECT 7 AS id"));
+        sleep_millis(100).await;
+        other.submit(Messages::new().query("CREATE TABLE second (); COMMIT"));
+        sleep_millis(100).await;
+        blocker.query("COMMIT").await;
+        assert_eq!(owner.receive().await, "SELECT 1; idle");
+        assert_eq!(other.receive().await, "CREATE TABLE; COMMIT; idle");
+        assert_eq!(owner.query("TABLE drafts").await, "<id>; (7); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn a_client_cannot_drop_the_temporary_schema_of_another_session() {
+    run_scenario(async |cell| {
+        let (mut owner, mut other) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 0).await);
+        owner.query("CREATE TEMP TABLE drafts ()").await;
+        let answer = other.query("SELECT nspname FROM pg_namespace WHERE nspname ~ 'temp'").await;
+        let statement = format!("DROP SCHEMA {} CASCADE", answer.split(['(', ')']).nth(1).unwrap());
+        for text in [format!("DO $$ BEGIN {statement}; END $$"), statement] {
+            assert_eq!(other.query(&text).await, "ERROR 42501; idle");
+        }
+        assert_eq!(owner.query("TABLE drafts").await, "<>; SELECT 0; idle");
+    });
+}
+
+#[test]
+fn a_retry_does_not_repeat_or_deny_a_notification() {
+    let cases =
+        [("", "NOTIFY jobs, 'a'", "NOTIFY"), ("BEGIN; NOTIFY jobs, 'a'", "COMMIT", "COMMIT")];
+    // A database has no table of receipts before its first schema change.
+    for setup in ["", "CREATE TABLE items ()"] {
+        for (first, second, tag) in cases {
+            run_scenario(async |cell| {
+                let (mut client, mut listener) =
+                    (Client::connect(&cell, 0).await, connect_listener(&cell).await);
+                client.query(setup).await;
+                client.query(first).await;
+                cell.network.set_cut(COMPUTE_NODES[0], GATEWAYS[0], true);
+                assert_eq!(client.query(second).await, format!("{tag}; idle"));
+                assert_eq!(receive_payloads(&mut listener).await, ["a"]);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_reader_that_notifies_does_not_fail_to_serialize() {
+    run_scenario(async |cell| {
+        let (mut client, mut listener) =
+            (connect_with_table(&cell).await, connect_listener(&cell).await);
+        client.query("BEGIN READ ONLY; TABLE items; SAVEPOINT a; NOTIFY jobs, 'a'").await;
+        listener.query("INSERT INTO items VALUES (1); ALTER TABLE items ADD note text").await;
+        assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+        assert_eq!(receive_payloads(&mut listener).await, ["a"]);
+    });
+}
+
+#[test]
+fn a_signal_never_chooses_between_sessions_with_equal_process_ids() {
+    run_scenario(async |cell| {
+        let mut clients = Vec::new();
+        for gateway_index in 0..2 {
+            LAST_PROCESS_ID.set(0);
+            clients.push(Client::connect(&cell, gateway_index).await);
+        }
+        let mut operator = Client::connect(&cell, 0).await;
+        assert_eq!(operator.query("SELECT pg_terminate_backend(1)").await, "ERROR 55000; idle");
+        for client in &mut clients {
+            assert_eq!(client.query("").await, "empty; idle");
+        }
     });
 }

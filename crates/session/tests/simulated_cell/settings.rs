@@ -1,6 +1,6 @@
 //! `SET`, `SHOW`, `RESET` and startup parameters.
 
-use crate::cell::run_scenario;
+use crate::cell::{run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 
 #[test]
@@ -117,4 +117,77 @@ fn prepared_literal_keeps_its_time_zone_through_a_takeover() {
             cell.fail_over(true);
         }
     });
+}
+
+#[test]
+fn savepoints_share_unchanged_settings_and_are_charged_for_changed_ones() {
+    for (name, expected) in [("app.item", "SAVEPOINT; SET; open"), ("app.context", "ERROR 53200")] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            let set_context = "SELECT set_config('app.context', repeat('x', 1000000), false)";
+            client.query(&format!("{set_context}; BEGIN")).await;
+            let text = match name {
+                "app.item" => "SAVEPOINT item; SET LOCAL app.item = 1".to_owned(),
+                _ => format!("SAVEPOINT item; SELECT length(({set_context}))"),
+            };
+            let mut answer = String::new();
+            for _ in 0..600 {
+                answer = client.query(&text).await;
+                if !answer.ends_with("open") {
+                    break;
+                }
+            }
+            assert!(answer.starts_with(expected), "{name}: {answer}");
+        });
+    }
+}
+
+#[test]
+fn a_takeover_keeps_the_custom_setting_that_a_rolled_back_transaction_has_created() {
+    for script in ["BEGIN; SET LOCAL app.tenant = 'a'; ROLLBACK", "SET app.tenant = 'a'; TABLE t"] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query(script).await;
+            cell.fail_over(false);
+            assert_eq!(client.query("SHOW app.tenant").await, "<app.tenant>; (); SHOW; idle");
+        });
+    }
+}
+
+#[test]
+fn a_reply_carries_the_settings_once() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("SELECT length(set_config('app.context', repeat('x', 200000), false))").await;
+        let script = (0..100).map(|item| format!("BEGIN; SET app.item = {item}; COMMIT;"));
+        client.submit(Messages::new().query(&String::from_iter(script)));
+        // The link carries 1 MB in this time.
+        sleep_millis(100).await;
+        assert_eq!(client.count_unread_replies(), 1);
+        client.receive().await;
+        cell.fail_over(false);
+        assert_eq!(client.query("SHOW app.item").await, "<app.item>; (99); SHOW; idle");
+    });
+}
+
+#[test]
+fn a_takeover_keeps_the_setting_that_a_deferred_trigger_has_changed() {
+    for is_in_flight in [false, true] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            let setup = "CREATE TABLE logins (tenant text);
+                CREATE FUNCTION select_tenant() RETURNS trigger LANGUAGE plpgsql
+                    AS $$ BEGIN PERFORM set_config('app.tenant', NEW.tenant, false); RETURN NULL; END $$;
+                CREATE CONSTRAINT TRIGGER select_tenant AFTER INSERT ON logins
+                    INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION select_tenant();
+                SET app.tenant = 'old'";
+            client.query(setup).await;
+            cell.get_log().set_stalled(is_in_flight);
+            client.submit(Messages::new().query("INSERT INTO logins VALUES ('new')"));
+            sleep_millis(50).await;
+            cell.fail_over(true);
+            assert_eq!(client.receive().await, "INSERT 0 1; idle");
+            assert_eq!(client.query("SHOW app.tenant").await, "<app.tenant>; (new); SHOW; idle");
+        });
+    }
 }

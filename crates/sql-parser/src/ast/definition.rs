@@ -463,6 +463,8 @@ pub struct DropObjects {
     pub if_exists: bool,
     pub is_cascade: bool,
     pub is_concurrent: bool,
+    /// The server has built the statement, which may drop the temporary schema of any session.
+    pub is_internal: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -303,7 +303,14 @@ impl Parser<'_> {
         let is_concurrent = kind == ObjectKind::Index && self.accept("concurrently");
         let if_exists = self.parse_if_exists();
         let names = self.parse_list(Self::parse_name)?;
-        Ok(DropObjects { kind, names, if_exists, is_cascade: self.parse_cascade(), is_concurrent })
+        Ok(DropObjects {
+            kind,
+            names,
+            if_exists,
+            is_cascade: self.parse_cascade(),
+            is_concurrent,
+            is_internal: false,
+        })
     }
 
     fn parse_truncate(&mut self) -> SqlResult<Definition> {

@@ -13,6 +13,9 @@ impl SchemaEditor<'_> {
     pub(super) fn drop_objects(&mut self, definition: &DropObjects) -> SqlResult<()> {
         let mut items = Vec::new();
         for name in &definition.names {
+            if definition.kind == ObjectKind::Schema && !definition.is_internal {
+                self.check_schema_owner(name)?;
+            }
             match self.find_dropped_item(definition.kind, name)? {
                 Some(item) => items.push(item),
                 None => {

@@ -36,6 +36,15 @@ impl SchemaEditor<'_> {
         Ok(self.catalog.find_schema(&name.name))
     }
 
+    /// Fails if `name` is the temporary schema of another session.
+    pub(super) fn check_schema_owner(&self, name: &QualifiedName) -> SqlResult<()> {
+        let owner = self.find_schema(name)?.and_then(|schema| parse_temporary_schema(&schema.name));
+        if owner.is_some_and(|session_key| session_key != self.host.get_session_key()) {
+            return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "must be owner of schema {name}"));
+        }
+        Ok(())
+    }
+
     /// Returns `name` with the schema in which its object is to be created. The first temporary
     /// object of a session creates that schema.
     pub(super) fn qualify_new_name(&mut self, name: &QualifiedName) -> SqlResult<QualifiedName> {
