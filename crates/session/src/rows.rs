@@ -6,9 +6,7 @@ use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, FieldDescription};
 use celldb_postgres_wire::frontend::FormatCodes;
 use celldb_sql::{CursorPosition, Plan, ResultColumn, RowSink};
-use celldb_sql_types::{
-    NO_TYPMOD, SqlResult, TimeZone, Type, Value, sql_error, write_binary, write_text,
-};
+use celldb_sql_types::{NO_TYPMOD, SqlResult, TimeZone, Type, Value, write_binary, write_text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::output::Output;
@@ -134,10 +132,8 @@ pub enum Overflow {
         writer: Box<SpoolWriter>,
         position: CursorPosition,
     },
-    /// Nobody can fetch them, so the first one stops the statement.
-    Stop {
-        is_reached: bool,
-    },
+    /// Nobody can fetch them, so the query ends at the limit.
+    Stop,
 }
 
 pub struct UnfetchedRows {
@@ -152,19 +148,14 @@ impl Overflow {
             Self::Spool { writer, position } => {
                 Ok(Some(Box::new(UnfetchedRows { reader: writer.finish()?, position })))
             }
-            Self::Stop { .. } => Ok(None),
+            Self::Stop => Ok(None),
         }
     }
 }
 
 impl Destination {
     pub fn new(formats: Formats, is_simple: bool) -> Self {
-        Self {
-            formats,
-            is_simple,
-            remaining_count: u64::MAX,
-            overflow: Overflow::Stop { is_reached: false },
-        }
+        Self { formats, is_simple, remaining_count: u64::MAX, overflow: Overflow::Stop }
     }
 
     /// Begins a result with `columns`.
@@ -204,10 +195,7 @@ impl RowSink for ClientSink<'_> {
         let Some(remaining_count) = self.destination.remaining_count.checked_sub(1) else {
             return match &mut self.destination.overflow {
                 Overflow::Spool { writer, .. } => writer.write_row(row, self.columns),
-                Overflow::Stop { is_reached } => {
-                    *is_reached = true;
-                    Err(sql_error!(QUERY_CANCELED, "the row limit is reached"))
-                }
+                Overflow::Stop => Ok(()),
             };
         };
         self.destination.remaining_count = remaining_count;

@@ -118,6 +118,8 @@ pub struct Transaction {
     history_charge: MemoryCharge,
     savepoints: Vec<SavepointMark>,
     has_run_statement: bool,
+    /// The statement time of the running `COPY`, each of whose rows is a statement.
+    copy_time: Option<Timestamp>,
     /// Whether a statement has failed, and no savepoint has been restored since.
     is_failed: bool,
     /// Whether a replay may have used a lock of a later statement for an earlier one.
@@ -149,6 +151,7 @@ impl Transaction {
             history: History::default(),
             savepoints: Vec::new(),
             has_run_statement: false,
+            copy_time: None,
             is_failed: false,
             has_reordered_locks: false,
             replayed_bytes: 0,

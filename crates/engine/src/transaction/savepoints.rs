@@ -66,7 +66,7 @@ impl Transaction {
 
     /// Enters the failed state, and releases the locks that any rollback would release.
     pub fn fail(&mut self) {
-        self.is_failed = true;
+        (self.is_failed, self.copy_time) = (true, None);
         let lock_count = self.savepoints.last().map_or(0, |mark| mark.lock_count);
         self.context.locks.release_later_locks(lock_count);
     }

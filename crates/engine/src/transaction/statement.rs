@@ -52,7 +52,9 @@ impl Transaction {
         sink: &mut dyn RowSink,
     ) -> SqlResult<CommandTag> {
         let is_first = !std::mem::replace(&mut self.has_run_statement, true);
-        let statement_time = if is_first { self.context.start_time } else { read_clock() };
+        let statement_time = (self.copy_time.filter(|_| plan.is_row_insert()))
+            .unwrap_or_else(|| if is_first { self.context.start_time } else { read_clock() });
+        self.copy_time = plan.is_row_insert().then_some(statement_time);
         self.context.session.interrupt.check_cancellation()?;
         self.prefetch_pages(&plan, parameters)?;
         self.acquire_statement_locks(&plan)?;
@@ -113,7 +115,8 @@ impl Transaction {
         let mut inputs = self.context.create_inputs();
         inputs.statement_time = statement_time;
         inputs.cursor_position = sink.get_cursor_position();
-        if plan.has_effects_per_row() {
+        // Without a cursor, nobody can fetch the rows beyond the limit.
+        if plan.has_effects_per_row() || inputs.cursor_position.is_none() {
             inputs.fetch_limit = sink.get_fetch_limit();
         }
         inputs

@@ -107,11 +107,17 @@ impl CopyDecoder {
 
     fn read_line_row(&mut self, row: &mut Vec<Value>) -> SqlResult<bool> {
         while self.section != Section::End {
-            let Some((line, terminator)) = self.take_line() else { return Ok(false) };
+            let Some((line, terminator)) = self.take_line() else {
+                if self.has_all_input {
+                    self.end_rows(row)?;
+                }
+                return Ok(false);
+            };
             self.line_number += 1;
             self.check_terminator(terminator)?;
-            if self.input[line.clone()] == *END_MARKER {
-                self.section = Section::End;
+            let is_csv_value = self.options.format == CopyFormat::Csv && terminator.is_empty();
+            if self.input[line.clone()] == *END_MARKER && !is_csv_value {
+                self.end_rows(row)?;
             } else if self.section == Section::Rows {
                 return self.parse_line(line, row).map(|()| true);
             } else {
@@ -121,6 +127,15 @@ impl CopyDecoder {
         }
         self.offset = self.input.len();
         Ok(false)
+    }
+
+    /// As in PostgreSQL, a missing header counts as an empty line.
+    fn end_rows(&mut self, row: &mut Vec<Value>) -> SqlResult<()> {
+        if self.section == Section::Header {
+            self.check_header(0..0, row)?;
+        }
+        self.section = Section::End;
+        Ok(())
     }
 
     /// Returns the range of the next line in `input`, and its terminator, which is empty at the end
@@ -213,7 +228,7 @@ impl CopyDecoder {
                 CopyFormat::Csv => {
                     read_csv_field(&mut line, &self.options, index, &mut self.content)?
                 }
-                _ => read_text_field(&mut line, &self.options, &mut self.content),
+                _ => read_text_field(&mut line, &self.options, &mut self.content)?,
             };
             is_finished = field.is_last;
             if !is_finished && index + 1 == self.columns.len() {

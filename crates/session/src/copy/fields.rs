@@ -13,18 +13,25 @@ pub struct Field {
 }
 
 /// Removes one text field and its delimiter from `line`, and appends its content to `content`.
-pub fn read_text_field(line: &mut &[u8], options: &CopyOptions, content: &mut Vec<u8>) -> Field {
+pub fn read_text_field(
+    line: &mut &[u8],
+    options: &CopyOptions,
+    content: &mut Vec<u8>,
+) -> SqlResult<Field> {
     let start = *line;
     let is_last = loop {
         copy_until(line, [options.delimiter, b'\\'], content);
         match line.split_off_first() {
             None => break true,
             Some(&byte) if byte == options.delimiter => break false,
+            Some(_) if line.starts_with(b".") => {
+                return Err(sql_error!(BAD_COPY_FILE_FORMAT, "end-of-copy marker corrupt"));
+            }
             Some(_) => content.extend(read_escape(line)),
         }
     };
     let source = &start[..start.len() - line.len() - usize::from(!is_last)];
-    Field { is_null: source == options.null_text.as_bytes(), is_last }
+    Ok(Field { is_null: source == options.null_text.as_bytes(), is_last })
 }
 
 /// Moves the bytes before the first of `special_bytes` from `line` to `content`.

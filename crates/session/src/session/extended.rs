@@ -10,12 +10,12 @@ use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::commit::{Completion, Position};
-use super::portals::{Lifetime, PortalState};
+use super::portals::{Binding, Lifetime, PortalState};
 use super::statements::{Command, PreparedStatement, find_parameter_type};
 use super::transaction::Status;
 use super::{MessageSpan, Session};
 use crate::parameters::decode_parameters;
-use crate::rows::{Columns, Destination, Formats, Overflow, hash_description, write_description};
+use crate::rows::{Columns, Destination, Formats, hash_description, write_description};
 
 /// The tag and the length of a message.
 const HEADER_BYTES: u32 = 5;
@@ -81,7 +81,9 @@ impl Session {
             Some(columns) => Formats::from_codes(bind.result_formats, columns.as_slice().len())?,
             None => Formats::All(Format::Text),
         };
-        let state = PortalState::Bound { statement, parameters };
+        let plan =
+            statement.plan.borrow().clone().filter(|_| matches!(statement.command, Command::Data));
+        let state = PortalState::Bound(Binding { statement, plan, parameters });
         self.portals.insert(bind.portal, columns, formats, state, Lifetime::Transaction)?;
         backend::write_empty(&mut self.output.buffer, EmptyMessage::BindComplete);
         Ok(())
@@ -164,24 +166,26 @@ impl Session {
             && !self.block.has_statements()
             && self.block.status == Status::Implicit;
         let bound = self.portals.get_portal("portal", name)?.take_binding();
-        if let Some((statement, _)) = &bound {
+        if let Some(Binding { statement, .. }) = &bound {
             self.report_statement(&statement.text);
         }
         let timer = self.begin_statement(
-            bound.as_ref().map_or(&Command::Data, |(statement, _)| &statement.command),
+            bound.as_ref().map_or(&Command::Data, |binding| &binding.statement.command),
         )?;
         let completion = match bound {
-            Some((statement, parameters)) => {
+            Some(binding) => {
                 let destination = match row_limit {
                     None => Destination::new(formats, false),
                     // The Sync will close the portal, so nobody can fetch further rows.
-                    Some(row_limit) if is_last && statement.is_plain_query() => Destination {
-                        remaining_count: row_limit,
-                        ..Destination::new(formats, false)
-                    },
+                    Some(row_limit) if is_last && binding.statement.is_plain_query() => {
+                        Destination {
+                            remaining_count: row_limit,
+                            ..Destination::new(formats, false)
+                        }
+                    }
                     Some(row_limit) => self.create_spooling_destination(formats, row_limit),
                 };
-                self.start_portal(name, &statement, &parameters, destination)?
+                self.start_portal(name, &binding, destination)?
             }
             None => match self.fetch_rows(
                 name,
@@ -207,21 +211,33 @@ impl Session {
         )
     }
 
+    /// Runs the query of the portal `name` unless it has run, and keeps all its rows.
+    pub(super) fn spool_portal(&mut self, name: &str) -> SqlResult<()> {
+        let portal = self.portals.get_portal("cursor", name)?;
+        if portal.is_bound_to_query()
+            && let Some(binding) = portal.take_binding()
+        {
+            let formats = portal.formats.clone();
+            let destination = self.create_spooling_destination(formats, 0);
+            self.start_portal(name, &binding, destination)?;
+        }
+        Ok(())
+    }
+
     /// Runs the statement of the portal `name`, which keeps any rows that `destination` spools.
-    pub(super) fn start_portal(
+    fn start_portal(
         &mut self,
         name: &str,
-        statement: &PreparedStatement,
-        parameters: &[Value],
+        Binding { statement, plan, parameters }: &Binding,
         mut destination: Destination,
     ) -> SqlResult<Completion> {
-        let result = self.run_prepared(statement, parameters, &mut destination);
-        if matches!(destination.overflow, Overflow::Stop { is_reached: true }) {
-            // The transaction has only this query, so dropping it equals committing it.
-            self.block.take_transaction();
-            return Ok(SUSPENDED);
-        }
-        let (completion, rows) = (result?, destination.overflow.finish_spool()?);
+        let completion = match plan {
+            Some(plan) => {
+                self.run_command(&Command::Data, Some((plan, parameters)), &mut destination)
+            }
+            None => self.run_prepared(statement, parameters, &mut destination),
+        }?;
+        let rows = destination.overflow.finish_spool()?;
         let is_stopped = destination.remaining_count == 0 && self.has_effects_per_row(statement);
         if let Some(portal) = self.portals.find_portal(name) {
             portal.state = match (completion, &portal.columns) {

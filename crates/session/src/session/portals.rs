@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use celldb_quota::{Account, WorkingMemory};
+use celldb_sql::Plan;
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
 use super::statements::{Command, PreparedStatement};
@@ -21,9 +22,17 @@ pub struct Portal {
     byte_count: usize,
 }
 
+/// The result of a Bind message.
+pub struct Binding {
+    pub statement: Rc<PreparedStatement>,
+    /// The statement's names mean what they meant at the Bind.
+    pub plan: Option<Rc<Plan>>,
+    pub parameters: Vec<Value>,
+}
+
 pub enum PortalState {
     /// The statement has not run.
-    Bound { statement: Rc<PreparedStatement>, parameters: Vec<Value> },
+    Bound(Binding),
     /// The statement has run. `command` begins its tag, and `rows` have not been fetched.
     Open { command: &'static str, rows: Option<Box<UnfetchedRows>> },
     /// The query has stopped at a row limit, because further rows would have side effects.
@@ -39,7 +48,7 @@ pub enum PortalState {
 impl PortalState {
     /// A portal keeps its statement even if that is closed. A spool charges its own memory.
     fn get_memory_bytes(&self) -> usize {
-        let Self::Bound { statement, parameters } = self else { return 0 };
+        let Self::Bound(Binding { statement, parameters, .. }) = self else { return 0 };
         statement.text.len() + parameters.iter().map(Value::get_size).sum::<usize>()
     }
 }
@@ -52,13 +61,13 @@ impl Portal {
     }
 
     pub fn is_bound_to_query(&self) -> bool {
-        matches!(&self.state, PortalState::Bound { statement, .. } if matches!(statement.command, Command::Data))
+        matches!(&self.state, PortalState::Bound(binding) if matches!(binding.statement.command, Command::Data))
     }
 
-    /// Returns the statement and its parameters if it has not run, and marks it as running.
-    pub fn take_binding(&mut self) -> Option<(Rc<PreparedStatement>, Vec<Value>)> {
+    /// Returns the binding if its statement has not run, and marks it as running.
+    pub fn take_binding(&mut self) -> Option<Binding> {
         match std::mem::replace(&mut self.state, PortalState::Running) {
-            PortalState::Bound { statement, parameters } => Some((statement, parameters)),
+            PortalState::Bound(binding) => Some(binding),
             state => {
                 self.state = state;
                 None
@@ -138,7 +147,16 @@ impl PortalTable {
     }
 
     pub fn has_bound_portal(&self) -> bool {
-        self.portals.iter().any(|portal| matches!(portal.state, PortalState::Bound { .. }))
+        self.portals.iter().any(|portal| matches!(portal.state, PortalState::Bound(_)))
+    }
+
+    /// Returns the name of a portal whose query has not run, and could run early without side effects.
+    pub fn find_bound_query(&self) -> Option<Box<str>> {
+        let is_query = |plan: &Rc<Plan>| !plan.writes_rows() && !plan.has_effects_per_row();
+        let portal = self.portals.iter().filter(|portal| portal.is_bound_to_query()).find(|portal| {
+            matches!(&portal.state, PortalState::Bound(binding) if binding.plan.iter().all(is_query))
+        });
+        portal.map(|portal| portal.name.clone())
     }
 
     pub fn has_held_cursor(&self) -> bool {

@@ -74,6 +74,20 @@ impl Command {
         }
     }
 
+    /// Returns `false` if the command changes no row that a portal of its transaction could show.
+    pub fn may_change_rows(&self) -> bool {
+        use SessionStatement::{Close, Deallocate, Prepare, Show};
+        let is_inert = |statement: &Statement| {
+            matches!(
+                statement,
+                Statement::Session(Close(_) | Deallocate(_) | Prepare { .. } | Show(_))
+            )
+        };
+        !self.is_neutral()
+            && !self.can_end_failure()
+            && !matches!(self, Self::Utility(statement) if is_inert(statement))
+    }
+
     /// Returns whether a transaction that has run only such commands has done nothing yet.
     pub fn is_neutral(&self) -> bool {
         match self {

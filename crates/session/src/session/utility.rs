@@ -361,15 +361,9 @@ impl Session {
         row_limit: Option<u64>,
         mut destination: Option<&mut Destination>,
     ) -> SqlResult<Completion> {
-        let portal = self.portals.get_portal("cursor", name)?;
-        let formats = portal.formats.clone();
+        let formats = self.portals.get_portal("cursor", name)?.formats.clone();
         // A portal that a Bind message made is a cursor too.
-        if portal.is_bound_to_query()
-            && let Some((statement, parameters)) = portal.take_binding()
-        {
-            let destination = self.create_spooling_destination(formats.clone(), 0);
-            self.start_portal(name, &statement, &parameters, destination)?;
-        }
+        self.spool_portal(name)?;
         if let Some(destination) = destination.as_mut().filter(|destination| destination.is_simple)
         {
             destination.formats = formats;

@@ -201,3 +201,66 @@ fn a_slow_copy_is_not_idle() {
         assert_eq!(client.receive().await, "FATAL 25P03");
     });
 }
+
+#[test]
+fn a_missing_header_or_a_misplaced_end_marker_is_an_error() {
+    let cases = [
+        ("(FORMAT csv, HEADER MATCH)", "", "ERROR 22P04; idle"),
+        ("(HEADER MATCH)", "\\.\n", "ERROR 22P04; idle"),
+        ("(HEADER)", "", "COPY 0; idle"),
+        ("", "C:\\.config\n", "ERROR 22P04; idle"),
+        ("", "C:\\\\.config\n", "COPY 1; idle"),
+        ("(FORMAT csv)", "a\n\\.", "COPY 2; idle"),
+    ];
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE TABLE paths (path text)").await;
+        for (options, data, expected) in cases {
+            client.query(&format!("COPY paths FROM STDIN {options}")).await;
+            let messages = Messages::new().copy_data(data.as_bytes()).copy_done();
+            assert_eq!(client.send(messages).await, expected, "{options} {data}");
+        }
+    });
+}
+
+#[test]
+fn no_function_shows_that_a_copy_runs_row_by_row() {
+    let create_trigger = |time, volatility, body| {
+        format!(
+            "CREATE FUNCTION on_line() RETURNS trigger {volatility} LANGUAGE plpgsql
+                AS $$ BEGIN {body}; RETURN NEW; END $$;
+            CREATE TRIGGER on_line {time} INSERT ON lines FOR EACH ROW EXECUTE FUNCTION on_line()"
+        )
+    };
+    let set_default = |volatility, table| {
+        format!(
+            "CREATE FUNCTION get_batch() RETURNS int {volatility} LANGUAGE sql
+                AS 'SELECT count(*) FROM {table}';
+            ALTER TABLE lines ALTER batch SET DEFAULT get_batch()"
+        )
+    };
+    let log_line = create_trigger("AFTER", "", "INSERT INTO log DEFAULT VALUES");
+    let check_sum = "IF (SELECT sum(amount) FROM lines) <> 0 THEN RAISE 'unbalanced'; END IF";
+    let cases = [
+        (set_default("STABLE", "lines"), "ERROR 0A000"),
+        (create_trigger("BEFORE", "STABLE", "NEW.batch := count(*) FROM lines"), "ERROR 0A000"),
+        (create_trigger("AFTER", "", check_sum), "ERROR 0A000"),
+        (format!("{}; {log_line}", set_default("", "log")), "ERROR 0A000"),
+        (set_default("", "lines"), "COPY 2"),
+        (log_line, "COPY 2"),
+    ];
+    for (definitions, expected) in cases {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            let tables = "CREATE TABLE log (); CREATE TABLE lines
+                (amount int, batch int, loaded_at timestamptz DEFAULT statement_timestamp())";
+            assert!(!client.query(&format!("{tables}; {definitions}")).await.contains("ERROR"));
+            client.query("COPY lines (amount) FROM STDIN").await;
+            let answer = client.send(Messages::new().copy_data(b"5\n-5\n").copy_done()).await;
+            assert_eq!(answer, format!("{expected}; idle"), "{definitions}");
+            let answer =
+                client.query("SELECT count(DISTINCT loaded_at) <= 1 AS ok FROM lines").await;
+            assert_eq!(answer, "<ok>; (t); SELECT 1; idle");
+        });
+    }
+}

@@ -208,9 +208,9 @@ async fn read_numbers(
 
 /// The kinds of fault up to this one affect only the links between gateways and compute nodes.
 const LAST_LINK_FAULT: u64 = 3;
-const LAST_MODEL_FAULT: u64 = 7;
+pub const LAST_MODEL_FAULT: u64 = 7;
 
-fn inject_fault(cell: &Rc<SimulatedCell>, owner: NodeId, last_kind: u64) {
+pub fn inject_fault(cell: &Rc<SimulatedCell>, owner: NodeId, last_kind: u64) {
     let environment = &cell.environment;
     let gateway = environment.choose(&GATEWAYS);
     let (source, target) =

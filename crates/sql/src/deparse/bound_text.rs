@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use celldb_sql_parser::ast::Expr;
 use celldb_sql_parser::{parse_expression, quote_identifier, quote_literal};
-use celldb_sql_types::{NO_TYPMOD, SqlResult};
+use celldb_sql_types::{NO_TYPMOD, SqlResult, Type};
 
 use super::token_editor::TokenEditor;
 use super::{Style, format_expression};
@@ -17,6 +17,15 @@ pub(super) struct BoundText<'a> {
     pub editor: TokenEditor<'a>,
     pub bindings: &'a Bindings,
     pub catalog: &'a Catalog,
+}
+
+/// The implicit casts of arguments that are written out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CastScope {
+    All,
+    /// Those that keep the argument's value, whatever becomes of the columns and of the function. A
+    /// prepared statement, unlike a definition, does not keep them from changing.
+    Stable,
 }
 
 impl StoredExpr {
@@ -52,18 +61,19 @@ pub(crate) fn add_conversions(
     catalog: &Catalog,
 ) -> SqlResult<String> {
     let mut text = BoundText::new(text, bindings, catalog)?;
-    text.write_conversions()?;
+    text.write_conversions(CastScope::All)?;
     Ok(text.editor.apply_edits())
 }
 
-/// Like [`add_conversions`], and also qualifies the calls of built-in functions.
+/// Like [`add_conversions`] with [`CastScope::Stable`], and also qualifies the calls of built-in
+/// functions.
 pub(crate) fn make_explicit(
     text: &str,
     bindings: &Bindings,
     catalog: &Catalog,
 ) -> SqlResult<String> {
     let mut text = BoundText::new(text, bindings, catalog)?;
-    text.write_conversions()?;
+    text.write_conversions(CastScope::Stable)?;
     for (&position, _) in bindings.calls.iter().filter(|(_, call)| **call == BoundCall::BuiltIn) {
         text.editor.insert_before(text.editor.find_token(position)?, "pg_catalog.");
     }
@@ -113,10 +123,10 @@ impl<'a> BoundText<'a> {
         self.write_literals(|_| true)
     }
 
-    fn write_conversions(&mut self) -> SqlResult<()> {
+    fn write_conversions(&mut self, scope: CastScope) -> SqlResult<()> {
         self.write_literals(|literal| matches!(literal, BoundLiteral::Time(_)))?;
         for (&position, call) in &self.bindings.calls {
-            self.write_argument_casts(self.editor.find_token(position)?, call);
+            self.write_argument_casts(self.editor.find_token(position)?, call, scope);
         }
         Ok(())
     }
@@ -143,14 +153,14 @@ impl<'a> BoundText<'a> {
             match call {
                 _ if !is_overloaded => {}
                 BoundCall::BuiltIn => self.editor.insert_before(start, "pg_catalog."),
-                _ => self.write_argument_casts(start, call),
+                _ => self.write_argument_casts(start, call, CastScope::All),
             }
         }
         Ok(())
     }
 
     /// `start` is the first token of `call`.
-    fn write_argument_casts(&mut self, start: usize, call: &BoundCall) {
+    fn write_argument_casts(&mut self, start: usize, call: &BoundCall, scope: CastScope) {
         let (BoundCall::User { argument_casts, .. } | BoundCall::Extension { argument_casts }) =
             call
         else {
@@ -162,7 +172,14 @@ impl<'a> BoundText<'a> {
             let Some(target) = *cast else { continue };
             let start = tokens.start + usize::from(editor.get_symbol(tokens.start) == "variadic");
             let is_named = matches!(editor.get_symbol(start + 1), "=>" | ":=");
-            editor.insert_before(start + if is_named { 2 } else { 0 }, "(");
+            let start = start + if is_named { 2 } else { 0 };
+            let is_constant =
+                (start..tokens.end).all(|index| editor.get_identifier(index).is_none());
+            let may_round = matches!(target.get_type(), Type::Float4 | Type::Float8);
+            if scope == CastScope::Stable && (may_round || !is_constant) {
+                continue;
+            }
+            editor.insert_before(start, "(");
             editor.insert_after(tokens.end - 1, &format!(")::{}", format_target(target, catalog)));
         }
     }

@@ -405,7 +405,7 @@ fn run_statement<'v>(
         cursor.bind(value, data_type)?;
     }
     let connection = executor.connection;
-    executor.environment.call_history.has_written_row.set(true);
+    executor.environment.record_written_row();
     if let RowOperation::Update(rowid) | RowOperation::Delete(rowid) = operation {
         connection
             .transaction_state

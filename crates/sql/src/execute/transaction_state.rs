@@ -8,7 +8,7 @@ use rpds::List;
 
 use super::foreign_key::{ConstraintTiming, KeyEvent, ReferencingWrite};
 use super::notification::ChannelCommands;
-use super::procedural::{Access, TriggerEvent};
+use super::procedural::{CopyAccess, TriggerEvent};
 use super::unfetched_rows::LockedResult;
 use crate::SqlConnection;
 use crate::catalog::{Oid, Sequence};
@@ -25,8 +25,7 @@ pub struct TransactionState {
     pub(super) channel_commands: ChannelCommands,
     /// The enum and the rank of each label from `ALTER TYPE ... ADD VALUE`.
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,
-    /// What the `BEFORE` and the `AFTER` triggers of the running `COPY` have used.
-    pub(super) copy_access: [Access; 2],
+    pub(super) copy_access: CopyAccess,
     pub(super) locked_results: Vec<LockedResult>,
     /// By [`Sequence::state_id`].
     sequence_changes: BTreeMap<Oid, SequenceChange>,

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{Deferral, TriggerOperation};
-use celldb_sql_types::{SqlError, SqlResult, Value};
+use celldb_sql_types::{SqlResult, Value};
 
 use super::Executor;
 use super::procedural::{
@@ -68,34 +68,6 @@ fn check_disjoint(
     table_id.map_or(Ok(()), |&id| {
         Err(create_conflict_error(&format!("trigger {}", trigger.name), id, catalog))
     })
-}
-
-/// `COPY` runs one statement for each row, so its `AFTER` triggers fire before the later rows are
-/// inserted and their `BEFORE` triggers fire. This fails if `trigger` could notice that.
-fn check_copy_access(
-    trigger: &Trigger,
-    access: &Access,
-    environment: &Environment,
-) -> SqlResult<()> {
-    if !environment.call_history.is_copy.get() {
-        return Ok(());
-    }
-    let [before, after] = &mut environment.connection.transaction_state.borrow_mut().copy_access;
-    before.written.insert(trigger.table_id);
-    if trigger.is_before {
-        before.extend(access)
-    } else {
-        after.extend(access)
-    }
-    if before.written.is_disjoint(&after.read)
-        && before.written.is_disjoint(&after.written)
-        && before.read.is_disjoint(&after.written)
-    {
-        return Ok(());
-    }
-    Err(SqlError::unsupported(
-        "COPY with an AFTER trigger that uses the same table as the COPY or as a BEFORE trigger,",
-    ))
 }
 
 impl TriggerSet {
@@ -238,7 +210,6 @@ impl TriggerSet {
             }
             let (returned_row, access) = fire_trigger(trigger, &event, environment)?;
             self.check_access(trigger, &access, environment, unwritten_ids)?;
-            check_copy_access(trigger, &access, environment)?;
             let Some(returned_row) = returned_row else { return Ok(false) };
             if let Some(row) = &mut new_row {
                 **row = returned_row;
@@ -349,8 +320,7 @@ impl TriggerQueue {
                 connection.transaction_state.borrow_mut().deferred_triggers.push(event)?;
                 continue;
             }
-            let (_, access) = fire_trigger(trigger, &event, environment)?;
-            check_copy_access(trigger, &access, environment)?;
+            fire_trigger(trigger, &event, environment)?;
         }
         Ok(())
     }

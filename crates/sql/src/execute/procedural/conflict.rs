@@ -31,6 +31,17 @@ impl Access {
     }
 }
 
+/// What the running `COPY` has done. It runs one statement for each row.
+#[derive(Clone, Default)]
+pub(crate) struct CopyAccess {
+    /// By the `BEFORE` triggers, the defaults and the filter.
+    before: Access,
+    /// By the `AFTER` triggers.
+    after: Access,
+    /// The tables that it or its functions have written.
+    written_ids: BTreeSet<Oid>,
+}
+
 /// What the earlier calls of one statement have done.
 #[derive(Default)]
 pub(crate) struct CallHistory {
@@ -41,30 +52,7 @@ pub(crate) struct CallHistory {
     /// Whether the statement inserts one row of a `COPY`.
     pub(in crate::execute) is_copy: Cell<bool>,
     /// Whether the statement itself has written a row.
-    pub(in crate::execute) has_written_row: Cell<bool>,
-}
-
-impl CallHistory {
-    /// Returns a table that has changed during the statement, if `function` has read it and is not
-    /// volatile. In PostgreSQL such a function uses the statement's snapshot.
-    fn find_changed_table(
-        &self,
-        function: &Function,
-        access: &Access,
-        tables: &TableUse,
-    ) -> Option<Oid> {
-        let is_changed = |table_id: &Oid| {
-            self.written_tables.borrow().contains(table_id)
-                || access.written.contains(table_id)
-                || (self.has_written_row.get() && tables.written.contains(table_id))
-        };
-        access
-            .read
-            .iter()
-            .copied()
-            .find(is_changed)
-            .filter(|_| function.volatility != Volatility::Volatile)
-    }
+    has_written_row: Cell<bool>,
 }
 
 impl ProceduralState {
@@ -93,10 +81,59 @@ impl ProceduralState {
 }
 
 impl Environment<'_> {
+    pub(in crate::execute) fn record_written_row(&self) {
+        self.call_history.has_written_row.set(true);
+        if let Some(tables) = self.tables.filter(|_| self.call_history.is_copy.get()) {
+            let state = &mut self.connection.transaction_state.borrow_mut();
+            state.copy_access.written_ids.extend(&tables.written);
+        }
+    }
+
+    /// Returns a table that has changed during the statement, if `function` has read it and is not
+    /// volatile. In PostgreSQL such a function uses the statement's snapshot.
+    fn find_changed_table(
+        &self,
+        function: &Function,
+        access: &Access,
+        tables: &TableUse,
+    ) -> Option<Oid> {
+        let (history, state) = (&self.call_history, self.connection.transaction_state.borrow());
+        let is_changed = |table_id: &Oid| {
+            history.written_tables.borrow().contains(table_id)
+                || access.written.contains(table_id)
+                || (history.has_written_row.get() && tables.written.contains(table_id))
+                || (history.is_copy.get() && state.copy_access.written_ids.contains(table_id))
+        };
+        let table_id = access.read.iter().copied().find(is_changed);
+        table_id.filter(|_| function.volatility != Volatility::Volatile)
+    }
+
+    /// The `AFTER` triggers of a `COPY` fire before its later rows are computed and inserted. This
+    /// fails if a call with `access`, or an earlier one, could notice that.
+    pub(super) fn check_copy_access(&self, access: &Access, is_after: bool) -> SqlResult<()> {
+        let Some(tables) = self.tables.filter(|_| self.call_history.is_copy.get()) else {
+            return Ok(());
+        };
+        let state = &mut self.connection.transaction_state.borrow_mut();
+        let CopyAccess { before, after, written_ids } = &mut state.copy_access;
+        written_ids.extend(&access.written);
+        before.written.extend(&tables.written);
+        if is_after { &mut *after } else { &mut *before }.extend(access);
+        if before.written.is_disjoint(&after.read)
+            && before.written.is_disjoint(&after.written)
+            && before.read.is_disjoint(&after.written)
+        {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(
+            "COPY with an AFTER trigger that uses the same table as the COPY, a default or a BEFORE trigger,",
+        ))
+    }
+
     /// Checks a trigger's `function` that has just returned.
     pub(super) fn check_trigger_call(&self, function: &Function, access: &Access) -> SqlResult<()> {
         let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
-        let table_id = history.find_changed_table(function, access, tables);
+        let table_id = self.find_changed_table(function, access, tables);
         history.written_tables.borrow_mut().extend(&access.written);
         table_id.map_or(Ok(()), |id| {
             Err(create_conflict_error(&format!("function {}", function.name), id, self.catalog))
@@ -130,8 +167,9 @@ impl Environment<'_> {
             .or(access.written.intersection(&tables.scanned).next().copied())
             // The statement may or may not have written its earlier rows yet.
             .or(access.read.intersection(&tables.written).next().copied().filter(|_| is_later_call))
-            .or_else(|| history.find_changed_table(function, access, tables));
+            .or_else(|| self.find_changed_table(function, access, tables));
         history.written_tables.borrow_mut().extend(&access.written);
+        self.check_copy_access(access, false)?;
         table_id.map_or(Ok(()), |table_id| {
             let name = &function.name;
             Err(create_conflict_error(&format!("function {name}"), table_id, self.catalog))

@@ -19,8 +19,8 @@ use celldb_sql_parser::ast::Language;
 use celldb_sql_parser::ast::procedural::{Body, NamePriority};
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
 
-pub(crate) use self::conflict::CallHistory;
 pub(super) use self::conflict::{Access, create_conflict_error};
+pub(crate) use self::conflict::{CallHistory, CopyAccess};
 use self::control::Flow;
 use self::frame::Frame;
 use self::statement::StatementCache;

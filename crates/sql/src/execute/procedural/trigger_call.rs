@@ -102,8 +102,11 @@ pub(in crate::execute) fn fire_trigger(
         interpreter.frame.declare_value(name, data_type, get_value());
     }
     let state = &environment.connection.procedural;
-    let (row, access) = state
-        .enter_trigger(|| state.enter_call(|| Ok(interpreter.run_function(function)?.pop())))?;
-    environment.check_trigger_call(function, &access)?;
-    Ok((row, access))
+    let (rows, access) =
+        state.enter_trigger(|| state.enter_call(|| Ok(interpreter.run_function(function))))?;
+    // An `AFTER` trigger may have failed only because the later rows of a `COPY` are missing.
+    let checked =
+        rows.as_ref().map_or(Ok(()), |_| environment.check_trigger_call(function, &access));
+    environment.check_copy_access(&access, !trigger.is_before).and(checked)?;
+    Ok((rows?.pop(), access))
 }
