@@ -5,7 +5,7 @@
 //!
 //! | Share of the log's capacity | Reaction |
 //! |---|---|
-//! | 1/8 | Records are no longer kept for the archiver. |
+//! | 1/8 | Only that much of the newest records is kept for the archiver. |
 //! | 1/4 | The other zones make second copies of the pages, if those fit. |
 //! | 3/4 | The plan is used up. The heaviest writers are slowed. |
 //! | All | Writes are refused. |
@@ -42,9 +42,11 @@ impl LogNodeLoad {
     }
 }
 
-/// This ends well before the log counts as long, so an archive outage has no other effect.
-pub fn can_retain_for_archive(space: LogSpace) -> bool {
-    space.log_bytes < space.get_capacity_bytes() / 8
+/// Returns how much log is kept for the archiver alone. That is well below a long log, so an archive
+/// outage has no other effect.
+pub fn compute_archive_limit_bytes(space: LogSpace, is_space_scarce: bool) -> u64 {
+    let free_bytes = if is_space_scarce { space.free_bytes } else { u64::MAX };
+    space.get_capacity_bytes().min(free_bytes) / 8
 }
 
 /// Returns whether second copies are due. The rest of the capacity lasts while they are made.

@@ -12,7 +12,7 @@ pub struct FreeSpace {
     pub usable_bytes: u64,
     /// The log nodes that share `usable_bytes`, including this one.
     pub node_count: u64,
-    /// The node keeps no records for the archiver.
+    /// The node keeps fewer records for the archiver.
     pub is_scarce: bool,
     /// The size of the largest commit that still fits.
     pub max_commit_mib: u32,
@@ -77,8 +77,8 @@ impl DiskSpace {
         retention::is_out_of_space(self.get_log_space())
     }
 
-    pub fn can_retain_for_archive(&self) -> bool {
-        retention::can_retain_for_archive(self.get_log_space()) && !self.free_space.is_scarce
+    pub fn get_archive_limit_bytes(&self) -> u64 {
+        retention::compute_archive_limit_bytes(self.get_log_space(), self.free_space.is_scarce)
     }
 
     fn get_unreserved_bytes(&self) -> u64 {

@@ -31,8 +31,4 @@ impl Environment {
         let space = DiskSpace::new(log_bytes, options.log_limit_bytes);
         Self { options, outbox: Outbox::default(), space, now: 0 }
     }
-
-    pub fn get_archive_retention(&self) -> Tick {
-        if self.space.can_retain_for_archive() { self.options.archive_retention } else { 0 }
-    }
 }

@@ -122,6 +122,7 @@ pub struct LogStore {
     next_revision: Revision,
     unwritten_commit_lsns: BTreeSet<GroupId>,
     write_position: LogPosition,
+    written_bytes: u64,
     durable_position: LogPosition,
     flush: FlushState,
     /// Ends all flushing, so that nothing concluded from a short read becomes durable.
@@ -159,6 +160,7 @@ impl LogStore {
             released_segments: BTreeMap::new(),
             unwritten_commit_lsns: BTreeSet::new(),
             write_position: LogPosition(0),
+            written_bytes: 0,
             durable_position: LogPosition(0),
             flush: FlushState::Idle,
             read_error: None,
@@ -236,6 +238,11 @@ impl LogStore {
     /// Returns the position after the latest mutation.
     pub fn get_write_position(&self) -> LogPosition {
         self.write_position
+    }
+
+    /// Returns the size of all mutations since the store was opened.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
     }
 
     pub fn get_durable_position(&self) -> LogPosition {
@@ -328,6 +335,7 @@ impl LogStore {
         self.maintenance.count_written_bytes(location);
         self.index.apply(entry, location);
         self.write_position.0 += 1;
+        self.written_bytes += u64::from(location.length);
     }
 
     fn rotate_segment(&mut self) -> bool {

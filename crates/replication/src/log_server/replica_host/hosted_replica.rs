@@ -4,6 +4,7 @@ use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::{Epoch, GroupId, Lsn};
 
+use super::archive_backlog::ArchiveBacklog;
 use super::log_disk::LogDisk;
 use crate::log_server::environment::Environment;
 use crate::log_server::page_feed::{GroupFeed, PageFeed};
@@ -17,10 +18,11 @@ pub struct HostedReplica {
     removed_lsn: Lsn,
     /// An LSN up to which the log was removable at the given time.
     retention_mark: (Tick, Lsn),
-    /// The previous mark. Records up to it have been kept for a whole retention period.
+    /// Records up to it have been kept for a whole retention period, or have exceeded the backlog.
     expired_lsn: Lsn,
     /// The last record that the archiver has confirmed since this process started.
     pub(super) archived_lsn: Lsn,
+    archive_backlog: ArchiveBacklog,
 }
 
 impl HostedReplica {
@@ -36,6 +38,7 @@ impl HostedReplica {
             retention_mark: (0, Lsn::ZERO),
             expired_lsn: Lsn::ZERO,
             archived_lsn: Lsn::ZERO,
+            archive_backlog: ArchiveBacklog::default(),
         }
     }
 
@@ -119,7 +122,8 @@ impl HostedReplica {
     }
 
     /// Removes the records that neither the group nor a restart of this node's pages can need,
-    /// once they are archived or have been kept for between one and two retention periods.
+    /// once they are archived, have been kept for between one and two retention periods, or exceed
+    /// the archive's share of a long log.
     pub(super) fn truncate_log(
         &mut self,
         feed: Option<&GroupFeed>,
@@ -130,10 +134,22 @@ impl HostedReplica {
         let lsn =
             feed.map_or(truncate_lsn, |feed| feed.get_progress().checkpoint_lsn.min(truncate_lsn));
         let (retention, (mark_time, mark_lsn)) =
-            (environment.get_archive_retention(), self.retention_mark);
+            (environment.options.archive_retention, self.retention_mark);
         if environment.now >= mark_time + retention {
             self.retention_mark = (environment.now, lsn);
-            self.expired_lsn = if retention == 0 { lsn } else { mark_lsn };
+            self.expired_lsn = self.expired_lsn.max(if retention == 0 { lsn } else { mark_lsn });
+        }
+        let limit_bytes = environment.space.get_archive_limit_bytes();
+        let (commit_lsn, written_bytes) =
+            (self.replica.get_commit_lsn(), disk.store.get_written_bytes());
+        let overflow_lsn = self.archive_backlog.advance_overflow(
+            commit_lsn,
+            written_bytes,
+            limit_bytes,
+            environment.now,
+        );
+        if environment.space.get_log_space().log_bytes >= limit_bytes {
+            self.expired_lsn = self.expired_lsn.max(overflow_lsn.min(lsn));
         }
         let lsn = lsn.min(self.expired_lsn.max(self.archived_lsn));
         if std::mem::replace(&mut self.removed_lsn, lsn) != lsn {

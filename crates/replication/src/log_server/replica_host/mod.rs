@@ -1,5 +1,6 @@
 //! The replica host: the log replicas of a node, and the store that they share.
 
+mod archive_backlog;
 mod disk_clock;
 mod flush_timer;
 mod hosted_replica;
