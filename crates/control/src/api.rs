@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use celldb_protocol::archive::Removals;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::moves::DatabaseAddress;
 use celldb_protocol::{DatabaseId, GroupId};
@@ -84,6 +85,8 @@ pub struct DatabaseListing {
     pub unreachable_cells: Vec<String>,
     /// `CellMap::history_id` of every other cell, by name.
     pub history_ids: BTreeMap<String, Option<u64>>,
+    /// `ArchiveEntry::removals` of the same cells.
+    pub removals: BTreeMap<String, BTreeMap<GroupId, Removals>>,
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

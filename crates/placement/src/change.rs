@@ -9,6 +9,7 @@ use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
 
 use crate::MEMBERS_PER_ZONE;
+use crate::archive::record_removals;
 use crate::capacity::check_capacity;
 use crate::layout::assign_successions;
 use crate::map_group::validate_map_members;
@@ -74,7 +75,12 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::NameHistory(id) => next.history_id = map.history_id.or(Some(*id)),
         MapChange::RenameHistory { previous_id, id } => {
             if map.history_id == Some(*previous_id) {
-                next.history_id = Some(*id);
+                (next.history_id, next.archive.store_id) = (Some(*id), None);
+            }
+        }
+        MapChange::ReplaceStore { history_id, previous_id, id } => {
+            if (map.history_id, map.archive.store_id) == (Some(*history_id), *previous_id) {
+                next.archive.store_id = Some(*id);
             }
         }
         MapChange::Move(change) => apply_move_change(&mut next, map, change)?,
@@ -108,6 +114,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
             placement.generation += 1;
         }
     }
+    record_removals(&mut next, map);
     next.crashes.retain(|database, _| next.databases.contains_key(database));
     check_capacity(map, &next)?;
     next.version += u64::from(next != *map);

@@ -2,6 +2,7 @@
 //!
 //! Every function is deterministic, so nodes that start from the same input agree on the result.
 
+mod archive;
 pub mod balance;
 pub mod capacity;
 mod change;

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::archive::ArchiveEntry;
 use crate::credentials::Credentials;
 use crate::moves::{IncomingMove, Moves};
 use crate::quarantine::{CrashCause, CrashRecord};
@@ -46,6 +47,7 @@ pub struct CellMap {
     /// The data groups whose members may rightly all be empty. No node takes one of them over, so
     /// they have no data.
     pub unstarted_groups: BTreeSet<GroupId>,
+    pub archive: ArchiveEntry,
 }
 
 /// What a group takes of each of its page replicas. The rates are averages of about the last hour.

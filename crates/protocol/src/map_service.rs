@@ -103,7 +103,7 @@ pub enum MapChange {
     SetCapacityPlan(CapacityPlan),
     /// Sets `CellMap::history_id`, unless it is set.
     NameHistory(u64),
-    /// Replaces `CellMap::history_id`, if it is `previous_id`.
+    /// Replaces `CellMap::history_id`, if it is `previous_id`. The new history has no store yet.
     RenameHistory {
         previous_id: u64,
         id: u64,
@@ -137,6 +137,12 @@ pub enum MapChange {
     RecordUsage(BTreeMap<GroupId, GroupUsage>),
     /// Removes entries of `CellMap::unstarted_groups`.
     StartGroups(Vec<GroupId>),
+    /// Replaces `ArchiveEntry::store_id`, if it is `previous_id` and the cell has `history_id`.
+    ReplaceStore {
+        history_id: u64,
+        previous_id: Option<u64>,
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

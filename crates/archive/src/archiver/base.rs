@@ -8,10 +8,10 @@ use celldb_protocol::moves::MovedTo;
 use celldb_protocol::page::{FetchedPages, get_page_lsn};
 use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, PageNumber};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
 
 use super::writer::GroupWriter;
 use crate::format::base::{Base, BaseName, list_chunks};
-use crate::format::get_current_time;
 use crate::format::state::{DatabaseState, UnfinishedBase};
 use crate::store::StoreError;
 
@@ -35,8 +35,10 @@ impl GroupWriter {
     pub(super) async fn take_base(&self, database: DatabaseId) -> anyhow::Result<()> {
         // Without a recorded size, the chunks of an earlier writer could have other bounds.
         let base = self.update_database(database, |state| state.unfinished_base).flatten();
-        let base = base.filter(|base| base.page_count.is_some());
-        let base = base.unwrap_or_else(|| self.start_base(database));
+        let base = match base.filter(|base| base.page_count.is_some()) {
+            Some(base) => base,
+            None => self.start_base(database, self.read_time().await?),
+        };
         let result = self.finish_base(database, base).await;
         let error = result.as_ref().err().and_then(|error| error.downcast_ref());
         if error.is_some_and(StoreError::is_damage) {
@@ -45,9 +47,9 @@ impl GroupWriter {
         result
     }
 
-    fn start_base(&self, database: DatabaseId) -> UnfinishedBase {
+    fn start_base(&self, database: DatabaseId, start_time: Timestamp) -> UnfinishedBase {
         let start_lsn = self.state.borrow().cursor.get_commit_boundary();
-        let name = BaseName { start_lsn, start_time: get_current_time() };
+        let name = BaseName { start_lsn, start_time };
         let base = UnfinishedBase { name, page_count: None, next_page: 0, max_page_lsn: Lsn::ZERO };
         self.update_database(database, |state| {
             (state.unfinished_base, state.changed_bytes) = (Some(base), 0);
@@ -78,7 +80,7 @@ impl GroupWriter {
         }
 
         let (start_lsn, max_page_lsn) = (name.start_lsn, progress.max_page_lsn);
-        let base = Base { start_lsn, max_page_lsn, page_count, time: get_current_time() };
+        let base = Base { start_lsn, max_page_lsn, page_count, time: self.read_time().await? };
         self.history.open_bases(database).create_object(&name.format_key(), &base).await?;
         self.record_progress(database, progress)?;
         self.update_database(database, |state| {

@@ -13,30 +13,39 @@ use celldb_protocol::{CellMap, GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use jiff::Timestamp;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 
-use super::timeline::MIN_REPLICA_COUNT;
-use crate::format::get_current_time;
+use super::clock::{CellClock, ClockReading};
+use super::peer_client::compute_majority;
+use super::timeline::{Observation, find_log_end, merge_log_ends};
 
 /// How long a poll waits for the other nodes once most have replied, as they may be dark.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The replies of a poll that took longer, as through a pause of the process, are too old.
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
+/// Replicas learn a commit LSN with the next append, or within 100 ms.
+const TAIL_POLL_INTERVAL: Duration = Duration::from_millis(60);
 
 /// The replicas of one group that have answered.
 pub(super) type Replicas = [(NodeId, ReplicaStatus)];
 
 pub(super) struct CellView {
     start_time: Instant,
-    /// No earlier than any reply.
+    /// No earlier than `map` and the end of any observation.
     pub time: Timestamp,
+    pub clock: ClockReading,
     /// The newest map that any of the nodes had.
     pub map: Arc<CellMap>,
-    replicas: BTreeMap<GroupId, Vec<(NodeId, ReplicaStatus)>>,
+    /// For the groups of which a read quorum has answered.
+    observations: BTreeMap<GroupId, Observation>,
+    /// May be from a later poll than `observations`.
+    replicas: ReplicasByGroup,
 }
 
-#[derive(Default)]
+type ReplicasByGroup = BTreeMap<GroupId, Vec<(NodeId, ReplicaStatus)>>;
+
 pub(super) struct CellObserver {
+    pub clock: CellClock,
     views: watch::Sender<Option<Rc<CellView>>>,
     poll_request: Notify,
 }
@@ -61,20 +70,40 @@ impl CellView {
         self.replicas.get(&group).map_or(&[], Vec::as_slice)
     }
 
-    fn is_complete(&self) -> bool {
-        self.list_groups().all(|(group, _)| self.find_log_end(group).is_some())
+    pub fn get_observation(&self, group: GroupId) -> Option<Observation> {
+        self.observations.get(&group).copied()
     }
 
-    /// Returns the end of the group's log, or `None` if too few replicas hear from an owner.
-    pub fn find_log_end(&self, group: GroupId) -> Option<EpochSpan> {
-        let replicas = || self.get_replicas(group).iter().map(|(_, replica)| replica);
-        let live_count = replicas().filter(|replica| replica.is_owner_live).count();
-        let spans = replicas().filter_map(|replica| replica.committed_span);
-        spans.max_by_key(|span| span.last_lsn).filter(|_| live_count >= MIN_REPLICA_COUNT)
+    /// Returns the end of the records that any replica knows to be committed.
+    pub fn find_committed_span(&self, group: GroupId) -> Option<EpochSpan> {
+        let replicas = self.get_replicas(group).iter();
+        replicas.filter_map(|(_, replica)| replica.committed_span).max_by_key(|span| span.last_lsn)
+    }
+
+    fn is_decided(&self, group: GroupId) -> bool {
+        (self.get_observation(group).zip(self.find_committed_span(group)))
+            .is_some_and(|(observation, span)| observation.is_decided(span))
+    }
+
+    fn is_complete(&self) -> bool {
+        self.list_groups().all(|(group, _)| self.is_decided(group))
+    }
+
+    /// Returns whether an owner is about to commit an observed tail.
+    fn has_tail_in_flight(&self) -> bool {
+        self.observations.keys().any(|&group| {
+            let mut replicas = self.get_replicas(group).iter();
+            !self.is_decided(group) && replicas.any(|(_, replica)| replica.is_owner_live)
+        })
     }
 }
 
 impl CellObserver {
+    pub fn new(network: &Network) -> Self {
+        let (views, poll_request) = Default::default();
+        Self { clock: CellClock::new(network), views, poll_request }
+    }
+
     pub fn get_view(&self) -> Option<Rc<CellView>> {
         self.views.borrow().clone()
     }
@@ -121,29 +150,39 @@ impl CellObserver {
         nodes: BTreeSet<NodeId>,
     ) -> Option<CellView> {
         let start_time = Instant::now();
-        let replies = channel.send_requests(nodes, &MapMessage::GetStatus).await;
-        let time =
-            Some(get_current_time()).filter(|_| start_time.elapsed() <= MAX_POLL_DURATION)?;
-        let (mut replicas, mut newest_map) = (BTreeMap::<_, Vec<_>>::new(), None);
-        for (node, reply) in replies {
-            let MapMessage::Status(status) = reply else { continue };
-            newest_map = newest_map.max(Some((status.map_version, node)));
-            for replica in status.replicas {
-                replicas.entry(replica.group).or_default().push((node, replica));
-            }
-        }
-        // Tail replicas come first, because they serve no page fetches.
-        for replicas in replicas.values_mut() {
-            replicas.sort_by_key(|(_, replica)| {
-                (!replica.is_owner_live, replica.applied_lsn.is_some())
-            });
-        }
-        let (version, node) = newest_map?;
+        let (map_versions, replicas) = channel.fetch_statuses(nodes).await;
+        let end_time = Some(Instant::now()).filter(|&now| now <= start_time + MAX_POLL_DURATION)?;
+        let (&node, &version) = map_versions.iter().max_by_key(|(_, version)| **version)?;
         let map = match self.get_view().filter(|view| view.map.version >= version) {
             Some(view) => Arc::clone(&view.map),
             None => channel.fetch_map(node).await?,
         };
-        Some(CellView { start_time, time, map, replicas })
+        // A minority may have an old map, whose members know nothing of the present.
+        if map_versions.len() < compute_majority(&map) {
+            return None;
+        }
+        let clock = self.clock.read_time(&map).await.ok()?;
+        let observe_group = |replicas: &Replicas| {
+            let ends =
+                replicas.iter().filter_map(|(node, status)| find_log_end(&map, *node, status));
+            Some(Observation {
+                start_time: clock.convert_instant(start_time),
+                end_time: clock.convert_instant(end_time),
+                log_end: merge_log_ends(&Vec::from_iter(ends))?,
+            })
+        };
+        let groups = replicas.iter().filter(|(group, _)| **group != GroupId::MAP);
+        let observations = groups
+            .filter_map(|(&group, replicas)| Some((group, observe_group(replicas)?)))
+            .collect();
+        let time = clock.get_current_time();
+        let mut view = CellView { start_time, time, clock, map, observations, replicas };
+        let mut nodes = map_versions;
+        while view.has_tail_in_flight() && end_time.elapsed() < REPLY_TIMEOUT {
+            sleep(TAIL_POLL_INTERVAL).await;
+            (nodes, view.replicas) = channel.fetch_statuses(nodes.into_keys().collect()).await;
+        }
+        Some(view)
     }
 }
 
@@ -161,6 +200,28 @@ impl ViewSubscription {
 }
 
 impl MapChannel {
+    /// Returns the map version of each of `nodes` that has answered, and their replicas.
+    async fn fetch_statuses(
+        &mut self,
+        nodes: BTreeSet<NodeId>,
+    ) -> (BTreeMap<NodeId, u64>, ReplicasByGroup) {
+        let (mut map_versions, mut replicas) = (BTreeMap::new(), ReplicasByGroup::new());
+        for (node, reply) in self.send_requests(nodes, &MapMessage::GetStatus).await {
+            let MapMessage::Status(status) = reply else { continue };
+            map_versions.insert(node, status.map_version);
+            for replica in status.replicas {
+                replicas.entry(replica.group).or_default().push((node, replica));
+            }
+        }
+        // Tail replicas come first, because they serve no page fetches.
+        for replicas in replicas.values_mut() {
+            replicas.sort_by_key(|(_, replica)| {
+                (!replica.is_owner_live, replica.applied_lsn.is_some())
+            });
+        }
+        (map_versions, replicas)
+    }
+
     async fn fetch_map(&mut self, node: NodeId) -> Option<Arc<CellMap>> {
         let request = MapMessage::GetMap { known_version: 0 };
         match self.send_requests([node].into(), &request).await.pop()? {

@@ -11,16 +11,18 @@ use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use jiff::Timestamp;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::warn;
 
-use super::expiry::{expire_database, expire_segments, find_cutoff};
+use super::expiry::{
+    avoid_repeated_times, expire_database, expire_segments, find_cutoff, find_first_needed_base,
+};
 use super::report_damage;
 use super::writer::{GroupWriter, StoredHead};
+use crate::format::History;
 use crate::format::base::{BaseName, list_chunks};
 use crate::format::database_log::SegmentBatches;
 use crate::format::state::{DatabaseState, GroupState};
-use crate::format::{History, get_current_time};
 use crate::store::StoreError;
 
 /// A pass reads about this many objects of a database, or more to read all within `MAX_PASS_COUNT`.
@@ -42,12 +44,14 @@ impl GroupWriter {
     pub(super) async fn run_checks(&self) -> Infallible {
         let interval = self.archiver.cell.settings.get_archive_check_interval();
         let mut previous_state = GroupState::default();
+        let mut pass_number = compute_pass_number(self.check_time.get(), interval);
         loop {
-            let (head, time) = (self.wait_until_stored().await, get_current_time());
-            let result = self.check_group(&head, compute_pass_number(time, interval)).await;
+            let head = self.wait_until_stored().await;
+            let result = self.check_group(&head, pass_number).await;
+            pass_number += 1;
             let expiry = expire_segments(&self.history, self.group, &previous_state).await;
             match result.and(expiry) {
-                Ok(()) => self.check_time.set(time),
+                Ok(()) => self.check_time.set(head.state.time),
                 Err(error) => warn!(group = %self.group, "cannot check the archive: {error}"),
             }
             previous_state = head.state.clone();
@@ -59,15 +63,21 @@ impl GroupWriter {
     async fn check_group(&self, head: &StoredHead, pass_number: u64) -> Result<(), StoreError> {
         let Self { history, group, .. } = self;
         let (state, window) = (&head.state, self.archiver.cell.settings.get_restore_window());
-        let cutoff = find_cutoff(get_current_time(), head.store_time, window);
-        let mut segments = history.read_segments(*group, &state.segments).await?;
+        let cutoff =
+            avoid_repeated_times(state, find_cutoff(head.cell_time, head.store_time, window));
+        history.open_segments(*group).delete_interrupted_uploads(cutoff).await?;
+        let segments = history.read_segments(*group, &state.segments).await?;
         let (mut outcome, mut unneeded_lsn) = (Ok(()), state.cursor.last_lsn);
         for (&id, database) in state.databases.iter().filter(|(_, database)| !database.is_tombstone)
         {
             let checked_base = database.first_base.filter(|_| !database.is_expired(cutoff));
             let result = async {
-                if let Some(base) = checked_base {
-                    check_database(history, (*group, state), &mut segments, id, base, pass_number)
+                if let Some(mut base) = checked_base {
+                    // The earlier bases may have expired while no head could be stored.
+                    if let Some(name) = find_first_needed_base(history, state, id, cutoff).await? {
+                        base = base.max(name);
+                    }
+                    check_database(history, (*group, state), &segments, id, base, pass_number)
                         .await?;
                 }
                 let keep_base = async |name| self.advance_first_base(id, name).await;
@@ -81,8 +91,14 @@ impl GroupWriter {
                         state.is_tombstone = database.is_expired(cutoff)
                     });
                 }
-                Err(CheckError::Store(error)) if !error.is_damage() => outcome = Err(error),
-                Err(damage) => self.handle_damage(id, database, damage).await,
+                Err(CheckError::Store(error)) if !error.concerns_one_object() => {
+                    outcome = Err(error)
+                }
+                // A store that returns no object at all has lost none.
+                Err(damage) => match self.verify_store().await {
+                    Ok(()) => self.handle_damage(id, database, damage).await,
+                    Err(error) => return Err(error),
+                },
             }
         }
         self.state.borrow_mut().trim_tombstones();
@@ -90,6 +106,26 @@ impl GroupWriter {
             history.delete_legacy_segments(*group, unneeded_lsn).await?;
         }
         outcome
+    }
+
+    /// Expires the objects of the stored head, for a store that is too full for another one. It does
+    /// so at most once per check interval.
+    pub(super) async fn free_space(&self) -> anyhow::Result<()> {
+        let Self { archiver, history, group, .. } = self;
+        let (settings, last_time) =
+            (&archiver.cell.settings, archiver.expiry_times.borrow().get(group).copied());
+        if last_time.is_some_and(|time| time.elapsed() < settings.get_archive_check_interval()) {
+            return Ok(());
+        }
+        let Some(state) = history.load_head(*group).await?.state else { return Ok(()) };
+        self.verify_store().await?;
+        let cutoff = self.read_time().await? - settings.get_restore_window();
+        let cutoff = avoid_repeated_times(&state, cutoff);
+        archiver.expiry_times.borrow_mut().insert(*group, Instant::now());
+        for (&id, _) in state.databases.iter().filter(|(_, database)| !database.is_tombstone) {
+            expire_database(history, &state, id, cutoff, async |_| {}).await?;
+        }
+        Ok(expire_segments(history, *group, &state).await?)
     }
 
     async fn handle_damage(&self, id: DatabaseId, database: &DatabaseState, damage: CheckError) {
@@ -110,7 +146,7 @@ impl GroupWriter {
     }
 }
 
-/// Passes are numbered by the clock, so that a new writer continues where its predecessor was.
+/// A writer's first pass is numbered by the clock, so that it continues where its predecessor was.
 fn compute_pass_number(time: Timestamp, interval: Duration) -> u64 {
     time.as_millisecond() as u64 / interval.as_millis() as u64
 }
@@ -118,7 +154,7 @@ fn compute_pass_number(time: Timestamp, interval: Duration) -> u64 {
 async fn check_database(
     history: &History,
     group: (GroupId, &GroupState),
-    segments: &mut SegmentBatches,
+    segments: &SegmentBatches,
     database: DatabaseId,
     first_base: BaseName,
     pass_number: u64,

@@ -1,16 +1,17 @@
 //! Copies the batches of a group's segments into objects of their own databases. A restore then
 //! reads little of its neighbours' data, and no database keeps another's from expiring.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::writer::GroupWriter;
-use crate::format::state::SegmentEntry;
+use crate::format::state::{GroupState, SegmentEntry, SegmentName};
 use crate::store::StoreResult;
 
 /// Segments are compacted once they reach either limit, which bounds what a restore reads of them.
@@ -19,17 +20,25 @@ const COMPACTION_SEGMENT_COUNT: usize = 64;
 /// Rounds wait while there is more. That bounds the size of a head and the memory of a check.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_BACKLOG_SEGMENT_COUNT: usize = 1024;
+/// The head keeps this many segments that could not be read, because the store may yet return them.
+const MAX_FAILED_SEGMENT_COUNT: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CONCURRENT_UPLOAD_COUNT: usize = 8;
+
+/// When a compaction last failed to read each segment.
+pub(super) type FailedSegments = BTreeMap<SegmentName, Instant>;
 
 impl GroupWriter {
     pub(super) async fn run_compaction(&self) -> Infallible {
         let max_age = self.archiver.cell.settings.get_archive_check_interval();
-        let count_due = |segments: &_| count_due_segments(segments, Timestamp::now() - max_age);
+        let list_due = |state: &GroupState| {
+            let mut segments = self.list_backlog(state, max_age);
+            segments.truncate(count_due_segments(&segments, state.time - max_age));
+            segments
+        };
         loop {
-            let head = self.wait_for_head(|state| count_due(&state.segments) > 0).await;
-            let segments = &head.state.segments;
-            if let Err(error) = self.compact_segments(&segments[..count_due(segments)]).await {
+            let head = self.wait_for_head(|state| !list_due(state).is_empty()).await;
+            if let Err(error) = self.compact_segments(&list_due(&head.state)).await {
                 warn!(group = %self.group, "cannot compact the archive: {error}");
                 sleep(RETRY_INTERVAL).await;
             }
@@ -39,11 +48,20 @@ impl GroupWriter {
 
     /// Must be called by the round, between two scans, because it stores heads in its place.
     pub(super) async fn wait_for_compaction(&self) -> anyhow::Result<()> {
-        while is_backlog_full(&self.state.borrow().segments) {
+        while is_backlog_full(&self.list_backlog(&self.state.borrow(), Duration::MAX)) {
             self.store_head().await?;
             self.head_request.notified().await;
         }
         Ok(())
+    }
+
+    /// Returns the segments of `state`, without those that have failed within `retry_interval`.
+    fn list_backlog(&self, state: &GroupState, retry_interval: Duration) -> Vec<SegmentEntry> {
+        let failed_segments = self.failed_segments.borrow();
+        let is_due = |entry: &&SegmentEntry| {
+            failed_segments.get(&entry.name).is_none_or(|time| time.elapsed() >= retry_interval)
+        };
+        state.segments.iter().filter(is_due).cloned().collect()
     }
 
     /// Expiry deletes the objects later, when no restore is about to read them.
@@ -52,9 +70,23 @@ impl GroupWriter {
         let uploads = stream::iter(&content.batches)
             .map(|(&database, batches)| self.history.write_changes(database, batches));
         uploads.buffer_unordered(CONCURRENT_UPLOAD_COUNT).try_collect::<()>().await?;
-        self.state.borrow_mut().segments.retain(|entry| !entries.contains(entry));
-        if content.damage.is_some() {
-            self.check_request.notify_one();
+        let (mut state, mut failed_segments) =
+            (self.state.borrow_mut(), self.failed_segments.borrow_mut());
+        let is_failed = |name| content.damage.iter().any(|(other, _)| *other == name);
+        let cutoff = state.time - self.archiver.cell.settings.get_restore_window();
+        state.segments.retain(|entry| {
+            !entries.contains(entry) || (is_failed(entry.name) && entry.time >= cutoff)
+        });
+        for (name, _) in &content.damage {
+            if failed_segments.insert(*name, Instant::now()).is_none() {
+                self.check_request.notify_one();
+            }
+        }
+        failed_segments.retain(|name, _| state.segments.iter().any(|entry| entry.name == *name));
+        while failed_segments.len() > MAX_FAILED_SEGMENT_COUNT
+            && let Some((name, _)) = failed_segments.pop_first()
+        {
+            state.segments.retain(|entry| entry.name != name);
         }
         Ok(())
     }

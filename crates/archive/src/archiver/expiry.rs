@@ -23,6 +23,26 @@ pub(super) fn find_cutoff(now: Timestamp, store_time: Timestamp, window: Duratio
     now.min(store_time) - window
 }
 
+/// Returns a cutoff that precedes the times that `state` has used twice, unless `cutoff` follows them.
+pub(super) fn avoid_repeated_times(state: &GroupState, cutoff: Timestamp) -> Timestamp {
+    let ranges = state.repeated_times.iter().filter(|times| cutoff <= *times.end());
+    ranges.map(|times| *times.start()).fold(cutoff, Ord::min)
+}
+
+/// Returns the base from which a restore of `id` to `cutoff` would begin, if its manifest is intact.
+pub(super) async fn find_first_needed_base(
+    history: &History,
+    state: &GroupState,
+    id: DatabaseId,
+    cutoff: Timestamp,
+) -> StoreResult<Option<BaseName>> {
+    let max_lsn = state.get_database_watermark(&state.databases[&id]).lsn;
+    match history.find_newest_base(id, max_lsn, cutoff).await {
+        Err(error) if error.concerns_one_object() => Ok(None),
+        base => Ok(base?.map(|(name, _)| name)),
+    }
+}
+
 /// Keeps every time of `id` from `cutoff` on restorable, and returns the LSN up to which its bases
 /// need no log. Before it deletes anything, it passes the first remaining base to `keep_base`.
 pub(super) async fn expire_database(
@@ -33,13 +53,15 @@ pub(super) async fn expire_database(
     keep_base: impl AsyncFnOnce(BaseName),
 ) -> StoreResult<Lsn> {
     let database = &state.databases[&id];
+    let max_upload_time = if database.is_expired(cutoff) { Timestamp::MAX } else { cutoff };
+    for store in [history.open_pages(id), history.open_changes(id)] {
+        store.delete_interrupted_uploads(max_upload_time).await?;
+    }
     let mut first_kept = END_OF_BASES;
     if !database.is_expired(cutoff) {
-        let max_lsn = state.get_database_watermark(database).lsn;
-        match history.find_newest_base(id, max_lsn, cutoff).await {
-            Ok(Some((name, _))) => first_kept = name,
-            Err(error) if !error.is_damage() => return Err(error),
-            _ => {
+        match find_first_needed_base(history, state, id, cutoff).await? {
+            Some(name) => first_kept = name,
+            None => {
                 return Ok(history
                     .list_base_names(id)
                     .await?

@@ -10,12 +10,12 @@ use std::time::Duration;
 use anyhow::bail;
 use celldb_protocol::history::EpochSpan;
 use celldb_protocol::map_service::MapChange;
-use celldb_protocol::{CellMap, GroupId};
+use celldb_protocol::{CellMap, GroupId, RecordKind};
 use tokio::time::Instant;
 
-use super::Archiver;
 use super::cell_view::{CellView, Replicas};
 use super::timeline::MIN_REPLICA_COUNT;
+use super::{Archiver, report_damage};
 use crate::HistoryId;
 use crate::format::History;
 use crate::format::state::GroupState;
@@ -64,6 +64,36 @@ fn has_reused_database_id(state: &GroupState, map: &CellMap) -> bool {
 }
 
 impl Archiver {
+    /// Like [`compare_lineage`], but also compares the last archived records, because the log's
+    /// epochs show no conflict once it has passed the head and has had a further takeover.
+    pub(super) async fn compare_records(
+        &self,
+        group: GroupId,
+        state: &GroupState,
+        view: &CellView,
+    ) -> Lineage {
+        let lineage = compare_lineage(group, state, view);
+        let (Lineage::Continued, Some((record_lsn, checksum))) = (lineage, state.last_record)
+        else {
+            return lineage;
+        };
+        let (replicas, mut lsn) = (view.get_replicas(group), record_lsn);
+        while lsn <= state.cursor.last_lsn {
+            let read = self.reader.read_records(group, replicas, lsn, state.cursor.last_lsn);
+            let Ok(records) = read.await else { return Lineage::Unknown };
+            // Either the archiver of this log has confirmed the records, or a gap follows.
+            let Some(last_record) = records.last() else { break };
+            if !records.iter().all(|record| match record.lsn == record_lsn {
+                true => record.checksum == checksum,
+                false => record.kind == RecordKind::Marker,
+            }) {
+                return Lineage::Forked;
+            }
+            lsn = last_record.lsn.next();
+        }
+        Lineage::Continued
+    }
+
     /// Compares all groups before this process writes to any. A group that has had no commit since
     /// the fork does not show it.
     pub(super) async fn verify_lineage(&self, history: &History) -> anyhow::Result<()> {
@@ -71,13 +101,23 @@ impl Archiver {
         for group in history.list_groups().await? {
             states.extend(history.load_head(group).await?.state.map(|state| (group, state)));
         }
+        // The groups are listed again, because the heads may be newer than the first listing.
+        let group_count = states.values().map(|state| state.group_count).max().unwrap_or_default();
+        if history.list_groups().await?.len() < group_count {
+            report_damage("it has lost the heads of a group");
+        }
         let (start_time, mut views) = (Instant::now(), self.observer.subscribe());
         while !states.is_empty() {
             let view = views.wait_for_view().await;
-            let compare = |(&group, state)| compare_lineage(group, state, &view);
-            match states.iter().map(compare).max() {
-                Some(Lineage::Forked) => return self.leave_history(history.id).await,
-                Some(Lineage::Unknown) if start_time.elapsed() < VERIFICATION_TIMEOUT => {}
+            let mut worst_lineage = Lineage::Continued;
+            for (group, state) in std::mem::take(&mut states) {
+                let lineage = self.compare_records(group, &state, &view).await;
+                worst_lineage = worst_lineage.max(lineage);
+                states.extend((lineage == Lineage::Unknown).then_some((group, state)));
+            }
+            match worst_lineage {
+                Lineage::Forked => return self.leave_history(history.id).await,
+                Lineage::Unknown if start_time.elapsed() < VERIFICATION_TIMEOUT => {}
                 _ => break,
             }
         }

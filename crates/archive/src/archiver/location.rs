@@ -5,10 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use celldb_config::{ArchiveLocation, make_directory_private};
+use celldb_protocol::archive::ArchiverStatus;
+use celldb_protocol::map_service::MapChange;
 use metrics::gauge;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use super::peer_client::compute_majority;
 use super::{Archiver, report_damage};
 use crate::HistoryId;
 use crate::format::History;
@@ -16,11 +19,16 @@ use crate::identity::{ClaimOutcome, claim_history, get_location};
 use crate::store::{Store, create_directory};
 
 const WARNING_INTERVAL: Duration = Duration::from_mins(1);
+/// How long one check waits for the other log nodes to find the same store.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const AGREEMENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What one check keeps for the next.
 struct OpenLocation {
     store: Store,
     history_id: HistoryId,
+    /// The store that the node has last used.
+    store_id: Option<u64>,
     is_migrated: bool,
 }
 
@@ -53,12 +61,11 @@ impl Archiver {
             None => location.insert(self.open_location().await?),
         };
         let history = History::new(&location.store, location.history_id);
-        let claim = claim_history(&location.store, &self.cell.name, location.history_id).await;
-        self.history.replace(claim.is_ok().then(|| history.clone()));
-        if claim? == ClaimOutcome::Repaired {
-            report_damage(
-                "its identity was unreadable, so earlier histories must be adopted again",
-            );
+        let store_id = self.claim_store(&history, &location.store).await;
+        self.history.replace(store_id.as_ref().ok().map(|&id| (history.clone(), id)));
+        let store_id = store_id?;
+        if location.store_id.replace(store_id) != Some(store_id) {
+            self.election.borrow_mut().forget_progress();
         }
         if let Some(ArchiveLocation::Directory(path)) = &self.cell.archive {
             make_directory_private(path)?;
@@ -72,23 +79,70 @@ impl Archiver {
         Ok(())
     }
 
+    /// Returns the identifier of `store`, if the cell may write `history` to it.
+    async fn claim_store(&self, history: &History, store: &Store) -> anyhow::Result<u64> {
+        if claim_history(store, &self.cell.name, history.id).await? == ClaimOutcome::Repaired {
+            report_damage(
+                "its identity was unreadable, so earlier histories must be adopted again",
+            );
+        }
+        let expected_id = self.observer.wait_for_map(0).await.archive.store_id;
+        let store_id = history.claim_store_id(expected_id).await?;
+        self.store_id.set(Some(store_id));
+        if expected_id != Some(store_id) {
+            self.history.take();
+            self.replace_store(history.id, store_id).await?;
+        }
+        Ok(store_id)
+    }
+
+    /// Names `store_id` in the cell map, once most log nodes have found it at their location.
+    async fn replace_store(&self, history_id: HistoryId, store_id: u64) -> anyhow::Result<()> {
+        let map = self.observer.wait_for_map(self.reader.read_map_version().await?).await;
+        let previous_id = map.archive.store_id;
+        if previous_id == Some(store_id) {
+            return Ok(());
+        }
+        let is_same_store = |status: &ArchiverStatus| status.store_id == Some(store_id);
+        let deadline = Instant::now() + AGREEMENT_TIMEOUT;
+        while self
+            .peer_client
+            .collect_replies(compute_majority(&map), is_same_store)
+            .await
+            .is_none()
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "most log nodes find another store at the location, or none; it is a directory \
+                 that is not mounted, or that not all log nodes share"
+            );
+            sleep(AGREEMENT_POLL_INTERVAL).await;
+        }
+        if previous_id.is_some() {
+            report_damage("it has been emptied or replaced");
+        }
+        let change =
+            MapChange::ReplaceStore { history_id: history_id.0, previous_id, id: store_id };
+        let map = self.observer.wait_for_map(self.reader.change_map(change).await?).await;
+        ensure!(map.archive.store_id == Some(store_id), "the cell has chosen another store");
+        Ok(())
+    }
+
     async fn open_location(&self) -> anyhow::Result<OpenLocation> {
         let (location, history_id) =
             (get_location(&self.cell)?, self.reader.read_history_id().await?);
         create_directory(location)?;
         let store = Store::open(location)?;
         self.verify_lineage(&History::new(&store, history_id)).await?;
-        Ok(OpenLocation { store, history_id, is_migrated: false })
+        Ok(OpenLocation { store, history_id, store_id: None, is_migrated: false })
     }
 
     /// Fails if a writer has announced a head that this node cannot see, as when each machine has a
     /// directory of its own. Returns whether every group has a head.
     async fn check_peer_heads(&self, history: &History) -> anyhow::Result<bool> {
         let Some(view) = self.observer.get_view() else { return Ok(false) };
-        let (announced_groups, other_groups): (Vec<_>, Vec<_>) = view
-            .list_groups()
-            .map(|(group, _)| group)
-            .partition(|&group| self.election.borrow().get_complete_time(group).is_some());
+        let (announced_groups, other_groups): (Vec<_>, Vec<_>) =
+            view.list_groups().map(|(group, _)| group).partition(|&group| self.was_archived(group));
         let visible_groups = history.list_groups().await?;
         ensure!(
             announced_groups.iter().all(|group| visible_groups.contains(group)),

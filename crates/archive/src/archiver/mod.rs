@@ -7,12 +7,14 @@ mod base;
 mod cell_reader;
 mod cell_view;
 mod check;
+mod clock;
 mod commit_samples;
 mod compaction;
 mod election;
 mod expiry;
 mod fork;
 mod location;
+mod peer_client;
 mod round;
 mod sample_client;
 mod scan;
@@ -29,7 +31,7 @@ use std::time::Duration;
 
 use celldb_config::{CellConfig, CellSettings};
 use celldb_event_loop::spawn_event_loop;
-use celldb_protocol::archive::ArchiveMessage;
+use celldb_protocol::archive::{ArchiveMessage, ArchiverStatus};
 use celldb_protocol::map::Role;
 use celldb_protocol::{GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network};
@@ -42,13 +44,16 @@ use tracing::{debug, error, warn};
 
 pub(crate) use self::cell_reader::CellReader;
 use self::cell_view::CellObserver;
+use self::clock::read_local_clock;
 use self::commit_samples::CommitSampler;
 use self::election::{ANNOUNCEMENT_INTERVAL, Election};
+use self::peer_client::PeerClient;
 use self::sample_client::SampleClient;
 use self::writer::GroupWriter;
 use crate::format::History;
 use crate::format::batch::Span;
 use crate::format::head::HeadError;
+use crate::store::StoreError;
 
 /// A round may be this late, for example while it waits for a dark node.
 const MAX_ROUND_DELAY: Duration = Duration::from_secs(3);
@@ -66,11 +71,17 @@ struct Archiver {
     sampler: CommitSampler,
     sample_client: Mutex<SampleClient>,
     election: RefCell<Election>,
-    /// `None` while the location is unreachable or belongs to another cell.
-    history: RefCell<Option<History>>,
+    /// With the identifier of its store. `None` while the location is unreachable, belongs to another
+    /// cell, or is not the store that the cell map names.
+    history: RefCell<Option<(History, u64)>>,
+    peer_client: PeerClient,
+    /// What the last check found at the location, whether or not the cell uses that store.
+    store_id: Cell<Option<u64>>,
     /// How many groups had a head at the last check of the location.
     archived_group_count: Cell<usize>,
     writers: RefCell<BTreeMap<GroupId, Rc<GroupWriter>>>,
+    /// When the node last expired each group without a writer's head.
+    expiry_times: RefCell<BTreeMap<GroupId, Instant>>,
     /// Tenants take turns object by object, because tokio's semaphores and mutexes are fair.
     chunk_permits: Semaphore,
     batch_permits: Semaphore,
@@ -93,20 +104,23 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
         let archiver = Rc::new(Archiver {
             cell,
             reader: CellReader::new(network.clone()),
-            observer: CellObserver::default(),
+            observer: CellObserver::new(&network),
             sampler: CommitSampler::default(),
             sample_client: SampleClient::new(&network).into(),
             election: Election::new(node, Instant::now()).into(),
             history: RefCell::default(),
+            peer_client: PeerClient::new(&network),
+            store_id: Cell::default(),
             archived_group_count: Cell::default(),
             writers: RefCell::default(),
+            expiry_times: RefCell::default(),
             chunk_permits: Semaphore::new(MAX_CHUNK_UPLOAD_COUNT),
             batch_permits: Semaphore::new(MAX_BATCH_UPLOAD_COUNT),
             fetch_lock: Mutex::default(),
         });
         tokio::join!(
             archiver.observer.observe_cell(&network, interval),
-            archiver.sampler.take_samples(&network, node, interval),
+            archiver.sampler.take_samples(&network, node, &archiver.observer, interval),
             archiver.watch_location(),
             archiver.serve_peers(&network),
         )
@@ -147,6 +161,11 @@ impl Archiver {
                         let samples = self.sampler.list_samples(group, max_age);
                         sender.send(peer, &ArchiveMessage::CommitSamples(group, samples));
                     }
+                    Event::Message(peer, ArchiveMessage::GetStatus(request_id)) => {
+                        let (unix_time, store_id) = (read_local_clock(), self.store_id.get());
+                        let status = ArchiverStatus { unix_time, store_id };
+                        sender.send(peer, &ArchiveMessage::Status(request_id, status));
+                    }
                     _ => {}
                 },
                 _ = timer.tick() => {
@@ -166,6 +185,11 @@ impl Archiver {
         }
     }
 
+    /// Returns whether a writer has announced a head of `group` in the current store.
+    fn was_archived(&self, group: GroupId) -> bool {
+        self.election.borrow().get_complete_time(group).is_some()
+    }
+
     fn list_progress(&self) -> Vec<(GroupId, i64)> {
         let writers = self.writers.borrow();
         let times = writers.iter().map(|(&group, writer)| (group, writer.get_recent_progress()));
@@ -181,7 +205,8 @@ impl Archiver {
             if !self.writers.borrow().contains_key(&group)
                 && self.election.borrow().is_elected(group, &placement.members, Instant::now())
             {
-                let writer = Rc::new(GroupWriter::new(Rc::clone(self), history.clone(), group));
+                let writer =
+                    Rc::new(GroupWriter::new(Rc::clone(self), history.clone(), group, view.time));
                 self.writers.borrow_mut().insert(group, Rc::clone(&writer));
                 spawn_local(Rc::clone(self).supervise_writer(group, writer));
             }
@@ -197,6 +222,11 @@ impl Archiver {
         }
         self.writers.borrow_mut().remove(&group);
         self.election.borrow_mut().record_exit(group, Instant::now());
+        let has_write_failed =
+            error.is::<StoreError>() || matches!(error.downcast_ref(), Some(HeadError::Store(_)));
+        if has_write_failed && let Err(error) = writer.free_space().await {
+            debug!(%group, "cannot expire the archive: {error:#}");
+        }
     }
 
     fn export_metrics(&self) {
@@ -210,7 +240,7 @@ impl Archiver {
         let due_count: usize = writers.values().map(|writer| writer.count_missing_bases()).sum();
         gauge!("celldb_archive_due_bases").set(due_count as f64);
         let check_time = writers.values().map(|writer| writer.check_time.get()).min();
-        gauge!("celldb_archive_expiry_time_seconds")
-            .set(to_seconds(check_time.unwrap_or_else(Timestamp::now)));
+        let now = self.observer.get_view().map_or_else(Timestamp::now, |view| view.time);
+        gauge!("celldb_archive_expiry_time_seconds").set(to_seconds(check_time.unwrap_or(now)));
     }
 }

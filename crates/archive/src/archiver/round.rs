@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use celldb_protocol::Lsn;
+use celldb_protocol::history::EpochSpan;
 use jiff::Timestamp;
 use tokio::time::{Instant, sleep};
+use tracing::warn;
 
 use super::cell_view::{CellView, Replicas};
 use super::fork::{Lineage, compare_lineage};
@@ -14,24 +16,34 @@ use super::scan::LogScan;
 use super::timeline::{Observation, merge_samples};
 use super::writer::GroupWriter;
 use super::{get_time_tolerance, report_gap};
-use crate::format::get_current_time;
 use crate::format::state::{SegmentEntry, SegmentName};
 
 /// Every database of the group waits for a segment, so a slow upload gets a second attempt.
 const SEGMENT_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// Two readings of the cell's clock may disagree by this much.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
+
+/// What one round keeps for the next.
+#[derive(Default)]
+struct RoundContext {
+    /// The oldest observation whose tail was neither committed nor discarded.
+    undecided_observation: Option<Observation>,
+    is_lineage_verified: bool,
+}
 
 impl GroupWriter {
     pub(super) async fn run_rounds(&self) -> anyhow::Result<Infallible> {
         // Views are more frequent while another group has no owner.
         let min_interval = self.archiver.cell.settings.get_archive_interval() / 4;
         let (mut views, mut round_time) = (self.archiver.observer.subscribe(), None::<Instant>);
+        let mut context = RoundContext::default();
         loop {
             tokio::select! {
                 biased;
                 view = views.wait_for_view() => {
                     let now = Instant::now();
                     if round_time.is_none_or(|time| now >= time + min_interval)
-                        && self.run_round(&view).await?
+                        && self.run_round(&view, &mut context).await?
                     {
                         round_time = Some(now);
                     }
@@ -41,87 +53,146 @@ impl GroupWriter {
         }
     }
 
-    /// Archives the commits that `view` knows of. Returns false if it says nothing about the present.
-    async fn run_round(&self, view: &CellView) -> anyhow::Result<bool> {
+    /// Archives the commits that `view` knows of. Returns false if it proves nothing about a time.
+    async fn run_round(&self, view: &CellView, context: &mut RoundContext) -> anyhow::Result<bool> {
         let history_id = self.history.id;
         ensure!(
             view.map.history_id == Some(history_id.0),
             "the cell has left history {history_id}"
         );
-        let lineage = compare_lineage(self.group, &self.state.borrow(), view);
-        let span = match (lineage, view.find_log_end(self.group)) {
+        let lineage = if context.is_lineage_verified {
+            compare_lineage(self.group, &self.state.borrow(), view)
+        } else {
+            let state = self.state.borrow().clone();
+            self.archiver.compare_records(self.group, &state, view).await
+        };
+        let span = match (lineage, view.find_committed_span(self.group)) {
             (Lineage::Continued, Some(span)) => span,
             (Lineage::Forked, _) => return self.archiver.leave_history(history_id).await,
             _ => return Ok(false),
         };
+        context.is_lineage_verified = true;
+        if !self.accept_time(view.time, context).await? {
+            return Ok(false);
+        }
+        let observations = self.list_observations(view, span, context).await;
+        if observations.is_empty() {
+            return Ok(false);
+        }
         self.state.borrow_mut().committed_span = span;
-        let commit_lsn = span.last_lsn;
         self.wait_for_compaction().await?;
         let (replicas, mut scan) = (view.get_replicas(self.group), LogScan::default());
         self.state.borrow_mut().update_databases(self.group, &view.map, view.time);
-        let last_lsn =
-            replicas.iter().map(|(_, replica)| replica.last_lsn).fold(commit_lsn, Lsn::max);
-        self.state.borrow_mut().advance_arrivals(&view.map, last_lsn, view.time);
-        for observation in self.list_missed_observations(replicas, view.time).await {
-            if !self.scan_log(&mut scan, replicas, observation).await? {
-                break;
+        for observation in observations {
+            while !self.scan_log(&mut scan, replicas, observation, span.last_lsn).await? {
+                self.record_gap(&mut scan, replicas, view.clock.get_current_time())?;
             }
         }
-        while !self
-            .scan_log(&mut scan, replicas, Observation { time: view.time, commit_lsn })
-            .await?
-        {
-            self.record_gap(&mut scan, replicas, view.time)?;
-        }
+        let tolerance = get_time_tolerance(&self.archiver.cell.settings);
+        self.state.borrow_mut().tolerances.insert(tolerance, view.time);
+        self.state.borrow_mut().advance_arrivals(&view.map, view.time);
         self.store_scan(&mut scan).await?;
         Ok(true)
     }
 
-    /// Makes up for the rounds before `time` that no writer ran, so that their times can be restored.
-    async fn list_missed_observations(
+    /// Returns false while the cell's clocks are behind both the archive's time and the store's.
+    /// Samples make up for those rounds. If instead the archive's time was wrong, no restore may
+    /// rely on the times that are about to repeat.
+    async fn accept_time(
         &self,
-        replicas: &Replicas,
-        time: Timestamp,
+        now: Timestamp,
+        context: &mut RoundContext,
+    ) -> anyhow::Result<bool> {
+        let archive_time = self.state.borrow().time;
+        if now + MAX_CLOCK_ERROR >= archive_time {
+            return Ok(true);
+        }
+        warn!(group = %self.group, %now, %archive_time, "most log nodes' clocks have gone back");
+        context.undecided_observation = None;
+        self.store_head().await?;
+        let store_time = self.wait_for_head(|_| true).await.store_time;
+        if store_time.duration_since(now) > archive_time.duration_since(store_time) {
+            return Ok(false);
+        }
+        let mut state = self.state.borrow_mut();
+        let start_time = now - get_time_tolerance(&self.archiver.cell.settings);
+        state.repeated_times.push(start_time..=archive_time + MAX_CLOCK_ERROR);
+        state.time = start_time;
+        Ok(true)
+    }
+
+    /// Returns the observations since the last round that `span` decides, oldest first.
+    async fn list_observations(
+        &self,
+        view: &CellView,
+        span: EpochSpan,
+        context: &mut RoundContext,
     ) -> Vec<Observation> {
+        let observations = context.undecided_observation.into_iter();
+        let (mut observations, undecided): (Vec<_>, Vec<_>) = observations
+            .chain(view.get_observation(self.group))
+            .partition(|observation| observation.is_decided(span));
+        context.undecided_observation = undecided.first().copied();
+        if let Some(newest) = observations.last() {
+            let missed = self.list_missed_observations(view, newest.end_time).await;
+            observations.extend(missed.into_iter().filter(|missed| missed.is_decided(span)));
+            observations.sort_by_key(|observation| observation.end_time);
+        }
+        observations
+    }
+
+    /// Makes up for the rounds before `time` that no writer ran, so that their times can be restored.
+    async fn list_missed_observations(&self, view: &CellView, time: Timestamp) -> Vec<Observation> {
         let last_time = self.state.borrow().time;
         let is_new = last_time == Timestamp::default();
         if is_new || time <= last_time + get_time_tolerance(&self.archiver.cell.settings) {
             return Vec::new();
         }
-        let mut client = self.archiver.sample_client.lock().await;
-        let samples = client.collect_samples(self.group, replicas, last_time).await;
+        let (mut client, replicas) =
+            (self.archiver.sample_client.lock().await, view.get_replicas(self.group));
+        let samples = client.collect_samples(self.group, replicas, last_time, view.clock).await;
         let mut observations = merge_samples(samples);
-        observations.retain(|observation| last_time < observation.time && observation.time < time);
+        observations.retain(|missed| last_time < missed.start_time && missed.end_time < time);
         observations
     }
 
-    /// Reads the log up to `observation`. Returns false if the next record has been truncated.
+    /// Reads the log, which is committed up to `commit_lsn`, up to the end of `observation`. Returns
+    /// false if the next record has been truncated.
     async fn scan_log(
         &self,
         scan: &mut LogScan,
         replicas: &Replicas,
         observation: Observation,
+        commit_lsn: Lsn,
     ) -> anyhow::Result<bool> {
-        let Observation { time, commit_lsn } = observation;
-        loop {
+        // A later epoch has written other records at the LSNs of the observed tail.
+        if observation.log_end.marker_lsn < self.state.borrow().marker_lsn {
+            return Ok(true);
+        }
+        let last_lsn = observation.log_end.tail_lsn.min(commit_lsn);
+        'reads: loop {
             let first_lsn = self.state.borrow().cursor.last_lsn.next();
-            if first_lsn > commit_lsn {
-                scan.end_round(&mut self.state.borrow_mut(), time);
-                return Ok(true);
+            if first_lsn > last_lsn {
+                break;
             }
             let reader = &self.archiver.reader;
-            let records = reader.read_records(self.group, replicas, first_lsn, commit_lsn).await?;
+            let records = reader.read_records(self.group, replicas, first_lsn, last_lsn).await?;
             if records.is_empty() {
                 return Ok(false);
             }
             for record in records {
-                scan.add_record(&mut self.state.borrow_mut(), record, time)?;
+                if observation.is_ended_by(&record) {
+                    break 'reads;
+                }
+                scan.add_record(&mut self.state.borrow_mut(), record, observation.end_time)?;
             }
             if scan.is_full() {
                 self.store_scan(scan).await?;
                 self.wait_for_compaction().await?;
             }
         }
+        scan.end_round(&mut self.state.borrow_mut(), observation.start_time);
+        Ok(true)
     }
 
     /// Skips to a position from which the archive can resume. That makes new bases due.
@@ -153,9 +224,10 @@ impl GroupWriter {
                 result = write_after(Duration::ZERO) => result?,
                 result = write_after(SEGMENT_HEDGE_DELAY) => result?,
             }
+            let time = self.get_view()?.time;
             self.state.borrow_mut().segments.push(SegmentEntry {
                 name,
-                time: get_current_time(),
+                time,
                 byte_count: scan.segment_bytes,
                 databases: scan.segment.iter().map(|&(database, _)| database).collect(),
             });

@@ -13,8 +13,8 @@ use jiff::Timestamp;
 use tokio::time::{Instant, timeout_at};
 
 use super::cell_view::Replicas;
+use super::clock::ClockReading;
 use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
-use crate::format::get_current_time;
 
 /// The timeout of the first attempt. A reply within it matches those of other nodes.
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
@@ -41,12 +41,15 @@ impl SampleClient {
         group: GroupId,
         replicas: &Replicas,
         start_time: Timestamp,
+        clock: ClockReading,
     ) -> Samples {
         let mut fastest_replies = BTreeMap::<NodeId, Reply>::new();
         for attempt in 0..MAX_ATTEMPT_COUNT {
             let nodes = replicas.iter().map(|&(node, _)| node).collect();
             let time_limit = MAX_PROMPT_DELAY * (1 << attempt);
-            for (node, reply) in self.request_samples(group, nodes, start_time, time_limit).await {
+            for (node, reply) in
+                self.request_samples(group, nodes, start_time, clock, time_limit).await
+            {
                 if fastest_replies.get(&node).is_none_or(|fastest| reply.delay < fastest.delay) {
                     fastest_replies.insert(node, reply);
                 }
@@ -64,11 +67,13 @@ impl SampleClient {
         group: GroupId,
         mut nodes: BTreeSet<NodeId>,
         start_time: Timestamp,
+        clock: ClockReading,
         time_limit: Duration,
     ) -> Vec<(NodeId, Reply)> {
         let (Self(sender, receiver), mut replies) = (self, Vec::new());
         while receiver.try_recv().is_some() {}
-        let max_age = get_current_time().duration_since(start_time).try_into().unwrap_or_default();
+        let max_age =
+            clock.get_current_time().duration_since(start_time).try_into().unwrap_or_default();
         let (request, send_time) =
             (ArchiveMessage::GetCommitSamples { group, max_age }, Instant::now());
         nodes.iter().for_each(|&node| sender.send(node, &request));
@@ -79,10 +84,11 @@ impl SampleClient {
                 Event::Message(node, ArchiveMessage::CommitSamples(reply_group, samples))
                     if reply_group == group && nodes.remove(&node) =>
                 {
-                    let reply_time = get_current_time();
-                    let convert_sample = |CommitSample { age, commit_lsn }| {
+                    let reply_time = clock.get_current_time();
+                    let convert_sample = |CommitSample { age, log_end }| {
                         let age = Duration::from_millis(age.min(max_age).as_millis() as u64);
-                        (node, Observation { time: reply_time - age, commit_lsn })
+                        let time = reply_time - age;
+                        (node, Observation { start_time: time, end_time: time, log_end })
                     };
                     let samples = samples.into_iter().map(convert_sample).collect();
                     replies.push((node, Reply { delay: send_time.elapsed(), samples }));

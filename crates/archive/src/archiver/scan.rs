@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_protocol::commit::CommitError;
-use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Record};
+use celldb_protocol::commit::{Commit, CommitError};
+use celldb_protocol::moves::MovedTo;
+use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Record, RecordKind};
 use jiff::Timestamp;
 
 use crate::format::batch::{Batch, BatchHeader, Segment, Span};
@@ -48,7 +49,7 @@ struct OpenBatch {
 }
 
 impl LogScan {
-    /// Adds the next record of the log, which was committed before `end_time`.
+    /// Adds the next record of the log, which was written before `end_time`.
     pub fn add_record(
         &mut self,
         state: &mut GroupState,
@@ -57,13 +58,24 @@ impl LogScan {
     ) -> Result<(), CommitError> {
         let (cursor, size) = (state.cursor, record.payload.len());
         self.read_bytes += size;
+        match record.kind {
+            RecordKind::Marker => state.marker_lsn = record.lsn,
+            _ => state.last_record = Some((record.lsn, record.checksum)),
+        }
         let Some(commit) = state.cursor.pass_record(&record)? else { return Ok(()) };
         // The first base of a database that is not archived yet will have its earlier commits.
         let Some(database) = state.databases.get_mut(&commit.database) else { return Ok(()) };
         let span = Span { previous_lsn: database.last_lsn, last_lsn: record.lsn };
         (database.last_lsn, database.page_count) = (record.lsn, commit.page_count);
+        if cursor.get_commit_boundary() == cursor.last_lsn
+            && record.kind == RecordKind::Final
+            && let Some(Ok(MovedTo { target, .. })) =
+                MovedTo::from_commit(&Commit::decode(&record.payload)?)
+        {
+            state.destinations.insert(commit.database, (target.cell, target.database));
+        }
 
-        let (first_lsn, start_time) = (record.lsn, state.time);
+        let (first_lsn, start_time, end_time) = (record.lsn, state.time, end_time.max(state.time));
         let batch = self.open_batches.entry(commit.database).or_insert_with(|| OpenBatch {
             header: BatchHeader { span, first_lsn, start_time, end_time, is_gap: false },
             cursor,
@@ -86,11 +98,11 @@ impl LogScan {
         Ok(())
     }
 
-    /// Records that the log had no further records shortly before `time`.
+    /// Records that no further commit was acknowledged before `time`.
     pub fn end_round(&mut self, state: &mut GroupState, time: Timestamp) {
         self.close_batches(state);
         self.large_writers.clear();
-        state.time = time;
+        state.time = state.time.max(time);
     }
 
     /// Records that the records up to `last_lsn`, which is between two commits, are lost.
@@ -106,7 +118,7 @@ impl LogScan {
                 database.invalidate_bases();
             }
         }
-        state.cursor = LogCursor::new(last_lsn);
+        (state.cursor, state.last_record) = (LogCursor::new(last_lsn), None);
         self.output.gaps.push(Span { previous_lsn: first_lsn.previous(), last_lsn });
     }
 
@@ -143,8 +155,8 @@ impl LogScan {
 
 #[cfg(test)]
 mod tests {
+    use celldb_protocol::GroupId;
     use celldb_protocol::commit::CommitEncoder;
-    use celldb_protocol::{GroupId, RecordKind};
 
     use super::*;
     use crate::format::state::{DatabaseState, Watermark};

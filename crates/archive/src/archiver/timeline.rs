@@ -1,53 +1,96 @@
-//! Reconstructs the rounds that the archiver missed, from the log nodes' commit samples.
+//! When the records of a log were written, according to the reports of its replicas.
+//!
+//! An acknowledged commit is on four of six replicas, so any three have it, if only in their tails.
+//! No report needs an owner, or that the replicas know the commit LSN.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use celldb_protocol::archive::MIN_SAMPLE_INTERVAL;
-use celldb_protocol::{Lsn, NodeId};
+use celldb_protocol::archive::{LogEnd, MIN_SAMPLE_INTERVAL};
+use celldb_protocol::history::EpochSpan;
+use celldb_protocol::log::ReplicaState;
+use celldb_protocol::map_service::ReplicaStatus;
+use celldb_protocol::{CellMap, Lsn, NodeId, Record, RecordKind};
 use jiff::Timestamp;
 
-/// Fewer replicas may be cut off from the owner, and then say nothing about the present.
+/// A read quorum.
 pub(super) const MIN_REPLICA_COUNT: usize = 3;
 /// Samples of different nodes that are this close belong to one round.
 const MAX_SAMPLE_SPREAD: Duration = MIN_SAMPLE_INTERVAL.checked_div(2).unwrap();
 
-/// A group's log was committed up to `commit_lsn` at `time`, and no further shortly before.
+/// The records up to `log_end` were written before `end_time`, and include every commit that was
+/// acknowledged before `start_time`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Observation {
-    pub time: Timestamp,
-    pub commit_lsn: Lsn,
+    pub start_time: Timestamp,
+    pub end_time: Timestamp,
+    pub log_end: LogEnd,
 }
 
 /// What each replica of one group has observed.
 pub(super) type Samples = Vec<(NodeId, Observation)>;
 
+/// Returns the end of the log of `replica` on `node`, if that counts towards a read quorum.
+pub(super) fn find_log_end(map: &CellMap, node: NodeId, replica: &ReplicaStatus) -> Option<LogEnd> {
+    let members = &map.groups.get(&replica.group)?.members;
+    let is_member = members.iter().any(|member| member.node == node);
+    (is_member && replica.state == ReplicaState::Voting).then(|| LogEnd {
+        marker_lsn: replica.committed_span.map_or(Lsn::ZERO, |span| span.marker_lsn),
+        commit_lsn: replica.commit_lsn,
+        tail_lsn: replica.last_lsn,
+    })
+}
+
+/// Returns the end of the group's log, if `ends` are those of a read quorum. The tail of a replica
+/// that knows no commit of the newest epoch has no acknowledged commit beyond that epoch's marker.
+pub(super) fn merge_log_ends(ends: &[LogEnd]) -> Option<LogEnd> {
+    let newest = *ends.iter().max().filter(|_| ends.len() >= MIN_REPLICA_COUNT)?;
+    let current_ends = ends.iter().filter(|end| end.marker_lsn == newest.marker_lsn);
+    Some(LogEnd { tail_lsn: current_ends.map(|end| end.tail_lsn).max()?, ..newest })
+}
+
 /// Returns one observation, oldest first, for each moment at which enough replicas took a sample.
 pub(super) fn merge_samples(mut samples: Samples) -> Vec<Observation> {
-    samples.sort_unstable_by_key(|(_, sample)| sample.time);
+    samples.sort_unstable_by_key(|(_, sample)| sample.end_time);
     let (mut observations, mut remaining) = (Vec::new(), samples.as_slice());
     while let [(_, first), ..] = remaining {
-        let end_time = first.time + MAX_SAMPLE_SPREAD;
-        let (round, rest) =
-            remaining.split_at(remaining.partition_point(|(_, sample)| sample.time <= end_time));
-        let node_count = BTreeMap::from_iter(round.iter().copied()).len();
-        if let Some(commit_lsn) = round.iter().map(|(_, sample)| sample.commit_lsn).max()
-            && node_count >= MIN_REPLICA_COUNT
-        {
-            observations.push(Observation { time: round[round.len() - 1].1.time, commit_lsn });
+        let max_time = first.end_time + MAX_SAMPLE_SPREAD;
+        let count = remaining.partition_point(|(_, sample)| sample.end_time <= max_time);
+        let (round, rest) = remaining.split_at(count);
+        let ends = BTreeMap::from_iter(round.iter().map(|(node, sample)| (node, sample.log_end)));
+        if let Some(log_end) = merge_log_ends(&Vec::from_iter(ends.into_values())) {
+            let end_time = round[count - 1].1.end_time;
+            observations.push(Observation { end_time, log_end, ..*first });
         }
         remaining = rest;
     }
     observations
 }
 
+impl Observation {
+    /// Returns whether a log that is committed up to `span` has committed or discarded the tail.
+    pub fn is_decided(&self, span: EpochSpan) -> bool {
+        self.log_end.tail_lsn <= span.last_lsn || self.log_end.marker_lsn < span.marker_lsn
+    }
+
+    /// Returns whether `record` begins an epoch that has replaced the rest of the tail.
+    pub fn is_ended_by(&self, record: &Record) -> bool {
+        record.kind == RecordKind::Marker && record.lsn > self.log_end.commit_lsn
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn build_observation(millisecond: i64, lsn: u64) -> Observation {
-        let time = Timestamp::from_millisecond(millisecond).unwrap();
-        Observation { time, commit_lsn: Lsn(lsn) }
+    fn build_log_end([marker_lsn, commit_lsn, tail_lsn]: [u64; 3]) -> LogEnd {
+        LogEnd { marker_lsn: Lsn(marker_lsn), commit_lsn: Lsn(commit_lsn), tail_lsn: Lsn(tail_lsn) }
+    }
+
+    fn build_observation(milliseconds: [i64; 2], lsn: u64) -> Observation {
+        let [start_time, end_time] =
+            milliseconds.map(|time| Timestamp::from_millisecond(time).unwrap());
+        Observation { start_time, end_time, log_end: build_log_end([1, lsn, lsn]) }
     }
 
     #[test]
@@ -60,10 +103,17 @@ mod tests {
         ];
         let samples = samples.as_flattened().iter();
         let samples =
-            samples.map(|&(node, time, lsn)| (NodeId(node), build_observation(time, lsn)));
+            samples.map(|&(node, time, lsn)| (NodeId(node), build_observation([time; 2], lsn)));
         assert_eq!(
             merge_samples(samples.collect()),
-            [build_observation(5020, 9), build_observation(20_400, 41)]
+            [build_observation([5000, 5020], 9), build_observation([20_000, 20_400], 41)]
         );
+    }
+
+    #[test]
+    fn includes_tail_of_newest_epoch_only() {
+        let merge = |ends: [_; 3]| merge_log_ends(&ends.map(build_log_end)).unwrap();
+        assert_eq!(merge([[1, 4, 4], [1, 3, 6], [0, 0, 0]]), build_log_end([1, 4, 6]));
+        assert_eq!(merge([[1, 4, 9], [5, 5, 6], [5, 5, 5]]), build_log_end([5, 5, 6]));
     }
 }

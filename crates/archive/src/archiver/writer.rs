@@ -19,13 +19,18 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::cell_view::CellView;
+use super::compaction::FailedSegments;
 use super::{Archiver, base, get_time_tolerance, report_damage, upload};
+use crate::format::History;
+use crate::format::head::HeadError;
 use crate::format::state::{DatabaseState, GroupState};
-use crate::format::{History, get_current_time};
+use crate::store::{StoreError, StoreResult};
 
 pub(super) struct GroupWriter {
     pub archiver: Rc<Archiver>,
     pub history: History,
+    /// The store that the cell map named when the writer started.
+    store_id: u64,
     pub group: GroupId,
     /// The content of the next head.
     pub state: RefCell<GroupState>,
@@ -38,26 +43,35 @@ pub(super) struct GroupWriter {
     pub check_request: Notify,
     /// When the last complete check began, or else when the writer started.
     pub check_time: Cell<Timestamp>,
+    pub failed_segments: RefCell<FailedSegments>,
 }
 
 pub(super) struct StoredHead {
     pub state: GroupState,
-    /// When it was written, by the store's clock.
+    /// When it was written, by the store's clock and by the cell's.
     pub store_time: Timestamp,
+    pub cell_time: Timestamp,
     local_time: Instant,
 }
 
 impl GroupWriter {
-    pub fn new(archiver: Rc<Archiver>, history: History, group: GroupId) -> Self {
+    pub fn new(
+        archiver: Rc<Archiver>,
+        (history, store_id): (History, u64),
+        group: GroupId,
+        start_time: Timestamp,
+    ) -> Self {
         Self {
             archiver,
             history,
+            store_id,
             group,
             state: RefCell::default(),
             heads: watch::Sender::default(),
             head_request: Notify::new(),
             check_request: Notify::new(),
-            check_time: get_current_time().into(),
+            check_time: start_time.into(),
+            failed_segments: RefCell::default(),
         }
     }
 
@@ -73,7 +87,12 @@ impl GroupWriter {
     }
 
     async fn load_state(&self) -> anyhow::Result<GroupState> {
+        let was_archived = self.archiver.was_archived(self.group);
         let head = self.history.load_head(self.group).await?;
+        self.verify_store().await?;
+        if head.sequence == 0 && was_archived {
+            report_damage(format_args!("group {}: {}", self.group, HeadError::Emptied));
+        }
         head.damage.into_iter().for_each(report_damage);
         let state = match head.state {
             Some(state) => state,
@@ -88,16 +107,29 @@ impl GroupWriter {
         Ok(GroupState { sequence: head.sequence, ..state })
     }
 
+    /// Fails if the location leads to another store, as it does without its mount.
+    pub async fn verify_store(&self) -> StoreResult {
+        match self.history.find_store_id().await? == Some(self.store_id) {
+            true => Ok(()),
+            false => Err(StoreError::Unavailable("the archive has been replaced".to_owned())),
+        }
+    }
+
     /// Stores `state` as the next head, and then lets the log nodes drop the records that it covers.
     pub async fn store_head(&self) -> anyhow::Result<()> {
         self.state.borrow_mut().sequence += 1;
         let group_count = self.archiver.archived_group_count.get();
         let state = GroupState { group_count, ..self.state.borrow().clone() };
         let store_time = self.history.store_head(self.group, &state).await?;
+        // Only a first head can be stored in a directory that is empty.
+        if state.sequence == 1 {
+            self.verify_store().await?;
+        }
         let view = self.get_view()?;
         let nodes = view.get_replicas(self.group).iter().map(|&(node, _)| node);
         self.archiver.reader.confirm_archived(self.group, nodes, state.get_archived_lsn());
-        let head = StoredHead { state, store_time, local_time: Instant::now() };
+        let head =
+            StoredHead { state, store_time, cell_time: view.time, local_time: Instant::now() };
         self.heads.send_replace(Some(Rc::new(head)));
         Ok(())
     }
@@ -134,6 +166,12 @@ impl GroupWriter {
 
     pub fn get_view(&self) -> anyhow::Result<Rc<CellView>> {
         self.archiver.observer.get_view().context("no log node has answered yet")
+    }
+
+    /// Returns the cell's time.
+    pub async fn read_time(&self) -> anyhow::Result<Timestamp> {
+        let clock = self.archiver.observer.clock.read_time(&self.get_view()?.map).await?;
+        Ok(clock.get_current_time())
     }
 
     /// Returns `None` if the database's tombstone has been dropped.

@@ -50,6 +50,11 @@ impl Base {
     pub fn get_min_lsn(&self) -> Lsn {
         self.start_lsn.max(self.max_page_lsn)
     }
+
+    /// Returns whether the base has nothing from after `max_lsn`, or from after `max_time`.
+    pub fn precedes(&self, max_lsn: Lsn, max_time: Timestamp) -> bool {
+        self.get_min_lsn() <= max_lsn && self.time <= max_time
+    }
 }
 
 /// Divides `pages`, which starts at a chunk boundary, into chunks.
@@ -70,17 +75,27 @@ impl History {
         self.open_bases(database).read_object(&name.format_key()).await
     }
 
-    /// Returns the newest base that has nothing from after `max_lsn`, or from after `max_time`.
+    /// Returns the bases that were started by `max_lsn` and `max_time`, newest first.
+    pub async fn list_candidate_bases(
+        &self,
+        database: DatabaseId,
+        max_lsn: Lsn,
+        max_time: Timestamp,
+    ) -> StoreResult<Vec<BaseName>> {
+        let names = self.list_base_names(database).await?.into_iter().rev();
+        Ok(names.filter(|name| name.start_lsn <= max_lsn && name.start_time <= max_time).collect())
+    }
+
+    /// Returns the newest base that precedes `max_lsn` and `max_time`.
     pub async fn find_newest_base(
         &self,
         database: DatabaseId,
         max_lsn: Lsn,
         max_time: Timestamp,
     ) -> StoreResult<Option<(BaseName, Base)>> {
-        let names = self.list_base_names(database).await?.into_iter().rev();
-        for name in names.filter(|name| name.start_lsn <= max_lsn && name.start_time <= max_time) {
+        for name in self.list_candidate_bases(database, max_lsn, max_time).await? {
             let base = self.read_base(database, name).await?;
-            if base.get_min_lsn() <= max_lsn && base.time <= max_time {
+            if base.precedes(max_lsn, max_time) {
                 return Ok(Some((name, base)));
             }
         }

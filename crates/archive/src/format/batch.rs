@@ -21,9 +21,9 @@ pub(crate) struct BatchHeader {
     pub span: Span,
     /// The first record of the batch.
     pub first_lsn: Lsn,
-    /// The log had none of the records shortly before this time.
+    /// None of the commits was acknowledged before this time.
     pub start_time: Timestamp,
-    /// All the records were committed before this time.
+    /// All the records were written before this time.
     pub end_time: Timestamp,
     /// Whether the log nodes dropped the records before the archiver read them.
     pub is_gap: bool,

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use super::History;
 use super::batch::{Batch, Segment, Span};
 use super::legacy::LegacySegment;
-use super::state::{GroupState, SegmentEntry};
+use super::state::{GroupState, SegmentEntry, SegmentName};
 use crate::store::{StoreError, StoreResult};
 
 const CONCURRENT_READ_COUNT: usize = 8;
@@ -19,8 +19,8 @@ const CONCURRENT_READ_COUNT: usize = 8;
 pub(crate) struct SegmentBatches {
     /// In LSN order.
     pub batches: BTreeMap<DatabaseId, Vec<Batch>>,
-    /// Why the batches of a segment are absent.
-    pub damage: Option<StoreError>,
+    /// The segments whose batches are absent, and why.
+    pub damage: Vec<(SegmentName, StoreError)>,
 }
 
 /// Consecutive parts of one database's log. They may overlap after a change of writer.
@@ -47,12 +47,13 @@ impl History {
         entries: impl IntoIterator<Item = &SegmentEntry>,
     ) -> StoreResult<SegmentBatches> {
         let (store, mut content) = (self.open_segments(group), SegmentBatches::default());
-        let reads = stream::iter(entries)
-            .map(async |entry| store.read_object::<Segment>(&entry.name.format_key()).await);
+        let reads = stream::iter(entries).map(async |entry| {
+            (entry.name, store.read_object::<Segment>(&entry.name.format_key()).await)
+        });
         let mut reads = reads.buffered(CONCURRENT_READ_COUNT);
-        while let Some(result) = reads.next().await {
+        while let Some((name, result)) = reads.next().await {
             match result {
-                Err(error) if error.is_damage() => content.damage = Some(error),
+                Err(error) if error.concerns_one_object() => content.damage.push((name, error)),
                 segment => segment?.into_iter().for_each(|(database, batch)| {
                     content.batches.entry(database).or_default().push(batch);
                 }),
@@ -61,16 +62,29 @@ impl History {
         Ok(content)
     }
 
-    /// Returns the log of `database` from after `start_lsn` to its end in `state`. It takes the
-    /// database's batches out of `segments`, which holds the segments of `state`.
+    /// Returns the LSN after which the oldest part of the log of `database` starts.
+    pub async fn find_log_start(
+        &self,
+        segments: &SegmentBatches,
+        database: DatabaseId,
+    ) -> StoreResult<Option<Lsn>> {
+        let objects = self.open_changes(database).list_objects().await?;
+        let spans = objects.iter().filter_map(|object| Span::parse_key(&object.key));
+        let batches = segments.batches.get(&database).into_iter().flatten();
+        let spans = spans.chain(batches.map(|batch| batch.header.span));
+        Ok(spans.map(|span| span.previous_lsn).min())
+    }
+
+    /// Returns the log of `database` from after `start_lsn` to its end in `state`. `segments`
+    /// holds the segments of `state`.
     pub async fn open_log(
         &self,
         (group, state): (GroupId, &GroupState),
-        segments: &mut SegmentBatches,
+        segments: &SegmentBatches,
         database: DatabaseId,
         start_lsn: Lsn,
     ) -> StoreResult<DatabaseLog<'_>> {
-        let batches = segments.batches.remove(&database).into_iter().flatten();
+        let batches = segments.batches.get(&database).into_iter().flatten().cloned();
         let mut parts: Vec<_> = batches.map(LogPart::Batch).collect();
         let offset = Span { previous_lsn: start_lsn, last_lsn: start_lsn }.format_key();
         let objects = self.open_changes(database).list_objects_after(&offset).await?;

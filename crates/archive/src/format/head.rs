@@ -16,6 +16,8 @@ use super::History;
 use super::state::GroupState;
 use crate::store::{StoreError, StoreResult};
 
+/// Holds a random number that tells the store from an emptied one, and from an empty mount point.
+const STORE_ID_KEY: &str = "heads/identity";
 /// The earlier heads serve readers that have just listed them, and replace a damaged one.
 const KEPT_HEAD_COUNT: u64 = 4;
 /// Bounds how often a slow reader lists again because the writer has deleted the listed heads.
@@ -42,6 +44,27 @@ pub(crate) struct LoadedHead {
 }
 
 impl History {
+    pub async fn find_store_id(&self) -> StoreResult<Option<u64>> {
+        self.store.find_object(STORE_ID_KEY).await
+    }
+
+    /// Returns the identifier of the store, and chooses one if it has none. An empty store has no
+    /// damaged object, so such an identifier is replaced by `expected_id`.
+    pub async fn claim_store_id(&self, expected_id: Option<u64>) -> StoreResult<u64> {
+        let new_id = rand::random();
+        match self.find_store_id().await {
+            Ok(Some(id)) => Ok(id),
+            Ok(None) => {
+                Ok(self.store.create_object(STORE_ID_KEY, &new_id).await?.unwrap_or(new_id))
+            }
+            Err(error) if error.concerns_one_object() => {
+                self.store.write_object(STORE_ID_KEY, &expected_id.unwrap_or(new_id)).await?;
+                self.store.read_object(STORE_ID_KEY).await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns the groups that have a head.
     pub async fn list_groups(&self) -> StoreResult<BTreeSet<GroupId>> {
         let names = self.store.open_directory("heads").list_directories().await?;
@@ -89,7 +112,8 @@ impl History {
         match heads[..] {
             [.., (newest, _)] if newest > state.sequence => Err(HeadError::Fenced),
             [.., (newest, time)]
-                if newest == state.sequence && (newest == 1 || heads.len() > 1) =>
+                if newest == state.sequence
+                    && (newest == 1 || heads.iter().any(|&(other, _)| other == newest - 1)) =>
             {
                 let sequences = heads.iter().map(|&(sequence, _)| sequence);
                 let obsolete = sequences.filter(|sequence| newest - sequence >= KEPT_HEAD_COUNT);

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity                             the cell, and the histories that it has adopted
+//! heads/identity                       the random number of the store
 //! heads/GROUP/SEQUENCE                 GroupState; the highest SEQUENCE is current
 //! segments/GROUP/SEQUENCE-NONCE        the small batches of one round, of all databases
 //! changes/DATABASE/LAST-PREVIOUS       consecutive batches of one database
@@ -62,12 +63,6 @@ impl History {
     pub fn open_pages(&self, database: DatabaseId) -> Store {
         self.store.open_directory(&format!("pages/{database}"))
     }
-}
-
-/// Returns the current time, rounded up to the milliseconds that keys hold.
-pub(crate) fn get_current_time() -> Timestamp {
-    Timestamp::from_millisecond(Timestamp::now().as_millisecond() + 1)
-        .expect("the clock is in range")
 }
 
 /// Parses a key that consists of `N` decimal numbers, separated by hyphens.

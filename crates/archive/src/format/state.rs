@@ -1,9 +1,13 @@
 //! What the archive holds of one group and its databases.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
+use celldb_protocol::archive::Removals;
 use celldb_protocol::commit::{Commit, CommitError};
 use celldb_protocol::history::EpochSpan;
+use celldb_protocol::moves::Forward;
 use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, PageNumber, Record, RecordKind};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -20,7 +24,7 @@ pub(crate) struct GroupState {
     /// The number of the head that holds this state.
     pub sequence: u64,
     pub cursor: LogCursor,
-    /// When the archiver last saw a commit LSN up to which it has since read everything.
+    /// Every commit that was acknowledged before this time precedes `cursor`.
     pub time: Timestamp,
     /// The end of the cell's log when the archiver last looked, which identifies that log.
     pub committed_span: EpochSpan,
@@ -31,6 +35,20 @@ pub(crate) struct GroupState {
     /// The segments that have not been compacted, oldest first.
     pub segments: Vec<SegmentEntry>,
     pub databases: BTreeMap<DatabaseId, DatabaseState>,
+    /// The last marker up to `cursor`. Format 2 lacks this field and the following ones.
+    pub marker_lsn: Lsn,
+    /// The LSN and checksum of the last other record, which identify the log without its epochs.
+    pub last_record: Option<(Lsn, u64)>,
+    /// The times that the cell's clocks have shown twice.
+    pub repeated_times: Vec<RangeInclusive<Timestamp>>,
+    /// How many of the group's removals in the cell map `databases` accounts for.
+    pub removal_count: u64,
+    /// A database whose name `databases` lacks may have existed before this time.
+    pub unknown_name_time: Option<Timestamp>,
+    /// The cell and the new identifier of each of `databases` that has moved.
+    pub destinations: BTreeMap<DatabaseId, (String, DatabaseId)>,
+    /// Until when the rounds have had each tolerance, which follows `archive_interval_ms`.
+    pub tolerances: BTreeMap<Duration, Timestamp>,
 }
 
 /// A position in a group's log, which may be in the middle of a commit.
@@ -63,7 +81,7 @@ pub(crate) struct SegmentEntry {
     pub databases: BTreeSet<DatabaseId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SegmentName {
     /// The only head that can add the segment to the state.
     pub sequence: u64,
@@ -104,7 +122,7 @@ pub(crate) enum Arrival {
     #[default]
     Whole,
     Copying,
-    /// The next poll of the replicas follows the last page of the copy.
+    /// The last page of the copy was committed before `creation_time`.
     Activated,
     /// The states before this LSN may lack pages.
     WholeFrom(Lsn),
@@ -142,6 +160,14 @@ impl GroupState {
         self.list_pending_batches().map(|batch| batch.header.start_time).fold(self.time, Ord::min)
     }
 
+    /// Returns the highest tolerance of the rounds around `time` and later.
+    pub fn find_max_tolerance(&self, time: Timestamp) -> Duration {
+        let tolerances = self.tolerances.iter();
+        let mut tolerances =
+            tolerances.filter(|(tolerance, end_time)| time <= **end_time + **tolerance);
+        tolerances.next_back().map_or(Duration::ZERO, |(tolerance, _)| *tolerance)
+    }
+
     /// Returns the LSN up to which the archiver needs no record of the log nodes any more.
     pub fn get_archived_lsn(&self) -> Lsn {
         let lsns = self.list_pending_batches().map(|batch| batch.cursor.last_lsn);
@@ -173,41 +199,87 @@ impl GroupState {
                 });
             }
         }
+        let mut known_count = 0;
         for (&id, database) in &mut self.databases {
             match database.deletion_time {
-                None if map.is_removed(id) => database.deletion_time = Some(now),
+                None if map.is_removed(id) => {
+                    database.deletion_time = Some(now);
+                    known_count += u64::from(database.arrival != Arrival::Copying);
+                }
                 None => database.last_seen_time = now,
                 Some(_) => {}
             }
+            // The log says the same, unless it has a gap.
+            if let Some(Forward { target, .. }) = map.moves.forwards.get(&id) {
+                let get_target = || (target.cell.clone(), target.database);
+                self.destinations.entry(id).or_insert_with(get_target);
+            }
+        }
+        if let Some(removals) = map.archive.removals.get(&group) {
+            self.record_removals(removals, known_count, now);
         }
     }
 
-    /// Makes the copies that `map` has activated restorable. `last_lsn` is the last record that a
-    /// read quorum has reported, in a poll that began after the `map` of the previous call was read.
-    pub fn advance_arrivals(&mut self, map: &CellMap, last_lsn: Lsn, now: Timestamp) {
+    /// Records the databases that have begun and ended between two rounds, so that no restore takes
+    /// an earlier one of their name for them. `databases` has just had `known_count` of `removals`.
+    fn record_removals(&mut self, removals: &Removals, mut known_count: u64, now: Timestamp) {
+        // A new history begins with the databases that exist.
+        if self.time == Timestamp::default() {
+            self.removal_count = removals.count;
+        }
+        let new_removals =
+            removals.list_databases().filter(|(index, ..)| *index >= self.removal_count);
+        for (_, id, name) in new_removals {
+            let database = self.databases.entry(id).or_insert_with(|| DatabaseState {
+                name: name.to_owned(),
+                deletion_time: Some(now),
+                absence_time: self.time,
+                last_lsn: self.cursor.get_commit_boundary(),
+                arrival: Arrival::Copying,
+                ..DatabaseState::default()
+            });
+            if database.arrival == Arrival::Copying {
+                (database.arrival, database.creation_time) = (Arrival::Activated, now);
+                known_count += 1;
+            }
+        }
+        if self.removal_count + known_count < removals.count {
+            self.unknown_name_time = Some(now);
+        }
+        self.removal_count = self.removal_count.max(removals.count);
+    }
+
+    /// Makes the copies that `map` has activated restorable, once the cursor is past their pages.
+    pub fn advance_arrivals(&mut self, map: &CellMap, now: Timestamp) {
         for (id, database) in &mut self.databases {
             match database.arrival {
                 Arrival::Copying if map.databases.contains_key(id) => {
-                    (database.arrival, database.absence_time) = (Arrival::Activated, self.time);
+                    (database.arrival, database.creation_time) = (Arrival::Activated, now);
                 }
-                Arrival::Activated => {
-                    (database.arrival, database.creation_time) =
-                        (Arrival::WholeFrom(last_lsn), now);
+                Arrival::Copying if database.deletion_time.is_none() => {
+                    database.absence_time = self.time;
+                }
+                Arrival::Activated if database.creation_time <= self.time => {
+                    let lsn = database.last_lsn.min(self.cursor.get_commit_boundary());
+                    database.arrival = Arrival::WholeFrom(lsn);
+                    database.creation_time = database.deletion_time.unwrap_or(now);
                 }
                 _ => {}
             }
         }
     }
 
-    /// Drops the oldest tombstones. The others keep a restore from falling back to an earlier
-    /// database of that name.
+    /// Drops the oldest tombstones, which keep a restore from falling back to an earlier database of
+    /// their name.
     pub fn trim_tombstones(&mut self) {
         let databases = self.databases.iter().filter(|(_, database)| database.is_tombstone);
         let mut tombstones: Vec<_> =
             databases.map(|(&id, database)| (database.deletion_time, id)).collect();
         tombstones.sort_unstable();
-        for (_, id) in tombstones.iter().rev().skip(MAX_TOMBSTONE_COUNT) {
+        for (deletion_time, id) in tombstones.iter().rev().skip(MAX_TOMBSTONE_COUNT) {
             self.databases.remove(id);
+            self.destinations.remove(id);
+            self.unknown_name_time = self.unknown_name_time.max(*deletion_time);
         }
     }
 }
@@ -294,5 +366,41 @@ impl DatabaseState {
 
     pub fn is_expired(&self, cutoff: Timestamp) -> bool {
         self.deletion_time.is_some_and(|time| time < cutoff)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GROUP: GroupId = GroupId(1);
+
+    /// Returns the state after a round in which the databases 1 to `removal_count` have vanished, of
+    /// which the first `known_count` had been archived.
+    fn run_round(known_count: u64, removal_count: u64) -> GroupState {
+        let list_ids = |count| (1..=count).map(DatabaseId);
+        let databases = list_ids(known_count).map(|id| (id, DatabaseState::default())).collect();
+        let time = Timestamp::from_second(1).unwrap();
+        let mut state = GroupState { time, databases, ..GroupState::default() };
+        let mut map = CellMap { last_database_id: DatabaseId(removal_count), ..CellMap::default() };
+        let removals = map.archive.removals.entry(GROUP).or_default();
+        list_ids(removal_count).for_each(|id| removals.add_database(id, "shop"));
+        for _ in 0..2 {
+            state.update_databases(GROUP, &map, time);
+        }
+        state
+    }
+
+    #[test]
+    fn notes_unknown_name_only_if_map_has_dropped_that_of_unseen_database() {
+        for (known_count, removal_count, expected) in [
+            (0, 32, (32, false)),
+            (0, 33, (32, true)),
+            (68, 100, (100, false)),
+            (67, 100, (99, true)),
+        ] {
+            let state = run_round(known_count, removal_count);
+            assert_eq!((state.databases.len(), state.unknown_name_time.is_some()), expected);
+        }
     }
 }

@@ -1,14 +1,17 @@
 //! The databases and histories that the archives of a region hold.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::GroupId;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 
+use super::namesakes::{ArchivedDatabase, select_newest};
+use super::successors::find_unknown_name;
 use crate::format::History;
 use crate::format::state::GroupState;
 use crate::identity::{find_identity, get_location, list_history_ids, list_readable_histories};
@@ -24,7 +27,7 @@ pub(super) struct ArchivedGroup<'a> {
     /// Whether `history` is that of an earlier incarnation, which has ended at `state.time`.
     pub is_adopted: bool,
     pub id: GroupId,
-    pub state: GroupState,
+    pub state: Rc<GroupState>,
 }
 
 /// What can be read of one cell's archive.
@@ -78,7 +81,13 @@ pub(super) async fn read_catalog<'a>(
             for result in read_groups(&history, selected_group).await {
                 outcome = outcome.and(result.map(|(id, state)| {
                     let (history, is_adopted) = (history.clone(), index > 0);
-                    groups.push(ArchivedGroup { cell, history, is_adopted, id, state });
+                    groups.push(ArchivedGroup {
+                        cell,
+                        history,
+                        is_adopted,
+                        id,
+                        state: state.into(),
+                    });
                 }));
             }
         }
@@ -122,7 +131,8 @@ async fn read_groups(
 
 /// Lists the names whose newest database was not deleted, and is in the cell `cell_name`, if any.
 /// It reads only the archives, so it also lists the databases of a cell that is lost. The archives
-/// of other cells than `cell_name` count only as far as they are readable.
+/// of other cells than `cell_name` count only as far as they are readable. A database that has moved
+/// is in its destination, whether or not that has archived it.
 pub async fn list_archived_names(
     config: &RegionConfig,
     live_histories: &LiveHistories,
@@ -130,21 +140,39 @@ pub async fn list_archived_names(
 ) -> anyhow::Result<ArchivedNames> {
     let cells = list_archived_cells(config, None)?;
     let catalogs = join_all(cells.iter().map(|cell| read_catalog(cell, live_histories, None)));
-    let (mut databases, mut first_error) = (Vec::new(), None);
-    for (cell, CellCatalog { groups, error }) in cells.iter().zip(catalogs.await) {
-        let is_selected = cell_name.is_none_or(|name| name == cell.name);
-        first_error = first_error.or(error.filter(|_| is_selected));
-        let states = groups.into_iter().flat_map(|group| group.state.databases.into_values());
-        databases.extend(states.map(|database| (is_selected, database)));
+    let is_selected = |cell: &str| cell_name.is_none_or(|name| name == cell);
+    let (mut groups, mut first_error) = (Vec::new(), None);
+    for (cell, catalog) in cells.iter().zip(catalogs.await) {
+        first_error = first_error.or(catalog.error.filter(|_| is_selected(&cell.name)));
+        groups.extend(catalog.groups);
     }
-    databases.retain(|(_, database)| database.get_first_whole_lsn().is_some());
-    databases.sort_by_key(|(_, database)| database.creation_time);
-    let mut newest_names = BTreeMap::new();
-    for (is_selected, database) in databases {
-        newest_names.insert(database.name, is_selected && database.deletion_time.is_none());
+    let mut namesakes_by_name = BTreeMap::<_, Vec<_>>::new();
+    for group in &groups {
+        for (&id, database) in &group.state.databases {
+            let namesakes = namesakes_by_name.entry(&database.name).or_default();
+            namesakes.push(ArchivedDatabase { group: group.clone(), id });
+        }
     }
-    newest_names.retain(|_, is_listed| *is_listed);
-    Ok(ArchivedNames { names: newest_names.into_keys().collect(), error: first_error })
+    let (mut names, mut uncertain_names) = (Vec::new(), Vec::new());
+    for (name, namesakes) in namesakes_by_name {
+        let Some(newest) = select_newest(&namesakes, Timestamp::MAX) else { continue };
+        let state = newest.get_state();
+        let is_listed = match newest.find_destination() {
+            Some((cell, _)) => !state.is_tombstone && is_selected(cell),
+            None => state.deletion_time.is_none() && is_selected(&newest.group.cell.name),
+        };
+        let is_uncertain = newest.group.is_adopted && find_unknown_name(&groups, newest).is_some();
+        match (is_listed, is_uncertain) {
+            (true, false) => names.push(name.clone()),
+            (true, true) => uncertain_names.push(name.as_str()),
+            (false, _) => {}
+        }
+    }
+    let uncertainty = (!uncertain_names.is_empty()).then(|| {
+        let names = uncertain_names.join(" ");
+        anyhow!("later databases may have had these names of an adopted history: {names}")
+    });
+    Ok(ArchivedNames { names, error: first_error.or(uncertainty) })
 }
 
 /// Describes every history in the location of `cell`, whoever wrote it, oldest first.

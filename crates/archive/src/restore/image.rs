@@ -64,12 +64,6 @@ impl DatabaseImage {
                 "the archive does not yield an intact version of page {page_number}"
             );
         }
-        // Format 1 also archived the copies that restores were loading, whose first page was zero.
-        ensure!(
-            self.page_count == 0
-                || self.read_page(0)?[..PAGE_CONTENT_SIZE] != [0; PAGE_CONTENT_SIZE],
-            "the database is the unfinished copy of a restore; an earlier --time selects its source"
-        );
         if self.page_count > HEADER_PAGE_COUNT {
             let file = self.sqlite_file.as_file();
             file.set_len(self.locate_page(self.page_count).1)?;
@@ -79,6 +73,21 @@ impl DatabaseImage {
                 HEADER_PAGE_COUNT + u32::try_from(file.metadata()?.len() / PAGE_SIZE as u64)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn has_zero_header(&self) -> io::Result<bool> {
+        Ok(self.page_count > 0 && self.read_page(0)?[..PAGE_CONTENT_SIZE] == [0; PAGE_CONTENT_SIZE])
+    }
+
+    /// Ignores the stamps of the pages.
+    pub(crate) fn has_same_content(&self, other: &Self) -> io::Result<bool> {
+        for page_number in 0..self.page_count {
+            let (page, other_page) = (self.read_page(page_number)?, other.read_page(page_number)?);
+            if page[..PAGE_CONTENT_SIZE] != other_page[..PAGE_CONTENT_SIZE] {
+                return Ok(false);
+            }
+        }
+        Ok(self.page_count == other.page_count)
     }
 
     fn locate_page(&self, page_number: PageNumber) -> (&NamedTempFile, u64) {

@@ -3,29 +3,30 @@
 mod catalog;
 mod image;
 mod import;
+mod namesakes;
+mod rebuild;
 mod replay;
 mod source;
+mod successors;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::{Context, anyhow, bail, ensure};
-use bytes::Bytes;
+use anyhow::{bail, ensure};
 use celldb_config::RegionConfig;
+use celldb_protocol::archive::Removals;
 use celldb_protocol::{DatabaseId, GroupId, Lsn};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
 pub use self::catalog::{ArchivedNames, HistorySummary, list_archived_names, summarize_histories};
 pub use self::image::DatabaseImage;
 pub use self::import::import_image;
+use self::namesakes::ArchivedDatabase;
+use self::rebuild::{ProgressCallback, Rebuild};
 use self::replay::Replay;
-use self::source::{Source, find_source};
+use self::source::{Source, find_destination, find_source};
 use crate::LiveHistories;
-use crate::archiver::get_time_tolerance;
-use crate::format::base::{Base, BaseName, list_chunks};
 use crate::format::state::Watermark;
-
-const CONCURRENT_READ_COUNT: usize = 8;
 
 pub struct RestoreRequest {
     /// The name that the database had at `target`.
@@ -36,6 +37,8 @@ pub struct RestoreRequest {
     /// The database that has the name now.
     pub live_database: Option<LiveDatabase>,
     pub live_histories: LiveHistories,
+    /// `ArchiveEntry::removals` of the cells of `live_histories`.
+    pub removals: BTreeMap<String, BTreeMap<GroupId, Removals>>,
 }
 
 pub struct LiveDatabase {
@@ -69,106 +72,78 @@ pub async fn rebuild_database(
     mut report_progress: impl FnMut(usize, usize),
 ) -> anyhow::Result<(DatabaseImage, RestorePoint)> {
     let source = find_source(config, request).await?;
-    let (database, group) = (source.id, &source.group);
-    // Segments are deleted soon after their compaction, so they are read before the long part.
-    let entries = group.state.segments.iter().filter(|entry| entry.databases.contains(&database));
-    let mut segments = group.history.read_segments(group.id, entries).await?;
-
-    let watermark = group.state.get_database_watermark(source.get_state());
-    let limit = request.target.resolve_limit(watermark)?;
-    let (base_name, base) = choose_base(&source, limit.lsn, request.target, watermark).await?;
-    let log =
-        group.history.open_log((group.id, &group.state), &mut segments, database, base.start_lsn);
-    let log = log.await?;
-
-    let object_count = list_chunks(0..base.page_count).count() + log.parts.len();
-    let mut read_count = 0;
-    let mut count_object = || {
-        read_count += 1;
-        report_progress(read_count, object_count);
+    let rebuild = Rebuild::start(&source.database, request).await?;
+    let Some(base) = rebuild.load_newest_base(&mut report_progress).await? else {
+        match rebuild.explain_missing_base().await? {}
     };
-    let image = load_base(&source, base_name, base, &mut count_object).await?;
-    let tolerance = get_time_tolerance(&group.cell.settings);
-    let mut replay = Replay::new(image, base, limit, request.target.get_max_time(), tolerance);
-    let reads = stream::iter(&log.parts).map(|part| log.read_part(part));
-    let mut reads = reads.buffered(CONCURRENT_READ_COUNT);
-    while !replay.is_complete()
-        && let Some(batches) = reads.try_next().await?
+    let replay = rebuild.replay_log(base, &mut report_progress).await?;
+    if replay.destination.is_some()
+        && !replay.is_within_tolerance()
+        && let RestoreTarget::Time(_) = request.target
+        && let Some(copy) = find_destination(config, request, &source.database).await
+        && let Some(replay) =
+            replay_copy(&copy, request, &replay.image, &mut report_progress).await?
     {
-        batches.into_iter().try_for_each(|batch| replay.apply_batch(batch))?;
-        count_object();
+        return replay.finish(copy.id);
     }
-    if log.hole_lsn.is_some() && !replay.is_complete() {
-        let message = replay.describe_gap();
-        return Err(match segments.damage {
-            Some(damage) => anyhow!(damage).context(message),
-            None => anyhow!(message),
-        });
+    require_requested_database(&source, request, &replay)?;
+    replay.finish(source.database.id)
+}
+
+/// Replays the `copy` of a move to a time before its archiver noticed the cutover. Returns `None`
+/// unless the result is whole: a client has changed it, or it has the pages of `moved_image`.
+async fn replay_copy(
+    copy: &ArchivedDatabase<'_>,
+    request: &RestoreRequest,
+    moved_image: &DatabaseImage,
+    report_progress: ProgressCallback<'_>,
+) -> anyhow::Result<Option<Replay>> {
+    let rebuild = Rebuild::start(copy, request).await?;
+    let base = match rebuild.load_newest_base(report_progress).await? {
+        Some(base) => base,
+        None => rebuild.load_empty_base().await?,
+    };
+    let replay = rebuild.replay_log(base, report_progress).await?;
+    let is_whole = replay.has_changed_page || replay.image.has_same_content(moved_image)?;
+    let has_ended = replay.destination.is_some() || has_reached_end(copy, request, &replay);
+    Ok((is_whole && !has_ended).then_some(replay))
+}
+
+/// Returns whether `database` may have lost its name by the target of `request`.
+fn has_reached_end(database: &ArchivedDatabase, request: &RestoreRequest, replay: &Replay) -> bool {
+    let RestoreTarget::Time(time) = request.target else { return true };
+    replay.has_reached_deletion || database.get_state().deletion_time.is_some_and(|end| end <= time)
+}
+
+/// Checks that the state at the end of `replay` is that of the database that `request` means.
+fn require_requested_database(
+    source: &Source<'_>,
+    request: &RestoreRequest,
+    replay: &Replay,
+) -> anyhow::Result<()> {
+    let (name, state) = (&request.name, source.database.get_state());
+    let is_final_state_valid = source.is_destination_lost || replay.is_within_tolerance();
+    if let Some(cell) = replay.destination.as_ref().filter(|_| !is_final_state_valid) {
+        bail!(
+            "the database moved to {cell} at LSN {}, and no archive of that cell has it yet; an \
+             earlier --time restores a state before the move",
+            replay.get_last_lsn().next()
+        );
     }
-    ensure!(
-        !(replay.has_reached_deletion && source.may_have_successor),
-        "database {:?} was deleted and created again while the archive was down, and the second one \
-         was not archived yet at that time",
-        request.name
-    );
-    let first_lsn = source.get_state().get_first_whole_lsn().unwrap_or_default();
+    let has_ended = has_reached_end(&source.database, request, replay);
+    if let Some(reason) = source.possible_successor.as_ref().filter(|_| has_ended) {
+        bail!(
+            "a later database named {name:?} may exist, because {reason}; --time {} selects the \
+             earlier one",
+            state.last_seen_time
+        );
+    }
+    let first_lsn = state.get_first_whole_lsn().unwrap_or_default();
     ensure!(
         replay.get_last_lsn() >= first_lsn,
-        "database {:?} was being moved until LSN {first_lsn}; an earlier --time restores a state before the move",
-        request.name
+        "database {name:?} was being moved until LSN {first_lsn}; an earlier --time restores a state before the move"
     );
-    replay.finish(database)
-}
-
-/// Returns the newest base that has nothing from after `max_lsn` or `target`.
-async fn choose_base(
-    source: &Source<'_>,
-    max_lsn: Lsn,
-    target: RestoreTarget,
-    watermark: Watermark,
-) -> anyhow::Result<(BaseName, Base)> {
-    let (history, max_time) = (&source.group.history, target.get_max_time());
-    if let Some(base) = history.find_newest_base(source.id, max_lsn, max_time).await? {
-        return Ok(base);
-    }
-    let database = source.get_state();
-    let name = &database.name;
-    let Some(&oldest_name) = history.list_base_names(source.id).await?.first() else {
-        let Some(time) = database.deletion_time else { bail!("database {name:?} has no base yet") };
-        bail!(
-            "database {name:?} was deleted at {time}, and no base of it is left; a --time before \
-             {} selects an earlier database of that name",
-            database.creation_time
-        );
-    };
-    let base = history.read_base(source.id, oldest_name).await?;
-    let (start_time, start_lsn) = (base.time, base.get_min_lsn());
-    ensure!(
-        start_lsn <= watermark.lsn || max_time < start_time,
-        "the first base of database {name:?} needs the log up to LSN {start_lsn}, which is not \
-         archived yet"
-    );
-    bail!("the archive of database {name:?} starts at {start_time}, LSN {start_lsn}")
-}
-
-async fn load_base(
-    source: &Source<'_>,
-    name: BaseName,
-    base: Base,
-    mut count_object: impl FnMut(),
-) -> anyhow::Result<DatabaseImage> {
-    let image = DatabaseImage::create(base.page_count).context("cannot create a temporary file")?;
-    let store = source.group.history.open_pages(source.id);
-    let reads = stream::iter(list_chunks(0..base.page_count)).map(async |chunk| {
-        let pages: Vec<Bytes> = store.read_object(&name.format_chunk_key(chunk.start)).await?;
-        anyhow::Ok(chunk.zip(pages))
-    });
-    let mut reads = reads.buffered(CONCURRENT_READ_COUNT);
-    while let Some(mut pages) = reads.try_next().await? {
-        pages.try_for_each(|(page_number, page)| image.write_page(page_number, &page))?;
-        count_object();
-    }
-    Ok(image)
+    Ok(())
 }
 
 impl RestoreTarget {

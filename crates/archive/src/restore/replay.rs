@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use celldb_protocol::commit::Commit;
 use celldb_protocol::moves::MovedTo;
 use celldb_protocol::{DatabaseId, Lsn, Record, RecordKind};
@@ -13,7 +13,7 @@ use crate::format::base::Base;
 use crate::format::batch::{Batch, BatchHeader};
 
 pub(super) struct Replay {
-    image: DatabaseImage,
+    pub image: DatabaseImage,
     /// The base has pages of the commit that starts here, so that commit is applied in any case.
     base_lsn: Lsn,
     /// Where the replay ends.
@@ -27,6 +27,12 @@ pub(super) struct Replay {
     /// The first LSN and the payload so far of a commit that has several records.
     open_commit: Option<(Lsn, Vec<u8>)>,
     pub has_reached_deletion: bool,
+    /// Whether a commit has changed part of a page. A move writes only whole ones.
+    pub has_changed_page: bool,
+    /// The cell to which the database has moved, if the replay has ended before that record.
+    pub destination: Option<String>,
+    /// Whether `--lsn` would select this database too.
+    pub is_lsn_selectable: bool,
 }
 
 impl Replay {
@@ -48,6 +54,9 @@ impl Replay {
             position,
             open_commit: None,
             has_reached_deletion: false,
+            has_changed_page: false,
+            destination: None,
+            is_lsn_selectable: true,
         }
     }
 
@@ -63,7 +72,8 @@ impl Replay {
             return Ok(());
         }
         self.position = self.position.max(header.first_lsn.previous());
-        if header.end_time > self.max_time {
+        // An earlier release let a wrong clock end a batch before its start.
+        if header.end_time.max(header.start_time) > self.max_time {
             self.lower_limit(header)?;
         }
         ensure!(!header.is_gap || self.is_complete(), self.describe_gap());
@@ -74,7 +84,15 @@ impl Replay {
             }
         }
         self.position = self.position.max(header.span.last_lsn);
+        if self.destination.is_some() {
+            self.limit.time = self.limit.time.min(Some(header.start_time));
+        }
         Ok(())
+    }
+
+    /// Returns whether the replay has ended shortly enough before a requested time.
+    pub fn is_within_tolerance(&self) -> bool {
+        self.limit.time.is_some_and(|time| self.max_time <= time + self.tolerance)
     }
 
     pub fn get_last_lsn(&self) -> Lsn {
@@ -83,10 +101,11 @@ impl Replay {
 
     pub fn describe_gap(&self) -> String {
         let lsn = self.position;
-        format!(
-            "the archive has a gap after LSN {lsn} and no later base yet; --lsn {lsn} restores the \
-             state before the gap"
-        )
+        let hint = match self.is_lsn_selectable {
+            true => format!("--lsn {lsn} restores the state before the gap"),
+            false => "an earlier --time restores a state before the gap".to_owned(),
+        };
+        format!("the archive has a gap after LSN {lsn} and no later base yet; {hint}")
     }
 
     pub fn finish(mut self, database: DatabaseId) -> anyhow::Result<(DatabaseImage, RestorePoint)> {
@@ -128,12 +147,10 @@ impl Replay {
             return Ok(());
         }
         if let Some(MovedTo { target, .. }) = MovedTo::from_commit(&commit).transpose()? {
-            bail!(
-                "the database moved to {} at LSN {first_lsn}, and no archive of that cell has it \
-                 yet; an earlier --time restores a state before the move",
-                target.cell
-            );
+            (self.destination, self.limit.lsn) = (Some(target.cell), first_lsn.previous());
+            return Ok(());
         }
+        self.has_changed_page |= commit.clone().flatten().any(|delta| !delta.is_reset);
         self.image.apply_commit(first_lsn, commit)
     }
 }

@@ -1,24 +1,29 @@
 //! Decides which archived database a name means. Names are reused, databases move, and cells are
 //! rebuilt, so the answer is the newest database that had the name at or before the target.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail};
-use celldb_config::RegionConfig;
-use celldb_protocol::DatabaseId;
+use celldb_config::{CellConfig, RegionConfig};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use jiff::Timestamp;
+use tokio::time::timeout;
 
 use super::catalog::{ArchivedGroup, list_archived_cells, read_catalog};
+use super::namesakes::{ArchivedDatabase, list_namesakes, select_newest};
+use super::successors::find_possible_successor;
 use super::{RestoreRequest, RestoreTarget};
-use crate::archiver::get_time_tolerance;
-use crate::format::state::DatabaseState;
 
-/// One database of one history.
+/// How long a restore with a source cell waits for the archives of the other cells.
+const OTHER_CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub(super) struct Source<'a> {
-    pub group: ArchivedGroup<'a>,
-    pub id: DatabaseId,
-    /// Whether a later database of that name may have existed at the target, unnoticed.
-    pub may_have_successor: bool,
+    pub database: ArchivedDatabase<'a>,
+    /// Why a later database may have had the name, if this one had ended by the target.
+    pub possible_successor: Option<String>,
+    /// Whether the database has moved to a cell that neither has it nor has archived it.
+    pub is_destination_lost: bool,
 }
 
 /// Returns as soon as one archive has the answer, so that the others may be damaged or down.
@@ -28,87 +33,98 @@ pub(super) async fn find_source<'a>(
 ) -> anyhow::Result<Source<'a>> {
     let RestoreRequest { name, target, live_histories, .. } = request;
     let cells = list_archived_cells(config, request.source_cell.as_deref())?;
+    let find_certain_source = |groups: &[ArchivedGroup<'a>]| {
+        let database = list_namesakes(groups, name).find(|database| database.had_name(request))?;
+        Some(Source { database, possible_successor: None, is_destination_lost: false })
+    };
     let live_location = request.live_database.as_ref().and_then(|database| {
         Some((*cells.iter().find(|cell| cell.name == database.cell)?, database.group))
     });
-    if let Some((cell, group)) = live_location {
-        let groups = read_catalog(cell, live_histories, Some(group)).await.groups;
-        if let Some(source) = list_sources(&groups, name).find(|source| source.had_name(request)) {
-            return Ok(source);
-        }
+    if let Some((cell, group)) = live_location
+        && let Some(source) =
+            find_certain_source(&read_catalog(cell, live_histories, Some(group)).await.groups)
+    {
+        return Ok(source);
     }
 
-    let (mut sources, mut first_error) = (Vec::new(), None);
+    let (mut groups, mut first_error) = (Vec::new(), None);
     let mut catalogs: FuturesUnordered<_> =
         cells.iter().map(|cell| read_catalog(cell, live_histories, None)).collect();
     while let Some(catalog) = catalogs.next().await {
-        for source in list_sources(&catalog.groups, name) {
-            if source.had_name(request) {
-                return Ok(source);
-            }
-            sources.push(source);
+        if let Some(source) = find_certain_source(&catalog.groups) {
+            return Ok(source);
         }
+        groups.extend(catalog.groups);
         first_error = first_error.or(catalog.error);
     }
 
-    let is_known = !sources.is_empty();
-    let may_have_successor =
-        sources.iter().any(|source| source.was_unnoticed(target.get_max_time()));
-    sources.retain(|source| source.get_state().creation_time <= target.get_max_time());
-    let newest = sources.into_iter().max_by_key(|source| source.get_state().creation_time);
-    let newest = newest.map(|source| Source { may_have_successor, ..source });
     let needs_live_database = live_location.is_some() && !matches!(target, RestoreTarget::Time(_));
-    match (newest, first_error) {
-        (Some(source), Some(error)) if !needs_live_database && cells.len() > 1 => {
-            let cell = &source.group.cell.name;
-            Err(error.context(format!(
+    let mut namesakes = Vec::from_iter(list_namesakes(&groups, name));
+    let is_existing = |database: &ArchivedDatabase| database.get_state().deletion_time.is_none();
+    if let Some(cell) = &request.source_cell
+        && !needs_live_database
+        && !select_newest(&namesakes, target.get_max_time()).is_some_and(is_existing)
+    {
+        namesakes.extend(list_departures(config, request, cell).await?);
+    }
+    let is_known = namesakes.iter().any(ArchivedDatabase::is_whole);
+    let database = match (select_newest(&namesakes, target.get_max_time()), first_error) {
+        (Some(database), Some(error)) if !needs_live_database && cells.len() > 1 => {
+            let cell = &database.group.cell.name;
+            return Err(error.context(format!(
                 "a later database named {name:?} than that of {cell} may exist; --source-cell \
                  {cell} ignores the other cells"
-            )))
+            )));
         }
-        (Some(source), Some(error)) if !needs_live_database => Err(error.context(format!(
-            "a later database named {name:?} may exist; --time {} selects the readable one",
-            source.get_state().last_seen_time
-        ))),
-        (_, Some(error)) => Err(error),
+        (Some(database), Some(error)) if !needs_live_database => {
+            return Err(error.context(format!(
+                "a later database named {name:?} may exist; --time {} selects the readable one",
+                database.get_state().last_seen_time
+            )));
+        }
+        (_, Some(error)) => return Err(error),
         _ if needs_live_database => bail!("database {name:?} has no base yet"),
         _ if !is_known => bail!("no archive has a database named {name:?}"),
-        (newest, None) => {
-            newest.with_context(|| format!("database {name:?} was not archived yet at that time"))
-        }
-    }
-}
-
-fn list_sources<'a>(groups: &[ArchivedGroup<'a>], name: &str) -> impl Iterator<Item = Source<'a>> {
-    groups.iter().flat_map(move |group| {
-        let databases = group.state.databases.iter();
-        let matches = databases.filter(move |(_, database)| {
-            database.name == name && database.get_first_whole_lsn().is_some()
-        });
-        matches.map(|(&id, _)| Source { group: group.clone(), id, may_have_successor: false })
+        (newest, None) => newest
+            .with_context(|| format!("database {name:?} was not archived yet at that time"))?,
+    };
+    let is_searched = |cell: &str| cells.iter().any(|other: &&CellConfig| other.name == cell);
+    Ok(Source {
+        possible_successor: find_possible_successor(config, request, &groups, &namesakes, database),
+        is_destination_lost: matches!(target, RestoreTarget::Latest)
+            && database.find_destination().is_some_and(|(cell, _)| is_searched(cell)),
+        database: database.clone(),
     })
 }
 
-impl Source<'_> {
-    pub fn get_state(&self) -> &DatabaseState {
-        &self.group.state.databases[&self.id]
-    }
+/// Returns the copy to which `database` has moved, if `request` may use its archive and can read it.
+pub(super) async fn find_destination<'a>(
+    config: &'a RegionConfig,
+    request: &RestoreRequest,
+    database: &ArchivedDatabase<'a>,
+) -> Option<ArchivedDatabase<'a>> {
+    let (cell_name, _) = database.find_destination()?;
+    let mut cells = list_archived_cells(config, request.source_cell.as_deref()).ok()?.into_iter();
+    let cell = cells.find(|cell| cell.name == cell_name)?;
+    let groups = read_catalog(cell, &request.live_histories, None).await.groups;
+    list_namesakes(&groups, &request.name).find(|copy| database.has_moved_to(copy))
+}
 
-    /// Returns whether the database was created during an outage of the archive that includes `time`.
-    fn was_unnoticed(&self, time: Timestamp) -> bool {
-        let DatabaseState { absence_time, creation_time, .. } = *self.get_state();
-        absence_time + get_time_tolerance(&self.group.cell.settings) < time && time < creation_time
-    }
-
-    /// Returns whether the database is known to have existed at the target of `request`. Names are
-    /// unique in a region, so no other archive can have a better answer.
-    fn had_name(&self, request: &RestoreRequest) -> bool {
-        let (group, database) = (&self.group, self.get_state());
-        if let RestoreTarget::Time(time) = request.target {
-            return (database.creation_time..=database.last_seen_time).contains(&time);
-        }
-        request.live_database.as_ref().is_some_and(|live| {
-            !group.is_adopted && live.cell == group.cell.name && live.id == self.id
-        })
-    }
+/// Returns the databases of the requested name that have moved to `destination`, as far as the
+/// archives of the other cells are readable. Its own archive may have ended before they arrived.
+async fn list_departures<'a>(
+    config: &'a RegionConfig,
+    request: &RestoreRequest,
+    destination: &str,
+) -> anyhow::Result<Vec<ArchivedDatabase<'a>>> {
+    let cells = list_archived_cells(config, None)?.into_iter();
+    let reads = cells.filter(|cell| cell.name != destination).map(|cell| {
+        timeout(OTHER_CATALOG_TIMEOUT, read_catalog(cell, &request.live_histories, None))
+    });
+    let catalogs = join_all(reads).await.into_iter().flatten();
+    let groups = Vec::from_iter(catalogs.flat_map(|catalog| catalog.groups));
+    let departures = list_namesakes(&groups, &request.name).filter(|database| {
+        database.find_destination().is_some_and(|(cell, _)| cell == destination)
+    });
+    Ok(departures.collect())
 }

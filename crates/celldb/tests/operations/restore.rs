@@ -1,8 +1,12 @@
 //! The archive and `celldb db restore`.
 
+mod clocks;
 mod damage;
 mod identity;
 mod mock_s3;
+mod names;
+mod random_times;
+mod retention;
 mod s3;
 mod staging;
 mod takeover;
@@ -26,7 +30,10 @@ use tokio::task::LocalSet;
 use tokio_postgres::Client;
 
 use self::mock_s3::{MockS3, Verdict};
-use crate::harness::{TestRegion, build_failure, connect, get_sqlstate, list_files, wait_until};
+use crate::harness::{
+    TestRegion, build_failure, connect, get_sqlstate, list_files, read_value, wait_until,
+    write_value,
+};
 use crate::maintenance::fetch_page;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -84,6 +91,26 @@ async fn rebuild_region(region: &TestRegion) {
         region.region.start_node(process.name).unwrap();
     }
     region.region.wait_until_serving().await.unwrap();
+}
+
+/// Waits until the archive of every cell has the present, and every database has a base.
+async fn wait_until_current(region: &TestRegion) {
+    let seconds = Timestamp::now().as_millisecond() as f64 / 1e3;
+    for cell in &region.get_config().cells {
+        let read_values = async |name| read_node_metric(cell.list_nodes(Role::Log), name).await;
+        wait_until(&format!("the archive of {} is current", cell.name), async || {
+            read_values("time_seconds").await.iter().any(|&time| time > seconds)
+                && read_values("due_bases").await.iter().all(|&count| count == 0.0)
+        })
+        .await;
+    }
+}
+
+/// Returns the option for a time after which the tolerance of a restore permits no commit to be
+/// missing that has been acknowledged so far.
+async fn wait_past_tolerance() -> String {
+    tokio::time::sleep(Duration::from_millis(3200)).await;
+    format!("--time {}", Timestamp::now())
 }
 
 /// Appends `count` numbered entries in one transaction.
@@ -397,4 +424,36 @@ async fn expires_old_objects_and_keeps_newest_state() {
     let error = restore(&region, "").await.unwrap_err();
     assert!(error.starts_with(r#"error: database "shop" was deleted at "#), "{error}");
     assert_eq!(read_metric(&region, "damage_total").await, [0.0; 9]);
+}
+
+#[tokio::test]
+async fn restores_time_at_which_group_had_no_owner() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let owners = || region.get_config().cells[0].list_nodes(Role::Compute);
+    // The replicas learn the commit LSN after the client, and the owner dies before that.
+    add_entries(&client, 1).await;
+    owners().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    owners().for_each(|node| region.region.kill_node(&node.name).unwrap());
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let time_option = wait_past_tolerance().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    owners().for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    add_entries(&connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap(), 1)
+        .await;
+    wait_until_archived(&region, 2).await;
+    assert_eq!(restore(&region, &time_option).await, Ok(1));
+}
+
+#[tokio::test]
+async fn restores_database_whose_first_transaction_was_rolled_back() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = connect(&region.create_database("shop").await).await.unwrap();
+    client.batch_execute("BEGIN; CREATE TABLE item (value integer); ROLLBACK").await.unwrap();
+    wait_until_current(&region).await;
+    let url = region.run("db restore shop copy").await.unwrap();
+    write_value(url.trim_end(), 1).await;
+    assert_eq!(read_value(url.trim_end()).await, Ok(1));
 }

@@ -85,10 +85,14 @@ impl Databases {
         let get_history_id = |(index, map): &(usize, Arc<CellMap>)| {
             (self.cells[*index].config.name.clone(), map.history_id)
         };
+        let get_removals = |(index, map): &(usize, Arc<CellMap>)| {
+            (self.cells[*index].config.name.clone(), map.archive.removals.clone())
+        };
         DatabaseListing {
             databases: published.map(|location| self.describe_location(location)).collect(),
             unreachable_cells: self.list_unreachable_cells(),
             history_ids: maps.iter().map(get_history_id).collect(),
+            removals: maps.iter().map(get_removals).collect(),
         }
     }
 

@@ -6,10 +6,12 @@ use std::path::Path;
 
 use celldb_config::ArchiveLocation;
 use celldb_protocol::map::Role;
+use hyper::Method;
 
+use super::mock_s3::{MockS3, Verdict};
 use super::{
     add_entries, create_source, enable_archive, get_archive_path, list_log_nodes, list_objects,
-    read_metric, restore, sum_metric, wait_until_archived,
+    read_metric, restore, sum_metric, wait_until_archived, wait_until_current,
 };
 use crate::harness::{TestRegion, build_command, list_files, wait_until};
 
@@ -120,4 +122,62 @@ async fn lists_what_remains_of_lost_cell_and_fails_for_missing_group() {
     assert_eq!((output.status.code(), &output.stdout[..]), (Some(1), &b"second\n"[..]));
     let error = String::from_utf8(output.stderr).unwrap();
     assert!(error.ends_with("it has only 5 of the groups\n"), "{error}");
+}
+
+async fn wait_for_damage(region: &TestRegion) {
+    wait_until("the damage is reported", async || sum_metric(region, "damage_total").await > 0.0)
+        .await;
+}
+
+#[tokio::test]
+async fn reports_and_replaces_object_that_store_cannot_read() {
+    let (region, store) =
+        MockS3::start_region(|settings| settings.archive_check_interval_ms = 500).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    wait_until("the entries are compacted", async || !store.has_objects("segments/1")).await;
+    let keys = [store.list_keys("changes/1"), store.list_keys("pages/1")].concat();
+    store.set_rule(move |operation| {
+        match operation.method == Method::GET && keys.contains(&operation.key) {
+            true => Verdict::Deny,
+            false => Verdict::Serve,
+        }
+    });
+    wait_for_damage(&region).await;
+    wait_until_archived(&region, 5).await;
+}
+
+#[tokio::test]
+async fn reports_bucket_that_returns_empty_after_restart_of_log_nodes() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    store.set_rule(|_| Verdict::Deny);
+    list_log_nodes(&region).for_each(|node| region.region.kill_node(&node.name).unwrap());
+    store.delete_all_objects();
+    store.set_rule(|_| Verdict::Serve);
+    list_log_nodes(&region).for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    wait_for_damage(&region).await;
+    wait_until_archived(&region, 5).await;
+}
+
+#[tokio::test]
+async fn restores_deleted_database_from_earlier_base_than_damaged_one() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = create_source(&region).await;
+    add_entries(&client, 300).await;
+    wait_until_archived(&region, 300).await;
+    let old_chunks = list_objects(&region, "pages/1");
+    // The log of the updates is far larger than the database, so a new base becomes due.
+    for letter in 'a'..='z' {
+        let sql = format!("UPDATE entries SET note = repeat('{letter}', 1000)");
+        client.batch_execute(&sql).await.unwrap();
+    }
+    wait_until("a second base exists", async || list_objects(&region, "bases/1").len() > 1).await;
+    region.run("db delete shop").await.unwrap();
+    wait_until_current(&region).await;
+    let chunks = list_objects(&region, "pages/1");
+    chunks.iter().filter(|path| !old_chunks.contains(path)).for_each(|path| overwrite_file(path));
+    assert_eq!(restore(&region, "").await, Ok(300));
 }

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use celldb_config::ArchiveLocation;
+use celldb_protocol::map::Role;
 
+use super::mock_s3::{MockS3, Verdict};
 use super::{
     add_entries, create_source, enable_archive, get_archive_path, list_log_nodes, read_metric,
     rebuild_region, restore, wait_until_archived,
@@ -157,4 +159,34 @@ async fn treats_cell_on_old_snapshots_as_new_incarnation() {
     wait_until_archived(&region, 6).await;
     wait_until("the database is archived", async || restore_value("later").await == Ok(3)).await;
     assert_eq!(restore_value("lost").await, Ok(7));
+}
+
+#[tokio::test]
+async fn notices_old_snapshots_whose_log_has_passed_head_during_outage() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    add_entries(&create_source(&region).await, 5).await;
+    wait_until_archived(&region, 5).await;
+    let url = region.run("db url shop").await.unwrap();
+    restart_region(&region, r#"cp -a "$0" "$0.snapshot""#).await;
+    add_entries(&connect(url.trim_end()).await.unwrap(), 50).await;
+    wait_until_archived(&region, 55).await;
+
+    store.set_rule(|_| Verdict::Deny);
+    restart_region(&region, r#"rm -r "$0" && mv "$0.snapshot" "$0""#).await;
+    // These commits pass the head, and the takeovers pass its epoch.
+    for _ in 0..4 {
+        let client = connect(url.trim_end()).await.unwrap();
+        for _ in 0..5 {
+            add_entries(&client, 1).await;
+        }
+        let owners = || region.get_config().cells[0].list_nodes(Role::Compute);
+        owners().for_each(|node| region.restart_node(&node.name));
+        region.region.wait_until_serving().await.unwrap();
+    }
+    store.set_rule(|_| Verdict::Serve);
+    wait_until("the cell has left its history", async || {
+        let result = region.run("db list --archived").await;
+        result.is_err_and(|error| error.contains("earlier incarnation"))
+    })
+    .await;
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use celldb_archive::Timestamp;
 use celldb_config::{ArchiveLocation, CellSettings, PortReservation};
@@ -22,6 +22,10 @@ use crate::harness::TestRegion;
 pub enum Verdict {
     Serve,
     Deny,
+    /// Status 404, as from a proxy that has lost its route.
+    Misroute,
+    /// The request is served after this time, unless its client has given up.
+    Delay(Duration),
     /// The request waits until a later rule has another verdict.
     Hold,
 }
@@ -47,7 +51,15 @@ pub struct MockS3 {
 impl MockS3 {
     /// Starts a server, and a region with one cell that archives to it.
     pub async fn start_region(
-        edit_settings: impl FnOnce(&mut CellSettings),
+        edit_settings: impl Fn(&mut CellSettings),
+    ) -> (TestRegion, Arc<Self>) {
+        Self::start_cells(1, edit_settings).await
+    }
+
+    /// The keys of each cell begin with its name.
+    pub async fn start_cells(
+        cell_count: u16,
+        edit_settings: impl Fn(&mut CellSettings),
     ) -> (TestRegion, Arc<Self>) {
         // The closed connections of concurrent tests can occupy every ephemeral port.
         let port = PortReservation::reserve(1).unwrap();
@@ -72,10 +84,12 @@ impl MockS3 {
             ("NO_PROXY", "127.0.0.1"),
         ];
         let environment = environment.map(|(name, value)| (name.into(), value.into())).into();
-        let region = TestRegion::start_with_environment(1, environment, |config, _| {
-            config.cells[0].archive = Some(ArchiveLocation::S3("s3://bucket/cell1".into()));
-            config.cells[0].settings.archive_interval_ms = 100;
-            edit_settings(&mut config.cells[0].settings);
+        let region = TestRegion::start_with_environment(cell_count, environment, |config, _| {
+            for cell in &mut config.cells {
+                cell.archive = Some(ArchiveLocation::S3(format!("s3://bucket/{}", cell.name)));
+                cell.settings.archive_interval_ms = 100;
+                edit_settings(&mut cell.settings);
+            }
         });
         (region.await, handle)
     }
@@ -90,7 +104,12 @@ impl MockS3 {
     }
 
     pub fn has_objects(&self, directory: &str) -> bool {
-        self.objects.lock().unwrap().keys().any(|key| key.contains(&format!("/{directory}/")))
+        !self.list_keys(directory).is_empty()
+    }
+
+    pub fn list_keys(&self, directory: &str) -> Vec<String> {
+        let objects = self.objects.lock().unwrap();
+        objects.keys().filter(|key| key.contains(&format!("/{directory}/"))).cloned().collect()
     }
 
     pub fn delete_all_objects(&self) {
@@ -119,8 +138,12 @@ impl MockS3 {
         let key = query.get("prefix").map_or(key, String::as_str);
         let mut operation =
             Operation { method: header.method.clone(), key: key.into(), byte_count: body.len() };
-        if self.wait_for_verdict(&operation).await == Verdict::Deny {
-            return Ok(Response::builder().status(403).body(Full::default()).unwrap());
+        let fail = |status| Ok(Response::builder().status(status).body(Full::default()).unwrap());
+        match self.wait_for_verdict(&operation).await {
+            Verdict::Deny => return fail(403),
+            Verdict::Misroute => return fail(404),
+            Verdict::Delay(delay) => tokio::time::sleep(delay).await,
+            Verdict::Serve | Verdict::Hold => {}
         }
 
         let (status, content) = match header.method {

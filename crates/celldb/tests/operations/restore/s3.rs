@@ -188,3 +188,14 @@ async fn expires_other_databases_beside_unreadable_manifest() {
     region.run("db delete in_other_group in_same_group").await.unwrap();
     wait_until("the deleted ones expire", async || have_bases() == [true, false, false]).await;
 }
+
+#[tokio::test]
+async fn finishes_uploads_that_take_over_30_seconds() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    store.set_rule(|operation| match operation.byte_count > MIB {
+        true => Verdict::Delay(Duration::from_secs(32)),
+        false => Verdict::Serve,
+    });
+    add_entries(&create_source(&region).await, 2500).await;
+    wait_until_archived(&region, 2500).await;
+}

@@ -1,8 +1,10 @@
 //! `celldb db restore`: a new database from an archive.
 
+mod user_schema;
+
 use std::io::{Write, stdout};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use celldb_archive::{
     LiveDatabase, RestoreRequest, RestoreTarget, Timestamp, import_image, rebuild_database,
 };
@@ -10,6 +12,7 @@ use celldb_config::RegionConfig;
 use celldb_control::{DatabaseLocation, create_database_atomically, list_databases};
 use celldb_protocol::Lsn;
 
+use self::user_schema::replace_user_alias;
 use crate::progress::ProgressReporter;
 
 #[derive(clap::Args)]
@@ -45,13 +48,16 @@ pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Resul
         source_cell,
         live_database: find_database(&source).map(convert_location),
         live_histories: listing.history_ids,
+        removals: listing.removals,
     };
     let (image, point) =
         rebuild_database(config, &request, create_progress_reporter("objects read")).await?;
 
     let creation = create_database_atomically(config, cell.as_deref(), &name, async |staged| {
         let progress = create_progress_reporter("pages loaded");
-        import_image(config, &convert_location(&staged.location), &image, progress).await
+        import_image(config, &convert_location(&staged.location), &image, progress).await?;
+        let replacement = replace_user_alias(config, &staged.url, &source, &name);
+        replacement.await.context("cannot adapt the search paths to the new name")
     });
     let url = creation.await?;
     eprintln!("restored {source} as of {point}");

@@ -1,29 +1,38 @@
 //! Checksummed objects in a directory or an S3 bucket.
 
-use std::env;
+mod bucket;
+mod directory;
+
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use celldb_config::ArchiveLocation;
-use celldb_protocol::encoding::{SealError, decode_sealed, encode_sealed};
+use celldb_protocol::encoding::{SealError, decode, decode_sealed, encode_sealed};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use jiff::Timestamp;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{
-    GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
-};
+use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::sleep;
 
-/// An object of version 2 holds its own path before its value, so it cannot pass for another.
-const FORMAT_VERSION: u8 = 2;
-/// Few, because another node takes over from an archiver that fails.
-const MAX_RETRY_COUNT: usize = 4;
+use self::bucket::{Uploader, open_bucket};
+
+/// From version 2 on, an object holds its own path before its value, so it cannot pass for another.
+/// Version 3 appends fields to the state of a group.
+const FORMAT_VERSION: u8 = 3;
+/// Encodes the fields that version 3 has appended, each as zero or empty.
+const APPENDED_FIELDS: [u8; 7] = [0; 7];
+/// The version and the checksum.
+const SEAL_BYTES: usize = 9;
+/// No single reply makes an object count as damaged or unreadable.
+const MAX_READ_COUNT: usize = 5;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(20);
 const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
 
 #[derive(Debug, thiserror::Error)]
@@ -35,9 +44,12 @@ pub(crate) enum StoreError {
     /// A later release may have written the object, so it must not be treated as damaged.
     #[error("archive object {0} has format version {1}, but this release reads {FORMAT_VERSION}")]
     UnknownVersion(Path, u8),
+    /// The store lists the object, but fails every read of it.
+    #[error("cannot read archive object {path}: {reason}")]
+    Unreadable { path: Path, reason: String },
     /// Has no source, because the store's own message repeats all causes.
     #[error("{0}")]
-    Unavailable(object_store::Error),
+    Unavailable(String),
 }
 
 pub(crate) type StoreResult<T = ()> = Result<T, StoreError>;
@@ -46,7 +58,13 @@ pub(crate) type StoreResult<T = ()> = Result<T, StoreError>;
 #[derive(Clone)]
 pub(crate) struct Store {
     objects: Arc<dyn ObjectStore>,
+    backend: Arc<Backend>,
     root: Path,
+}
+
+enum Backend {
+    Directory(PathBuf),
+    Bucket(Uploader),
 }
 
 pub(crate) struct ListedObject {
@@ -65,35 +83,65 @@ pub(crate) fn create_directory(location: &ArchiveLocation) -> anyhow::Result<()>
 
 impl Store {
     pub fn open(location: &ArchiveLocation) -> anyhow::Result<Self> {
-        let objects: Arc<dyn ObjectStore> = match location {
+        let (objects, backend): (Arc<dyn ObjectStore>, _) = match location {
             ArchiveLocation::Directory(path) => {
                 let files = LocalFileSystem::new_with_prefix(path).map_err(StoreError::from)?;
-                Arc::new(files.with_fsync(true).with_automatic_cleanup(true))
+                let files = files.with_fsync(true).with_automatic_cleanup(true);
+                (Arc::new(files), Backend::Directory(path.clone()))
             }
-            ArchiveLocation::S3(url) => Arc::new(open_bucket(url)?),
+            ArchiveLocation::S3(url) => {
+                let (objects, uploader) = open_bucket(url)?;
+                (objects, Backend::Bucket(uploader))
+            }
         };
-        Ok(Self { objects, root: Path::default() })
+        Ok(Self { objects, backend: backend.into(), root: Path::default() })
     }
 
     #[cfg(test)]
     pub fn open_in_memory() -> Self {
-        Self { objects: Arc::new(object_store::memory::InMemory::new()), root: Path::default() }
+        let objects: Arc<dyn ObjectStore> = Arc::new(object_store::memory::InMemory::new());
+        let backend = Backend::Bucket(Uploader::new(Arc::clone(&objects))).into();
+        Self { objects, backend, root: Path::default() }
     }
 
     pub fn open_directory(&self, name: &str) -> Self {
-        Self { objects: Arc::clone(&self.objects), root: self.get_path(name) }
+        Self { root: self.get_path(name), ..self.clone() }
     }
 
     pub async fn read_object<T: DeserializeOwned>(&self, key: &str) -> StoreResult<T> {
         self.find_object(key).await?.ok_or_else(|| StoreError::Missing(self.get_path(key)))
     }
 
+    /// Returns `None` only if a listing lacks the object too, because a proxy may send status 404.
     pub async fn find_object<T: DeserializeOwned>(&self, key: &str) -> StoreResult<Option<T>> {
-        let path = self.get_path(key);
-        match self.objects.get(&path).and_then(GetResult::bytes).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            bytes => decode_object(path, &bytes?).map(Some),
+        for _ in 1..MAX_READ_COUNT {
+            match self.read_once(self.get_path(key)).await {
+                Err(StoreError::Damaged { .. } | StoreError::Unreadable { .. }) => {}
+                result => return result,
+            }
+            sleep(READ_RETRY_DELAY).await;
         }
+        self.read_once(self.get_path(key)).await
+    }
+
+    async fn read_once<T: DeserializeOwned>(&self, path: Path) -> StoreResult<Option<T>> {
+        let error = match self.objects.get(&path).and_then(GetResult::bytes).await {
+            Ok(bytes) => return decode_object(path, &bytes).map(Some),
+            Err(error) => error,
+        };
+        match (self.is_listed(&path).await, error) {
+            (Ok(true), error) => Err(StoreError::Unreadable { path, reason: error.to_string() }),
+            (is_listed, object_store::Error::NotFound { .. }) => is_listed.map(|_| None),
+            (_, error) => Err(error.into()),
+        }
+    }
+
+    async fn is_listed(&self, path: &Path) -> StoreResult<bool> {
+        if let Some(file) = self.find_local_path(path) {
+            return directory::has_file(file).await;
+        }
+        let listing = self.objects.list_with_delimiter(path.parent().as_ref()).await?;
+        Ok(listing.objects.iter().any(|object| object.location == *path))
     }
 
     /// Writes the object atomically, unless it exists. In that case it returns the existing value.
@@ -102,10 +150,8 @@ impl Store {
         key: &str,
         value: &T,
     ) -> StoreResult<Option<T>> {
-        let path = self.get_path(key);
-        let payload = encode_object(&path, value);
-        match self.objects.put_opts(&path, payload, PutMode::Create.into()).await {
-            Ok(_) => Ok(None),
+        match self.put_object(key, value, PutMode::Create).await {
+            Ok(()) => Ok(None),
             Err(object_store::Error::AlreadyExists { .. }) => self.read_object(key).await.map(Some),
             Err(error) => Err(error.into()),
         }
@@ -113,9 +159,23 @@ impl Store {
 
     /// Creates or replaces the object atomically.
     pub async fn write_object(&self, key: &str, value: &(impl Serialize + ?Sized)) -> StoreResult {
+        Ok(self.put_object(key, value, PutMode::Overwrite).await?)
+    }
+
+    async fn put_object(
+        &self,
+        key: &str,
+        value: &(impl Serialize + ?Sized),
+        mode: PutMode,
+    ) -> object_store::Result<()> {
         let path = self.get_path(key);
-        self.objects.put(&path, encode_object(&path, value)).await?;
-        Ok(())
+        let payload = encode_object(&path, value);
+        match &*self.backend {
+            Backend::Bucket(uploader) => uploader.upload_object(&path, payload, mode).await,
+            Backend::Directory(_) => {
+                self.objects.put_opts(&path, payload, mode.into()).await.map(drop)
+            }
+        }
     }
 
     /// Returns all objects, also those of subdirectories, sorted by key.
@@ -131,13 +191,22 @@ impl Store {
             time: Timestamp::from_millisecond(object.last_modified.timestamp_millis())
                 .unwrap_or_default(),
         };
-        let listing = self.objects.list_with_offset(Some(&self.root), &self.get_path(offset));
-        let mut objects: Vec<_> = listing.map_ok(describe).try_collect().await?;
+        let mut objects = if let Some(path) = self.find_local_path(&self.root) {
+            let offset = offset.to_owned();
+            let is_selected = move |key: &str| *key > *offset && !directory::is_upload(key);
+            directory::list_files(path, is_selected).await?
+        } else {
+            let listing = self.objects.list_with_offset(Some(&self.root), &self.get_path(offset));
+            listing.map_ok(describe).try_collect().await?
+        };
         objects.sort_unstable_by(|left, right| left.key.cmp(&right.key));
         Ok(objects)
     }
 
     pub async fn list_directories(&self) -> StoreResult<Vec<String>> {
+        if let Some(path) = self.find_local_path(&self.root) {
+            return directory::list_subdirectories(path).await;
+        }
         let paths = self.objects.list_with_delimiter(Some(&self.root)).await?.common_prefixes;
         Ok(paths.iter().filter_map(Path::filename).map(String::from).collect())
     }
@@ -159,6 +228,18 @@ impl Store {
         self.delete_objects(keys.filter(|key| is_match(key))).await
     }
 
+    /// Deletes what is left of the uploads that were interrupted before `max_time`, by the store's
+    /// clock. S3 keeps nothing of them.
+    pub async fn delete_interrupted_uploads(&self, max_time: Timestamp) -> StoreResult {
+        let Some(path) = self.find_local_path(&self.root) else { return Ok(()) };
+        directory::delete_uploads(path, max_time).await
+    }
+
+    fn find_local_path(&self, path: &Path) -> Option<PathBuf> {
+        let Backend::Directory(directory) = &*self.backend else { return None };
+        Some(directory.join(path.as_ref()))
+    }
+
     pub fn get_path(&self, key: &str) -> Path {
         format!("{}/{key}", self.root).into()
     }
@@ -169,27 +250,17 @@ impl StoreError {
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Missing(_) | Self::Damaged { .. })
     }
+
+    /// Returns whether the store works, apart from the object that was read.
+    pub fn concerns_one_object(&self) -> bool {
+        self.is_damage() || matches!(self, Self::Unreadable { .. })
+    }
 }
 
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
-        Self::Unavailable(error)
+        Self::Unavailable(error.to_string())
     }
-}
-
-fn open_bucket(url: &str) -> anyhow::Result<impl ObjectStore + use<>> {
-    let (bucket, prefix) =
-        ArchiveLocation::parse_s3_url(url).context("archive.s3 is not an S3 URL")?;
-    // Without a key, the client would silently ask the machine's metadata service for one.
-    ensure!(
-        env::var_os("AWS_ACCESS_KEY_ID").is_some(),
-        "the archive {url} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-    );
-    // This fails only if a provider is installed already.
-    drop(Arc::unwrap_or_clone(celldb_transport::create_provider()).install_default());
-    let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() };
-    let client = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
-    Ok(PrefixStore::new(client, prefix))
 }
 
 fn encode_object(path: &Path, value: &(impl Serialize + ?Sized)) -> PutPayload {
@@ -198,8 +269,10 @@ fn encode_object(path: &Path, value: &(impl Serialize + ?Sized)) -> PutPayload {
 
 fn decode_object<T: DeserializeOwned>(path: Path, bytes: &[u8]) -> StoreResult<T> {
     let result = match bytes.first() {
-        Some(1) => decode_sealed(1, bytes).map(|value| (path.as_ref(), value)),
-        Some(&FORMAT_VERSION) => decode_sealed::<(&str, T)>(FORMAT_VERSION, bytes),
+        Some(1) => decode_sealed(1, bytes).map(|value| (path.to_string(), value)),
+        Some(2) => decode_sealed::<()>(2, bytes)
+            .and_then(|()| Ok(decode(&[&bytes[SEAL_BYTES..], &APPENDED_FIELDS].concat())?)),
+        Some(&FORMAT_VERSION) => decode_sealed::<(String, T)>(FORMAT_VERSION, bytes),
         Some(&version) if decode_sealed::<()>(version, bytes).is_ok() => {
             return Err(StoreError::UnknownVersion(path, version));
         }
@@ -214,20 +287,4 @@ fn decode_object<T: DeserializeOwned>(path: Path, bytes: &[u8]) -> StoreResult<T
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn distinguishes_damage_from_later_format() {
-        let decode = |bytes: &[u8]| decode_object::<u32>("a/b".into(), bytes);
-        assert_eq!(decode(&encode_sealed(1, &7_u32)).unwrap(), 7);
-        assert_eq!(decode(&encode_sealed(2, &("a/b", 7_u32))).unwrap(), 7);
-        assert_eq!(
-            decode(&encode_sealed(2, &("c/b", 7_u32))).unwrap_err().to_string(),
-            "cannot read archive object a/b: it is a copy of c/b"
-        );
-        assert!(decode(b"text that no release wrote").unwrap_err().is_damage());
-        assert!(decode(b"").unwrap_err().is_damage());
-        assert!(matches!(decode(&encode_sealed(3, &7_u32)), Err(StoreError::UnknownVersion(_, 3))));
-    }
-}
+mod tests;

@@ -1,0 +1,65 @@
+//! Asks the archivers of all log nodes for what no single node is trusted with.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use celldb_protocol::archive::{ArchiveMessage, ArchiverStatus};
+use celldb_protocol::map::Role;
+use celldb_protocol::{CellMap, GroupId};
+use celldb_transport::{Channel, Event, Network, Receiver, Sender};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct PeerClient {
+    network: Network,
+    channel: Mutex<(Sender<ArchiveMessage>, Receiver<ArchiveMessage>)>,
+}
+
+pub(super) struct PeerReply {
+    pub status: ArchiverStatus,
+    /// The node has read `status` between these two instants.
+    pub send_time: Instant,
+    pub receive_time: Instant,
+}
+
+/// Returns the size of a majority of the log nodes, without the spares of a large cell.
+pub(super) fn compute_majority(map: &CellMap) -> usize {
+    map.groups[&GroupId::MAP].members.len() / 2 + 1
+}
+
+impl PeerClient {
+    pub fn new(network: &Network) -> Self {
+        let channel = network.open_client_channel(Channel::Control).into();
+        Self { network: network.clone(), channel }
+    }
+
+    /// Returns the first `reply_count` replies that satisfy `is_selected`, or `None` if fewer arrive.
+    pub async fn collect_replies(
+        &self,
+        reply_count: usize,
+        is_selected: impl Fn(&ArchiverStatus) -> bool,
+    ) -> Option<Vec<PeerReply>> {
+        let (sender, receiver) = &mut *self.channel.lock().await;
+        while receiver.try_recv().is_some() {}
+        let mut nodes = BTreeSet::from_iter(self.network.list_peers(Role::Log));
+        let (request_id, send_time, mut replies) = (rand::random(), Instant::now(), Vec::new());
+        nodes.iter().for_each(|&node| sender.send(node, &ArchiveMessage::GetStatus(request_id)));
+        while replies.len() < reply_count {
+            if replies.len() + nodes.len() < reply_count {
+                return None;
+            }
+            match timeout_at(send_time + REPLY_TIMEOUT, receiver.recv()).await.ok()? {
+                Event::Message(node, ArchiveMessage::Status(id, status))
+                    if id == request_id && nodes.remove(&node) && is_selected(&status) =>
+                {
+                    replies.push(PeerReply { status, send_time, receive_time: Instant::now() });
+                }
+                Event::Message(..) => {}
+                Event::Disconnected(node) => drop(nodes.remove(&node)),
+            }
+        }
+        Some(replies)
+    }
+}

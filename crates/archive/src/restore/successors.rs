@@ -1,0 +1,105 @@
+//! Looks for a later database of a name than the newest one in the archives. That an archive lacks
+//! one proves nothing by itself: it may be behind, or may never have learned the name.
+
+use celldb_config::{CellConfig, RegionConfig};
+use celldb_protocol::{DatabaseId, GroupId};
+use jiff::Timestamp;
+
+use super::RestoreRequest;
+use super::catalog::ArchivedGroup;
+use super::namesakes::ArchivedDatabase;
+use crate::archiver::get_time_tolerance;
+use crate::format::state::Arrival;
+
+/// Returns why another database may have had the name after `newest`, and by the target of `request`.
+pub(super) fn find_possible_successor(
+    config: &RegionConfig,
+    request: &RestoreRequest,
+    groups: &[ArchivedGroup],
+    namesakes: &[ArchivedDatabase],
+    newest: &ArchivedDatabase,
+) -> Option<String> {
+    let max_time = request.target.get_max_time();
+    if namesakes.iter().any(|other| may_follow(other, newest, max_time)) {
+        return Some(
+            "it was deleted and created again, and the archives cannot tell which of the two had \
+             the name at that time"
+                .to_owned(),
+        );
+    }
+    if let Some(group) = find_unknown_name(groups, newest) {
+        return Some(format!("the archive of {} lacks the names of some", group.cell.name));
+    }
+    let list_own_groups = |cell: &str| {
+        Vec::from_iter(groups.iter().filter(|group| group.cell.name == cell && !group.is_adopted))
+    };
+    let is_selected = |cell: &str| request.source_cell.as_ref().is_none_or(|name| name == cell);
+    let mut known_cells = request.live_histories.keys().filter(|cell| is_selected(cell));
+    if let Some(cell) = known_cells
+        .find(|cell| has_unarchived_namesake(cell, &list_own_groups(cell), request, newest))
+    {
+        return Some(format!("{cell} has one that it has not archived"));
+    }
+    let silent_cell = config.cells.iter().find(|cell| {
+        request.source_cell.is_none()
+            && !request.live_histories.contains_key(&cell.name)
+            && !is_current(cell, &list_own_groups(&cell.name), max_time)
+    });
+    silent_cell.map(|cell| format!("{} does not answer, and its archive is behind", cell.name))
+}
+
+/// Returns a group that may have had a database of any name after `newest`.
+pub(super) fn find_unknown_name<'a, 'b>(
+    groups: &'b [ArchivedGroup<'a>],
+    newest: &ArchivedDatabase,
+) -> Option<&'b ArchivedGroup<'a>> {
+    let is_deleted = newest.get_state().deletion_time.is_some();
+    groups.iter().find(|group| {
+        (is_deleted || group.history.id != newest.group.history.id)
+            && group.state.unknown_name_time > Some(newest.get_min_end_time())
+    })
+}
+
+fn may_follow(other: &ArchivedDatabase, newest: &ArchivedDatabase, max_time: Timestamp) -> bool {
+    let state = other.get_state();
+    let is_unfinished_destination = newest.has_moved_to(other) && state.deletion_time.is_none();
+    !other.is_same(newest)
+        && state.arrival != Arrival::Copying
+        && !is_unfinished_destination
+        && state.absence_time < max_time
+        && !other.precedes(newest)
+}
+
+/// Returns whether the map of `cell` has had a database of the name that its archive lacks.
+fn has_unarchived_namesake(
+    cell: &str,
+    own_groups: &[&ArchivedGroup],
+    request: &RestoreRequest,
+    newest: &ArchivedDatabase,
+) -> bool {
+    let is_unarchived = |group: GroupId, id: DatabaseId, removal_index: Option<u64>| {
+        let Some(ArchivedGroup { state, .. }) = own_groups.iter().find(|own| own.id == group)
+        else {
+            // An adoption supersedes the databases that the cell has deleted before it.
+            let is_adopted = newest.group.is_adopted && newest.group.cell.name == cell;
+            return !(is_adopted && removal_index.is_some());
+        };
+        state.time < request.target.get_max_time()
+            && removal_index.is_none_or(|index| index >= state.removal_count)
+            && state.databases.get(&id).is_none_or(|database| database.arrival == Arrival::Copying)
+    };
+    let live_database = request.live_database.as_ref().filter(|live| live.cell == cell);
+    let mut removals = request.removals.get(cell).into_iter().flatten();
+    live_database.is_some_and(|live| is_unarchived(live.group, live.id, None))
+        || removals.any(|(&group, removals)| {
+            let mut databases = removals.list_databases();
+            databases.any(|(index, id, name)| {
+                name == request.name && is_unarchived(group, id, Some(index))
+            })
+        })
+}
+
+fn is_current(cell: &CellConfig, own_groups: &[&ArchivedGroup], max_time: Timestamp) -> bool {
+    let min_time = max_time.min(Timestamp::now()) - get_time_tolerance(&cell.settings);
+    own_groups.iter().map(|group| group.state.time).min() >= Some(min_time)
+}

@@ -1,0 +1,101 @@
+//! Wrong wall clocks on log nodes neither misdate a commit nor expire a backup.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::process::Command;
+use std::time::Duration;
+
+use celldb_archive::Timestamp;
+use celldb_config::NodeConfig;
+use celldb_protocol::map::Role;
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+use super::{
+    add_entries, create_source, enable_archive, list_log_nodes, restore, wait_past_tolerance,
+    wait_until_archived, wait_until_current,
+};
+use crate::harness::TestRegion;
+
+const LIBRARY_SOURCE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/restore/clock_offset.c");
+const DAY_SECONDS: i64 = 86_400;
+
+struct Clocks(TempDir);
+
+impl Clocks {
+    async fn start_region() -> (TestRegion, Self) {
+        let directory = tempfile::tempdir().unwrap();
+        let library = directory.path().join("clock_offset.so");
+        let mut command = Command::new("cc");
+        command.args(["-shared", "-fPIC", LIBRARY_SOURCE, "-ldl", "-o"]).arg(&library);
+        assert!(command.status().unwrap().success());
+        let environment = [("LD_PRELOAD", &*library), ("CLOCK_OFFSET_DIRECTORY", directory.path())];
+        let environment = environment.map(|(name, path)| (name.into(), path.display().to_string()));
+        let region = TestRegion::start_with_environment(1, environment.into(), |config, path| {
+            enable_archive(config, path);
+            config.cells[0].settings.archive_check_interval_ms = 500;
+            for node in config.cells[0].list_nodes(Role::Log) {
+                fs::write(directory.path().join(&node.name), [0; 8]).unwrap();
+            }
+        })
+        .await;
+        (region, Self(directory))
+    }
+
+    /// Runs `action` and several rounds while the clocks of `nodes` are off by `seconds`.
+    async fn run_with_offset(&self, nodes: &[&NodeConfig], seconds: i64, action: impl Future) {
+        self.set_offset(nodes, seconds);
+        sleep(Duration::from_millis(400)).await;
+        action.await;
+        sleep(Duration::from_millis(600)).await;
+        self.set_offset(nodes, 0);
+    }
+
+    fn set_offset(&self, nodes: &[&NodeConfig], seconds: i64) {
+        for node in nodes {
+            let file = OpenOptions::new().write(true).open(self.0.path().join(&node.name));
+            file.unwrap().write_all(&seconds.to_ne_bytes()).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn ignores_wrong_clock_of_any_one_node() {
+    let (region, clocks) = Clocks::start_region().await;
+    let (client, mut time_options) = (create_source(&region).await, Vec::new());
+    wait_until_archived(&region, 0).await;
+    for seconds in [-40 * DAY_SECONDS, 600] {
+        for node in list_log_nodes(&region) {
+            time_options.push(format!("--time {}", Timestamp::now()));
+            clocks.run_with_offset(&[node], seconds, add_entries(&client, 1)).await;
+            wait_until_current(&region).await;
+        }
+    }
+    time_options.push(wait_past_tolerance().await);
+    wait_until_current(&region).await;
+
+    region.run("db delete shop").await.unwrap();
+    wait_until_current(&region).await;
+    for (entry_count, time_option) in (0..).zip(&time_options) {
+        assert_eq!(restore(&region, time_option).await, Ok(entry_count));
+    }
+}
+
+#[tokio::test]
+async fn waits_while_all_clocks_are_behind_and_refuses_times_that_they_repeat() {
+    let (region, clocks) = Clocks::start_region().await;
+    let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
+    wait_until_archived(&region, 0).await;
+    let first_option = format!("--time {}", Timestamp::now());
+    clocks.run_with_offset(&nodes, -40 * DAY_SECONDS, add_entries(&client, 1)).await;
+    wait_until_archived(&region, 1).await;
+    assert_eq!(restore(&region, &first_option).await, Ok(0));
+
+    clocks.run_with_offset(&nodes, 600, add_entries(&client, 1)).await;
+    let second_option = wait_past_tolerance().await;
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, 3).await;
+    let error = restore(&region, &second_option).await.unwrap_err();
+    assert!(error.ends_with(" twice\n"), "{error}");
+}

@@ -1,0 +1,184 @@
+//! A name never restores an earlier database that has had it, and a move hides no database.
+
+use std::fs;
+
+use super::mock_s3::{MockS3, Operation, Verdict};
+use super::{enable_archive, rebuild_region, wait_past_tolerance, wait_until_current};
+use crate::harness::{TestRegion, connect, read_value, wait_until, write_value};
+
+async fn restore_value(region: &TestRegion, options: &str) -> Result<i32, String> {
+    let url = region.run(format!("db restore shop copy {options}").trim_end()).await?;
+    let value = read_value(url.trim_end()).await;
+    region.run("db delete copy").await.unwrap();
+    value
+}
+
+async fn create_archived_database(region: &TestRegion, value: i32) {
+    write_value(&region.create_database("--cell cell1 shop").await, value).await;
+    wait_until_current(region).await;
+}
+
+async fn adopt_only_history(region: &TestRegion, cell: &str) {
+    let history = region.run(&format!("archive list --cell {cell}")).await.unwrap();
+    region.run(&format!("archive adopt --cell {cell} {}", &history[..16])).await.unwrap();
+}
+
+fn deny_writes_of_cell2(operation: &Operation) -> Verdict {
+    match operation.method == hyper::Method::PUT && operation.key.starts_with("cell2/") {
+        true => Verdict::Deny,
+        false => Verdict::Serve,
+    }
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_is_not_archived() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    let first_option = wait_past_tolerance().await;
+    wait_until_current(&region).await;
+    region.run("db delete shop").await.unwrap();
+    store.set_rule(deny_writes_of_cell2);
+    write_value(&region.create_database("--cell cell2 shop").await, 2).await;
+    let second_option = wait_past_tolerance().await;
+    let assert_refused = async || {
+        for options in [second_option.as_str(), ""] {
+            assert!(restore_value(&region, options).await.is_err(), "{options}");
+        }
+        assert_eq!(restore_value(&region, &first_option).await, Ok(1));
+    };
+    assert_refused().await;
+    region.run("db delete shop").await.unwrap();
+    assert_refused().await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    wait_until_current(&region).await;
+    assert_refused().await;
+}
+
+#[tokio::test]
+async fn refuses_name_of_adopted_history_whose_tombstone_was_dropped() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        let settings = &mut config.cells[0].settings;
+        (settings.group_count, settings.restore_window_days) = (2, 0.0001);
+    })
+    .await;
+    create_archived_database(&region, 1).await;
+    rebuild_region(&region).await;
+    adopt_only_history(&region, "cell1").await;
+    create_archived_database(&region, 2).await;
+    region.run("db delete shop").await.unwrap();
+    let names = Vec::from_iter((0..600).map(|index| format!("trial{index}"))).join(" ");
+    region.create_database(&names).await;
+    wait_until_current(&region).await;
+    region.run(&format!("db delete {names}")).await.unwrap();
+    wait_until("the tombstone is dropped", async || {
+        let result = restore_value(&region, "").await;
+        assert_ne!(result, Ok(1));
+        result.is_err_and(|error| error.contains("the archive of cell1 lacks the names of some"))
+    })
+    .await;
+    assert!(region.run("db list --archived").await.unwrap_err().ends_with(": shop\n"));
+}
+
+#[tokio::test]
+async fn prefers_successor_to_moved_database_that_was_noticed_later() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    store.set_rule(deny_writes_of_cell2);
+    region.run("db move --cell cell2 shop").await.unwrap();
+    region.run("db delete shop").await.unwrap();
+    wait_until("the name is free", async || {
+        region.run("db create --cell cell1 shop").await.is_ok()
+    })
+    .await;
+    write_value(region.run("db url shop").await.unwrap().trim_end(), 2).await;
+    wait_until("the successor is archived", async || restore_value(&region, "").await == Ok(2))
+        .await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    wait_until_current(&region).await;
+    assert_eq!(region.run("db list --archived").await.unwrap(), "shop\n");
+    region.run("db delete shop").await.unwrap();
+    assert_eq!(restore_value(&region, "").await, Ok(2));
+}
+
+#[tokio::test]
+async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    write_value(&region.create_database("--cell cell2 other").await, 2).await;
+    wait_until_current(&region).await;
+    store.set_rule(deny_writes_of_cell2);
+    region.run("db move --cell cell2 shop").await.unwrap();
+    let nodes = &region.get_config().cells[1].nodes;
+    for node in nodes {
+        region.region.kill_node(&node.name).unwrap();
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    store.set_rule(|_| Verdict::Serve);
+    nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.restart_node("control");
+    region.region.wait_until_serving().await.unwrap();
+    adopt_only_history(&region, "cell2").await;
+    wait_until_current(&region).await;
+
+    assert_eq!(region.run("db list --archived --cell cell2").await.unwrap(), "other\nshop\n");
+    for options in ["", "--source-cell cell2"] {
+        assert_eq!(restore_value(&region, options).await, Ok(1), "{options}");
+    }
+    // The archive of cell1 alone cannot tell that the destination has no later state.
+    let error = restore_value(&region, "--source-cell cell1").await.unwrap_err();
+    assert!(error.starts_with("error: the database moved to cell2 "), "{error}");
+}
+
+#[tokio::test]
+async fn keeps_schema_of_user_alias_under_another_name() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let client = connect(&region.create_database("shop").await).await.unwrap();
+    let sql = r#"CREATE TABLE item AS SELECT 0 AS value;
+        CREATE SCHEMA copy; CREATE TABLE copy.item AS SELECT 2 AS value;
+        CREATE SCHEMA shop; CREATE TABLE shop.item AS SELECT 1 AS value;
+        CREATE TYPE amount AS ENUM ('low');
+        CREATE FUNCTION public.read_item(a amount DEFAULT 'low') RETURNS integer LANGUAGE plpgsql
+            SET search_path = "$user", public AS 'BEGIN RETURN (SELECT value FROM item); END';
+        ALTER DATABASE shop SET default_transaction_read_only = on"#;
+    client.batch_execute(sql).await.unwrap();
+    wait_until_current(&region).await;
+    for command in ["db restore shop copy", "db restore copy second_copy"] {
+        let client = connect(region.run(command).await.unwrap().trim_end()).await.unwrap();
+        let row = client.query_one("SELECT value, read_item() FROM item", &[]).await.unwrap();
+        assert_eq!((row.get(0), row.get(1)), (1, 1), "{command}");
+        wait_until_current(&region).await;
+    }
+}
+
+#[tokio::test]
+async fn restores_times_after_move_during_outage() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    store.set_rule(|_| Verdict::Deny);
+    let url = region.run("db move --cell cell2 shop").await.unwrap();
+    let first_option = wait_past_tolerance().await;
+    let client = connect(url.trim_end()).await.unwrap();
+    client.batch_execute("UPDATE item SET value = 2").await.unwrap();
+    let second_option = wait_past_tolerance().await;
+    client.batch_execute("UPDATE item SET value = 3").await.unwrap();
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    for (value, options) in (1..).zip([&first_option, &second_option, ""]) {
+        assert_eq!(restore_value(&region, options).await, Ok(value));
+    }
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_is_in_cell_without_archive() {
+    let region = TestRegion::start_with(2, enable_archive).await;
+    write_value(&region.create_database("--cell cell1 shop").await, 1).await;
+    wait_until("it is archived", async || restore_value(&region, "").await == Ok(1)).await;
+    region.run("db delete shop").await.unwrap();
+    region.create_database("--cell cell2 shop").await;
+    let error = restore_value(&region, "").await.unwrap_err();
+    assert!(error.contains("cell2 has one that it has not archived"), "{error}");
+    assert_eq!(restore_value(&region, "--source-cell cell1").await, Ok(1));
+}

@@ -1,0 +1,15 @@
+# A restored database did not find its `"$user"` schema
+
+**Found by** the independent tester of applications (a model).
+
+**Symptom.** `shop` had its tables in the schema `shop`. Its copy `shop_copy` read the empty tables of `public` instead.
+
+**Cause.** A database's owner is named after it, and the default `search_path` begins with `"$user"`.
+
+**Fix.** Before the copy is published, and if either name is a schema, the restore writes the source's name in place of the alias into the database's default path and those of its functions.
+
+**Rejected.** Giving the copy the source's owner would also keep `current_user`, but break the documented rule for URLs, and the archive does not record owners.
+
+**Cost.** A restore under another name connects to a gateway. The read-only user of such a copy finds the schema too.
+
+**Test.** `restore::names::keeps_schema_of_user_alias_under_another_name`, in `crates/celldb/tests/operations`.

@@ -1,0 +1,15 @@
+# One wrong clock misdated and expired backups
+
+**Found by** the independent tester of environmental assumptions (a model).
+
+**Symptom.** With one log node's clock 10 minutes off for 12 s, restores by time returned another state with status 0. With it 40 days behind, the next check deleted bases and deleted databases inside the window.
+
+**Cause.** Each writer stamped batches, bases and deletions with its own clock.
+
+**Fix.** Every poll and every base reads the clocks of a majority of the log nodes, and takes the median. The local clock is used only if it lies within the bounds that the replies' delays give. A head's time never decreases unnoticed. If the median goes back, the store's clock decides: rounds wait if it agrees with the head, and otherwise the head records the times that repeat, which no restore by time or expiry then relies on.
+
+**Rejected.** A writer that resigns when it disagrees with the store would let one wrong clock on a file server stop all backups. Clamping times to the previous head's is wrong after a step forward: commits of the present would seem to lie in the future.
+
+**Cost.** One more message to each log node per poll, and two per base. Backups pause while no majority of the log nodes answers.
+
+**Tests.** `restore::clocks`, in `crates/celldb/tests/operations`, which offsets the clocks of real processes.
