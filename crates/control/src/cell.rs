@@ -67,7 +67,7 @@ impl CellHandle {
 
     /// Commits `changes` in order. Returns once the live routers and the cell's live nodes know.
     pub async fn change_map(&self, changes: Vec<MapChange>) -> anyhow::Result<()> {
-        let mut client = self.idle_client.take().unwrap_or_else(|| MapClient::new(&self.network));
+        let mut client = self.take_client();
         let mut version = 0;
         let name = &self.config.name;
         for change in changes {
@@ -85,6 +85,23 @@ impl CellHandle {
                 .with_context(|| format!("{name} committed the change, but then stopped answering"))
         };
         tokio::join!(self.network.deliver_map(version), update_routers).1
+    }
+
+    /// Returns whether the known map has got every change that was committed before this call.
+    pub async fn refresh_map(&self, time_limit: Duration) -> bool {
+        let refresh = async {
+            let mut client = self.take_client();
+            let version = client.change_map(MapChange::ReadVersion, time_limit).await.ok()?;
+            self.idle_client.set(Some(client));
+            self.subscription.wait_for_version(version).await;
+            self.is_current.set(true);
+            Some(())
+        };
+        matches!(timeout(time_limit, refresh).await, Ok(Some(())))
+    }
+
+    fn take_client(&self) -> MapClient {
+        self.idle_client.take().unwrap_or_else(|| MapClient::new(&self.network))
     }
 
     /// Returns whether every gateway and compute node has the map with `version`.

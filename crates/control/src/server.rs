@@ -43,7 +43,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
 async fn handle_request(databases: &Databases, request: Request) -> anyhow::Result<Reply> {
     databases.wait_for_startup().await;
     let (operation, names) = match request {
-        Request::List => return Ok(Reply::Listing(databases.list_databases())),
+        Request::List => return Ok(Reply::Listing(databases.list_current_databases().await)),
         Request::BeginMove { name, cell } => {
             let result = databases.begin_move(&name, &cell).await;
             info!(name, cell, is_success = result.is_ok(), "handled a request to move a database");
@@ -53,6 +53,7 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
             return databases.refresh_cells(&cells).await.map(|()| Reply::Urls(Vec::new()));
         }
         Request::Stage { name, cell } => {
+            databases.release_unused_names(std::slice::from_ref(&name)).await;
             return databases.stage_database(cell.as_deref(), &name).await.map(Reply::Staged);
         }
         Request::Publish(location) => {
@@ -69,6 +70,14 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         names.len() <= MAX_NAMES_PER_REQUEST,
         "a request may have at most {MAX_NAMES_PER_REQUEST} names"
     );
+    match operation {
+        Operation::Create { .. } => databases.release_unused_names(&names).await,
+        // The last known URL of a cell that is down is better than none.
+        Operation::GetUrl | Operation::GetReadOnlyUrl => {
+            databases.find_missing_databases(&names).await?;
+        }
+        _ => databases.refresh_locations(&names).await?,
+    }
     let urls = match &operation {
         Operation::Create { cell } => databases.create_databases(cell.as_deref(), &names).await,
         Operation::Delete => databases.delete_databases(&names).await.map(|()| Vec::new()),

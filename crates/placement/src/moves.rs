@@ -71,8 +71,15 @@ pub(crate) fn apply_move_change(
     Ok(())
 }
 
-/// The destination has a copy of a moving database's entry, which must stay valid.
+/// The destination has a copy of a moving database's entry, which must stay valid. A change for
+/// a database that has left comes from an outdated map, and would miss it.
 pub(crate) fn require_no_move(map: &CellMap, database: DatabaseId) -> ChangeResult {
+    if let Some(Forward { entry, target }) = map.moves.forwards.get(&database) {
+        return Err(reject(format!(
+            "database {:?} has just been moved to {}; run the command again",
+            entry.name, target.cell
+        )));
+    }
     match map.databases.get(&database).zip(map.moves.find_active_move(database)) {
         Some((entry, outgoing)) => Err(reject(format!(
             "database {:?} is being moved to {}",
@@ -97,6 +104,9 @@ pub(crate) fn remove_move_state(map: &mut CellMap, database: DatabaseId) {
 fn begin_move(map: &mut CellMap, database: DatabaseId, destination: &str) -> ChangeResult {
     require(map.databases.contains_key(&database), || {
         format!("database {database} does not exist")
+    })?;
+    require(!map.staged_databases.contains(&database), || {
+        format!("database {database} is still being loaded")
     })?;
     require(map.find_quarantine(database).is_none(), || {
         format!("database {database} is quarantined")
@@ -137,6 +147,8 @@ fn prepare_copy(next: &mut CellMap, map: &CellMap, incoming: &IncomingMove) -> C
         other.source_cell == *source_cell && other.attempt.is_same_move(attempt)
     });
     match previous {
+        // A source that was rebuilt from empty disks repeats its identifiers and versions.
+        Some((&database, other)) if !other.is_copy_of(entry) => discard_copy(next, database),
         Some((_, other)) if other.attempt.epoch > attempt.epoch => {
             return Err(reject_attempt(attempt));
         }

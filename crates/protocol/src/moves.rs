@@ -167,6 +167,13 @@ impl OutgoingMove {
     }
 }
 
+impl IncomingMove {
+    /// The passwords cannot change during a move, and their random salts tell namesakes apart.
+    pub fn is_copy_of(&self, entry: &DatabaseEntry) -> bool {
+        (&self.entry.name, &self.entry.credentials) == (&entry.name, &entry.credentials)
+    }
+}
+
 impl MoveAttempt {
     pub fn is_same_move(&self, other: &Self) -> bool {
         (self.database, self.begin_version) == (other.database, other.begin_version)

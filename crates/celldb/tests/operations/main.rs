@@ -25,6 +25,7 @@ mod metrics;
 mod move_workload;
 mod moves;
 mod offline;
+mod outdated_maps;
 mod placement;
 mod quarantine;
 mod restore;

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use celldb_config::RegionConfig;
@@ -19,10 +19,10 @@ use celldb_protocol::moves::{
     DatabaseAddress, IncomingMove, MoveAttempt, MoveChange, MoveCheckpoint, MoveMessage,
     MoveProgress, MoveState, MovedTo,
 };
-use celldb_protocol::{Lsn, Round};
+use celldb_protocol::{CellMap, DatabaseId, Lsn, Round};
 use celldb_session::SessionServer;
 use celldb_transport::{
-    Channel, Event, MapClient, MapClientError, MapSubscription, Network, PageImporter,
+    Channel, Event, MapClient, MapClientError, MapSubscription, Network, PageImporter, set_problem,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -40,6 +40,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Long enough for a cell map to fail over to another log node.
 const MAP_TIMEOUT: Duration = Duration::from_secs(15);
+/// A database that stays closed for longer after the decision of its move is a problem of its owner.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each copy has one batch of pages in flight, so this bounds the load that moves put on a node.
 const MAX_CONCURRENT_COPY_COUNT: usize = 2;
 
@@ -52,6 +54,8 @@ pub(crate) struct Mover {
     sessions: Rc<SessionServer>,
     copy_permits: Semaphore,
     attempts: RefCell<FxHashMap<MoveAttempt, MoveProgress>>,
+    /// Since when each database has been closed by its `MovedTo`, until its move has finished.
+    decision_times: RefCell<FxHashMap<DatabaseId, Instant>>,
 }
 
 /// The work on one [`MoveAttempt`].
@@ -86,6 +90,7 @@ impl Mover {
             sessions,
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
             attempts: RefCell::default(),
+            decision_times: RefCell::default(),
         })
     }
 
@@ -108,6 +113,7 @@ impl Mover {
         loop {
             sleep(POLL_INTERVAL).await;
             let map = self.client.get_map();
+            set_problem("move_stalled", self.describe_stalled_move(&map));
             for (database, outgoing) in map.moves.list_active_moves() {
                 let Some(entry) = map.databases.get(&database) else { continue };
                 let Some(group_log) = self.directory.find_log(entry.group) else { continue };
@@ -126,6 +132,18 @@ impl Mover {
                 spawn_local(task.run_attempt(outgoing.destination.clone()).instrument(span));
             }
         }
+    }
+
+    fn describe_stalled_move(&self, map: &CellMap) -> Option<String> {
+        let mut times = self.decision_times.borrow_mut();
+        times.retain(|database, _| {
+            let entry = map.databases.get(database);
+            entry.is_some_and(|entry| self.directory.find_log(entry.group).is_some())
+        });
+        let (database, _) = times.iter().find(|(_, time)| time.elapsed() > STALL_TIMEOUT)?;
+        let destination = &map.moves.find_active_move(*database)?.destination;
+        let name = &map.databases[database].name;
+        Some(format!("cannot finish the move of {name} to {destination}, which keeps it closed"))
     }
 
     fn get_cell_name(&self) -> anyhow::Result<String> {
@@ -157,6 +175,7 @@ impl Move {
             commit_step(&mut self.source_map, &self.log, MoveChange::Claim(self.attempt)).await?;
         let first_page = self.log.fetch_pages(vec![0], self.log.get_last_lsn()).await?.pages.pop();
         if let Some(record) = first_page.flatten().and_then(|page| MovedTo::from_page(&page)) {
+            self.record_decision();
             return self.finish_move(self.mover.connect_to_cell(cell)?, record?).await;
         }
         // That map has the last checkpoint of the earlier attempts.
@@ -166,6 +185,7 @@ impl Move {
             Ok((destination, record)) => {
                 self.log.wait_for_quorum(self.log.get_last_lsn(), Round(0)).await?;
                 info!("committed MovedTo");
+                self.record_decision();
                 self.finish_move(destination, record).await
             }
             // The next owner continues.
@@ -257,9 +277,18 @@ impl Move {
             attempt: self.attempt,
             lsn_offset,
         };
-        let version = commit_step(&mut destination.map_client, &self.log, activation).await?;
-        info!("activated the destination");
-        spawn_local(async move { destination.network.deliver_map(version).await });
+        match commit_step(&mut destination.map_client, &self.log, activation).await {
+            Ok(version) => {
+                info!("activated the destination");
+                spawn_local(async move { destination.network.deliver_map(version).await });
+            }
+            // The destination was started on empty disks. Its own may return, so only the operator
+            // gives the copy up. Control then removes the forward, which frees the name.
+            Err(MapClientError::Rejected(error)) if self.is_cancelled() => {
+                warn!("giving up the database, whose copy is lost: {error}");
+            }
+            Err(error) => return Err(error.into()),
+        }
 
         let finish = MoveChange::Finish { database: self.log.database, target };
         let version = commit_step(&mut self.source_map, &self.log, finish).await?;
@@ -272,6 +301,17 @@ impl Move {
         while self.mover.client.get_map().version < version {
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn is_cancelled(&self) -> bool {
+        let map = self.mover.client.get_map();
+        (map.moves.find_active_move(self.log.database))
+            .is_some_and(|outgoing| outgoing.state == MoveState::Cancelling)
+    }
+
+    fn record_decision(&self) {
+        let mut times = self.mover.decision_times.borrow_mut();
+        times.entry(self.log.database).or_insert_with(Instant::now);
     }
 
     /// Fails if the move must not be decided.

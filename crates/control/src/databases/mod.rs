@@ -3,6 +3,7 @@
 mod creation;
 mod moves;
 mod passwords;
+mod refresh;
 mod staging;
 mod term;
 

@@ -29,8 +29,9 @@ impl Databases {
             !self.list_unreachable_cells().iter().any(|cell| cell == destination),
             "{destination} has not answered since control started"
         );
-        let Location { cell_index, id: database, .. } =
-            self.locate_databases(&[name.to_owned()])?.remove(0);
+        let names = [name.to_owned()];
+        self.refresh_locations(&names).await?;
+        let Location { cell_index, id: database, .. } = self.locate_databases(&names)?.remove(0);
         let cell = &self.cells[cell_index];
         let get_map = || cell.get_map().context("cannot read the cell map");
         if cell.config.name != destination {
@@ -56,10 +57,15 @@ impl Databases {
 
     /// Makes the old URLs of `names` stop working.
     pub async fn drop_forwards(&self, names: &[String]) -> anyhow::Result<()> {
+        self.refresh_all_maps().await?;
         self.locate_databases(names)?;
-        for cell in &self.cells {
-            let cell_name = &cell.config.name;
-            let map = cell.get_map().with_context(|| format!("{cell_name} does not answer"))?;
+        let maps: Vec<_> = self.list_maps().collect();
+        // A forward reserves its name for a control process that has yet to see the new cell's map.
+        // Whichever process creates databases after this claim has read that map since the move.
+        self.refresh_all_maps().await?;
+        self.claim_term().await?;
+        for (index, map) in maps {
+            let cell = &self.cells[index];
             let forwards = map
                 .moves
                 .forwards
@@ -73,7 +79,8 @@ impl Databases {
                 // The `MovedTo` pages go too, and only they stop a node that has missed the move.
                 ensure!(
                     cell.deliver_map(map.version).await,
-                    "a gateway or compute node of {cell_name} does not confirm map version {}",
+                    "a gateway or compute node of {} does not confirm map version {}",
+                    cell.config.name,
                     map.version
                 );
                 cell.change_map(changes).await?;
@@ -97,14 +104,29 @@ impl Databases {
         }
     }
 
+    /// The removal of a forward makes those that lead to it dangle, so it is followed by another round.
     pub(super) async fn clean_up_moves(&self) {
-        let maps = self.get_region_maps();
-        let commits = self.cells.iter().filter_map(|cell| {
-            let changes = maps.list_cleanup_changes(maps.0.get(cell.config.name.as_str())?);
-            let changes: Vec<_> = changes.into_iter().map(MapChange::Move).collect();
-            (!changes.is_empty()).then(|| timeout(CLEANUP_TIMEOUT, cell.change_map(changes)))
-        });
-        join_all(commits).await;
+        loop {
+            let maps = self.get_region_maps();
+            let mut cells = maps.list_cells_to_refresh();
+            let silent_cells = self.refresh_maps(&cells, CLEANUP_TIMEOUT).await;
+            cells.retain(|cell| !silent_cells.contains(cell));
+            let mut current_maps = self.get_region_maps();
+            current_maps.0.retain(|cell, _| cells.contains(*cell));
+            let commits = self.cells.iter().map(async |cell| {
+                let map = maps.0.get(cell.config.name.as_str())?;
+                let changes = current_maps.list_cleanup_changes(map);
+                let has_removal = (changes.iter()).any(|change| {
+                    matches!(change, MoveChange::UpdateForward { forward: None, .. })
+                });
+                let changes: Vec<_> = changes.into_iter().map(MapChange::Move).collect();
+                let commit = (!changes.is_empty()).then(|| cell.change_map(changes))?;
+                timeout(CLEANUP_TIMEOUT, commit).await.ok()?.ok().map(|()| has_removal)
+            });
+            if !join_all(commits).await.contains(&Some(true)) {
+                return;
+            }
+        }
     }
 
     pub(super) fn get_region_maps(&self) -> RegionMaps<'_> {

@@ -1,0 +1,130 @@
+//! Brings control's copies of the cell maps up to date before a request relies on them. They are
+//! polled, so they lag, and that of a cell that does not answer stays as it was.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::bail;
+use futures_util::future::join_all;
+
+use super::{Databases, index_databases};
+use crate::DatabaseListing;
+use crate::cell::MAP_TIMEOUT;
+
+/// Applies where a request can do without the cell, or would fail anyway.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each round follows the moves that have ended during the one before.
+const MAX_ROUND_COUNT: usize = 4;
+
+impl Databases {
+    /// Returns those of `cells` that have not answered within `time_limit`.
+    pub(super) async fn refresh_maps(
+        &self,
+        cells: &BTreeSet<String>,
+        time_limit: Duration,
+    ) -> Vec<String> {
+        let selected_cells = self.cells.iter().filter(|cell| cells.contains(&cell.config.name));
+        let refreshes = selected_cells.map(async |cell| {
+            (!cell.refresh_map(time_limit).await).then(|| cell.config.name.clone())
+        });
+        join_all(refreshes).await.into_iter().flatten().collect()
+    }
+
+    pub(super) async fn refresh_all_maps(&self) -> anyhow::Result<()> {
+        self.require_maps(&self.list_cell_names()).await
+    }
+
+    /// Returns once the known maps show where each of `names` is, as of this call or later.
+    pub async fn refresh_locations(&self, names: &[String]) -> anyhow::Result<()> {
+        let mut current_cells = BTreeSet::new();
+        for _ in 0..MAX_ROUND_COUNT {
+            self.find_missing_databases(names).await?;
+            let locations = self.locate_any_databases(names)?;
+            let cells = locations.iter().map(|location| &self.cells[location.cell_index]);
+            let cells = BTreeSet::from_iter(cells.map(|cell| cell.config.name.clone()));
+            let cells = &cells - &current_cells;
+            if cells.is_empty() {
+                break;
+            }
+            self.require_maps(&cells).await?;
+            current_cells.extend(cells);
+        }
+        Ok(())
+    }
+
+    /// Reads the maps that may have those of `names` that the known ones lack.
+    pub async fn find_missing_databases(&self, names: &[String]) -> anyhow::Result<()> {
+        let mut cells = self.list_dangling_targets(|name| names.contains(name));
+        for _ in 0..MAX_ROUND_COUNT {
+            if self.find_missing_name(names).is_none() {
+                break;
+            }
+            let is_last_round = cells.is_empty();
+            if is_last_round {
+                cells = self.list_cell_names();
+            }
+            let silent_cells = self.refresh_maps(&cells, LOOKUP_TIMEOUT).await;
+            if let (Some(name), Some(cell)) = (self.find_missing_name(names), silent_cells.first())
+            {
+                bail!("database {name:?} was not found, and {cell} does not answer");
+            }
+            cells = self.list_dangling_targets(|name| names.contains(name));
+            if is_last_round && cells.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Frees those of `names` that only the remains of moves to or from a lost cell still have.
+    pub async fn release_unused_names(&self, names: &[String]) {
+        let maps = self.get_region_maps();
+        let mut copies = maps.0.values().flat_map(|map| map.moves.incoming.values());
+        if copies.any(|copy| names.contains(&copy.entry.name))
+            || !self.list_dangling_targets(|name| names.contains(name)).is_empty()
+        {
+            self.clean_up_moves().await;
+        }
+    }
+
+    /// Counts a cell as unreachable if a database has moved into it since its map was read.
+    pub async fn list_current_databases(&self) -> DatabaseListing {
+        let mut silent_cells = Vec::new();
+        for _ in 0..MAX_ROUND_COUNT {
+            let cells = self.list_dangling_targets(|_| true);
+            if cells.is_empty() || !silent_cells.is_empty() {
+                break;
+            }
+            silent_cells = self.refresh_maps(&cells, LOOKUP_TIMEOUT).await;
+        }
+        let mut listing = self.list_databases();
+        listing.unreachable_cells.extend(silent_cells);
+        listing
+    }
+
+    async fn require_maps(&self, cells: &BTreeSet<String>) -> anyhow::Result<()> {
+        match self.refresh_maps(cells, MAP_TIMEOUT).await.first() {
+            Some(cell) => bail!("{cell} does not answer"),
+            None => Ok(()),
+        }
+    }
+
+    fn find_missing_name<'a>(&self, names: &'a [String]) -> Option<&'a String> {
+        let (maps, selected_names) = (Vec::from_iter(self.list_maps()), BTreeSet::from_iter(names));
+        let locations = index_databases(&maps, |name| selected_names.contains(name));
+        names.iter().find(|name| !locations.contains_key(name))
+    }
+
+    /// Returns the cells whose known maps lack a selected database that a forward leads to.
+    fn list_dangling_targets(&self, is_selected: impl Fn(&String) -> bool) -> BTreeSet<String> {
+        let maps = self.get_region_maps();
+        (maps.list_forwards())
+            .filter(|forward| maps.is_dangling(forward) && is_selected(&forward.entry.name))
+            .map(|forward| forward.target.cell.clone())
+            .collect()
+    }
+
+    fn list_cell_names(&self) -> BTreeSet<String> {
+        self.cells.iter().map(|cell| cell.config.name.clone()).collect()
+    }
+}
