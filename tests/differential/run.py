@@ -20,6 +20,7 @@ from namesakes import generate_namesake_statements
 from nested_queries import generate_nested_statements
 from psycopg import pq
 from psycopg.pq.abc import PGconn, PGresult
+from side_effects import generate_effect_statements
 from statements import SCHEMA, TABLES, Statement, StatementGenerator
 
 FIRST_USER_OID = 16384
@@ -27,7 +28,7 @@ REFUSAL_STATE = "0A000"
 MAX_REFUSAL_RATIO = 0.02
 STATEMENTS_PER_DATA_SET = 500
 NESTED_STATEMENTS_PER_DATA_SET = 100
-NAMESAKE_STATEMENTS_PER_DATA_SET = 150
+INDEPENDENT_STATEMENTS_PER_DATA_SET = 150
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 Answer = dict[str, object]
 
@@ -172,9 +173,9 @@ def main() -> int:
     for seed in range(arguments.seed, arguments.seed + arguments.data_sets):
         comparison.run_data_set(seed)
         comparison.run_nested_statements(seed)
-        comparison.run_independent_statements(
-            generate_namesake_statements(seed, NAMESAKE_STATEMENTS_PER_DATA_SET), seed
-        )
+        for generate in (generate_namesake_statements, generate_effect_statements):
+            statements = generate(seed, INDEPENDENT_STATEMENTS_PER_DATA_SET)
+            comparison.run_independent_statements(statements, seed)
     counts = comparison.counts
     print(f"same={counts['same']} refused={counts['refused']} different={counts['different']}")
     return int(counts["different"] > 0 or counts["refused"] > MAX_REFUSAL_RATIO * counts["same"])

@@ -11,7 +11,7 @@ use celldb_sql_types::{
 
 use crate::bind::TableUse;
 use crate::catalog::Catalog;
-use crate::execute::{CallHistory, GroupTable};
+use crate::execute::{CallHistory, GroupTable, SubplanRuns};
 use crate::hash_table::HashTable;
 use crate::sqlite::decoded_values::DecodedValues;
 use crate::{Host, RowId, SqlConnection};
@@ -29,6 +29,8 @@ pub(crate) struct Environment<'a> {
     pub decoded_values: DecodedValues,
     /// The rows of each [`StoredTable`](crate::tree::StoredTable) that has run, by its index.
     pub stored_rows: RefCell<Vec<StoredRows>>,
+    /// Absent if the statement has no subplans.
+    pub subplans: RefCell<Option<Rc<SubplanRuns>>>,
     /// The tables of the hash joins of all open cursors. A cursor removes its own when it closes.
     pub hash_tables: RefCell<Vec<Rc<HashTable>>>,
     /// The rows that `FOR UPDATE` has locked since the last result row, if a cursor needs them.
@@ -51,6 +53,7 @@ impl<'a> Environment<'a> {
             call_history: CallHistory::default(),
             decoded_values: DecodedValues::default(),
             stored_rows: RefCell::default(),
+            subplans: RefCell::default(),
             hash_tables: RefCell::default(),
             locked_rows: RefCell::default(),
             group_table: RefCell::default(),

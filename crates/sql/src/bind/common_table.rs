@@ -9,10 +9,15 @@ use super::from::{create_range, rename_columns};
 use super::limits::{SubtreeSize, check_list_length};
 use super::rewrite::check_function_width;
 use super::scope::{Range, RangeKind};
+use super::subplan::is_unrepeatable;
 use super::{Binder, Locate, get_with_clause};
 use crate::ResultColumn;
-use crate::routine::{Callee, internal};
-use crate::tree::{CommonTable, Expr, FromItem, Query, QueryBody, SourceId, Step, StoredTable};
+use crate::routine::{Callee, internal, subplan};
+use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
+use crate::tree::{
+    CommonTable, Expr, FromItem, OuterReferences, Query, QueryBody, Select, SourceId, Step,
+    StoredTable,
+};
 
 const MAX_INLINED_NODE_COUNT: usize = 128;
 
@@ -22,10 +27,33 @@ pub(super) struct VisibleTable {
     aliases: Vec<String>,
     columns: Vec<ResultColumn>,
     size: SubtreeSize,
-    is_counted: bool,
+
     /// See [`Binder::count_inlined_nodes`].
     output_node_count: usize,
     state: State,
+    reference_count: usize,
+    properties: TableProperties,
+}
+
+/// What the query of a common table does, those that it reads included.
+#[derive(Clone, Copy, Default)]
+pub(super) struct TableProperties {
+    /// It reads a column of an outer query.
+    is_correlated: bool,
+    is_recursive: bool,
+    pub has_effects: bool,
+    pub has_effects_per_row: bool,
+    pub has_limit: bool,
+}
+
+/// A `WITH` clause whose tables are visible.
+pub(super) struct OpenWith {
+    common_tables: Vec<CommonTable>,
+    first_table_index: usize,
+    first_subplan_index: usize,
+    /// For each of `common_tables`, the index of the first stored table after it.
+    next_table_indexes: Vec<usize>,
+    has_several_steps: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -60,9 +88,11 @@ impl VisibleTable {
             aliases,
             columns: Vec::new(),
             size: SubtreeSize::default(),
-            is_counted: false,
+
             output_node_count: 1,
             state: State::Declared,
+            reference_count: 0,
+            properties: TableProperties::default(),
         }
     }
 
@@ -77,24 +107,15 @@ impl VisibleTable {
 }
 
 impl Binder<'_> {
-    /// Binds the `WITH` clause of a whole statement, which alone may modify data.
-    pub(super) fn bind_top_level_with(
-        &mut self,
-        with: &ast::With,
-        has_several_steps: bool,
-    ) -> SqlResult<Vec<CommonTable>> {
-        self.bind_with(with, |step| {
-            has_several_steps && !matches!(step, Step::Query(query) if !query.is_volatile())
-        })
-    }
-
-    /// Binds `with`, whose tables stay visible until the caller truncates `visible_tables`.
+    /// Binds `with`, whose tables stay visible until [`Binder::finish_with`]. Only the clause of a whole
+    /// statement that `has_several_steps` may modify data.
     pub(super) fn bind_with(
         &mut self,
         with: &ast::With,
-        should_store: impl Fn(&Step) -> bool,
-    ) -> SqlResult<Vec<CommonTable>> {
+        has_several_steps: bool,
+    ) -> SqlResult<OpenWith> {
         check_list_length(with.tables.len(), "WITH")?;
+        let (first_subplan_index, mut next_table_indexes) = (self.subplans.len(), Vec::new());
         let first_index = self.visible_tables.len();
         if with.is_recursive {
             self.visible_tables.extend(with.tables.iter().map(VisibleTable::new));
@@ -121,23 +142,35 @@ impl Binder<'_> {
             self.visible_tables[index].size = size;
             self.visible_tables[index].set_columns(step.get_columns())?;
             self.visible_tables[index].state = match step {
-                Step::Query(query) if !should_store(&step) || self.is_self_referencing(index) => {
+                Step::Query(query) => {
                     let node_count = self.count_inlined_nodes(&query);
-                    let is_inlinable = !query.is_volatile() && node_count <= MAX_INLINED_NODE_COUNT;
+                    let is_inlinable = !query.is_volatile()
+                        && !query.has_volatile_expression()
+                        && node_count <= MAX_INLINED_NODE_COUNT;
                     let is_materialized =
                         if is_inlinable { table.is_materialized } else { Some(true) };
                     self.visible_tables[index].output_node_count =
                         if is_inlinable { node_count.max(1) } else { 1 };
-                    if self.has_effects_per_row(&query) {
-                        self.effectful_table_ids.push(id);
-                    }
+                    let OuterReferences { columns, common_table_ids } =
+                        query.find_outer_references();
+                    self.visible_tables[index].properties = TableProperties {
+                        is_correlated: !columns.is_empty()
+                            || common_table_ids
+                                .iter()
+                                .any(|&other| other != id && self.is_correlated_table(other)),
+                        is_recursive: self.is_self_referencing(index),
+                        has_effects: self.has_effects(&query),
+                        has_effects_per_row: self.has_effects_per_row(&query),
+                        has_limit: self.has_limit(&query),
+                    };
+                    next_table_indexes.push(self.stored_tables.len());
                     if self.has_join(&query) {
                         self.joined_table_ids.push(id);
                     }
                     common_tables.push(CommonTable { id, query, is_materialized });
                     State::Defined(id)
                 }
-                _ if should_store(&step) => {
+                _ if has_several_steps => {
                     self.stored_tables.push(StoredTable { step, is_referenced: false });
                     State::Stored(self.stored_tables.len() - 1)
                 }
@@ -148,7 +181,135 @@ impl Binder<'_> {
                 }
             };
         }
-        Ok(common_tables)
+        Ok(OpenWith {
+            common_tables,
+            first_table_index: first_index,
+            first_subplan_index,
+            next_table_indexes,
+            has_several_steps,
+        })
+    }
+
+    /// Hides the tables of `with`, and returns them in a form that gives all readers of a table the
+    /// same rows. `body` is the query that follows the clause.
+    pub(super) fn finish_with(
+        &mut self,
+        mut with: OpenWith,
+        body: Option<&Query>,
+    ) -> SqlResult<Vec<CommonTable>> {
+        let leading_table_ids = body.map(list_leading_tables).unwrap_or_default();
+        // An inner query may run several times.
+        let is_outermost = self.list_query_scopes().next().is_none()
+            && self.subquery_depth == 0
+            && self.bindings.ranges.is_empty();
+        let only_item = body
+            .filter(|_| is_outermost && !with.has_several_steps)
+            .and_then(Query::as_select)
+            .and_then(Select::find_only_item);
+        for (table, &next_table_index) in
+            with.common_tables.iter_mut().zip(&with.next_table_indexes).rev()
+        {
+            let Some(&VisibleTable { reference_count: reference_count @ 1.., properties, .. }) =
+                self.find_defined_table(table.id)
+            else {
+                continue;
+            };
+            // A recursion without tables has one plan, and may end only at the limit of its reader.
+            let is_generator = properties.is_recursive && table.query.list_queries().into_iter().flat_map(Query::get_leaves).all(|item| {
+matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id == table.id)
+});
+            let is_shared =
+                reference_count > 1 && table.is_materialized != Some(false) && !is_generator;
+            let has_several_readers = with.has_several_steps
+                || self.is_read_by_subplan(table.id, with.first_subplan_index);
+            let is_volatile = table.query.is_volatile();
+            let is_unrepeatable = table.query.has_callee(&is_unrepeatable);
+            let has_volatile_call = is_volatile
+                || table.query.has_callee(&|callee| subplan::find_index(callee).is_some());
+            if is_shared {
+                table.is_materialized = Some(true);
+            }
+            let is_only_item = matches!(only_item, Some(FromItem::CommonTable { common_table_id, .. }) if *common_table_id == table.id);
+            if let QueryBody::Select(select) = &mut table.query.body
+                && is_only_item
+                && reference_count == 1
+                && properties.has_effects_per_row
+            {
+                // SQLite then computes each row when the body needs it.
+                (select.is_barrier, table.is_materialized) = (true, Some(false));
+            } else if is_unrepeatable || (has_several_readers && (has_volatile_call || is_shared)) {
+                match self.store_common_table(table, properties.is_recursive) {
+                    // A function that only reads, or that PostgreSQL runs first, must not see later writes.
+                    Some(index)
+                        if has_volatile_call
+                            && with.has_several_steps
+                            && (!properties.has_effects
+                                || leading_table_ids.contains(&table.id)) =>
+                    {
+                        self.subplans[index].subplan.next_table_index = Some(next_table_index);
+                    }
+                    None if properties.is_correlated
+                        && is_volatile
+                        && is_unrepeatable
+                        && reference_count > 1 =>
+                    {
+                        return Err(SqlError::unsupported(
+                            "several references to a correlated, volatile WITH query",
+                        ));
+                    }
+                    None if is_volatile && has_several_readers => {
+                        return Err(SqlError::unsupported(format!(
+                            "a volatile WITH query with more than {MAX_FUNCTION_COLUMN_COUNT} columns in this statement"
+                        )));
+                    }
+                    _ => {}
+                }
+            }
+            self.copy_table_to_subplans(table, with.first_subplan_index)?;
+        }
+        self.visible_tables.truncate(with.first_table_index);
+        Ok(with.common_tables)
+    }
+
+    /// Moves the query of `table` to a subplan if that is possible, and returns its index.
+    fn store_common_table(&mut self, table: &mut CommonTable, is_recursive: bool) -> Option<usize> {
+        let id = self.allocate_source_id();
+        let whole_recursion = is_recursive.then(|| {
+            let reader = table
+                .query
+                .create_reader(id, FromItem::CommonTable { id, common_table_id: table.id });
+            Query {
+                common_tables: vec![CommonTable { is_materialized: None, ..table.clone() }],
+                ..reader
+            }
+        });
+        let item = self.evaluate_once(id, whole_recursion.as_ref().unwrap_or(&table.query))?;
+        let index = item.get_callee().and_then(subplan::find_index);
+        (table.query, table.is_materialized) = (table.query.create_reader(id, item), None);
+        index
+    }
+
+    fn find_defined_table(&self, id: SourceId) -> Option<&VisibleTable> {
+        self.visible_tables
+            .iter()
+            .rfind(|table| matches!(table.state, State::Defined(own_id) if own_id == id))
+    }
+
+    /// Returns the properties of the visible common table that `item` reads, if it reads one.
+    pub(super) fn find_table_properties(&self, item: &FromItem) -> Option<TableProperties> {
+        let FromItem::CommonTable { common_table_id, .. } = item else { return None };
+        Some(self.find_defined_table(*common_table_id)?.properties)
+    }
+
+    /// The working table of a recursion counts as correlated.
+    pub(super) fn is_correlated_table(&self, id: SourceId) -> bool {
+        self.find_defined_table(id).is_none_or(|table| table.properties.is_correlated)
+    }
+
+    pub(super) fn is_in_recursive_term(&self) -> bool {
+        self.visible_tables
+            .iter()
+            .any(|table| matches!(table.state, State::Recursive { is_referenced: true, .. }))
     }
 
     fn is_self_referencing(&self, index: usize) -> bool {
@@ -232,10 +393,7 @@ impl Binder<'_> {
             else {
                 return None;
             };
-            let table = self.visible_tables.iter().rfind(
-                |table| matches!(table.state, State::Defined(id) if id == common_table_id),
-            )?;
-            Some(table.output_node_count)
+            Some(self.find_defined_table(common_table_id)?.output_node_count)
         };
         let count_output = |output: &Expr| {
             let mut count = 0;
@@ -256,8 +414,9 @@ impl Binder<'_> {
         let index = self.visible_tables.iter().rposition(|table| table.name == name.name);
         let Some(index) = index.filter(|_| name.schema.is_none()) else { return Ok(None) };
         let id = self.allocate_source_id();
-        let VisibleTable { size, is_counted, .. } = &mut self.visible_tables[index];
-        let size = if std::mem::replace(is_counted, true) { *size } else { size.without_nodes() };
+        let VisibleTable { size, reference_count, state, .. } = &mut self.visible_tables[index];
+        let size = if *reference_count > 0 { *size } else { size.without_nodes() };
+        *reference_count += usize::from(!matches!(state, State::Recursive { .. }));
         self.count_subtree(size)?;
         let table = &mut self.visible_tables[index];
         let item = match table.state {
@@ -296,6 +455,25 @@ impl Binder<'_> {
             }
         };
         Ok(Some((item, create_range(&name.name, id, RangeKind::Derived, &table.columns))))
+    }
+}
+
+/// Returns the common tables with which PostgreSQL starts `query`, whatever their rows are.
+fn list_leading_tables(query: &Query) -> Vec<SourceId> {
+    let is_guard = |conjunct: &Expr| conjunct.has_subquery() || !conjunct.is_row_dependent();
+    let is_unguarded =
+        |select: &&Select| !select.filter.iter().flat_map(Expr::get_conjuncts).any(is_guard);
+    let Some(select) = query.as_select().filter(is_unguarded) else { return Vec::new() };
+    match query.get_leaves().next() {
+        Some(FromItem::CommonTable { common_table_id, .. }) => vec![*common_table_id],
+        Some(FromItem::Subquery { query, .. }) => list_leading_tables(query),
+        Some(_) => Vec::new(),
+        None => select
+            .outputs
+            .iter()
+            .filter_map(Expr::get_query)
+            .flat_map(list_leading_tables)
+            .collect(),
     }
 }
 

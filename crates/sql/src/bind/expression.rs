@@ -209,6 +209,11 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_subquery(&mut self, query: &ast::Query) -> SqlResult<Query> {
+        let query = self.bind_unshared_subquery(query)?;
+        Ok(self.share_volatile_query(query))
+    }
+
+    fn bind_unshared_subquery(&mut self, query: &ast::Query) -> SqlResult<Query> {
         let clause = self.get_scope().clause;
         if clause.forbids_subqueries() {
             return Err(sql_error!(
@@ -227,8 +232,8 @@ impl Binder<'_> {
         self.bind_conditionally(|binder| {
             // The outputs are never evaluated.
             binder.conditional_depth += 1;
-            let query = binder.bind_subquery(query)?;
-            Ok(Expr::from_condition(ExprKind::Exists(Box::new(query))))
+            let query = binder.bind_unshared_subquery(query)?;
+            Ok(binder.share_volatile_test(Expr::from_condition(ExprKind::Exists(Box::new(query)))))
         })
     }
 

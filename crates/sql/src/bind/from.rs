@@ -8,7 +8,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_fun
 use super::call::{check_plain_call, create_internal_call, create_undefined_error, get_types};
 use super::expression::check_no_set_call;
 use super::limits::check_list_length;
-use super::rewrite::create_function_item;
+use super::rewrite::{create_function_item, create_window_call};
 use super::scope::{
     NamedColumn, Namespace, Qualifier, Range, RangeKind, check_distinct_names, find_column,
 };
@@ -103,7 +103,8 @@ impl Binder<'_> {
                     }
                     _ => self.bind_from_function(call, alias.as_ref(), *has_ordinality),
                 };
-                (result.locate(call.name.position)?, alias, call.name.position)
+                let (item, range) = result.locate(call.name.position)?;
+                ((self.share_volatile_function(item), range), alias, call.name.position)
             }
         };
         self.name_range(&mut range, alias.as_ref(), position)?;
@@ -216,6 +217,7 @@ impl Binder<'_> {
     }
 
     fn create_subquery_item(&mut self, name: &str, query: Query) -> (FromItem, Range) {
+        let query = self.share_guarded_query(query);
         let id = self.allocate_source_id();
         let mut range = create_range(name, id, RangeKind::Subquery, &query.columns);
         for (column, reference) in range.columns.iter_mut().zip(query.get_column_references(id)) {
@@ -360,18 +362,9 @@ impl Binder<'_> {
                     self.get_scope().get_ranges().any(|range| range.source == column.source)
                 })
             });
-        let mut item = create_function_item(id, callee, arguments, false)?;
+        let item = create_function_item(id, callee, arguments, false)?;
         if runs_once {
             self.findings.has_effects_per_row = had_effects;
-            // As the inner loop of a join, the call would run again for each outer row.
-            let outputs = create_range("", id, kind, &columns)
-                .columns
-                .into_iter()
-                .map(|column| column.expr)
-                .collect();
-            let select =
-                Select { outputs, from: vec![item], is_barrier: true, ..Select::default() };
-            item = FromItem::Subquery { id, query: Box::new(Query::from_select(select)) };
         }
         Ok((
             item,
@@ -530,7 +523,7 @@ impl Binder<'_> {
                     .for_each(|operand| self.add_row_markers(operand));
             }
             FromItem::Subquery { id, .. } | FromItem::CommonTable { id, .. }
-                if self.marked_sources.contains(id) =>
+                if self.marked_sources.contains(id) || self.numbered_sources.contains(id) =>
             {
                 *id
             }
@@ -543,7 +536,12 @@ impl Binder<'_> {
             .flat_map(|range| range.get_row_fields())
             .map(|column| column.expr.clone())
             .collect();
-        outputs.push(Expr::from_integer(1));
+        let is_numbered = self.numbered_sources.extract_if(.., |source| *source == id).count() > 0;
+        outputs.push(if is_numbered {
+            create_window_call("row_number", Vec::new(), Vec::new())
+        } else {
+            Expr::from_integer(1)
+        });
         let select = Select { outputs, from: vec![item.clone()], ..Select::default() };
         *item = FromItem::Subquery { id, query: Box::new(Query::from_select(select)) };
     }

@@ -7,7 +7,9 @@ use super::call::create_internal_call;
 use super::limits::check_list_length;
 use super::{Binder, Clause};
 use crate::routine::internal;
-use crate::tree::{Expr, Field, FromItem, Grouping, Query, QueryBody, Select, SourceId};
+use crate::tree::{
+    CommonTable, Expr, Field, FromItem, Grouping, Query, QueryBody, Select, SourceId,
+};
 
 pub(super) fn is_grouping_call(expr: &Expr) -> bool {
     expr.get_callee().is_some_and(|callee| callee.get_name() == internal::GROUPING.name)
@@ -141,6 +143,10 @@ impl Binder<'_> {
             columns.substitute(expr)?;
         }
         let mut operands = Vec::new();
+        let input_query = Query::from_select(input.clone());
+        let shared_input = (input_query.is_volatile() || self.has_limit(&input_query))
+            .then(|| (self.allocate_source_id(), self.allocate_source_id()));
+        let mut input_columns = Vec::new();
         for set in sets {
             let keys: Vec<_> = set.iter().map(|&index| keys[index].clone()).collect();
             let outputs = columns
@@ -149,10 +155,28 @@ impl Binder<'_> {
                 .map(|value| columns.specialize(value, &keys))
                 .collect::<SqlResult<_>>()?;
             let grouping = Some(Grouping { keys, having: None });
-            let operand = Query::from_select(Select { outputs, grouping, ..input.clone() });
+            let mut operand = Select { outputs, grouping, ..Select::default() };
+            if let Some((id, common_table_id)) = shared_input {
+                operand.replace_columns(&mut |expr| {
+                    if expr.as_column().is_some_and(|column| input_ids.contains(&column.source)) {
+                        let index =
+                            input_columns.iter().take_while(|column| *column != expr).count();
+                        let column =
+                            Expr::from_column(id, Field::Output(index), expr.data_type, true);
+                        let input_column =
+                            std::mem::replace(expr, column.with_type(expr.get_type()));
+                        input_columns
+                            .extend((index == input_columns.len()).then_some(input_column));
+                    }
+                });
+                operand.from = vec![FromItem::CommonTable { id, common_table_id }];
+            } else {
+                (operand.from, operand.filter) = (input.from.clone(), input.filter.clone());
+            }
+            let operand = Query::from_select(operand);
             if operand.is_volatile() {
                 return Err(SqlError::unsupported(
-                    "a volatile function in the input of grouping sets",
+                    "a volatile function in an aggregate over grouping sets",
                 ));
             }
             self.count_copy(&operand)?;
@@ -160,7 +184,19 @@ impl Binder<'_> {
         }
         let result_columns = operands[0].columns.clone();
         let body = QueryBody::SetOperation { operator: SetOperator::Union, is_all: true, operands };
-        let query = Box::new(Query { common_tables: Vec::new(), body, columns: result_columns });
+        // All sets read one evaluation of the input.
+        let common_table = shared_input.map(|(_, id)| {
+            let query = self.share_volatile_query(Query::from_select(Select {
+                outputs: input_columns,
+                ..input
+            }));
+            CommonTable { id, query, is_materialized: Some(true) }
+        });
+        let query = Box::new(Query {
+            common_tables: Vec::from_iter(common_table),
+            body,
+            columns: result_columns,
+        });
         select.from = vec![FromItem::Subquery { id: columns.id, query }];
         select.filter = having;
         Ok(())

@@ -29,8 +29,10 @@ mod record;
 mod recording;
 mod rewrite;
 mod row_identifier;
+mod scan_effects;
 mod scope;
 mod select;
+mod subplan;
 mod subscript_assignment;
 mod table;
 mod user_call;
@@ -54,6 +56,7 @@ pub(crate) use recording::Recording;
 pub(crate) use row_identifier::check_not_row_identifier;
 pub(crate) use scope::Clause;
 use scope::Scope;
+use subplan::BoundSubplan;
 pub(crate) use table::check_copied_column;
 pub(crate) use variable::{Shape, Variable};
 
@@ -69,6 +72,9 @@ pub(crate) struct Binder<'a> {
     /// The common tables that a name can refer to, innermost last.
     visible_tables: Vec<VisibleTable>,
     stored_tables: Vec<StoredTable>,
+    subplans: Vec<BoundSubplan>,
+    /// A sort or group key is being bound, whose subqueries must equal those of the outputs.
+    is_binding_key: bool,
     next_source_id: SourceId,
     size: TreeSize,
     /// The bindings of the text that is being bound. Empty unless that is a stored definition.
@@ -80,12 +86,13 @@ pub(crate) struct Binder<'a> {
     /// The outer-joined subqueries whose whole row is used, and which need an output that tells
     /// whether it exists.
     marked_sources: Vec<SourceId>,
+    /// The subqueries and common tables whose marker must be a row number.
+    numbered_sources: Vec<SourceId>,
     /// The tables in `FROM` items, those behind views included.
     queried_table_ids: BTreeSet<Oid>,
     /// The common tables whose queries have a join.
     joined_table_ids: Vec<SourceId>,
-    /// The common tables of several rows, each of which may have side effects.
-    effectful_table_ids: Vec<SourceId>,
+
     /// The outputs of subqueries that are records with known fields.
     record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
     /// The statement refers to `ctid`.
@@ -176,15 +183,18 @@ impl<'a> Binder<'a> {
             scopes: Vec::new(),
             visible_tables: Vec::new(),
             stored_tables: Vec::new(),
+            subplans: Vec::new(),
+            is_binding_key: false,
             next_source_id: SourceId::FIRST_ALLOCATED,
             size: TreeSize::default(),
             bindings: Rc::default(),
             conditional_depth: 0,
             subquery_depth: 0,
             marked_sources: Vec::new(),
+            numbered_sources: Vec::new(),
             queried_table_ids: BTreeSet::new(),
             joined_table_ids: Vec::new(),
-            effectful_table_ids: Vec::new(),
+
             record_outputs: Vec::new(),
             has_row_identifier: false,
             object_record_count: 0,
@@ -197,14 +207,11 @@ impl<'a> Binder<'a> {
     /// Binds a query, `INSERT`, `UPDATE` or `DELETE`.
     pub fn bind_statement(&mut self, statement: &ast::Statement) -> SqlResult<Statement> {
         let is_query = |statement: &ast::Statement| matches!(statement, ast::Statement::Query(_));
-        let common_tables = match get_with_clause(statement) {
-            Some(with) => {
-                let statements = with.tables.iter().map(|table| &table.statement);
-                let has_several_steps = !statements.chain([statement]).all(is_query);
-                self.bind_top_level_with(with, has_several_steps)?
-            }
-            None => Vec::new(),
-        };
+        let with = get_with_clause(statement).map(|with| {
+            let statements = with.tables.iter().map(|table| &table.statement);
+            self.bind_with(with, !statements.chain([statement]).all(is_query))
+        });
+        let with = with.transpose()?;
         let merge_table_index =
             matches!(statement, ast::Statement::Merge(_)).then_some(self.stored_tables.len());
         let main = match statement {
@@ -225,11 +232,18 @@ impl<'a> Binder<'a> {
                 .iter()
                 .try_for_each(|column| self.check_printable(column.data_type))?;
         }
+        let common_tables = with
+            .map(|with| self.finish_with(with, main.find_source_query()))
+            .transpose()?
+            .unwrap_or_default();
+        let has_early_effects = matches!(&main, Step::Query(query) if self.has_early_effects(query, &common_tables, true));
         let stored_tables = std::mem::take(&mut self.stored_tables);
         Ok(Statement {
             common_tables,
             stored_tables,
             main,
+            has_early_effects,
+            subplans: self.subplans.drain(..).map(|bound| bound.subplan).collect(),
             queries_written_table: !self
                 .queried_table_ids
                 .is_disjoint(&self.findings.tables.written),

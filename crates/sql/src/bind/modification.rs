@@ -5,9 +5,12 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::expression::create_scalar_subquery;
 use super::scope::Range;
+use super::subplan::is_unrepeatable;
 use super::{Binder, Clause, Locate};
 use crate::catalog::{Column, ColumnDefault, Relation, Table};
-use crate::tree::{Action, Assignment, Expr, Modification, Query, Search, Select, SourceId};
+use crate::tree::{
+    Action, Assignment, CommonTable, Expr, FromItem, Modification, Query, Search, Select, SourceId,
+};
 use crate::{ResultColumn, system_catalog};
 
 pub(super) type Returning = (Vec<Expr>, Vec<ResultColumn>);
@@ -66,9 +69,12 @@ impl<'a> Binder<'a> {
     pub(super) fn finish_modification(
         &mut self,
         table: &Table,
-        action: Action,
+        mut action: Action,
         returning: Returning,
     ) -> SqlResult<Modification> {
+        if let Action::Update { search, .. } | Action::Delete { search } = &mut action {
+            search.joined.iter_mut().for_each(|item| self.add_row_markers(item));
+        }
         self.findings.tables.written.insert(table.id);
         let rules = if matches!(action, Action::Delete { .. }) {
             Default::default()
@@ -98,7 +104,13 @@ impl<'a> Binder<'a> {
         let joined = self.bind_from(from)?;
         self.add_target(table, alias)?;
         self.get_scope_mut().namespaces.rotate_right(1);
-        Ok(Search { joined, filter: self.bind_filter(filter, Clause::Where)? })
+        let mut scan = Select {
+            from: joined,
+            filter: self.bind_filter(filter, Clause::Where)?,
+            ..Select::default()
+        };
+        self.control_scan_effects(&mut scan, true)?;
+        Ok(Search { joined: scan.from, filter: scan.filter })
     }
 
     pub(super) fn bind_returning(
@@ -180,22 +192,46 @@ impl<'a> Binder<'a> {
         syntax: &ast::Query,
         column_count: usize,
     ) -> SqlResult<Vec<Expr>> {
-        let bind_field = |index| {
-            let query = self.bind_subquery(syntax)?;
-            if query.columns.len() != column_count {
-                return Err(sql_error!(
-                    SYNTAX_ERROR,
-                    "number of columns does not match number of values"
-                ));
-            }
-            if query.is_volatile() {
-                return Err(SqlError::unsupported("a volatile subquery that is used as a row"));
-            }
-            let mut select = Select::from_subquery(self.allocate_source_id(), query);
+        let mut query = self.bind_subquery(syntax)?;
+        if query.columns.len() != column_count {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "number of columns does not match number of values"
+            ));
+        }
+        if query.has_callee(&is_unrepeatable) {
+            let fields = self
+                .share_row(&query)
+                .ok_or_else(|| SqlError::unsupported("this volatile subquery as a row"))?;
+            // As a subquery, each is computed before the statement writes.
+            let create_query =
+                |field| Query::from_select(Select { outputs: vec![field], ..Select::default() });
+            return Ok(fields.into_iter().map(create_query).map(create_scalar_subquery).collect());
+        }
+        if self.has_limit(&query) {
+            query = self.fix_plan(query);
+        }
+        let select_field = |index| {
+            self.count_copy(&query)?;
+            let mut select = Select::from_subquery(self.allocate_source_id(), query.clone());
             select.outputs = vec![select.outputs.swap_remove(index)];
             Ok(create_scalar_subquery(Query::from_select(select)))
         };
-        (0..column_count).map(bind_field).collect()
+        (0..column_count).map(select_field).collect()
+    }
+
+    /// Materializes `query`. Its copies then have one plan, whichever of its columns they read.
+    fn fix_plan(&mut self, query: Query) -> Query {
+        let (id, common_table_id) = (self.allocate_source_id(), self.allocate_source_id());
+        let reader = query.create_reader(id, FromItem::CommonTable { id, common_table_id });
+        Query {
+            common_tables: vec![CommonTable {
+                id: common_table_id,
+                query,
+                is_materialized: Some(true),
+            }],
+            ..reader
+        }
     }
 }
 

@@ -31,10 +31,9 @@ impl Binder<'_> {
     ) -> SqlResult<Query> {
         self.descend(|binder| {
             let Some(with) = &query.with else { return binder.bind_query_body(query, recursion) };
-            let visible_count = binder.visible_tables.len();
-            let mut common_tables = binder.bind_with(with, |_| false)?;
+            let with = binder.bind_with(with, false)?;
             let body = binder.bind_query_body(query, recursion)?;
-            binder.visible_tables.truncate(visible_count);
+            let mut common_tables = binder.finish_with(with, Some(&body))?;
             common_tables.extend(body.common_tables);
             Ok(Query { common_tables, ..body })
         })

@@ -50,7 +50,11 @@ pub(super) fn get_function_columns(id: SourceId, callee: &Callee) -> Vec<Expr> {
         .collect()
 }
 
-fn create_window_call(name: &'static str, partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Expr {
+pub(super) fn create_window_call(
+    name: &'static str,
+    partition_by: Vec<Expr>,
+    order_by: Vec<SortKey>,
+) -> Expr {
     let function = AggregateFunction::Native { name, is_distinct: false };
     let window = Some(Window { partition_by, order_by, frame: None });
     let call = Aggregate { function, arguments: Vec::new(), filter: None, window };
@@ -71,17 +75,21 @@ struct Split {
 impl Split {
     /// Replaces the largest parts of `expr` that contain no node for which `stays_outside` holds
     /// with outputs of the inner query.
-    fn move_inside(
-        id: SourceId,
-        inner_outputs: &mut Vec<Expr>,
-        expr: &mut Expr,
-        stays_outside: fn(&Expr) -> bool,
-    ) {
+    fn move_inside(&mut self, expr: &mut Expr, stays_outside: fn(&Expr) -> bool) {
         if !matches!(expr.kind, ExprKind::Aggregate(_)) && expr.contains(&stays_outside) {
             for operand in expr.get_operands_mut() {
-                Self::move_inside(id, inner_outputs, operand, stays_outside);
+                self.move_inside(operand, stays_outside);
+            }
+            if let Some(query) = expr.get_query_mut() {
+                let outer_columns = query.find_outer_references().columns;
+                query.replace_columns(&mut |column| {
+                    if outer_columns.contains(column) {
+                        self.move_inside(column, |_| false)
+                    }
+                });
             }
         } else if expr.is_row_dependent() {
+            let (id, inner_outputs) = (self.id, &mut self.inner.outputs);
             let (data_type, type_modifier, is_nullable) =
                 (expr.data_type, expr.type_modifier, expr.is_nullable());
             let index = inner_outputs
@@ -115,9 +123,20 @@ impl Binder<'_> {
         let has_call = |is_call: fn(&Expr) -> bool| {
             select.get_projection().any(|expr| expr.contains(&is_call))
         };
-        let is_sorted_before_evaluation = !select.order_by.is_empty()
+        // Without a limit, PostgreSQL computes a subquery before the sort.
+        let is_postponed: fn(&Expr) -> bool = match select.limit.is_some() || !locks.is_empty() {
+            true => {
+                |node| is_volatile_call(node) || node.get_query().is_some_and(Query::is_volatile)
+            }
+            false => is_volatile_call,
+        };
+        let is_key = |output: &Expr| select.order_by.iter().any(|key| key.expr == *output);
+        let has_postponed_output = !select.order_by.is_empty()
             && !select.is_distinct
-            && !select.order_by.iter().any(|key| key.expr.is_volatile());
+            && select.outputs.iter().enumerate().any(|(index, output)| {
+                output.contains(&is_postponed)
+                    && (!is_key(output) || select.outputs[..index].contains(output))
+            });
         if !distinct_keys.is_empty() {
             check_no_set_call(
                 select.get_projection().chain(&distinct_keys),
@@ -126,8 +145,8 @@ impl Binder<'_> {
             Ok(self.rewrite_distinct_on(select, distinct_keys))
         } else if has_call(Expr::is_set_call) {
             self.rewrite_set_calls(select)
-        } else if !locks.is_empty() || (is_sorted_before_evaluation && has_call(is_volatile_call)) {
-            Ok(self.evaluate_after_sort(select, locks))
+        } else if !locks.is_empty() || has_postponed_output {
+            Ok(self.evaluate_after_sort(select, locks, is_postponed))
         } else {
             Ok(select)
         }
@@ -136,23 +155,41 @@ impl Binder<'_> {
     /// Moves `FROM`, `WHERE`, grouping and as much as possible of the projection to an inner query.
     fn split(&mut self, mut outer: Select, stays_outside: fn(&Expr) -> bool) -> Split {
         let (id, from) = (self.allocate_source_id(), std::mem::take(&mut outer.from));
-        let mut inner = Select {
+        let inner = Select {
             from,
             filter: outer.filter.take(),
             grouping: outer.grouping.take(),
             ..Select::default()
         };
-        for expr in outer.get_projection_mut() {
-            Split::move_inside(id, &mut inner.outputs, expr, stays_outside);
-        }
-        Split { id, inner, outer }
+        let mut split = Split { id, inner, outer: Select::default() };
+        outer.get_projection_mut().for_each(|expr| split.move_inside(expr, stays_outside));
+        Split { outer, ..split }
     }
 
     /// Takes `locks` and calls volatile functions in sorted order, and only until the limit.
-    fn evaluate_after_sort(&mut self, mut select: Select, locks: Vec<Expr>) -> Select {
+    fn evaluate_after_sort(
+        &mut self,
+        mut select: Select,
+        locks: Vec<Expr>,
+        is_postponed: fn(&Expr) -> bool,
+    ) -> Select {
         let (order_by, output_count) = (std::mem::take(&mut select.order_by), select.outputs.len());
         select.outputs.extend(locks);
-        let mut split = self.split(select, is_volatile_call);
+        // An output that is a sort key must have the value by which its row was sorted.
+        let key_outputs: Vec<_> = select
+            .outputs
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, output)| {
+                output.is_volatile() && order_by.iter().any(|key| key.expr == **output)
+            })
+            .map(|(index, output)| (index, output.take()))
+            .collect();
+        let mut split = self.split(select, is_postponed);
+        for (index, mut output) in key_outputs {
+            split.move_inside(&mut output, |_| false);
+            split.outer.outputs[index] = output;
+        }
         split.outer.filter = Expr::from_conjuncts(split.outer.outputs.split_off(output_count));
         (split.inner.order_by, split.inner.is_barrier) = (order_by, true);
         split.join()

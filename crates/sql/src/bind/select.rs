@@ -32,6 +32,7 @@ impl Binder<'_> {
             (select.outputs, columns) =
                 self.select_copied_columns(select.outputs, columns, &syntax.items)?;
         }
+
         select.filter = self.bind_filter(syntax.filter.as_ref(), Clause::Where)?;
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
@@ -41,6 +42,9 @@ impl Binder<'_> {
         check_distinct_set_keys(syntax, &keys, &select.outputs)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
         self.bind_limits(&mut select, query)?;
+        if query.locking.is_empty() {
+            self.control_scan_effects(&mut select, false)?;
+        }
         select.from.iter_mut().for_each(|item| self.add_row_markers(item));
         let has_grouping_clause = !syntax.grouping_sets.is_empty() || having.is_some();
         self.apply_grouping(
@@ -211,7 +215,10 @@ impl Binder<'_> {
                 self.copy_expr(&outputs[index])?
             }
             None => {
-                let key = self.bind_expr(syntax)?;
+                let was_binding_key = std::mem::replace(&mut self.is_binding_key, true);
+                let key = self.bind_expr(syntax);
+                self.is_binding_key = was_binding_key;
+                let key = key?;
                 // Such a key must be recognized in the outputs, or it would be computed twice.
                 self.findings.needs_literals |=
                     key.is_volatile() || key.contains(&Expr::is_set_call);

@@ -3,10 +3,14 @@
 use celldb_sql_types::{SqlError, SqlResult, Type, Value};
 
 use super::Binder;
+use super::common_table::TableProperties;
 use super::rewrite::is_volatile_call;
 use crate::catalog::Function;
-use crate::routine::has_side_effect;
-use crate::tree::{ColumnRef, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select};
+use crate::routine::{Callee, has_side_effect, internal, subplan};
+use crate::tree::{
+    AggregateFunction, ColumnRef, CommonTable, Expr, ExprKind, Field, FromItem, Query, QueryBody,
+    Select,
+};
 
 impl Binder<'_> {
     /// Includes the joins of subqueries, common tables and unions, which SQLite may flatten.
@@ -30,11 +34,51 @@ impl Binder<'_> {
         }
     }
 
-    fn is_effectful_call(&self, expr: &Expr) -> bool {
-        expr.get_callee().is_some_and(|callee| match self.find_user_function(callee) {
-            Some(function) => self.may_have_side_effects(function),
-            None => has_side_effect(callee.get_name()),
-        })
+    fn is_effectful_callee(&self, callee: &Callee) -> bool {
+        match (subplan::find_index(callee), self.find_user_function(callee)) {
+            (Some(index), _) => self.subplans[index].has_effects,
+            (_, Some(function)) => self.may_have_side_effects(function),
+            _ => has_side_effect(callee.get_name()),
+        }
+    }
+
+    /// Ignores subplans that run only once.
+    fn is_repeated_effect(&self, callee: &Callee) -> bool {
+        (callee.is_volatile() || subplan::find_index(callee).is_none())
+            && self.is_effectful_callee(callee)
+    }
+
+    /// Returns whether `predicate` holds for an outer common table that `query` reads.
+    fn reads_table(&self, query: &Query, predicate: fn(TableProperties) -> bool) -> bool {
+        let leaves = query.list_queries().into_iter().flat_map(Query::get_leaves);
+        leaves.filter_map(|item| self.find_table_properties(item)).any(predicate)
+    }
+
+    pub(super) fn has_effects(&self, query: &Query) -> bool {
+        query.has_callee(&|callee| self.is_effectful_callee(callee))
+            || self.reads_table(query, |table| table.has_effects)
+    }
+
+    /// Returns whether two plans of `query` may choose different rows among ties.
+    pub(super) fn has_limit(&self, query: &Query) -> bool {
+        let chooses_rows = |select: &Select| {
+            select.limit.is_some() || select.offset.is_some() || select.outputs.iter().any(|output| output.contains(&|node| {
+node.is_window_call() || matches!(&node.kind, ExprKind::Aggregate(call)
+if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name() == internal::FIRST.name))
+}))
+        };
+        query.list_queries().into_iter().filter_map(Query::as_select).any(chooses_rows)
+            || self.reads_table(query, |table| table.has_limit)
+    }
+
+    /// Returns whether a second call of `function` would give the same rows and change nothing.
+    pub(super) fn is_repeatable(&self, function: &Function) -> bool {
+        let is_random = |word: &str| {
+            word.contains("random")
+                || word.starts_with("uuid_generate")
+                || word == "clock_timestamp"
+        };
+        !self.may_have_side_effects(function) && !self.catalog.may_reach_word(function, is_random)
     }
 
     pub(super) fn may_have_side_effects(&self, function: &Function) -> bool {
@@ -44,15 +88,80 @@ impl Binder<'_> {
 
     /// Returns whether PostgreSQL could skip side effects of `query` by reading only its first rows.
     pub(super) fn has_effects_per_row(&self, query: &Query) -> bool {
-        let mut is_found = false;
-        if self.findings.has_effects_per_row && query.may_return_many_rows() {
-            query.visit(&mut |node| is_found |= self.is_effectful_call(node));
+        let is_repeated = |callee: &Callee| self.is_repeated_effect(callee);
+        let is_per_row = |item: &FromItem| match item {
+            // A function computes all its rows at once.
+            FromItem::Function { call, .. } => {
+                call.arguments.references(|_| true)
+                    && query.get_leaves().nth(1).is_some()
+                    && is_repeated(&call.callee)
+            }
+            _ => self.is_subplan_with_effects_per_row(item),
+        };
+        self.findings.has_effects_per_row
+            && query.may_return_many_rows()
+            && (query.get_expressions().iter().any(|expr| expr.has_callee(&is_repeated))
+                || query.list_queries().into_iter().flat_map(Query::get_leaves).any(is_per_row))
+    }
+
+    /// Returns whether `query` has side effects for rows that PostgreSQL would compute only when
+    /// they are fetched. `tables` are the outer common tables. Unless `is_streamed`, all rows of
+    /// `query` are computed at once.
+    pub(super) fn has_early_effects(
+        &self,
+        query: &Query,
+        tables: &[CommonTable],
+        is_streamed: bool,
+    ) -> bool {
+        if !self.findings.has_effects_per_row {
+            return false;
+        } else if !is_streamed && self.has_effects_per_row(query) {
+            return true;
         }
-        is_found
+        let search = |inner, is_streamed| self.has_early_effects(inner, tables, is_streamed);
+        let select = match &query.body {
+            QueryBody::Select(select)
+                if select.grouping.is_none() && select.order_by.is_empty() =>
+            {
+                select
+            }
+            QueryBody::SetOperation { operands, is_all: true, .. } => {
+                return operands.iter().any(|operand| search(operand, true));
+            }
+            _ => return false,
+        };
+        query.get_leaves().any(|item| match item {
+            FromItem::Subquery { query, .. } => {
+                search(query, select.find_only_item().is_some() || !query.has_volatile_expression())
+            }
+            FromItem::CommonTable { common_table_id, .. } => {
+                let table = tables
+                    .iter()
+                    .chain(&query.common_tables)
+                    .find(|table| table.id == *common_table_id);
+                table.is_some_and(|table| {
+                    let earlier_count =
+                        tables.iter().take_while(|other| other.id != table.id).count();
+                    self.has_early_effects(
+                        &table.query,
+                        &tables[..earlier_count],
+                        table.is_materialized != Some(true),
+                    )
+                })
+            }
+            _ => self.is_subplan_with_effects_per_row(item),
+        })
+    }
+
+    fn is_subplan_with_effects_per_row(&self, item: &FromItem) -> bool {
+        matches!(item, FromItem::Computed { callee, .. } if subplan::find_index(callee).is_some_and(|index| self.subplans[index].has_effects_per_row))
     }
 
     pub(super) fn check_no_output_effects(&self, select: &Select, clause: &str) -> SqlResult<()> {
-        if select.outputs.iter().any(|output| output.contains(&|node| self.is_effectful_call(node)))
+        if select
+            .outputs
+            .iter()
+            .any(|output| output.has_callee(&|callee| self.is_repeated_effect(callee)))
         {
             return Err(SqlError::unsupported(format!(
                 "{clause} in a query whose outputs have side effects"
@@ -86,9 +195,10 @@ impl Binder<'_> {
     pub(super) fn postpone_effects(&self, filter: Expr) -> Expr {
         let is_per_row = |conjunct: &Expr| {
             conjunct.contains(&|node| {
-                is_volatile_call(node)
-                    && (self.is_effectful_call(node)
-                        || node.get_callee().is_some_and(|callee| callee.get_name() == "random"))
+                node.get_callee().is_some_and(|callee| {
+                    callee.is_volatile()
+                        && (self.is_effectful_callee(callee) || callee.get_name() == "random")
+                })
             })
         };
         if !is_per_row(&filter) {
@@ -130,11 +240,12 @@ impl Binder<'_> {
             .flat_map(FromItem::get_leaves)
             .try_for_each(|item| self.check_filtered_effects(item, select.filter.as_ref()))?;
         let has_effects = |item: &FromItem| match item {
-            FromItem::Subquery { query, .. } => self.has_effects_per_row(query),
-            FromItem::CommonTable { common_table_id, .. } => {
-                self.effectful_table_ids.contains(common_table_id)
+            // SQLite stops a subquery that it has not materialized.
+            FromItem::Subquery { query, .. } => {
+                self.has_effects_per_row(query)
+                    && (query.has_volatile_expression() || !query.common_tables.is_empty())
             }
-            _ => false,
+            _ => self.find_table_properties(item).is_some_and(|table| table.has_effects_per_row),
         };
         let may_stop_early = select.limit.is_some() && is_unsorted && select.grouping.is_none();
         if may_stop_early && select.from.iter().flat_map(FromItem::get_leaves).any(has_effects) {

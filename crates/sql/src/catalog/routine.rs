@@ -11,8 +11,8 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bindings, Catalog, ColumnId, Composite, LegacyConditionUsage, Object, Oid, StoredExpr, Table,
-    TypeDescriptor,
+    Bindings, Catalog, ColumnId, Composite, Domain, LegacyConditionUsage, Object, Oid, StoredExpr,
+    Table, TypeDescriptor, View,
 };
 use crate::ResultColumn;
 
@@ -273,6 +273,34 @@ impl Catalog {
         }
     }
 
+    /// Returns the objects that `function` may evaluate.
+    fn list_used_objects(&self, function: &Function) -> Vec<Oid> {
+        let Function { body, parameters, .. } = function;
+        // The statement of `EXECUTE` is in a string.
+        let dynamic_text = body.has_word("execute").then(|| body.text.to_lowercase());
+        let is_named = |name: &str| {
+            body.has_word(name)
+                || dynamic_text.as_ref().is_some_and(|text| text.contains(&name.to_lowercase()))
+        };
+        let named_ids = self.get_objects().filter_map(|object| match object {
+            Object::Function(Function { id, name, .. })
+            | Object::View(View { id, name, .. })
+            | Object::Domain(Domain { id, name, .. })
+            | Object::Table(Table { id, name, .. })
+            | Object::Composite(Composite { id, name, .. }) => is_named(name).then_some(*id),
+            _ => None,
+        });
+        let types = parameters
+            .iter()
+            .map(|parameter| parameter.value_type)
+            .chain(function.get_result_type());
+        let defaults = parameters.iter().filter_map(|parameter| parameter.default.as_ref());
+        named_ids
+            .chain(types.filter_map(ValueType::get_object_id))
+            .chain(defaults.flat_map(|default| default.bindings.list_object_ids()))
+            .collect()
+    }
+
     /// Returns false only if `function` neither writes nor locks rows.
     pub(crate) fn may_write_rows(&self, function: &Function) -> bool {
         self.may_reach_word(function, |word| {
@@ -281,7 +309,7 @@ impl Catalog {
     }
 
     /// Returns whether `is_match` holds for a word in the body of a volatile function: `function`
-    /// itself, or one that it reaches through the functions and views that it names.
+    /// itself, or one that it reaches through functions, views, parameter defaults and domains.
     pub(crate) fn may_reach_word(
         &self,
         function: &Function,
@@ -290,23 +318,25 @@ impl Catalog {
         let (mut visited_ids, mut pending_ids) = (BTreeSet::new(), vec![function.id]);
         while let Some(id) = pending_ids.pop() {
             match self.get_object(id).filter(|_| visited_ids.insert(id)) {
-                Some(Object::Function(Function { body, volatility, .. })) => {
+                Some(Object::Function(function @ Function { body, volatility, .. })) => {
                     if *volatility == Volatility::Volatile
                         && body.words.iter().any(|word| is_match(word))
                     {
                         return true;
                     }
-                    pending_ids.extend(
-                        self.get_functions()
-                            .filter(|other| body.has_word(&other.name))
-                            .map(|other| other.id),
-                    );
-                    pending_ids.extend(
-                        self.get_views()
-                            .filter(|view| body.has_word(&view.name))
-                            .map(|view| view.id),
-                    );
+                    pending_ids.extend(self.list_used_objects(function));
                 }
+                Some(Object::Domain(domain)) => pending_ids.extend(
+                    domain
+                        .checks
+                        .iter()
+                        .flat_map(|check| check.condition.bindings.list_object_ids()),
+                ),
+                Some(
+                    Object::Table(Table { columns, .. })
+                    | Object::Composite(Composite { fields: columns, .. }),
+                ) => pending_ids
+                    .extend(columns.iter().filter_map(|column| column.get_type().nominal_oid)),
                 Some(Object::View(view)) => {
                     pending_ids.extend(view.query.bindings.list_object_ids())
                 }

@@ -24,6 +24,9 @@ pub(super) struct Inputs<'a> {
 
 impl<'a> Inputs<'a> {
     fn find_column(&self, column: ColumnRef) -> Option<&'a Value> {
+        if let Some(index) = self.joined_columns.iter().position(|candidate| *candidate == column) {
+            return self.joined.get(index);
+        }
         match (column.source, column.field) {
             (SourceId::TARGET, Field::Table { index, .. }) => self.target.get(index),
             (SourceId::EXCLUDED, Field::Table { index, .. }) => self.excluded.get(index),
@@ -32,9 +35,7 @@ impl<'a> Inputs<'a> {
             } else {
                 &Value::Bool(true)
             }),
-            _ => self
-                .joined
-                .get(self.joined_columns.iter().position(|candidate| *candidate == column)?),
+            _ => None,
         }
     }
 }

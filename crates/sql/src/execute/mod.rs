@@ -11,6 +11,7 @@ mod notification;
 mod procedural;
 mod program;
 mod search;
+mod subplan;
 mod table_writer;
 mod transaction_state;
 mod trigger;
@@ -30,6 +31,7 @@ pub(crate) use procedural::{
     record_return_clause,
 };
 pub(crate) use program::Program;
+pub(crate) use subplan::SubplanRuns;
 pub(crate) use transaction_state::SequenceChange;
 pub use transaction_state::TransactionState;
 pub(crate) use trigger::run_with_truncate_triggers;
@@ -38,7 +40,7 @@ use crate::environment::Environment;
 use crate::host_boundary::TrackedHost;
 use crate::plan::{Plan, PlanKind};
 use crate::routine::internal::{convert_value, is_object_name};
-use crate::{CommandTag, Host, ResultColumn, RowSink, SqlConnection, ddl};
+use crate::{CommandTag, CursorPosition, Host, ResultColumn, RowSink, SqlConnection, ddl};
 
 /// What every part of a running statement needs.
 #[derive(Clone, Copy)]
@@ -175,5 +177,13 @@ impl RowSink for NamingSink<'_> {
         let row =
             row.iter().zip(self.plan.get_columns()).map(convert).collect::<SqlResult<Vec<_>>>()?;
         self.sink.write_row(&row)
+    }
+
+    fn get_fetch_limit(&self) -> u64 {
+        self.sink.get_fetch_limit()
+    }
+
+    fn get_cursor_position(&self) -> Option<CursorPosition> {
+        self.sink.get_cursor_position()
     }
 }

@@ -9,6 +9,7 @@ use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
 use super::hash_grouping::HashGrouping;
 use super::merge::MergeClauses;
+use super::subplan::{Subplan, SubplanRuns};
 use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
 use crate::catalog::Catalog;
@@ -16,7 +17,7 @@ use crate::lower::{Lowering, SqliteQuery};
 use crate::plan::Observation;
 use crate::row_buffer::RowBuffer;
 use crate::tree::{self, Expr};
-use crate::{RowSink, TableLock, TableLockMode};
+use crate::{CursorPosition, RowSink, TableLock, TableLockMode};
 
 #[derive(Debug)]
 pub(crate) struct Program {
@@ -25,6 +26,9 @@ pub(crate) struct Program {
     /// In order of execution.
     steps: Vec<(Step, Destination)>,
     stored_table_count: usize,
+    subplans: Rc<[Subplan]>,
+    /// See [`tree::Statement::has_early_effects`].
+    has_early_effects: bool,
     /// Is tried before `steps`, and replaces them if it succeeds.
     hash_grouping: Option<Box<HashGrouping>>,
     /// All steps read the state before the statement, so no write may precede the last read.
@@ -62,7 +66,9 @@ impl Program {
             common_tables,
             mut stored_tables,
             main,
+            subplans,
             queries_written_table,
+            has_early_effects,
             merge_table_index,
             table_locks,
             calls_user_function,
@@ -78,7 +84,7 @@ impl Program {
             .transpose()?;
         let stored_table_count = stored_tables.len();
         let hash_grouping = match &main {
-            tree::Step::Query(query) if stored_tables.is_empty() => {
+            tree::Step::Query(query) if stored_tables.is_empty() && subplans.is_empty() => {
                 HashGrouping::new(query, lowering)?.map(Box::new)
             }
             _ => None,
@@ -107,6 +113,11 @@ impl Program {
             eager_calls,
             steps,
             stored_table_count,
+            subplans: subplans
+                .into_iter()
+                .map(|subplan| Subplan::new(subplan, catalog))
+                .collect::<SqlResult<_>>()?,
+            has_early_effects,
             hash_grouping,
             defers_writes,
             merge_clauses,
@@ -161,12 +172,13 @@ impl Program {
         main_step.into_iter().flat_map(|(step, _)| step.get_trigger_sets()).collect()
     }
 
-    /// Returns the SQLite query with which each step finds its rows.
+    /// Returns the SQLite query with which each subplan and each step finds its rows.
     pub fn get_queries(&self) -> impl Iterator<Item = &SqliteQuery> {
-        self.steps.iter().filter_map(|(step, _)| match step {
+        let steps = self.steps.iter().filter_map(|(step, _)| match step {
             Step::Query(query) => Some(query),
             Step::Write(write) => write.get_source_query(),
-        })
+        });
+        self.subplans.iter().map(|subplan| &subplan.query).chain(steps)
     }
 
     /// See [`HashGrouping::get_queries`].
@@ -210,6 +222,12 @@ impl Program {
         {
             return Ok(row_count);
         }
+        if !self.subplans.is_empty() {
+            executor
+                .environment
+                .subplans
+                .replace(Some(Rc::new(SubplanRuns::new(&self.subplans, parameters))));
+        }
         let stored_rows = &executor.environment.stored_rows;
         if self.stored_table_count > 0 {
             stored_rows.borrow_mut().resize_with(self.stored_table_count, Rc::default);
@@ -235,16 +253,22 @@ impl Program {
         for triggers in self.get_initial_trigger_sets() {
             triggers.fire_before_statement(environment, &mut state.events.triggers)?;
         }
-        let mut row_count = 0;
+        let (mut row_count, mut is_main_done) = (0, false);
         for (step, destination) in &self.steps {
             match *destination {
                 Destination::Client => {
-                    row_count = step.run(state, sink)?;
+                    row_count = match self.has_early_effects {
+                        true => step.run(state, &mut CompleteSink { sink, row_count: 0 })?,
+                        false => step.run(state, sink)?,
+                    };
+                    is_main_done = true;
                     if let Some(clauses) = &self.merge_clauses {
                         row_count = clauses.run(state)?;
                     }
                 }
                 Destination::StoredTable(index) => {
+                    let runs = environment.subplans.borrow().clone().filter(|_| !is_main_done);
+                    runs.map_or(Ok(()), |runs| runs.run_before_table(index, environment))?;
                     let mut buffer = RowBuffer::default();
                     step.run(state, &mut buffer)?;
                     state.executor.environment.stored_rows.borrow_mut()[index] =
@@ -254,6 +278,26 @@ impl Program {
         }
         state.events.triggers.finish_writes();
         Ok(row_count)
+    }
+}
+
+/// Fails if the fetch limit of `sink` would discard a row, whose side effects have already happened.
+struct CompleteSink<'a> {
+    sink: &'a mut dyn RowSink,
+    row_count: u64,
+}
+
+impl RowSink for CompleteSink<'_> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        if self.row_count >= self.sink.get_fetch_limit() {
+            return Err(SqlError::unsupported("fetching only the first rows of a join or WITH query whose functions have side effects").with_hint("Write LIMIT inside the subquery."));
+        }
+        self.row_count += 1;
+        self.sink.write_row(row)
+    }
+
+    fn get_cursor_position(&self) -> Option<CursorPosition> {
+        self.sink.get_cursor_position()
     }
 }
 

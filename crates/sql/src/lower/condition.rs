@@ -7,6 +7,11 @@ use super::selectivity::COMMON_VALUE_FRACTION;
 use crate::routine::{Callee, Routine, internal};
 use crate::tree::{Expr, ExprKind, Field};
 
+/// Each level of nested connectives doubles the text.
+const MAX_ORDERED_DEPTH: usize = 8;
+/// SQLite limits the depth of expressions.
+const MAX_ORDERED_OPERAND_COUNT: usize = 64;
+
 impl Writer<'_> {
     pub(super) fn write_condition(&mut self, condition: &Expr) -> SqlResult<()> {
         if !self.selects_common_value(condition) {
@@ -20,6 +25,9 @@ impl Writer<'_> {
         match &condition.kind {
             _ if condition.is_folded_to_null() => self.push("NULL"),
             ExprKind::And(operands) => self.write_connective(" AND ", operands),
+            ExprKind::Or(operands) if condition.has_subquery() && self.needs_order(operands) => {
+                self.write_in_order(operands, true)
+            }
             ExprKind::Or(operands) => self.write_disjunction(operands),
             ExprKind::InQuery { operands, query } => self.write_membership_test(operands, query),
             ExprKind::Compare { .. } => self.write_comparison_test(condition),
@@ -52,6 +60,9 @@ impl Writer<'_> {
         operands: &[Expr],
         decisive_value: bool,
     ) -> SqlResult<()> {
+        if self.needs_order(operands) {
+            return self.write_in_order(operands, decisive_value);
+        }
         let may_fail = operands[1..]
             .iter()
             .any(|operand| operand.contains(&|node| node.get_callee().is_some()));
@@ -67,6 +78,30 @@ impl Writer<'_> {
         }
         self.write_between(" ELSE ", |writer| writer.write_condition(connective), " END)")?;
         self.is_repeating = false;
+        Ok(())
+    }
+
+    /// Returns whether one of `operands` must not run if an earlier one decides the result.
+    fn needs_order(&self, operands: &[Expr]) -> bool {
+        self.ordered_depth < MAX_ORDERED_DEPTH
+            && operands.len() <= MAX_ORDERED_OPERAND_COUNT
+            && operands[1..].iter().any(Expr::is_volatile)
+    }
+
+    /// Writes a connective that evaluates each operand at most once, from left to right. The text of
+    /// the last operand appears twice, for a null and for an indecisive value of the others.
+    fn write_in_order(&mut self, operands: &[Expr], decisive_value: bool) -> SqlResult<()> {
+        let [earlier @ .., last] = operands else { return Ok(()) };
+        if earlier.is_empty() {
+            return self.write_expr(last);
+        }
+        let (decisive, indecisive) = (u8::from(decisive_value), u8::from(!decisive_value));
+        self.write_between("(CASE ", |writer| writer.write_in_order(earlier, decisive_value), "")?;
+        write!(self, " WHEN {decisive} THEN {decisive} WHEN {indecisive} THEN ")?;
+        self.ordered_depth += 1;
+        self.write_expr(last)?;
+        self.write_wrapped(" ELSE nullif(", last, &format!(", {indecisive}) END)"))?;
+        self.ordered_depth -= 1;
         Ok(())
     }
 

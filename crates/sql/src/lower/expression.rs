@@ -282,7 +282,7 @@ impl Writer<'_> {
         self.write_list(" ", operand, Self::write_key)?;
         for (test, result) in branches {
             self.push(" WHEN ")?;
-            if operand.is_some() {
+            if operand.is_some() || test.is_volatile() {
                 self.write_expr(test)?
             } else {
                 self.write_condition(test)?

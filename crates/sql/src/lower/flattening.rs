@@ -68,7 +68,7 @@ pub(super) fn as_view(query: &Query) -> Option<&Select> {
         && !select.has_trailing_clause()
         && !leaves.any(|item| matches!(item, FromItem::Function { .. }))
         && !select.outputs.iter().any(|output| output.contains(&Expr::is_window_call))
-        && !query.is_volatile();
+        && !query.has_volatile_expression();
     is_view.then_some(select)
 }
 

@@ -6,7 +6,7 @@ use celldb_sql_types::{SqlResult, Type};
 use super::Writer;
 use super::query::Role;
 use crate::routine::Callee;
-use crate::tree::{Expr, FromItem, Join, QueryBody, Select, SourceId};
+use crate::tree::{Expr, FromItem, Join, Query, QueryBody, Select, SourceId};
 
 impl Writer<'_> {
     pub(super) fn write_from_and_filter(&mut self, select: &Select) -> SqlResult<()> {
@@ -39,10 +39,13 @@ impl Writer<'_> {
                 write!(self, "w{} AS s{}", common_table_id.0, id.0)
             }
             FromItem::Subquery { id, query } => {
-                let is_barrier =
-                    matches!(&query.body, QueryBody::Select(select) if select.is_barrier);
                 // Flattening would evaluate a volatile output once for each reference to it.
-                if !is_barrier && query.is_volatile() {
+                if query.has_volatile_expression() {
+                    if select.find_only_item().is_some()
+                        && !matches!(query.body, QueryBody::Values(_))
+                    {
+                        return self.write_coroutine(*id, query);
+                    }
                     return self.write_materialized(*id, |writer| {
                         writer.write_query_as(query, Role::Joined)
                     });
@@ -88,6 +91,19 @@ impl Writer<'_> {
             })?;
             writer.write_between(" FROM ", |writer| writer.write_table_call(callee, arguments), "")
         })
+    }
+
+    /// Writes `query` so that SQLite computes each row once, when it is needed. It omits no unused
+    /// output of a common table, and flattens no query that has an `OFFSET`.
+    fn write_coroutine(&mut self, id: SourceId, query: &Query) -> SqlResult<()> {
+        write!(self, "(WITH w{} AS NOT MATERIALIZED (", id.0)?;
+        self.write_query_as(query, Role::Joined)?;
+        match query.as_select() {
+            Some(Select { offset: Some(_), .. } | Select { is_barrier: true, .. }) => {}
+            Some(Select { limit: Some(_), .. }) => self.push(" OFFSET 0")?,
+            _ => self.push(" LIMIT -1 OFFSET 0")?,
+        }
+        write!(self, ") SELECT * FROM w{0}) AS s{0}", id.0)
     }
 
     fn write_materialized(

@@ -100,6 +100,8 @@ struct Writer<'a> {
     qualifies_columns: bool,
     /// The operands being written already appear twice, so they must not double again.
     is_repeating: bool,
+    /// The number of enclosing operands that [`Writer::write_in_order`] repeats.
+    ordered_depth: usize,
     /// The table of each source that has been in scope most recently.
     tables: FxHashMap<SourceId, &'a Table>,
 
@@ -128,6 +130,7 @@ impl<'a> Writer<'a> {
             is_input,
             qualifies_columns: true,
             is_repeating: false,
+            ordered_depth: 0,
             tables,
 
             text,

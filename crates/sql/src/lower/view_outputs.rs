@@ -130,14 +130,7 @@ fn list_conjuncts_mut(select: &mut Select) -> Vec<&mut Expr> {
             conditions.extend(&mut join.condition);
         }
     }
-    let mut conjuncts = Vec::new();
-    while let Some(condition) = conditions.pop() {
-        match condition.kind {
-            ExprKind::And(_) => conditions.extend(condition.get_operands_mut()),
-            _ => conjuncts.push(condition),
-        }
-    }
-    conjuncts
+    conditions.into_iter().flat_map(Expr::get_conjuncts_mut).collect()
 }
 
 /// Returns `CASE WHEN condition THEN value END`.

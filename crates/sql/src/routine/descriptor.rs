@@ -13,7 +13,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use celldb_sql_types::{resolve_function, resolve_operator};
 
 use super::extension::EXTENSIONS;
-use super::{AggregateMode, Callee, Routine, internal, list_session_functions};
+use super::{AggregateMode, Callee, Routine, internal, list_session_functions, subplan};
 use crate::system_catalog;
 
 /// Statements use a few hundred distinct descriptors, but type modifiers make them unbounded.
@@ -146,7 +146,8 @@ fn find_routine(kind: &str, name: &str, types: &[Type], options: &[i64]) -> Opti
             let session_builtins = list_session_functions()
                 .chain(extension_functions)
                 .map(|function| &function.builtin);
-            let mut builtins = internal::ALL.iter().copied().chain(session_builtins);
+            let mut builtins =
+                internal::ALL.iter().chain(subplan::ALL).copied().chain(session_builtins);
             builtins.find(|builtin| builtin.name == name).map(Routine::Builtin)
         }
         "catalog" => system_catalog::find_functions(name)

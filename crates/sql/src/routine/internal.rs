@@ -146,12 +146,8 @@ pub static FIELD: Builtin = define_strict("field", Immutable, get_field);
 pub static LIMIT: Builtin = define_scalar("limit", Immutable, check_limit);
 pub static OFFSET: Builtin = define_scalar("offset", Immutable, check_offset);
 /// Raises the error for a scalar subquery with several rows.
-pub static TOO_MANY_ROWS: Builtin = define_scalar("too_many_rows", Volatile, |_, _, _| {
-    Err(sql_error!(
-        CARDINALITY_VIOLATION,
-        "more than one row returned by a subquery used as an expression"
-    ))
-});
+pub static TOO_MANY_ROWS: Builtin =
+    define_scalar("too_many_rows", Volatile, |_, _, _| Err(create_too_many_rows_error()));
 /// The lowest string that a `LIKE` pattern can match.
 pub static LIKE_START: Builtin = define_strict("like_start", Immutable, get_like_start);
 /// A string above all that a `LIKE` pattern can match, or null if there is none.
@@ -231,6 +227,13 @@ pub(super) static ALL: &[&Builtin] = &[
     &USER_VALUE,
     &USER_ROWS,
 ];
+
+pub fn create_too_many_rows_error() -> SqlError {
+    sql_error!(
+        CARDINALITY_VIOLATION,
+        "more than one row returned by a subquery used as an expression"
+    )
+}
 
 fn cast(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
     let (source, target) = (callee.argument_types[0], callee.get_result_type());

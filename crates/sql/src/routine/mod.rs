@@ -14,6 +14,7 @@ mod range_frame;
 pub(crate) mod row_input;
 mod session;
 mod sorted_rows;
+pub(crate) mod subplan;
 
 use celldb_sql_types::{
     Context, Cost, Function, Implementation, MAX_VALUE_BYTES, ResolvedCall, RowIterator, SqlError,
@@ -129,6 +130,10 @@ impl Callee {
             .iter()
             .any(|builtin| builtin.name == self.get_name());
         self.options.first().filter(|_| is_user_call).map(|&id| id as u32)
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.volatility == Volatility::Volatile
     }
 
     pub fn get_result_type(&self) -> Type {

@@ -351,6 +351,15 @@ impl Expr {
         }
     }
 
+    pub fn get_query_mut(&mut self) -> Option<&mut Query> {
+        match &mut self.kind {
+            ExprKind::InQuery { query, .. }
+            | ExprKind::Exists(query)
+            | ExprKind::Subquery(query) => Some(query),
+            _ => None,
+        }
+    }
+
     /// Returns whether `predicate` holds for any node outside subqueries.
     pub fn contains(&self, predicate: &impl Fn(&Expr) -> bool) -> bool {
         predicate(self) || self.get_operands().iter().any(|operand| operand.contains(predicate))
@@ -399,17 +408,16 @@ impl Expr {
 
     /// Returns the highest volatility of any call, those of subqueries included.
     pub fn get_volatility(&self) -> Volatility {
-        let mut volatility = Volatility::Immutable;
-        self.visit(&mut |node| {
-            if let Some(callee) = node.get_callee() {
-                volatility = volatility.max(callee.volatility);
-            }
-        });
-        volatility
+        let is_reached =
+            |volatility: &Volatility| self.has_callee(&|callee| callee.volatility == *volatility);
+        [Volatility::Volatile, Volatility::Stable]
+            .into_iter()
+            .find(is_reached)
+            .unwrap_or(Volatility::Immutable)
     }
 
     pub fn is_volatile(&self) -> bool {
-        self.get_volatility() == Volatility::Volatile
+        self.has_callee(&Callee::is_volatile)
     }
 
     pub fn is_aggregate(&self) -> bool {
@@ -476,6 +484,15 @@ impl Expr {
                 callee.is_strict_scalar() && arguments.iter().any(Self::is_always_null)
             }
             _ => false,
+        }
+    }
+
+    pub fn get_conjuncts_mut(&mut self) -> Vec<&mut Expr> {
+        match self.kind {
+            ExprKind::And(_) => {
+                self.get_operands_mut().into_iter().flat_map(Expr::get_conjuncts_mut).collect()
+            }
+            _ => vec![self],
         }
     }
 

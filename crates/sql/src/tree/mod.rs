@@ -7,10 +7,12 @@ mod expression;
 mod modification;
 mod query;
 mod substitution;
+mod traversal;
 
 pub(crate) use expression::*;
 pub(crate) use modification::*;
 pub(crate) use query::*;
+pub(crate) use traversal::OuterReferences;
 
 /// Identifies a `FROM` item or a common table within one statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -3,7 +3,7 @@
 //! Expressions refer to the modified row as [`SourceId::TARGET`](super::SourceId::TARGET), and
 //! columns are identified by their index in the table.
 
-use super::{CommonTable, Expr, FromItem, Query, SourceId};
+use super::{ColumnRef, CommonTable, Expr, FromItem, Query, SourceId};
 use crate::catalog::Oid;
 use crate::{ResultColumn, TableLock};
 
@@ -88,6 +88,9 @@ pub(crate) struct Statement {
     /// In order of appearance.
     pub stored_tables: Vec<StoredTable>,
     pub main: Step,
+    pub subplans: Vec<Subplan>,
+    /// The main query has side effects for all its rows before it returns the first.
+    pub has_early_effects: bool,
     /// A `FROM` item, other than the target of a write, is a table that the statement writes.
     pub queries_written_table: bool,
     /// For `MERGE`, the index in `stored_tables` of the joined rows. Each later table is the write of
@@ -99,8 +102,19 @@ pub(crate) struct Statement {
 
 pub(crate) const MERGE_CLAUSE_INDEX: usize = 1;
 
-/// A top-level `WITH` statement that must run exactly once although several steps may read its
-/// rows, because it modifies data or is volatile.
+/// A query that is a SQLite statement of its own, so that the executor decides how often it runs.
+/// The routines of [`subplan`](crate::routine::subplan) run it when a value is first needed.
+#[derive(Debug)]
+pub(crate) struct Subplan {
+    /// Has a copy of each outer common table that it reads.
+    pub query: Query,
+    /// The outer columns, which are the first arguments of the routine.
+    pub inputs: Vec<ColumnRef>,
+    /// The index of a [`StoredTable`] before which it runs, even if nothing has needed it yet.
+    pub next_table_index: Option<usize>,
+}
+
+/// A data-modifying `WITH` statement, or a part of `MERGE`.
 #[derive(Debug)]
 pub(crate) struct StoredTable {
     pub step: Step,
@@ -114,6 +128,17 @@ pub(crate) enum Step {
 }
 
 impl Step {
+    /// Returns the query, or that of `INSERT ... SELECT`.
+    pub fn find_source_query(&self) -> Option<&Query> {
+        match self {
+            Self::Query(query) => Some(query),
+            Self::Modification(modification) => match &modification.action {
+                Action::Insert { source: InsertSource::Query { query, .. }, .. } => Some(query),
+                _ => None,
+            },
+        }
+    }
+
     pub fn get_columns(&self) -> &[ResultColumn] {
         match self {
             Self::Query(query) => &query.columns,

@@ -8,7 +8,7 @@ use celldb_sql_types::{Type, Value};
 use super::{Expr, Field, SortKey, SourceId};
 use crate::ResultColumn;
 use crate::catalog::Oid;
-use crate::routine::Callee;
+use crate::routine::{Callee, subplan};
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Query {
@@ -110,6 +110,16 @@ impl Query {
         Self { common_tables: Vec::new(), body: QueryBody::Select(Box::new(select)), columns }
     }
 
+    /// Returns a query that passes on the rows of `item`, which has the columns of `self`.
+    pub fn create_reader(&self, id: SourceId, item: FromItem) -> Self {
+        let select = Select {
+            outputs: self.get_column_references(id),
+            from: vec![item],
+            ..Select::default()
+        };
+        Self { columns: self.columns.clone(), ..Self::from_select(select) }
+    }
+
     pub fn get_column_types(&self) -> Vec<Type> {
         self.columns.iter().map(|column| column.data_type).collect()
     }
@@ -147,7 +157,20 @@ impl Query {
     }
 
     pub fn is_volatile(&self) -> bool {
-        self.get_expressions().into_iter().any(Expr::is_volatile)
+        self.has_callee(&Callee::is_volatile)
+    }
+
+    /// Returns whether SQLite must compute each output exactly once for each row. A volatile function
+    /// that is an item of `FROM` does not require that.
+    pub fn has_volatile_expression(&self) -> bool {
+        let reads_subplan =
+            |output: &Expr| output.has_callee(&|callee| callee.get_name() == subplan::ROWS.name);
+        let mut is_found = self.get_expressions().into_iter().any(Expr::is_volatile);
+        self.visit_blocks(&mut |query| {
+            is_found |=
+                query.as_select().is_some_and(|select| select.outputs.iter().any(reads_subplan))
+        });
+        is_found
     }
 
     /// Returns false only if the query never returns two rows.
@@ -177,6 +200,11 @@ impl Select {
             .chain(&self.limit)
             .chain(&self.offset)
             .collect()
+    }
+
+    /// Returns the `FROM` item if there is exactly one.
+    pub fn find_only_item(&self) -> Option<&FromItem> {
+        if let [item] = &self.from[..] { item.get_id().map(|_| item) } else { None }
     }
 
     /// Returns the expressions that are computed for each result row: outputs and sort keys.

@@ -2,26 +2,25 @@
 
 use celldb_sql_parser::ast::JoinKind;
 
-use super::{Expr, ExprKind, FromItem, Join, Query, QueryBody, Select};
+use super::{Expr, FromItem, Join, Query, QueryBody, Select};
 
 /// Receives each column reference and may replace it. The replacement is not searched.
 type ColumnVisitor<'a> = dyn FnMut(&mut Expr) + 'a;
 
 impl Expr {
     pub fn replace_columns(&mut self, visitor: &mut ColumnVisitor) {
-        match &mut self.kind {
-            ExprKind::Column(_) => return visitor(self),
-            ExprKind::InQuery { query, .. }
-            | ExprKind::Exists(query)
-            | ExprKind::Subquery(query) => query.replace_columns(visitor),
-            _ => {}
+        if self.as_column().is_some() {
+            return visitor(self);
+        }
+        if let Some(query) = self.get_query_mut() {
+            query.replace_columns(visitor);
         }
         self.get_operands_mut().into_iter().for_each(|operand| operand.replace_columns(visitor));
     }
 }
 
 impl Query {
-    fn replace_columns(&mut self, visitor: &mut ColumnVisitor) {
+    pub fn replace_columns(&mut self, visitor: &mut ColumnVisitor) {
         self.common_tables.iter_mut().for_each(|table| table.query.replace_columns(visitor));
         match &mut self.body {
             QueryBody::Select(select) => select.replace_columns(visitor),

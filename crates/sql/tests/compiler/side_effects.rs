@@ -141,6 +141,85 @@ fn refuses_limits_that_would_change_the_number_of_side_effects() {
     }
 }
 
+const PAYOUT_SCHEMA: &str = "CREATE TABLE claim (id int PRIMARY KEY, code text UNIQUE, note text);
+     INSERT INTO claim SELECT id, md5(id::text) FROM generate_series(1, 5) AS id;
+     CREATE TABLE payout (id int);
+     CREATE TABLE archive (id int, code text);
+     CREATE FUNCTION pay(id int) RETURNS int LANGUAGE sql AS 'INSERT INTO payout VALUES (id) RETURNING id'";
+
+#[test]
+fn calls_writing_function_as_often_as_postgres() {
+    for (statement, expected_count) in [
+        ("SELECT FROM claim, pay(1)", 1),
+        ("SELECT FROM claim, pay(id), (VALUES (1), (2)) AS side", 5),
+        ("SELECT FROM (SELECT id FROM claim, pay(id)) AS paid WHERE id = 1", 1),
+        ("SELECT FROM pay(1) GROUP BY ROLLUP (pay)", 1),
+        ("SELECT FROM pay(1) WHERE NOT EXISTS (SELECT FROM claim)", 0),
+        ("SELECT pay(id) FROM claim ORDER BY random() LIMIT 2", 2),
+        ("SELECT (SELECT pay(id)) FROM claim ORDER BY note LIMIT 2", 2),
+        ("SELECT id > 1 OR pay(id) > 0 FROM claim", 1),
+        ("UPDATE claim SET note = pay FROM pay(1)", 1),
+        ("UPDATE claim SET (id, note) = (SELECT pay, pay FROM pay(id))", 5),
+        ("DELETE FROM claim RETURNING (SELECT pay(1))", 1),
+        (
+            "WITH paid AS (SELECT * FROM pay(1)), saved AS (INSERT INTO archive TABLE paid) TABLE paid",
+            1,
+        ),
+        (
+            "DO $$ DECLARE n int; BEGIN SELECT * INTO n FROM (SELECT pay(id) FROM claim) AS paid; END $$",
+            1,
+        ),
+    ] {
+        let mut database = Database::new(PAYOUT_SCHEMA);
+        database.run(statement).unwrap();
+        assert_eq!(database.run("TABLE payout").unwrap().len(), expected_count, "{statement}");
+    }
+}
+
+#[test]
+fn refuses_to_discard_rows_that_had_side_effects() {
+    let format_block = |condition: &str| {
+        format!(
+            "DO $$ DECLARE n int; BEGIN
+                 SELECT * INTO n FROM (SELECT pay(id) FROM claim WHERE {condition}) AS paid, abs(1);
+             END $$"
+        )
+    };
+    let mut database = Database::new(PAYOUT_SCHEMA);
+    database.run(&format_block("id = 1")).unwrap();
+    assert_unsupported(&mut database, &format_block("id > 1"));
+}
+
+#[test]
+fn gives_all_parts_of_statement_one_evaluation_of_common_table() {
+    let mut database = Database::new(PAYOUT_SCHEMA);
+    database
+        .run(
+            "WITH batch AS (SELECT * FROM claim LIMIT 2),
+                  removed AS (DELETE FROM claim WHERE code IN (SELECT code FROM batch))
+             INSERT INTO archive SELECT id FROM batch",
+        )
+        .unwrap();
+    let ids =
+        database.run("SELECT id FROM claim UNION ALL SELECT id FROM archive ORDER BY 1").unwrap();
+    assert_eq!(ids, ["1", "2", "3", "4", "5"]);
+}
+
+#[test]
+fn finds_writes_behind_defaults_domains_and_dynamic_statements() {
+    let mut database = Database::new(PAYOUT_SCHEMA);
+    database.run("CREATE FUNCTION identify(id int DEFAULT pay(1)) RETURNS int LANGUAGE sql AS 'SELECT id';
+             CREATE DOMAIN paid AS int CHECK (pay(VALUE) > 0)").unwrap();
+    for body in [
+        "BEGIN RETURN identify(); END",
+        "DECLARE id paid := 1; BEGIN RETURN id; END",
+        "BEGIN EXECUTE ''SELECT pay(1)''; RETURN 1; END",
+    ] {
+        database.run(&format!("CREATE OR REPLACE FUNCTION settle() RETURNS int STABLE LANGUAGE plpgsql AS '{body}'")).unwrap();
+        assert!(database.compile("SELECT settle()").unwrap().writes_rows(), "{body}");
+    }
+}
+
 #[test]
 fn refuses_function_that_would_miss_a_deferred_write() {
     let mut database = Database::new("CREATE TABLE parent (id int PRIMARY KEY);

@@ -1,0 +1,201 @@
+//! Turns the queries whose number of evaluations matters into [subplans](Subplan).
+//!
+//! SQLite copies, flattens and restarts subqueries freely. What remains in their place only reads
+//! the subplan's result, which is safe to repeat.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlResult, Type, Volatility, count_steps};
+
+use super::Binder;
+use super::call::get_types;
+use super::expression::create_scalar_subquery;
+use super::rewrite::get_function_columns;
+use crate::routine::{Builtin, Callee, internal, subplan};
+use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
+use crate::tree::{CommonTable, Expr, FromItem, OuterReferences, Query, Select, SourceId, Subplan};
+
+pub(super) struct BoundSubplan {
+    pub subplan: Subplan,
+    /// The outer common tables of which it has no copy yet.
+    missing_table_ids: BTreeSet<SourceId>,
+    pub has_effects: bool,
+    /// See [`Binder::has_effects_per_row`].
+    pub has_effects_per_row: bool,
+}
+
+/// Returns whether SQLite must not copy a query that has `callee`. Taking a row lock again changes
+/// nothing. In a copy, SQLite would fill materialized tables before it tests a guard.
+pub(super) fn is_unrepeatable(callee: &Callee) -> bool {
+    (callee.is_volatile() && callee.get_name() != internal::LOCK_ROW.name) || is_guard(callee)
+}
+
+fn is_guard(callee: &Callee) -> bool {
+    callee.get_name() == subplan::FIELD.name && !callee.is_volatile()
+}
+
+/// Returns `SELECT * FROM item`, for a function `item`.
+pub(super) fn select_function_columns(item: &FromItem) -> Option<Query> {
+    let FromItem::Function { id, call } = item else { return None };
+    let outputs = get_function_columns(*id, &call.callee);
+    Some(Query::from_select(Select { outputs, from: vec![item.clone()], ..Select::default() }))
+}
+
+pub(super) fn create_subplan_callee(
+    builtin: &'static Builtin,
+    index: usize,
+    arguments: &[Expr],
+    result_types: Vec<Type>,
+) -> Callee {
+    Callee::from_builtin(builtin, get_types(arguments), result_types)
+        .with_options(vec![index as i64])
+}
+
+impl Binder<'_> {
+    /// Returns the outer references of `query`, unless it is too wide for a subplan or reads a
+    /// common table that only SQLite can provide.
+    pub(super) fn find_subplan_references(&self, query: &Query) -> Option<OuterReferences> {
+        let references = query.find_outer_references();
+        let is_possible = query.columns.len().max(references.columns.len())
+            <= MAX_FUNCTION_COLUMN_COUNT
+            && !references.common_table_ids.iter().any(|&id| self.is_correlated_table(id));
+        is_possible.then_some(references)
+    }
+
+    /// Returns the index of a subplan for `query`, which has `references`.
+    pub(super) fn add_subplan(&mut self, query: Query, references: &OuterReferences) -> usize {
+        if self.is_binding_key
+            && let Some(index) = self.subplans.iter().position(|other| other.subplan.query == query)
+        {
+            return index;
+        }
+        let inputs = references.columns.iter().filter_map(Expr::as_column).collect();
+        self.subplans.push(BoundSubplan {
+            missing_table_ids: references.common_table_ids.clone(),
+            has_effects: self.has_effects(&query),
+            has_effects_per_row: self.has_effects_per_row(&query),
+            subplan: Subplan { query, inputs, next_table_index: None },
+        });
+        self.subplans.len() - 1
+    }
+
+    /// Returns an item `id` with the rows of one evaluation of `query`, if that is uncorrelated.
+    pub(super) fn evaluate_once(&mut self, id: SourceId, query: &Query) -> Option<FromItem> {
+        let references = self
+            .find_subplan_references(query)
+            .filter(|references| references.columns.is_empty())?;
+        let index = self.add_subplan(query.clone(), &references);
+        let callee = create_subplan_callee(&subplan::ROWS, index, &[], query.get_column_types());
+        Some(FromItem::Computed { id, callee: Rc::new(callee) })
+    }
+
+    /// Makes an uncorrelated, volatile `query` run once for the statement, as PostgreSQL does with a
+    /// subquery in an expression.
+    pub(super) fn share_volatile_query(&mut self, query: Query) -> Query {
+        if !query.has_callee(&is_unrepeatable) {
+            return query;
+        }
+        let id = self.allocate_source_id();
+        self.evaluate_once(id, &query).map(|item| query.create_reader(id, item)).unwrap_or(query)
+    }
+
+    /// Keeps SQLite from merging a subquery in `FROM` that has a guard into an outer join. One with
+    /// a table stays, because an outer filter or `FOR UPDATE` may apply to that table.
+    pub(super) fn share_guarded_query(&mut self, query: Query) -> Query {
+        let has_table = || {
+            query
+                .list_queries()
+                .into_iter()
+                .flat_map(Query::get_leaves)
+                .any(|item| matches!(item, FromItem::Table { .. }))
+        };
+        if query.has_callee(&is_guard) && !has_table() && !self.has_effects_per_row(&query) {
+            self.share_volatile_query(query)
+        } else {
+            query
+        }
+    }
+
+    /// Like [`Binder::share_volatile_query`], for `EXISTS`, which reads only one row.
+    pub(super) fn share_volatile_test(&mut self, test: Expr) -> Expr {
+        if !test.has_callee(&is_unrepeatable) {
+            return test;
+        }
+        let query = Query::from_select(Select { outputs: vec![test.clone()], ..Select::default() });
+        let id = self.allocate_source_id();
+        self.evaluate_once(id, &query)
+            .map_or(test, |item| create_scalar_subquery(query.create_reader(id, item)))
+    }
+
+    /// Makes a volatile function in `FROM` run once for the statement, if its `item` is uncorrelated.
+    pub(super) fn share_volatile_function(&mut self, mut item: FromItem) -> FromItem {
+        let query = match &item {
+            FromItem::Subquery { query, .. } => Some(Query::clone(query)),
+            _ => select_function_columns(&item),
+        };
+        if let (Some(id), Some(query)) = (item.get_id(), query)
+            && query.has_callee(&is_unrepeatable)
+            && let Some(shared) = self.evaluate_once(id, &query)
+        {
+            return shared;
+        }
+        // Functions are volatile by default. One that only reads may be repeated.
+        if let FromItem::Function { call, .. } = &mut item
+            && self
+                .find_user_function(&call.callee)
+                .is_some_and(|function| self.is_repeatable(function))
+        {
+            let callee = Rc::make_mut(&mut call.callee);
+            callee.volatility = callee.volatility.min(Volatility::Stable);
+        }
+        item
+    }
+
+    /// Returns an expression for each column of the only row of `query`. Together they evaluate it once.
+    pub(super) fn share_row(&mut self, query: &Query) -> Option<Vec<Expr>> {
+        let references = self.find_subplan_references(query)?;
+        let index = self.add_subplan(query.clone(), &references);
+        let volatility =
+            if query.is_volatile() { Volatility::Volatile } else { Volatility::Stable };
+        let fields = (0..).zip(&query.columns).map(|(column_index, column)| {
+            let mut callee = create_subplan_callee(
+                &subplan::FIELD,
+                index,
+                &references.columns,
+                vec![column.data_type],
+            );
+            callee.options.push(column_index);
+            Expr::from_call(Callee { volatility, ..callee }, references.columns.clone())
+                .with_type(column.get_type())
+        });
+        Some(fields.collect())
+    }
+
+    pub(super) fn is_read_by_subplan(&self, table_id: SourceId, first_index: usize) -> bool {
+        self.subplans[first_index..]
+            .iter()
+            .any(|subplan| subplan.missing_table_ids.contains(&table_id))
+    }
+
+    /// Gives a copy of `table` to each subplan from `first_index` on that reads it.
+    pub(super) fn copy_table_to_subplans(
+        &mut self,
+        table: &CommonTable,
+        first_index: usize,
+    ) -> SqlResult<()> {
+        count_steps(self.subplans.len() - first_index)?;
+        for index in first_index..self.subplans.len() {
+            if self.subplans[index].missing_table_ids.contains(&table.id) {
+                self.count_copy(&table.query)?;
+                let reader = &mut self.subplans[index];
+                reader
+                    .missing_table_ids
+                    .extend(table.query.find_outer_references().common_table_ids);
+                reader.missing_table_ids.remove(&table.id);
+                reader.subplan.query.common_tables.insert(0, table.clone());
+            }
+        }
+        Ok(())
+    }
+}

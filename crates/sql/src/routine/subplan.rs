@@ -1,0 +1,64 @@
+//! The routines through which a statement reads its [subplans](crate::tree::Subplan). The first
+//! option of each is the index of the subplan.
+
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlResult, Value, Volatility};
+
+use super::{Body, Builtin, Callee};
+use crate::environment::Environment;
+use crate::execute::SubplanRuns;
+
+const fn define(name: &'static str, body: Body) -> Builtin {
+    Builtin { name, volatility: Volatility::Stable, is_strict: false, body }
+}
+
+/// Arguments: the inputs, and then a key of integers. The subplan runs once for each key.
+pub static ROWS: Builtin = define(
+    "subplan_rows",
+    Body::Set(|callee, arguments, environment| {
+        let rows =
+            get_runs(callee, environment)?.get_rows(get_index(callee), &arguments, environment)?;
+        Ok(Box::new((0..rows.len()).map(move |index| Ok(rows[index].clone()))))
+    }),
+);
+
+/// Forgets the results of [`ROWS`], and returns true. Its argument is an outer column, so that
+/// SQLite calls it whenever a correlated query starts.
+pub static RESET: Builtin = define(
+    "subplan_reset",
+    Body::Scalar(|callee, _, environment| {
+        get_runs(callee, environment)?.reset(get_index(callee));
+        Ok(Value::Bool(true))
+    }),
+);
+
+/// Arguments: the inputs. Second option: a column of the only row. The subplan runs again when a
+/// column is read a second time.
+pub static FIELD: Builtin = define(
+    "subplan_field",
+    Body::Scalar(|callee, arguments, environment| {
+        let column_index = callee.options[1] as usize;
+        get_runs(callee, environment)?.take_field(
+            get_index(callee),
+            column_index,
+            arguments,
+            environment,
+        )
+    }),
+);
+
+pub(super) static ALL: &[&Builtin] = &[&ROWS, &RESET, &FIELD];
+
+/// Returns the index of the subplan that `callee` runs, if it runs one.
+pub fn find_index(callee: &Callee) -> Option<usize> {
+    [ROWS.name, FIELD.name].contains(&callee.get_name()).then(|| get_index(callee))
+}
+
+fn get_index(callee: &Callee) -> usize {
+    callee.options[0] as usize
+}
+
+fn get_runs(callee: &Callee, environment: &Environment) -> SqlResult<Rc<SubplanRuns>> {
+    environment.subplans.borrow().clone().ok_or_else(|| callee.create_misuse_error())
+}

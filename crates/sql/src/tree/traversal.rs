@@ -1,0 +1,102 @@
+//! Traversals that see all of a tree: subqueries, common tables, and the functions in `FROM`.
+
+use std::collections::BTreeSet;
+
+use super::{Expr, FromItem, Query, QueryBody, Select, SourceId};
+use crate::routine::Callee;
+
+/// What a query reads from the queries around it.
+#[derive(Default)]
+pub(crate) struct OuterReferences {
+    /// Distinct column references.
+    pub columns: Vec<Expr>,
+    pub common_table_ids: BTreeSet<SourceId>,
+}
+
+impl Expr {
+    /// Returns whether `predicate` holds for any callee, those of subqueries included.
+    pub fn has_callee(&self, predicate: &dyn Fn(&Callee) -> bool) -> bool {
+        self.contains(&|node| {
+            node.get_callee().is_some_and(predicate)
+                || node.get_query().is_some_and(|query| query.has_callee(predicate))
+        })
+    }
+}
+
+impl Query {
+    /// Calls `visitor` with the query and those that it contains outside expressions.
+    pub(super) fn visit_blocks<'a>(&'a self, visitor: &mut dyn FnMut(&'a Query)) {
+        visitor(self);
+        self.common_tables.iter().for_each(|table| table.query.visit_blocks(visitor));
+        if let QueryBody::SetOperation { operands, .. } = &self.body {
+            operands.iter().for_each(|operand| operand.visit_blocks(visitor));
+        }
+        for item in self.get_leaves() {
+            if let FromItem::Subquery { query, .. } = item {
+                query.visit_blocks(visitor);
+            }
+        }
+    }
+
+    /// Returns the query and all queries that it contains.
+    pub fn list_queries(&self) -> Vec<&Query> {
+        let mut queries = Vec::new();
+        self.visit_blocks(&mut |query| queries.push(query));
+        self.visit(&mut |node| {
+            if let Some(subquery) = node.get_query() {
+                subquery.visit_blocks(&mut |query| queries.push(query));
+            }
+        });
+        queries
+    }
+
+    pub fn as_select(&self) -> Option<&Select> {
+        if let QueryBody::Select(select) = &self.body { Some(select) } else { None }
+    }
+
+    /// Returns the operands of the joins in the query's own `FROM`.
+    pub fn get_leaves(&self) -> impl Iterator<Item = &FromItem> {
+        self.as_select().into_iter().flat_map(|select| &select.from).flat_map(FromItem::get_leaves)
+    }
+
+    /// Returns whether `predicate` holds for the callee of any call or `FROM` item.
+    pub fn has_callee(&self, predicate: &dyn Fn(&Callee) -> bool) -> bool {
+        let mut is_found = false;
+        self.visit_blocks(&mut |query| {
+            is_found |= query.get_leaves().filter_map(FromItem::get_callee).any(predicate)
+        });
+        is_found || self.get_expressions().iter().any(|expr| expr.has_callee(predicate))
+    }
+
+    pub fn find_outer_references(&self) -> OuterReferences {
+        let (mut references, mut own_ids) = (OuterReferences::default(), BTreeSet::new());
+        for query in self.list_queries() {
+            own_ids.extend(query.common_tables.iter().map(|table| table.id));
+            for item in query.get_leaves() {
+                own_ids.extend(item.get_id());
+                if let FromItem::CommonTable { common_table_id, .. } = item {
+                    references.common_table_ids.insert(*common_table_id);
+                }
+            }
+        }
+        references.common_table_ids.retain(|id| !own_ids.contains(id));
+        self.visit(&mut |node| {
+            if node.as_column().is_some_and(|column| !own_ids.contains(&column.source))
+                && !references.columns.contains(node)
+            {
+                references.columns.push(node.clone());
+            }
+        });
+        references
+    }
+}
+
+impl FromItem {
+    pub fn get_callee(&self) -> Option<&Callee> {
+        match self {
+            Self::Function { call, .. } => Some(&call.callee),
+            Self::Computed { callee, .. } => Some(callee),
+            _ => None,
+        }
+    }
+}
