@@ -24,6 +24,8 @@ use crate::{compute_database_limit, set_drained, wait_for_handoff};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A former member drops a replica after the group's next checkpoint, which is due every 20 s.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(300);
+/// A plan changes a group a few times per zone, unless repairs or another command keep undoing it.
+const MAX_ROUNDS_PER_GROUP: usize = 12;
 
 /// An administrator's connection to the map of one cell.
 pub struct Membership<'a> {
@@ -71,7 +73,7 @@ impl<'a> Membership<'a> {
     pub async fn remove_node(
         &mut self,
         node: &NodeConfig,
-        mut report_progress: impl FnMut(usize),
+        report_progress: impl FnMut(usize),
     ) -> anyhow::Result<()> {
         let map = self.change_map(MapChange::ReadVersion).await?;
         if !map.nodes.contains_key(&node.id) {
@@ -83,8 +85,24 @@ impl<'a> Membership<'a> {
         self.config.validate_cell(&remaining).context("too few nodes would remain")?;
         validate_capacity(&map, self.config, &remaining)?;
 
-        if node.role == Role::Compute {
+        let result = self.evacuate_and_remove(node, &remaining, report_progress).await;
+        if result.is_err() && node.role != Role::Gateway && !map.nodes[&node.id].is_drained {
+            set_drained(self.config, self.cell, vec![node.id], false).await.ok();
+        }
+        result
+    }
+
+    /// The map checks each step, since another command may be removing another node.
+    async fn evacuate_and_remove(
+        &mut self,
+        node: &NodeConfig,
+        remaining: &CellConfig,
+        mut report_progress: impl FnMut(usize),
+    ) -> anyhow::Result<()> {
+        if node.role != Role::Gateway {
             set_drained(self.config, self.cell, vec![node.id], true).await?;
+        }
+        if node.role == Role::Compute {
             wait_for_handoff(self.config, self.cell, &[node], report_progress).await?;
         } else if node.role == Role::Log {
             let plan = |map: &CellMap| plan_evacuation(map, node.id);
@@ -92,7 +110,7 @@ impl<'a> Membership<'a> {
                 let members = map.groups.values().flat_map(|placement| &placement.members);
                 members.filter(|member| member.node == node.id).count()
             };
-            self.move_replicas(&remaining, plan, count_groups, &mut report_progress).await?;
+            self.move_replicas(remaining, plan, count_groups, &mut report_progress).await?;
             self.wait_until_empty(node.id, report_progress).await?;
         }
         self.change_map(MapChange::RemoveNode(node.id)).await.map(drop)
@@ -113,7 +131,8 @@ impl<'a> Membership<'a> {
         count_groups: impl Fn(&CellMap) -> usize,
         mut report_progress: impl FnMut(usize),
     ) -> anyhow::Result<()> {
-        loop {
+        let max_round_count = usize::from(self.cell.settings.group_count) * MAX_ROUNDS_PER_GROUP;
+        for _ in 0..=max_round_count {
             let map = self.wait_until_settled(required).await?;
             let steps = plan(&map);
             if steps.is_empty() {
@@ -131,6 +150,9 @@ impl<'a> Membership<'a> {
                 }
             }
         }
+        bail!(
+            "replicas still move after {max_round_count} rounds; see `celldb status`, and run the command again"
+        )
     }
 
     /// A healthy cell looks degraded for a moment during each handoff.

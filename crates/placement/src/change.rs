@@ -16,7 +16,7 @@ use crate::map_group::validate_map_members;
 use crate::moves::{apply_move_change, remove_move_state, require_no_arrival, require_no_move};
 use crate::quarantine::record_crash;
 use crate::regroup::is_group_oversized;
-use crate::removal::remove_node;
+use crate::removal::{remove_node, validate_evacuation};
 
 /// PostgreSQL's limit on identifiers.
 const MAX_NAME_BYTES: usize = 63;
@@ -227,8 +227,11 @@ fn set_drained(map: &mut CellMap, nodes: &[NodeId], is_drained: bool) -> ChangeR
         "none of the selected nodes is a member of the cell".to_owned()
     })?;
     for (node, entry) in map.nodes.iter_mut().filter(|(node, _)| nodes.contains(node)) {
-        require(entry.role == Role::Compute, || format!("node {node} is not a compute node"))?;
+        require(entry.role != Role::Gateway, || format!("node {node} is a gateway"))?;
         entry.is_drained = is_drained;
+    }
+    for node in map.list_nodes(Role::Log).filter(|node| is_drained && nodes.contains(node)) {
+        validate_evacuation(map, node)?;
     }
     require(map.list_nodes(Role::Compute).any(|node| !map.nodes[&node].is_drained), || {
         "at least one compute node must stay undrained".to_owned()
@@ -244,6 +247,8 @@ fn add_nodes(map: &mut CellMap, nodes: &BTreeMap<NodeId, NodeEntry>) -> ChangeRe
         require((existing.role, existing.zone) == (entry.role, entry.zone), || {
             format!("node {node} ({}) already exists with another role or zone", existing.name)
         })?;
+        // That ends a removal that was interrupted.
+        existing.is_drained &= entry.role != Role::Log;
     }
     assign_successions(map);
     Ok(())

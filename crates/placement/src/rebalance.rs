@@ -126,6 +126,9 @@ fn list_possible_steps(map: &CellMap) -> Vec<Step> {
                 continue;
             };
             for destination in map.list_nodes(Role::Log).filter(is_peer) {
+                if map.nodes[&destination].is_drained {
+                    continue;
+                }
                 let step = Step { group, page_replica, tail, destination, moves_pages: true };
                 steps.push(step);
                 steps.extend((destination != tail).then_some(Step { moves_pages: false, ..step }));

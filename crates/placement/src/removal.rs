@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use celldb_protocol::map::{GroupPlacement, Role};
+use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
 use celldb_protocol::map_service::{MapChange, MapChangeError};
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
+use crate::change::require;
 use crate::layout::{assign_successions, place_map_group};
 use crate::repair::replace_failed_members;
+use crate::utilization::{CellUtilization, Utilization};
 
 /// Returns the next repairs of groups that have a replica on `node`, which can run at the same time.
 ///
@@ -42,6 +44,29 @@ pub fn validate_removal(map: &CellMap, node: NodeId) -> Result<(), MapChangeErro
     Err(MapChangeError::Invalid { reason: format!("{} {reason}", entry.name) })
 }
 
+/// Checks that the measured pages of the drained log nodes of the zone of `node` fit on its others.
+pub(crate) fn validate_evacuation(map: &CellMap, node: NodeId) -> Result<(), MapChangeError> {
+    validate_removal(map, node)?;
+    let NodeEntry { name, zone, .. } = &map.nodes[&node];
+    let is_leaving = |other: &NodeId| map.nodes[other].zone == *zone && map.nodes[other].is_drained;
+    let mut evacuated_map = map.clone();
+    replace_failed_members(
+        &mut evacuated_map,
+        &map.list_nodes(Role::Log).filter(is_leaving).collect(),
+    );
+    let (before, after) = (CellUtilization::new(map), CellUtilization::new(&evacuated_map));
+    for (other, Utilization { page_space, .. }) in &after.nodes {
+        require(*page_space <= before.nodes[other].page_space.max(1.0), || {
+            format!(
+                "without {name}, {} would use {:.0}% of page_disk_mib",
+                map.nodes[other].name,
+                page_space * 100.0
+            )
+        })?;
+    }
+    Ok(())
+}
+
 pub(crate) fn remove_node(map: &mut CellMap, node: NodeId) -> Result<(), MapChangeError> {
     validate_removal(map, node)?;
     if map
@@ -52,7 +77,11 @@ pub(crate) fn remove_node(map: &mut CellMap, node: NodeId) -> Result<(), MapChan
     {
         return Err(MapChangeError::Invalid { reason: format!("node {node} still has replicas") });
     }
-    map.nodes.remove(&node);
+    if let Some(NodeEntry { name, role, zone, .. }) = map.nodes.remove(&node) {
+        require(map.nodes.values().any(|other| (other.role, other.zone) == (role, zone)), || {
+            format!("{name} is the last {role} node of its zone")
+        })?;
+    }
     assign_successions(map);
     Ok(())
 }

@@ -50,8 +50,9 @@ pub(crate) fn replace_failed_members(map: &mut CellMap, failed: &BTreeSet<NodeId
     groups
 }
 
-/// Prefers a node that still holds the group's log, and then the one whose cost rises least. The
-/// groups of a lost node thus go to many others, which copy them at the same time.
+/// Prefers a node that is not being removed, then one that still holds the group's log, and then the
+/// one whose cost rises least. The groups of a lost node thus go to many others, which copy them at
+/// the same time.
 fn find_replacement(
     map: &CellMap,
     group: GroupId,
@@ -64,10 +65,11 @@ fn find_replacement(
         cell.nodes[&node].add_scaled(share, 1.0).get_cost() - cell.nodes[&node].get_cost()
     };
     let is_new = |node| map.groups[&group].members.iter().all(|member| member.node != node);
+    let get_rank = |node| (map.nodes[&node].is_drained, is_new(node));
     map.list_nodes(Role::Log)
         .filter(|node| map.nodes[node].zone == failed_member.zone && is_available(node))
         .min_by(|&left, &right| {
-            (is_new(left).cmp(&is_new(right)))
+            (get_rank(left).cmp(&get_rank(right)))
                 .then_with(|| get_added_cost(left).total_cmp(&get_added_cost(right)))
         })
 }

@@ -239,3 +239,26 @@ fn spreads_empty_groups_by_count() {
         assert!((9..=10).contains(&page_replica_count), "node {node}: {page_replica_count}");
     }
 }
+
+#[test]
+fn removal_of_live_node_ends_beside_automatic_rebalancing_or_is_refused() {
+    let mut refusal_count = 0;
+    for (seed, page_disk_share) in (0..8).zip([0.6, 0.8, 0.9, 1.0].into_iter().cycle()) {
+        let mut cell = Cell::grow_from_seed(seed);
+        let plan = cell.map.capacity_plan.as_mut().unwrap();
+        plan.page_disk_mib = (plan.page_disk_mib as f64 * page_disk_share) as u64;
+        let node = cell.map.list_nodes(Role::Log).last().unwrap();
+        let drain = MapChange::SetDrained { nodes: vec![node], is_drained: true };
+        let Ok(map) = apply_change(&cell.map, &drain) else {
+            refusal_count += 1;
+            continue;
+        };
+        cell.map = map;
+        cell.run_plan(|map| plan_evacuation(map, node));
+        cell.rebalance_automatically(&BTreeSet::new());
+        cell.run_plan(plan_rebalance);
+        let mut members = cell.map.groups.values().flat_map(|placement| &placement.members);
+        assert!(members.all(|member| member.node != node), "seed={seed}");
+    }
+    assert!((1..=6).contains(&refusal_count), "refusal_count={refusal_count}");
+}

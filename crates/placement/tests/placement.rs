@@ -357,3 +357,10 @@ fn finishes_local_move_at_and_above_database_limit() {
         assert_eq!(Vec::from_iter(map.databases.keys()), [&DatabaseId(2), &copy]);
     }
 }
+
+#[test]
+fn keeps_one_compute_node_per_zone() {
+    let map = apply_change(&build_map(3, 2, 2), &MapChange::RemoveNode(NodeId(100))).unwrap();
+    let expected = "compute is the last compute node of its zone";
+    assert_rejected(&map, MapChange::RemoveNode(NodeId(101)), expected);
+}

@@ -115,7 +115,8 @@ pub struct NodeEntry {
     pub name: String,
     pub role: Role,
     pub zone: ZoneId,
-    /// A drained compute node owns a group only while no other node can.
+    /// A drained compute node owns a group only while no other node can. A drained log node is being
+    /// removed, and gets a replica only if no other node can take it.
     pub is_drained: bool,
 }
 
