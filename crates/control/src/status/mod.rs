@@ -73,9 +73,9 @@ pub struct DatabaseLoad {
 pub enum Health {
     /// Every node is up without a problem, every group has an owner, and every replica is caught up.
     Healthy,
-    /// Every group has an owner.
+    /// Every group has an owner and readable pages.
     Degraded,
-    /// Some group has no owner, or no gateway can serve every group.
+    /// Some group has no owner or no readable pages, or no gateway can serve every group.
     Unavailable,
 }
 

@@ -112,6 +112,7 @@ impl Summarizer<'_> {
             |group: &GroupStatus| !group.is_repairing && group.caught_up_replicas == group.replicas;
         if groups.is_empty()
             || groups.iter().any(|group| group.owner.is_none())
+            || !self.list_placements().all(|(group, placement)| self.has_pages(group, placement))
             || !self.cell.list_nodes(Role::Gateway).any(|node| self.is_healthy(node))
         {
             Health::Unavailable
@@ -183,7 +184,7 @@ impl Summarizer<'_> {
         // `None` is the minimum, and stands for a role without survivors.
         let cpu_headroom_percent = headrooms.into_iter().min().flatten();
         let survives = |(group, placement): (GroupId, &GroupPlacement)| {
-            let members = placement.members.iter();
+            let members = placement.members.iter().filter(|member| !self.has_full_disk(member));
             let survivors: Vec<_> =
                 members.filter(|m| m.zone != zone && self.is_caught_up(group, m)).collect();
             survivors.len() > placement.members.len() / 2
@@ -213,10 +214,7 @@ impl Summarizer<'_> {
             (map.group_usage.values().map(|usage| usage.page_bytes).sum::<u64>() >> 20) as f64;
         let database_count = map.databases.len().max(1) as f64;
         let hot_mib = database_count * estimate_hot_mib(stored_mib / database_count);
-        let survivors = self
-            .cell
-            .list_nodes(Role::Compute)
-            .filter(|node| node.zone != lost_zone && self.is_healthy(node));
+        let survivors = self.list_survivors(Role::Compute, lost_zone);
         let cache_mib = survivors.count() as u64 * self.cell.settings.compute_cache_mib;
         Some(100 - ((hot_mib * 100.0) as u64).checked_div(cache_mib)? as i64)
     }
@@ -233,9 +231,7 @@ impl Summarizer<'_> {
         let get_load = |node: &NodeConfig| {
             Some(i64::from(get_percent(self.report.processes[&node.id].as_ref().ok()?)))
         };
-        let can_take_load = |node: &NodeConfig| role == Role::Log || self.is_healthy(node);
-        let survivors =
-            self.cell.list_nodes(role).filter(|node| node.zone != lost_zone && can_take_load(node));
+        let survivors = self.list_survivors(role, lost_zone);
         let survivor_loads: Vec<_> = survivors.filter_map(get_load).collect();
         let lost_nodes = self.cell.list_nodes(role).filter(|node| node.zone == lost_zone);
         let moved_load: i64 = if is_moved { lost_nodes.filter_map(get_load).sum() } else { 0 };
@@ -314,16 +310,39 @@ impl Summarizer<'_> {
         })
     }
 
+    /// A group can have a quorum and an owner while each of its page replicas is down or copying.
+    fn has_pages(&self, group: GroupId, placement: &GroupPlacement) -> bool {
+        let members = placement.members.iter().filter(|member| member.keeps_pages);
+        let mut replicas = members.filter_map(|member| self.find_replica(group, member));
+        replicas.any(|replica| replica.applied_lsn.is_some())
+    }
+
+    fn has_full_disk(&self, member: &Member) -> bool {
+        self.report.log_nodes.get(&member.node).is_some_and(|log| log.is_disk_full)
+    }
+
+    fn is_member(&self, node: &NodeConfig) -> bool {
+        self.report.map.as_ref().is_none_or(|map| map.nodes.contains_key(&node.id))
+    }
+
+    /// A gateway serves before `config apply` has added it, and after its removal.
+    fn list_survivors(&self, role: Role, lost_zone: &str) -> impl Iterator<Item = &NodeConfig> {
+        self.cell.list_nodes(role).filter(move |node| {
+            node.zone != lost_zone
+                && (role == Role::Gateway || self.is_member(node))
+                && (role == Role::Log || self.is_healthy(node))
+        })
+    }
+
     fn is_up(&self, node: &NodeConfig) -> bool {
         self.report.processes[&node.id].is_ok()
     }
 
     /// A node that `config apply` has yet to add has no job, and so no problem that counts.
     fn is_healthy(&self, node: &NodeConfig) -> bool {
-        let is_new = self.report.map.as_ref().is_some_and(|map| !map.nodes.contains_key(&node.id));
         self.report.processes[&node.id]
             .as_ref()
-            .is_ok_and(|process| is_new || process.problems.is_empty())
+            .is_ok_and(|process| !self.is_member(node) || process.problems.is_empty())
     }
 
     fn get_name(&self, node: NodeId) -> String {
@@ -376,3 +395,6 @@ fn summarize_log(name: &String, log: &LogNodeStatus, groups: &[GroupStatus]) -> 
             .sum(),
     }
 }
+
+#[cfg(test)]
+mod tests;
