@@ -5,6 +5,7 @@ use std::io::{Write, stdout};
 use anyhow::ensure;
 use celldb_config::RegionConfig;
 use celldb_control::{Operation, apply_operation};
+use celldb_protocol::session::OPERATOR_APPLICATION_NAME;
 use tokio_postgres::Client;
 
 use crate::sql_client::connect_to_database;
@@ -23,6 +24,7 @@ const TERMINATE_SESSIONS: &str = "
 
 async fn connect(config: &RegionConfig, name: String) -> anyhow::Result<Client> {
     let url = apply_operation(config, &Operation::GetUrl, &[name]).await?.concat();
+    let url = format!("{url}&application_name={OPERATOR_APPLICATION_NAME}");
     let client = connect_to_database(config, &url).await?;
     // The tenant's settings and functions must not affect the operator's statements.
     client.batch_execute("SET statement_timeout = 0; SET search_path = pg_catalog").await?;

@@ -115,7 +115,7 @@ fn print_instructions(region: &LocalRegion, url: &str) -> std::io::Result<()> {
     writeln!(
         stdout(),
         "The region is serving: {process_count} processes in three zones. Ctrl-C stops them.\n\n  \
-         psql {url}\n  celldb status --config {}\n",
-        config_path.display()
+         psql '{url}'\n  celldb status --config '{}'\n",
+        config_path.to_string_lossy().replace('\'', r"'\''")
     )
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use celldb_config::RegionConfig;
-use celldb_transport::load_gateway_client_tls;
+use celldb_transport::{get_certificate_name, load_gateway_client_tls};
+use tokio::net::lookup_host;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -14,10 +15,14 @@ pub async fn connect_to_database(config: &RegionConfig, url: &str) -> anyhow::Re
 }
 
 async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
-    let mut options: Config = url.parse()?;
+    let tls_files = config.security.get_tls_files(&config.control.name);
+    let mut options: Config = match tls_files {
+        Some(_) => use_certificate_names(config, url).await?.parse()?,
+        None => url.parse()?,
+    };
     // An import or export cannot continue on another gateway, so it gains nothing by giving up early.
     options.tcp_user_timeout(Duration::ZERO);
-    let Some(files) = config.security.get_tls_files(&config.control.name) else {
+    let Some(files) = tls_files else {
         let (client, connection) = options.connect(NoTls).await?;
         tokio::spawn(connection);
         return Ok(client);
@@ -26,4 +31,30 @@ async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Cli
     let (client, connection) = options.ssl_mode(SslMode::Require).connect(connector).await?;
     tokio::spawn(connection);
     Ok(client)
+}
+
+/// Makes `url` verify the internal name of each gateway. Another authority's certificates need not
+/// have the hosts that clients dial.
+async fn use_certificate_names(config: &RegionConfig, url: &str) -> anyhow::Result<String> {
+    let (credentials, rest) = url.split_once('@').context("the URL has no user")?;
+    let (hosts, path) = rest.split_once('/').context("the URL has no database")?;
+    let (mut names, mut ip_addresses) = (Vec::new(), Vec::new());
+    for host in hosts.split(',') {
+        let find_gateway = || {
+            config.list_processes().find_map(|process| {
+                let address =
+                    process.client_address.filter(|address| address.to_string() == host)?;
+                Some((process.name, address))
+            })
+        };
+        let (name, address) = find_gateway()
+            .with_context(|| format!("the configuration has no gateway with the address {host}"))?;
+        // The other gateways may do without one whose host name is unknown.
+        for address in lookup_host(address.as_tuple()).await.into_iter().flatten() {
+            names.push(format!("{}:{}", get_certificate_name(name), address.port()));
+            ip_addresses.push(address.ip().to_string());
+        }
+    }
+    ensure!(!names.is_empty(), "cannot resolve any of {hosts}");
+    Ok(format!("{credentials}@{}/{path}&hostaddr={}", names.join(","), ip_addresses.join(",")))
 }

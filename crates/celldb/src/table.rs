@@ -9,8 +9,11 @@ pub fn format_table<const N: usize>(
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     let format_row = |row: &[String; N]| {
-        let line: String =
-            row.iter().zip(widths).map(|(text, width)| format!("{text:width$}  ")).collect();
+        // `format!` panics for a width above 65,535.
+        let pad_text = |(text, width): (&String, usize)| {
+            text.clone() + &" ".repeat(width + 2 - text.chars().count())
+        };
+        let line: String = row.iter().zip(widths).map(pad_text).collect();
         format!("{}\n", line.trim_end())
     };
     rows.iter().map(format_row).collect()
@@ -27,5 +30,11 @@ mod tests {
             format_table(["NODE", "STATE"], rows.into_iter()),
             "NODE     STATE\ngateway  up\nlog\n"
         );
+    }
+
+    #[test]
+    fn accepts_text_of_any_length() {
+        let text = "x".repeat(70_000);
+        assert_eq!(format_table(["A"], [[text.clone()]].into_iter()), format!("A\n{text}\n"));
     }
 }

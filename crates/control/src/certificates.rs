@@ -31,7 +31,19 @@ pub fn create_certificates(config: &RegionConfig) -> anyhow::Result<Vec<PathBuf>
     let mut created_paths = Vec::new();
     if !ca_path.exists() {
         fs::create_dir_all(ca_path.with_file_name(""))?;
-        create_key(&ca_path.with_extension("key"))?;
+        let key_path = ca_path.with_extension("key");
+        if !key_path.exists() {
+            for process in config.list_processes() {
+                let path = get_files(config, process.name)?.certificate;
+                ensure!(
+                    !path.exists(),
+                    "{} belongs to an authority whose files are missing; bring ca.crt and ca.key \
+                     back, or delete every certificate to start a new one",
+                    path.display()
+                );
+            }
+            create_key(&key_path)?;
+        }
         created_paths.push(sign_authority_certificate(ca_path)?);
     }
     for process in config.list_processes() {

@@ -7,6 +7,7 @@ use std::num::NonZeroU32;
 use std::sync::Mutex;
 use std::thread;
 
+use anyhow::ensure;
 use celldb_config::{CellConfig, RegionConfig, Secret};
 use celldb_protocol::DatabaseId;
 use celldb_protocol::credentials::{Access, Password};
@@ -61,6 +62,20 @@ pub(crate) fn compute_verifiers(secret: &Secret, seeds: &[PasswordSeed]) -> Vec<
             .flat_map(|thread| thread.join().expect("hashing cannot panic"))
             .collect()
     })
+}
+
+/// Fails unless `derived`, the verifier that the control secret gives, is that of `password`.
+pub(crate) fn require_derivable(
+    database_name: &str,
+    password: &Password,
+    derived: &ScramVerifier,
+) -> anyhow::Result<()> {
+    ensure!(
+        password.verifier == *derived,
+        "the password of database {database_name:?} was made with another control secret; \
+         `celldb db rotate-password` sets a new one"
+    );
+    Ok(())
 }
 
 /// Returns the URL of the owner of `database`.

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::api::{Reply, Request};
 use crate::cell::MAP_TIMEOUT;
 use crate::client::send_request;
-use crate::credentials::build_url;
+use crate::credentials::{build_url, compute_verifiers, require_derivable};
 use crate::{Operation, apply_operation};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +43,11 @@ pub async fn move_database(
     let cells = vec![source.cell, cell.to_owned()];
     timeout(REFRESH_TIMEOUT, send_request(config, Request::Refresh { cells })).await.ok();
     let Forward { entry, target } = forward;
+    let password = &entry.credentials.read_write.current;
+    let derived = compute_verifiers(&config.control.secret, &[password.into()]).remove(0);
+    require_derivable(name, password, &derived).with_context(|| {
+        format!("database {name:?} has moved to {cell}, but its URL is unknown")
+    })?;
     Ok(build_url(config, config.get_cell(&target.cell)?, target.database, &entry))
 }
 
@@ -58,7 +63,11 @@ async fn wait_for_forward(
         .await
         .with_context(|| format!("{} does not answer; the move may still finish", source.cell))?;
     loop {
-        let Ok(map) = timeout(PROGRESS_INTERVAL, maps.wait_for_new_map()).await else {
+        let result = tokio::select! {
+            result = timeout(PROGRESS_INTERVAL, maps.wait_for_new_map()) => result,
+            () = network.wait_for_rebuild() => bail!("{} was rebuilt from empty disks", source.cell),
+        };
+        let Ok(map) = result else {
             report_progress(find_progress(&network, source.database).await);
             continue;
         };

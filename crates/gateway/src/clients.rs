@@ -6,7 +6,7 @@ use std::rc::Rc;
 use celldb_config::CellSettings;
 use celldb_protocol::DatabaseId;
 use celldb_protocol::credentials::Login;
-use celldb_protocol::session::{CancelKey, SessionId};
+use celldb_protocol::session::{CancelKey, OPERATOR_APPLICATION_NAME, SessionId};
 use celldb_quota::{Account, Pool};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use rustc_hash::FxHashMap;
@@ -20,6 +20,14 @@ use crate::throttle::RequestThrottle;
 
 /// One reply of this size per connection is always accepted.
 const SMALL_REPLY_BYTES: usize = 128 << 10;
+/// Beyond each limit, so that the operator can list and end the connections that have reached it.
+const RESERVED_CONNECTION_COUNT: u32 = 2;
+
+/// Returns whether the startup `settings` ask for a reserved connection.
+pub fn has_operator_name(settings: &[(String, String)]) -> bool {
+    (settings.iter())
+        .any(|(name, value)| name == "application_name" && value == OPERATOR_APPLICATION_NAME)
+}
 
 pub struct Client {
     pub database: DatabaseId,
@@ -64,13 +72,15 @@ impl ClientTable {
     }
 
     /// Fails with 53300 unless `database` may have another connection.
-    pub fn check_limits(&self, database: DatabaseId) -> SqlResult<()> {
-        let (subject, setting, limit) = if self.clients.len() >= self.max_count as usize {
+    pub fn check_limits(&self, database: DatabaseId, is_operator: bool) -> SqlResult<()> {
+        let reserve = if is_operator { RESERVED_CONNECTION_COUNT } else { 0 };
+        let (subject, setting, limit) = if self.clients.len() >= (self.max_count + reserve) as usize
+        {
             ("gateway", "max_client_connections", self.max_count)
         } else if self
             .databases
             .get(&database)
-            .is_some_and(|clients| clients.count >= self.max_database_count)
+            .is_some_and(|clients| clients.count >= self.max_database_count + reserve)
         {
             ("database", "max_database_connections", self.max_database_count)
         } else {

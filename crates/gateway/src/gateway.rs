@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_event_loop::{Phase, adapt_to_load};
-use celldb_protocol::credentials::Login;
+use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
 };
@@ -20,7 +20,7 @@ use tokio::sync::{Notify, watch};
 use tokio_rustls::TlsAcceptor;
 
 use crate::cancellation::PendingLookups;
-use crate::clients::{Client, ClientTable};
+use crate::clients::{Client, ClientTable, has_operator_name};
 use crate::databases::{DatabaseIndex, check_session, create_deletion_error, find_entry};
 use crate::forwarding::Forwarder;
 use crate::handshake::AuthenticatedClient;
@@ -172,13 +172,13 @@ impl Gateway {
     }
 
     /// Fails unless this gateway can serve another connection to `database`.
-    pub fn check_admission(&self, database: DatabaseId) -> SqlResult<()> {
+    pub fn check_admission(&self, database: DatabaseId, is_operator: bool) -> SqlResult<()> {
         if let Some(entry) =
             self.databases.get_map().as_ref().and_then(|map| map.databases.get(&database))
         {
             self.multiplexer.borrow().check_reachability(entry.group)?;
         }
-        self.clients.borrow().check_limits(database)
+        self.clients.borrow().check_limits(database, is_operator)
     }
 
     pub fn register_client(
@@ -190,6 +190,7 @@ impl Gateway {
             database,
             login,
             keepalive,
+            has_operator_name(&startup.settings),
             |multiplexer, group, lsn_offset, cancel_key| {
                 let state = SessionState {
                     user: startup.user,
@@ -215,6 +216,7 @@ impl Gateway {
             database,
             session.state.login,
             keepalive,
+            has_operator_name(&session.state.startup_settings),
             |multiplexer, group, lsn_offset, _| {
                 session.state.lsn_offset = lsn_offset;
                 multiplexer.import_session(group, database, session)
@@ -227,9 +229,10 @@ impl Gateway {
         database: DatabaseId,
         login: Login,
         keepalive: Keepalive,
+        has_operator_name: bool,
         open_session: impl FnOnce(&mut Multiplexer, GroupId, u64, CancelKey) -> SessionId,
     ) -> SqlResult<Registration> {
-        self.check_admission(database)?;
+        self.check_admission(database, has_operator_name && login.access == Access::ReadWrite)?;
         let map = self.databases.get_map().ok_or_else(create_deletion_error)?;
         let group = find_entry(&map, database).ok_or_else(create_deletion_error)?.group;
         check_session(&map, database, login)?;

@@ -10,6 +10,7 @@ use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::session::CancelKey;
 use celldb_sql_types::{SqlError, decode_utf8, sql_error};
 
+use crate::clients::has_operator_name;
 use crate::gateway::Gateway;
 use crate::scram::{self, ScramExchange};
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
@@ -34,7 +35,7 @@ pub async fn authenticate_client(
     let startup = receive_startup(gateway, stream, is_tls_required).await?;
     let (database, entry) = gateway.databases.find_database(&startup.database).await?;
     // Under a reconnect storm, a refusal must cost less than an exchange.
-    gateway.check_admission(database)?;
+    gateway.check_admission(database, has_operator_name(&startup.settings))?;
 
     let mut output = Vec::new();
     if startup.minor_version > 0 || !startup.extensions.is_empty() {

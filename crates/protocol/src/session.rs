@@ -24,6 +24,8 @@ pub const FRAGMENT_BYTES: usize = 512 << 10;
 
 /// How long a request waits for an owner, or an owner for its quorum, before the session ends.
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+/// The `application_name` with which a database's owner may use the gateways' reserved connections.
+pub const OPERATOR_APPLICATION_NAME: &str = "celldb_operator";
 
 /// Converts `duration` to ticks of [`HEARTBEAT_INTERVAL`], the clock of both ends of a link.
 pub fn count_ticks(duration: Duration) -> u32 {

@@ -243,6 +243,10 @@ impl Definition {
             Kind::ReadOnly => {
                 Err(sql_error!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{name}\" cannot be changed"))
             }
+            // PostgreSQL truncates it like an identifier.
+            Kind::Text if name == "application_name" => {
+                Ok(value[..value.floor_char_boundary(63)].to_owned())
+            }
             Kind::Text => Ok(value.to_owned()),
             Kind::Bool => parse_bool(value).map(format_bool).ok_or_else(create_invalid_error),
             Kind::Timeout => {

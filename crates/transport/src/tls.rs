@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use celldb_config::{SecurityConfig, TlsFiles};
 use tokio::net::TcpStream;
@@ -33,11 +33,23 @@ pub enum TlsError {
 }
 
 /// A process's certificate, and the authority that it trusts. Both follow their files.
-pub struct TlsContext(Arc<Reloadable<(TlsConnector, TlsAcceptor)>>);
+pub struct TlsContext(Arc<Sides>);
+
+type Sides = Reloadable<(TlsConnector, TlsAcceptor)>;
 
 impl TlsContext {
+    /// Shares the context that this process already has for `files`, which outlasts unusable files.
     pub fn load(files: &TlsFiles) -> Result<Self, TlsError> {
-        Reloadable::load(files, Self::build_sides).map(Self)
+        static CONTEXTS: Mutex<Vec<(TlsFiles, Weak<Sides>)>> = Mutex::new(Vec::new());
+        let mut contexts = CONTEXTS.lock().unwrap_or_else(PoisonError::into_inner);
+        contexts.retain(|(_, sides)| sides.strong_count() > 0);
+        let previous = contexts.iter().find(|(other, _)| other == files);
+        if let Some(sides) = previous.and_then(|(_, sides)| sides.upgrade()) {
+            return Ok(Self(sides));
+        }
+        let sides = Reloadable::load(files, Self::build_sides)?;
+        contexts.push((files.clone(), Arc::downgrade(&sides)));
+        Ok(Self(sides))
     }
 
     pub(crate) fn get_acceptor(&self) -> TlsAcceptor {

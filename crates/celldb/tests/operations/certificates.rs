@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use celldb_config::RegionConfig;
+use celldb_protocol::map::Role;
 use celldb_transport::get_certificate_name;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
@@ -19,14 +20,19 @@ fn read_key(path: &Path) -> KeyPair {
     KeyPair::from_pem(&fs::read_to_string(path).unwrap()).unwrap()
 }
 
+fn build_authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "celldb region CA");
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params
+}
+
 /// Replaces the authority's certificate by one that expires in ten days, and every other one by one
 /// that has expired.
 fn expire_certificates(config: &RegionConfig) {
     let ca_path = config.security.get_tls_files(GATEWAY).unwrap().ca_certificate;
     let ca_key = read_key(&ca_path.with_extension("key"));
-    let mut ca_params = CertificateParams::default();
-    ca_params.distinguished_name.push(DnType::CommonName, "celldb region CA");
-    ca_params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let mut ca_params = build_authority_params();
     ca_params.not_after = (SystemTime::now() + 10 * DAY).into();
     fs::write(ca_path, ca_params.self_signed(&ca_key).unwrap().pem()).unwrap();
     let issuer = Issuer::new(ca_params, ca_key);
@@ -97,4 +103,46 @@ async fn ignores_and_refuses_files_whose_keys_do_not_match() {
     region.wait_until_healthy().await;
     let error = region.run("certs renew").await.unwrap_err();
     assert!(error.contains("ca.crt is not the certificate"), "{error}");
+}
+
+#[tokio::test]
+async fn reports_outage_while_key_file_of_observer_is_unreadable() {
+    let region = TestRegion::start_with(1, enable_tls).await;
+    let is_available = async || read_metric(&region, GATEWAY, "celldb_cell_available", "").await;
+    wait_until("the cell is available", async || is_available().await == Some(1.0)).await;
+    fs::write(region.get_config().security.get_tls_files(GATEWAY).unwrap().key, "").unwrap();
+    for node in region.get_config().cells[0].list_nodes(Role::Compute) {
+        region.region.kill_node(&node.name).unwrap();
+    }
+    wait_until("the gateway reports the outage", async || is_available().await == Some(0.0)).await;
+}
+
+#[tokio::test]
+async fn keeps_authority_and_needs_only_internal_names() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_tls(config, directory);
+        let ca_path = config.security.get_tls_files(GATEWAY).unwrap().ca_certificate;
+        let ca_key = read_key(&ca_path.with_extension("key"));
+        let issuer = Issuer::new(build_authority_params(), ca_key);
+        for process in config.list_processes() {
+            let files = config.security.get_tls_files(process.name).unwrap();
+            let params = CertificateParams::new([get_certificate_name(process.name)]).unwrap();
+            let certificate = params.signed_by(&read_key(&files.key), &issuer).unwrap();
+            fs::write(files.certificate, certificate.pem()).unwrap();
+        }
+    })
+    .await;
+    region.create_database("shop").await;
+    region.run("db connections shop").await.unwrap();
+
+    let ca_path = region.get_config().security.get_tls_files(GATEWAY).unwrap().ca_certificate;
+    let key_path = ca_path.with_extension("key");
+    let key = fs::read(&key_path).unwrap();
+    fs::remove_file(&ca_path).unwrap();
+    region.run("certs create").await.unwrap();
+    assert!(fs::read(&key_path).unwrap() == key, "the authority's key was replaced");
+    region.run("db export shop").await.unwrap();
+    [ca_path, key_path].iter().for_each(|path| fs::remove_file(path).unwrap());
+    let error = region.run("certs create").await.unwrap_err();
+    assert!(error.contains("belongs to an authority whose files are missing"), "{error}");
 }

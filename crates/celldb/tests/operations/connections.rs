@@ -45,3 +45,22 @@ async fn only_the_owner_and_the_operator_see_and_end_connections() {
     wait_until("all are disconnected", async || idle.is_closed() && reader.is_closed()).await;
     other_tenant.batch_execute("SELECT 1").await.unwrap();
 }
+
+#[tokio::test]
+async fn lists_and_ends_connections_at_their_limit() {
+    let region = TestRegion::start_with(1, |config, _| {
+        config.cells[0].settings.max_database_connections = 1;
+    })
+    .await;
+    let url = region.create_database("shop").await;
+    let mut clients = Vec::new();
+    while let Ok(client) = connect(&url).await {
+        let sql = "SELECT length(set_config('application_name', repeat('x', 70000), false))";
+        assert_eq!(client.query_one(sql, &[]).await.unwrap().get::<_, i32>(0), 63);
+        clients.push(client);
+    }
+    assert_eq!(region.run("db connections shop").await.unwrap().lines().count(), 1 + 3);
+    region.run("db disconnect shop").await.unwrap();
+    wait_until("all are disconnected", async || clients.iter().all(|client| client.is_closed()))
+        .await;
+}

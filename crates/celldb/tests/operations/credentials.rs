@@ -2,8 +2,11 @@
 
 use celldb_protocol::map::Role;
 
+use celldb_config::Secret;
+
 use crate::harness::{
-    TestRegion, connect, get_sqlstate, read_value, replace_hosts, wait_until, write_value,
+    TestRegion, connect, get_sqlstate, read_value, replace_hosts, run_with_config, wait_until,
+    write_value,
 };
 
 /// Runs a command that prints a URL, and waits until the gateway has the new password.
@@ -94,4 +97,41 @@ async fn old_password_works_until_its_overlap_ends_or_it_is_revoked() {
     for client in &current_clients {
         client.batch_execute("TABLE item").await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn prints_only_urls_that_work() {
+    let region = TestRegion::start(2).await;
+    region.create_database("--cell cell1 shop other").await;
+    let urls = region.run("db rotate-password shop shop").await.unwrap();
+    for url in urls.lines() {
+        connect(url).await.unwrap();
+    }
+
+    let compute_nodes = || region.get_config().cells[1].list_nodes(Role::Compute);
+    compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    let mut config = region.get_config().clone();
+    config.control.secret = Secret::generate();
+    let path = region.directory.path().join("launch.toml");
+    std::fs::write(&path, config.to_toml().unwrap()).unwrap();
+    region.restart_node("control");
+    wait_until("control answers", async || run_with_config(&path, "db list").await.is_ok()).await;
+    let rotate_during_move = async {
+        let has_begun = async || !region.read_map("cell1").await.moves.outgoing.is_empty();
+        wait_until("the move has begun", has_begun).await;
+        let databases = region.read_map("cell1").await.databases;
+        run_with_config(&path, "db rotate-password other shop").await.unwrap_err();
+        assert_eq!(region.read_map("cell1").await.databases, databases);
+        compute_nodes().for_each(|node| region.region.resume_node(&node.name).unwrap());
+    };
+    connect(urls.lines().next().unwrap())
+        .await
+        .unwrap()
+        .batch_execute("CREATE TABLE item ()")
+        .await
+        .unwrap();
+    let (result, ()) =
+        tokio::join!(run_with_config(&path, "db move --cell cell2 shop"), rotate_during_move);
+    let error = result.unwrap_err();
+    assert!(error.contains("has moved to cell2, but its URL is unknown"), "{error}");
 }

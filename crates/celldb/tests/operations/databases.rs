@@ -133,6 +133,15 @@ async fn refuses_database_that_would_not_fit_without_one_zone() {
 }
 
 #[tokio::test]
+async fn keeps_database_limit_until_configuration_is_applied() {
+    let region = TestRegion::start(1).await;
+    region.region.override_settings(|settings| settings.planned_size_mib = 1e9).unwrap();
+    region.restart_node("control");
+    wait_until("control answers", async || region.run("db list").await.is_ok()).await;
+    region.create_database("shop").await;
+}
+
+#[tokio::test]
 async fn keeps_name_in_one_cell_when_timed_out_creation_is_repeated() {
     let region = TestRegion::start(2).await;
     region.create_database("--cell cell1 first").await;

@@ -35,7 +35,12 @@ impl DevProcess {
         let mut lines = BufReader::new(dev.child.stdout.as_mut().unwrap()).lines();
         while dev.url.is_empty() {
             let line = lines.next_line().await.unwrap().expect("dev prints a URL");
-            dev.url = line.trim().strip_prefix("psql ").unwrap_or_default().to_owned();
+            if let Some(argument) = line.trim().strip_prefix("psql ") {
+                let mut shell = tokio::process::Command::new("sh");
+                shell.args(["-c", &format!("printf %s {argument}")]);
+                dev.url = crate::harness::run_command(&mut shell).await.unwrap();
+                assert_eq!(dev.url, argument.trim_matches('\''));
+            }
         }
         let path = directory.join("celldb-data/nodes.json");
         wait_until("nodes.json exists", async || path.exists()).await;

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::RegionConfig;
+use celldb_placement::capacity::find_database_limit;
 use celldb_placement::validate_database_name;
 use celldb_protocol::map::{DatabaseEntry, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
@@ -185,11 +186,12 @@ impl Databases {
         database_count: usize,
     ) -> anyhow::Result<Vec<usize>> {
         cell_name.map(|name| self.config.get_cell(name)).transpose()?;
-        let limits: Vec<_> = self
-            .cells
-            .iter()
-            .map(|cell| compute_database_limit(&self.config, &cell.config))
-            .collect();
+        // A cell keeps its limit until `config apply`.
+        let get_limit = |cell: &Rc<CellHandle>| {
+            let stored_limit = cell.get_map().as_deref().and_then(find_database_limit);
+            stored_limit.unwrap_or_else(|| compute_database_limit(&self.config, &cell.config))
+        };
+        let limits: Vec<_> = self.cells.iter().map(get_limit).collect();
         let maps = self.get_region_maps();
         let count_databases = |cell: &Rc<CellHandle>| {
             let name = cell.config.name.as_str();

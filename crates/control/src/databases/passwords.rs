@@ -1,16 +1,19 @@
 //! The operations on the passwords of databases.
 
+use std::collections::BTreeSet;
 use std::convert::identity;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow};
+use celldb_placement::apply_change;
 use celldb_protocol::credentials::{Access, Credentials, Password};
 use celldb_protocol::map::ScramVerifier;
 use celldb_protocol::map_service::MapChange;
 use tokio::task::spawn_blocking;
 
+use super::refresh::LOOKUP_TIMEOUT;
 use super::{Databases, Location};
-use crate::credentials::{PasswordSeed, build_user_url, compute_verifiers};
+use crate::credentials::{PasswordSeed, build_user_url, compute_verifiers, require_derivable};
 
 impl Location {
     fn get_password(&self, access: Access) -> anyhow::Result<&Password> {
@@ -41,12 +44,7 @@ impl Databases {
             .await?;
         let mut urls = Vec::new();
         for ((location, password), verifier) in locations.iter().zip(passwords).zip(verifiers) {
-            ensure!(
-                password.verifier == verifier,
-                "the password of database {:?} was made with another control secret; \
-                 `celldb db rotate-password` sets a new one",
-                location.entry.name
-            );
+            require_derivable(&location.entry.name, password, &verifier)?;
             let cell = &self.cells[location.cell_index].config;
             urls.push(build_user_url(
                 &self.config,
@@ -61,7 +59,7 @@ impl Databases {
     }
 
     pub async fn get_read_only_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
-        let mut locations = self.locate_databases(names)?;
+        let mut locations = self.locate_distinct_databases(names)?;
         locations.retain(|location| location.get_password(Access::ReadOnly).is_err());
         self.replace_passwords(&locations, Access::ReadOnly, None).await?;
         self.get_urls(names, Access::ReadOnly).await
@@ -76,7 +74,10 @@ impl Databases {
         let get_end_time =
             |overlap| SystemTime::now().checked_add(overlap).context("the overlap is too long");
         let end_time = overlap.map(get_end_time).transpose()?;
-        self.replace_passwords(&self.locate_databases(names)?, access, end_time).await?;
+        let locations = self.locate_distinct_databases(names)?;
+        if let Err(error) = self.replace_passwords(&locations, access, end_time).await {
+            return Err(self.describe_partial_rotation(&locations, error).await);
+        }
         self.get_urls(names, access).await
     }
 
@@ -90,11 +91,37 @@ impl Databases {
                 credential.revoke_old_passwords();
             }
         };
-        let locations = self.locate_databases(names)?;
+        let locations = self.locate_distinct_databases(names)?;
         self.change_credentials(
             locations.iter().map(|location| location.create_change(revoke)).collect(),
         )
         .await
+    }
+
+    fn locate_distinct_databases(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
+        self.locate_databases(&Vec::from_iter(BTreeSet::from_iter(names.iter().cloned())))
+    }
+
+    /// Adds to `error` the names of those of `locations` whose passwords have changed.
+    async fn describe_partial_rotation(
+        &self,
+        locations: &[Location],
+        error: anyhow::Error,
+    ) -> anyhow::Error {
+        let get_cell = |location: &Location| &self.cells[location.cell_index];
+        let cells = locations.iter().map(|location| get_cell(location).config.name.clone());
+        self.refresh_maps(&cells.collect(), LOOKUP_TIMEOUT).await;
+        let has_changed = |location: &&Location| {
+            let map = get_cell(location).get_map();
+            let entry = map.as_ref().and_then(|map| map.databases.get(&location.id));
+            entry.is_some_and(|entry| entry.credentials != location.entry.credentials)
+        };
+        let names: Vec<_> =
+            locations.iter().filter(has_changed).map(|location| &*location.entry.name).collect();
+        match names.join(" ") {
+            names if names.is_empty() => error,
+            names => anyhow!("{error:#}; `celldb db url` prints the new passwords of: {names}"),
+        }
     }
 
     async fn replace_passwords(
@@ -126,9 +153,18 @@ impl Databases {
 
     /// Also updates the forwards, with which other cells authenticate the clients of old URLs.
     async fn change_credentials(&self, changes: Vec<(usize, MapChange)>) -> anyhow::Result<()> {
-        self.change_maps(changes.into_iter(), identity).await?;
+        // A refusal that the known maps predict must precede the first change.
+        for (cell_index, change) in &changes {
+            if let (Some(map), MapChange::SetCredentials { database, .. }) =
+                (self.cells[*cell_index].get_map(), change)
+                && map.moves.find_active_move(*database).is_some()
+            {
+                apply_change(&map, change)?;
+            }
+        }
+        let result = self.change_maps(changes.into_iter(), identity).await;
         self.clean_up_moves().await;
-        Ok(())
+        result
     }
 
     /// Returns the verifiers of the first passwords of `count` new databases.

@@ -12,7 +12,7 @@ use crate::DatabaseListing;
 use crate::cell::MAP_TIMEOUT;
 
 /// Applies where a request can do without the cell, or would fail anyway.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each round follows the moves that have ended during the one before.
 const MAX_ROUND_COUNT: usize = 4;
 
