@@ -10,6 +10,8 @@ pub const PAGE_SIZE: usize = 4096;
 /// The end of every page holds its LSN and its checksum, each a little-endian `u64`.
 pub const PAGE_TRAILER_SIZE: usize = 16;
 pub const PAGE_CONTENT_SIZE: usize = PAGE_SIZE - PAGE_TRAILER_SIZE;
+/// A log node refuses a larger fetch. This bounds the memory for one reply, at 16 MiB.
+pub const MAX_FETCH_PAGE_COUNT: usize = 4096;
 const CHECKSUM_OFFSET: usize = PAGE_SIZE - 8;
 
 pub type Page = [u8; PAGE_SIZE];

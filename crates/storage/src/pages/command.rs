@@ -22,7 +22,7 @@ pub struct PageOptions {
     /// Once the records applied since the groups' checkpoints reach this size in total, the group
     /// with the most is checkpointed early.
     pub checkpoint_bytes: u64,
-    /// How long a request may wait for its `min_lsn` and for the disk.
+    /// How long a request may wait for its `min_lsn` and for its first read.
     pub request_timeout_ticks: u64,
     /// How long to wait for a peer before asking the next one.
     pub peer_timeout_ticks: u64,

@@ -86,7 +86,7 @@ impl GroupPages {
             return;
         }
         self.discard_unapplied_records();
-        self.repairs.clear();
+        self.abandon_repairs();
         let sources = BTreeMap::from([(source, self.get_reply_deadline())]);
         let copy =
             PageCopy { sequence, sources, candidate: source, timeout_count: 0, next_probe_tick: 0 };

@@ -220,7 +220,7 @@ impl PageService {
     fn handle_tick(&mut self) {
         self.context.tick.update(|tick| tick + 1);
         let tick = self.context.tick.get();
-        self.context.device.remove_expired_transfers(tick);
+        self.context.device.remove_expired_requests(tick);
         self.context.pacer.borrow_mut().start_tick(tick);
         // The budget goes to the peers' copies, in rotation, and then to this node's, in order.
         let mut groups = Vec::from_iter(self.groups.keys().copied());

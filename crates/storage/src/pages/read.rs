@@ -70,28 +70,30 @@ pub async fn read_changed_pages(
     let (context, files) = (group.borrow().context.clone(), group.borrow().store.files.clone());
     let keys = page_numbers.iter().map(|&page_number| (requester.database, page_number));
     let mut locator = Locator::new(&context.indexes);
+    let mut permit = None;
     let mut plan = loop {
         let plan =
             group.borrow().plan_read(keys.clone(), changed_after, requester, &mut locator)?;
+        if permit.is_none() && (!locator.is_complete() || plan.batch.get_record_count() > 0) {
+            permit = Some(context.device.admit_request(requester, page_numbers.len()).await?);
+        }
         if locator.is_complete() {
             break plan;
         }
-        tolerate_damage(locator.load_missing_indexes(&context.device, &files, requester).await)?;
+        tolerate_damage(locator.load_missing_indexes(&context.device, &files, requester).await);
     };
-    tolerate_damage(plan.batch.read_records(&context.device, &files, requester).await)?;
+    tolerate_damage(plan.batch.read_records(&context.device, &files, requester).await);
+    drop(permit);
     let is_long = plan.batch.get_record_count() > MAX_INLINE_RECORD_COUNT;
     let plan = context.device.run_computation(is_long, || plan.decode_records()).await.ok()?;
     group.borrow_mut().finish_read(plan, requester.cause)
 }
 
 /// What cannot be read fails verification later, and is repaired.
-fn tolerate_damage(result: Result<(), ReadError>) -> Option<()> {
-    match result {
-        Err(ReadError::Expired) => return None,
-        Err(error) => tracing::warn!("{error}"),
-        Ok(()) => {}
+fn tolerate_damage(result: Result<(), ReadError>) {
+    if let Err(error) = result {
+        tracing::warn!("{error}");
     }
-    Some(())
 }
 
 impl ReadPlan {
@@ -155,7 +157,7 @@ impl GroupPages {
                 PageSource::Omitted => None,
                 PageSource::Cached(page) => Some(page),
                 PageSource::Assembled { records, change, reservation } => {
-                    let page = self.verify_page(key, change, lsn);
+                    let page = self.verify_page(key, change, lsn, cause);
                     is_current &= page.is_some();
                     miss_count += u64::from(!records.is_empty());
                     if let Some((page, reservation)) = page.as_ref().zip(reservation) {
@@ -173,10 +175,16 @@ impl GroupPages {
     }
 
     /// Returns `image` if it is the page's version at `lsn`.
-    fn verify_page(&mut self, key: PageKey, image: Change, lsn: Lsn) -> Option<Bytes> {
+    fn verify_page(
+        &mut self,
+        key: PageKey,
+        image: Change,
+        lsn: Lsn,
+        cause: Cause,
+    ) -> Option<Bytes> {
         let page: Box<[u8]> = image.into_page();
         let Some(version) = find_page_version(&page, key) else {
-            self.start_repair(key);
+            self.start_repair(key, cause);
             return None;
         };
         // Replay mends a page that was ahead of it without help.

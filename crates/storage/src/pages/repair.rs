@@ -13,7 +13,8 @@ use super::group::GroupPages;
 use super::message::{PageBody, RangeRequest};
 use super::read::{find_page_version, read_pages};
 
-/// Per group. Further damaged pages are found again by a later read.
+/// Per group. A fetch that finds further damaged pages is repeated, and finds them again. Scrubbing
+/// passes each page once, so it may exceed this by one step, and pauses instead.
 const MAX_REPAIR_COUNT: usize = 128;
 
 pub struct PageRepair {
@@ -31,8 +32,8 @@ impl GroupPages {
         self.repairs.len() < MAX_REPAIR_COUNT / 2
     }
 
-    pub fn start_repair(&mut self, key: PageKey) {
-        if self.repairs.len() < MAX_REPAIR_COUNT && self.is_readable() {
+    pub fn start_repair(&mut self, key: PageKey, cause: Cause) {
+        if (cause == Cause::Scrub || self.repairs.len() < MAX_REPAIR_COUNT) && self.is_readable() {
             self.repairs.entry(key).or_insert_with(|| PageRepair {
                 request: RangeRequest {
                     database: key.0,

@@ -1,7 +1,7 @@
 //! Serves the requests of owners, of peers and of the local node.
 
 use bytes::Bytes;
-use celldb_protocol::page::{FetchedPages, get_page_lsn};
+use celldb_protocol::page::{FetchedPages, MAX_FETCH_PAGE_COUNT, get_page_lsn};
 use celldb_protocol::{DatabaseId, Lsn, NodeId, PageNumber};
 
 use super::command::FetchToken;
@@ -13,8 +13,6 @@ use super::{Context, PageEvent};
 
 /// Per group. A replica with more waiting requests lags, and its callers should use another.
 const MAX_WAITING_REQUEST_COUNT: usize = 1024;
-/// Bounds the memory for one reply, at 16 MiB.
-const MAX_FETCH_PAGE_COUNT: usize = 4096;
 
 #[derive(PartialEq)]
 pub enum Request {

@@ -45,11 +45,11 @@ impl PageService {
         {
             return;
         }
-        let due_groups = self.groups.values().map(|group| group.borrow_mut()).filter(|group| {
-            group.scrub.next_pass_tick <= Some(tick)
-                && group.is_readable()
-                && group.has_repair_capacity()
-        });
+        let due_groups = self
+            .groups
+            .values()
+            .map(|group| group.borrow_mut())
+            .filter(|group| group.scrub.next_pass_tick <= Some(tick) && group.can_scrub());
         if let Some(mut group) = due_groups.min_by_key(|group| group.scrub.next_pass_tick)
             && (!group.scrub.has_finished_first_pass() || self.next_scrub_tick <= tick)
         {
@@ -64,7 +64,7 @@ impl PageService {
 }
 
 async fn scrub_pages(group: &SharedGroup, mut page_count: usize) {
-    while page_count > 0 && group.borrow().has_repair_capacity() {
+    while page_count > 0 && group.borrow().can_scrub() {
         let Some((database, page_numbers)) = group.borrow_mut().advance_scrub_cursor(page_count)
         else {
             break;
@@ -76,6 +76,20 @@ async fn scrub_pages(group: &SharedGroup, mut page_count: usize) {
 }
 
 impl GroupPages {
+    /// A copy makes the group unreadable, and may leave damaged pages as they are. If some are known,
+    /// or a step is under way that could find some, the pages count as unverified again.
+    pub fn abandon_repairs(&mut self) {
+        let is_reading = self.scrub.is_reading;
+        if is_reading || !self.repairs.is_empty() {
+            self.scrub = ScrubState { is_reading, ..ScrubState::new(self.state.scrub_key) };
+        }
+        self.repairs.clear();
+    }
+
+    fn can_scrub(&self) -> bool {
+        self.is_readable() && self.has_repair_capacity()
+    }
+
     /// Returns the next pages of the pass, or ends it.
     fn advance_scrub_cursor(
         &mut self,

@@ -188,6 +188,43 @@ fn scrubbing_repairs_different_pages_on_two_replicas() {
     }
 }
 
+/// Returns a replica of `history` in which every page is damaged, with the default scrubbing.
+fn open_damaged_replica(history: &History, page_count: usize) -> Replica {
+    let disk = Replica::from_history(0, history).disk;
+    (0..page_count).for_each(|page_number| _ = damage_page(&disk, history, page_number));
+    Replica::open_with_options(0, &disk, PageOptions::from_limits(32 << 20, 1 << 30)).unwrap()
+}
+
+fn wait_until_verified(replica: &mut Replica, peer: &mut Replica) {
+    let is_verified = (0..2000).any(|_| {
+        exchange_messages(replica, peer).unwrap();
+        replica.progress.is_scrubbed && replica.progress.damaged_page_count == 0
+    });
+    assert!(is_verified);
+}
+
+#[test]
+fn reports_verified_pages_only_after_repairing_all_damaged_ones() {
+    let history = build_one_database(600);
+    let mut replica = open_damaged_replica(&history, 600);
+    wait_until_verified(&mut replica, &mut Replica::from_history(1, &history));
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
+fn finds_damaged_pages_again_after_a_copy() {
+    let mut history = build_one_database(20);
+    let mut replica = open_damaged_replica(&history, 10);
+    (0..3).for_each(|_| replica.run_tick().unwrap());
+    assert_eq!((replica.progress.is_scrubbed, replica.progress.damaged_page_count), (true, 10));
+    replica.outbox.clear();
+    history.add_commit(DATABASE, 20, &[15]);
+    let mut peer = Replica::from_history(1, &history);
+    copy_pages(&mut replica, &mut peer, &history).unwrap();
+    wait_until_verified(&mut replica, &mut peer);
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
 #[test]
 fn starts_empty_if_page_file_is_missing_short_or_old() {
     let mut history = build_one_database(8);

@@ -1,7 +1,7 @@
 //! Which work waits for the disk, and in what order.
 
 use celldb_protocol::{DatabaseId, Lsn};
-use celldb_storage::{PageOptions, SimulatedDisk};
+use celldb_storage::{PageCommand, PageOptions, SimulatedDisk};
 
 use crate::history::History;
 use crate::replica::{Replica, build_small_options};
@@ -110,4 +110,31 @@ fn scrubbing_reaches_last_page_despite_restarts() {
         replica.progress.damaged_page_count == 1
     });
     assert!(has_found_damage);
+}
+
+#[test]
+fn completes_fetches_that_together_exceed_the_timeout() {
+    const DATABASE_COUNT: u64 = 70;
+    const PAGE_COUNT: u32 = 160;
+    const READS_PER_TICK: usize = 10;
+    let mut history = History::with_hexadecimal_pages(DATABASE, PAGE_COUNT);
+    (1..DATABASE_COUNT).for_each(|id| history.add_commit(DatabaseId(id), PAGE_COUNT, &[]));
+    let disk = Replica::from_history(0, &history).disk;
+    let options = PageOptions { scrub_pages_per_tick: 0, ..build_small_options() };
+    let mut replica = Replica::open_with_options(0, &disk, options).unwrap();
+    let page_numbers = Vec::from_iter((0..PAGE_COUNT).step_by(10));
+    for id in 0..DATABASE_COUNT {
+        replica.start_fetch(DatabaseId(id), page_numbers.clone(), Lsn::ZERO);
+    }
+    let mut job_count = 0;
+    while !replica.jobs.is_empty() {
+        job_count += READS_PER_TICK;
+        replica.run_jobs(READS_PER_TICK).unwrap();
+        replica.handle(PageCommand::Tick).unwrap();
+    }
+    // Each page needs at most its table's index and its record, so no read was in vain.
+    let completed_count = replica.fetch_results.iter().flatten().count();
+    assert_eq!(replica.fetch_results.len(), DATABASE_COUNT as usize);
+    assert!(completed_count > 0);
+    assert!(job_count <= 2 * completed_count * page_numbers.len() + READS_PER_TICK, "{job_count}");
 }

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use metrics::{Counter, Gauge};
 
 pub use self::job::{Direction, PageJob, Transfer};
-use self::queue::FairQueue;
+use self::queue::{FairQueue, Permit};
 use crate::disk::BLOCK_SIZE;
 use crate::{AlignedBuffer, DiskFile};
 
@@ -23,6 +23,11 @@ use crate::{AlignedBuffer, DiskFile};
 const MAX_TRANSFER_BYTES: u64 = 256 << 10;
 /// Reading this many unneeded bytes is cheaper than another operation.
 const MAX_GAP_BYTES: u64 = 16 << 10;
+/// A transfer takes one slot, and another for each multiple of this size.
+const BYTES_PER_SLOT: usize = 32 << 10;
+/// A request takes a slot for each page up to this number, so several large ones share the disk, and
+/// a small one waits only until the first of them ends.
+const MAX_SLOTS_PER_REQUEST: usize = 8;
 
 /// Why the disk is accessed. Each cause has its own queue, so a fetch never waits for a slot behind
 /// background work, and little of that work is ever in the device.
@@ -44,7 +49,7 @@ const CAUSES: [(&str, usize); 5] =
 pub struct Requester {
     pub cause: Cause,
     pub database: DatabaseId,
-    /// A transfer that has not started by then fails with [`ReadError::Expired`].
+    /// See [`Device::admit_request`].
     pub deadline_tick: u64,
 }
 
@@ -55,12 +60,8 @@ impl From<Cause> for Requester {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum ReadError {
-    #[error("the read did not start before its deadline")]
-    Expired,
-    #[error("cannot read from a page file: {0}")]
-    Io(Arc<io::Error>),
-}
+#[error("cannot read from a page file: {0}")]
+pub struct ReadError(Arc<io::Error>);
 
 impl From<ReadError> for io::Error {
     fn from(error: ReadError) -> io::Error {
@@ -69,7 +70,8 @@ impl From<ReadError> for io::Error {
 }
 
 struct CauseState {
-    queue: FairQueue,
+    requests: FairQueue,
+    transfers: FairQueue,
     queue_length: Gauge,
     /// Operations and bytes, for each [`Direction`].
     counters: [(Counter, Counter); 2],
@@ -85,7 +87,8 @@ pub struct Device {
 impl Device {
     pub fn new() -> Device {
         let causes = CAUSES.map(|(cause, slot_count)| CauseState {
-            queue: FairQueue::new(slot_count),
+            requests: FairQueue::new(slot_count),
+            transfers: FairQueue::new(slot_count),
             queue_length: metrics::gauge!("celldb_log_page_queue_length", "cause" => cause),
             counters: ["read", "write"].map(|direction| {
                 let labels = [("cause", cause), ("direction", direction)];
@@ -102,10 +105,27 @@ impl Device {
         self.jobs.take()
     }
 
-    pub fn remove_expired_transfers(&self, tick: u64) {
-        for cause in &self.causes {
-            cause.queue_length.set(cause.queue.remove_expired_waiters(tick) as f64);
+    pub fn remove_expired_requests(&self, tick: u64) {
+        for CauseState { requests, transfers, queue_length, .. } in &self.causes {
+            let lengths = [requests, transfers].map(|queue| queue.remove_expired_waiters(tick));
+            queue_length.set(lengths.iter().sum::<usize>() as f64);
         }
+    }
+
+    /// Waits until a request for `page_count` pages may begin to read, or returns `None` at its
+    /// deadline. Its transfers have none: a request that expired halfway would waste its reads, and
+    /// under enough load every request would.
+    pub async fn admit_request(
+        &self,
+        requester: Requester,
+        page_count: usize,
+    ) -> Option<Permit<'_>> {
+        let Requester { cause, database, deadline_tick } = requester;
+        let slot_count = page_count.min(MAX_SLOTS_PER_REQUEST);
+        self.causes[cause as usize]
+            .requests
+            .acquire_permit(database, slot_count, deadline_tick)
+            .await
     }
 
     /// Runs `function` as a job.
@@ -137,7 +157,7 @@ impl Device {
     ) -> io::Result<()> {
         let offsets = (offset..).step_by(MAX_TRANSFER_BYTES as usize);
         for (offset, part) in offsets.zip(bytes.chunks(MAX_TRANSFER_BYTES as usize)) {
-            let _permit = self.acquire_permit(cause.into(), part.len()).await?;
+            let _permit = self.acquire_permit(cause.into(), part.len()).await;
             let buffer = AlignedBuffer::from_slice(part);
             self.run_transfer(file, Direction::Write, offset, buffer, cause).await?;
         }
@@ -154,11 +174,11 @@ impl Device {
         let alignment = self.read_alignment.get();
         let offset = range.start - range.start % alignment as u64;
         let length = (range.end - offset) as usize;
-        let _permit = self.acquire_permit(requester, length).await?;
+        let _permit = self.acquire_permit(requester, length).await;
         let buffer = AlignedBuffer::with_alignment(length, alignment);
         match self.run_transfer(file, Direction::Read, offset, buffer, requester.cause).await {
             Ok(buffer) => Ok(buffer.into_bytes().slice((range.start - offset) as usize..length)),
-            Err(error) => Err(ReadError::Io(error.into())),
+            Err(error) => Err(ReadError(error.into())),
         }
     }
 
@@ -183,14 +203,11 @@ impl Device {
         ranges.iter().map(extract_range).collect()
     }
 
-    async fn acquire_permit(
-        &self,
-        requester: Requester,
-        byte_count: usize,
-    ) -> Result<queue::Permit<'_>, ReadError> {
-        let Requester { cause, database, deadline_tick } = requester;
-        let queue = &self.causes[cause as usize].queue;
-        queue.acquire_permit(database, byte_count, deadline_tick).await.ok_or(ReadError::Expired)
+    async fn acquire_permit(&self, requester: Requester, byte_count: usize) -> Permit<'_> {
+        let (queue, slot_count) =
+            (&self.causes[requester.cause as usize].transfers, 1 + byte_count / BYTES_PER_SLOT);
+        let permit = queue.acquire_permit(requester.database, slot_count, u64::MAX).await;
+        permit.expect("a transfer has no deadline")
     }
 
     async fn run_transfer(

@@ -1,4 +1,4 @@
-//! Limits the transfers in flight, and shares them fairly between databases.
+//! Limits the transfers or requests in flight, and shares them fairly between databases.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -6,9 +6,6 @@ use std::ops::Bound;
 
 use celldb_protocol::DatabaseId;
 use futures_channel::oneshot;
-
-/// A transfer takes one slot, and another for each multiple of this size.
-const BYTES_PER_SLOT: usize = 32 << 10;
 
 struct Waiter {
     slot_count: usize,
@@ -42,10 +39,9 @@ impl FairQueue {
     pub async fn acquire_permit(
         &self,
         database: DatabaseId,
-        byte_count: usize,
+        slot_count: usize,
         deadline_tick: u64,
     ) -> Option<Permit<'_>> {
-        let slot_count = 1 + byte_count / BYTES_PER_SLOT;
         let grant = self.0.borrow_mut().enqueue(database, slot_count, deadline_tick);
         if let Some(grant) = grant {
             grant.await.ok()?;
