@@ -75,8 +75,9 @@ impl LogClient {
             min_lsn,
             &mut self.borrow_outbox(),
         );
+        let fetch = FetchGuard { client: self, id: id.ok_or(LogError::Fenced)? };
         let (sender, receiver) = oneshot::channel();
-        self.fetches.borrow_mut().insert(id.ok_or(LogError::Fenced)?, (group, sender));
+        self.fetches.borrow_mut().insert(fetch.id, (group, sender));
         self.wake_driver();
         receiver.await.map_err(|_| LogError::Fenced)
     }
@@ -89,5 +90,19 @@ impl LogClient {
 
     pub fn cancel_fetches(&self, group: GroupId) {
         self.fetches.borrow_mut().retain(|_, (fetch_group, _)| *fetch_group != group);
+    }
+}
+
+/// Ends a fetch whose caller no longer waits for it.
+struct FetchGuard<'a> {
+    client: &'a LogClient,
+    id: FetchId,
+}
+
+impl Drop for FetchGuard<'_> {
+    fn drop(&mut self) {
+        if self.client.fetches.borrow_mut().remove(&self.id).is_some() {
+            self.client.borrow_owner().cancel_fetch(self.id);
+        }
     }
 }

@@ -28,6 +28,10 @@ pub struct MemoryLog {
     committed_lsn: Cell<Lsn>,
     are_commits_paused: Cell<bool>,
     are_fetches_paused: Cell<bool>,
+    /// A fetch that includes this page never ends.
+    pub unreadable_page: Cell<Option<PageNumber>>,
+    /// The size of the largest fetch so far.
+    pub max_fetch_page_count: Cell<usize>,
     is_disk_full: Cell<bool>,
     is_fenced: Cell<bool>,
     statistics: Cell<LogStatistics>,
@@ -165,6 +169,10 @@ impl DatabaseLog for MemoryLog {
         min_lsn: Lsn,
     ) -> Result<FetchedPages, LogError> {
         assert!(min_lsn <= self.get_committed_lsn(), "min_lsn {min_lsn} is not committed");
+        self.max_fetch_page_count.update(|count| count.max(pages.len()));
+        if self.unreadable_page.get().is_some_and(|number| pages.contains(&number)) {
+            self.wait_until(|| false).await?;
+        }
         self.statistics.update(|statistics| LogStatistics {
             fetch_count: statistics.fetch_count + 1,
             fetched_page_count: statistics.fetched_page_count + pages.len() as u64,

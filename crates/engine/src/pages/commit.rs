@@ -9,11 +9,9 @@ use celldb_sql_types::SqlResult;
 
 use super::cached_page::CachedPage;
 use super::header::split_header;
+use super::store::MAX_PAGES_PER_FETCH;
 use super::{HEADER_PAGE_COUNT, Overlay, PageMap, PageStore, Snapshot, Version};
 use crate::interrupt::Interrupt;
-
-/// Bounds the size of one request for previous versions.
-const MAX_PAGES_PER_FETCH: usize = 256;
 
 /// A commit of fewer pages never yields, so that no other commit overtakes it.
 const PAGES_PER_INTERRUPT_CHECK: usize = 1024;

@@ -41,7 +41,7 @@ impl PageStore {
             for page_number in &page_numbers {
                 let fetch = self.fetches.borrow().get(page_number).cloned();
                 if let Some(fetch) = fetch
-                    && fetch.wait().await.is_err()
+                    && !matches!(fetch.wait().await, Some(Ok(_)))
                 {
                     return;
                 }

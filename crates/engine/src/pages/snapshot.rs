@@ -71,7 +71,7 @@ impl Snapshot {
         self.store.cache.get_max_prefetch_count()
     }
 
-    /// Starts one fetch for the missing pages among `page_numbers`.
+    /// Starts to fetch the missing pages among `page_numbers`.
     pub fn start_fetch(&self, page_numbers: impl IntoIterator<Item = PageNumber>) {
         self.store
             .start_fetch(page_numbers.into_iter().filter(|&number| number < self.get_page_count()));
@@ -87,26 +87,33 @@ impl Snapshot {
         page_number: PageNumber,
         interrupt: &Interrupt,
     ) -> SqlResult<Rc<Page>> {
-        if let Some(file) = self.find_spill_file(page_number)? {
-            return file.read_page(page_number, interrupt);
-        }
-        self.start_fetch([page_number]);
-        let fetch = self.store.fetches.borrow().get(&page_number).cloned();
-        let mut page = None;
-        if let Some(fetch) = fetch {
-            let reply = interrupt.wait(fetch.wait())?.as_ref().map_err(Clone::clone)?;
+        let create_error = || {
+            let database = self.store.database;
+            sql_error!(DATA_CORRUPTED, "page {page_number} of database {database} does not exist")
+        };
+        loop {
+            if let Some(file) = self.find_spill_file(page_number)? {
+                return file.read_page(page_number, interrupt);
+            }
+            self.start_fetch([page_number]);
+            let fetch = self.store.fetches.borrow().get(&page_number).cloned();
+            let fetch = fetch.ok_or_else(create_error)?;
+            let Some(reply) = interrupt.wait(fetch.wait())? else {
+                match self.find_page(page_number)? {
+                    Some(page) => return Ok(page),
+                    None => continue,
+                }
+            };
+            let reply = reply.as_ref().map_err(Clone::clone)?;
             self.store.record_use(page_number);
             // The reply may be newer than the snapshot only if a commit has preserved the page.
             if let Some(file) = self.find_spill_file(page_number)? {
                 return file.read_page(page_number, interrupt);
             }
-            page =
+            let page =
                 self.find_preserved_page(page_number).or_else(|| reply.get(&page_number).cloned());
+            return page.ok_or_else(create_error);
         }
-        page.ok_or_else(|| {
-            let database = self.store.database;
-            sql_error!(DATA_CORRUPTED, "page {page_number} of database {database} does not exist")
-        })
     }
 
     /// Returns the page, and blocks to fetch it if it is not in memory.

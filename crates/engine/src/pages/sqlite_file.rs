@@ -16,6 +16,7 @@ pub(super) const LOCK_BYTE_PAGE_NUMBER: PageNumber =
 /// Indexes of 32-bit words in the first page.
 const PAGE_COUNT_WORD: usize = 7;
 const FREE_LIST_WORDS: [usize; 2] = [8, 9];
+const SCHEMA_VERSION_WORD: usize = 10;
 /// SQLite sets these words to zero in a new database, and otherwise ignores them.
 const RESERVED_LIST_WORDS: [usize; 2] = [18, 19];
 const LAST_RESERVED_TRUNK_WORD: usize = 20;
@@ -105,6 +106,11 @@ impl Trunk {
         }
         Rc::new(page)
     }
+}
+
+/// Returns whether any DDL has changed the database.
+pub(super) fn has_schema(first_page: &Page) -> bool {
+    read_word(first_page, SCHEMA_VERSION_WORD) != 0
 }
 
 /// Returns the only page of a database without tables.

@@ -2,9 +2,12 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::hash_map::Entry;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use celldb_protocol::moves::MovedTo;
+use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
 use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber, Round};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
@@ -16,6 +19,7 @@ use super::commit_lock::CommitLock;
 use super::header::join_header;
 use super::old_versions::OldVersions;
 use super::reclaim::Reclaimer;
+use super::sqlite_file::has_schema;
 use super::{
     HEADER_PAGE_COUNT, PageCache, PageMap, RootPages, Snapshot, SpillSpace, Version, copy_page,
 };
@@ -31,8 +35,17 @@ const WARM_HIT_COUNT: u32 = 512;
 /// A database with fewer pages in flight may always begin a transaction.
 const MIN_OVERCOMMITTED_FETCH_COUNT: usize = 16;
 
-/// The reply to a fetch, shared by all readers that wait for one of its pages.
-pub(super) type Fetch = SetOnce<SqlResult<PageMap>>;
+/// A log node reads the pages of one fetch while only a few others may begin.
+pub(super) const MAX_PAGES_PER_FETCH: usize = 256;
+const _: () = assert!(MAX_PAGES_PER_FETCH <= MAX_FETCH_PAGE_COUNT);
+
+/// After this long, a fetch continues only if it has one page and a reader waits for that. The
+/// readers of a larger one then request their own pages, so an unreadable page blocks no other.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The reply to a fetch, shared by all readers that wait for one of its pages. It is `None` after
+/// [`FETCH_TIMEOUT`].
+pub(super) type Fetch = SetOnce<Option<SqlResult<PageMap>>>;
 
 pub(crate) struct PageStore {
     pub(super) database: DatabaseId,
@@ -98,6 +111,17 @@ impl PageStore {
             Some(header) => header,
             None => self.fetch_long_header().await?,
         };
+        // The header has the schema's fingerprint, under which databases share connections.
+        if header.is_empty() && pages.get(&HEADER_PAGE_COUNT).is_some_and(|page| has_schema(page)) {
+            return Err(sql_error!(
+                DATA_CORRUPTED,
+                "database {} has tables but no header",
+                self.database
+            )
+            .with_hint(
+                "It is the copy of a restore that did not finish. Delete it, and restore again.",
+            ));
+        }
         self.head.update(|head| Version { page_count, ..head });
         self.has_header.set(true);
         if let Some(page) = pages.get(&HEADER_PAGE_COUNT) {
@@ -115,7 +139,7 @@ impl PageStore {
         let is_large = self.get_head().page_count > HEADER_PAGE_COUNT + 2 * MAX_INITIAL_PAGE_COUNT;
         let page_count =
             roots.filter(|_| is_large).map_or(u32::MAX, RootPages::count_leading_pages);
-        self.cache.initial_page_count.set(page_count.min(MAX_INITIAL_PAGE_COUNT));
+        self.cache.initial_page_count.set(page_count.clamp(1, MAX_INITIAL_PAGE_COUNT));
     }
 
     async fn fetch_long_header(&self) -> SqlResult<Vec<u8>> {
@@ -250,37 +274,47 @@ impl PageStore {
         self.newest_evicted_lsn.set(lsn);
     }
 
-    /// Starts one fetch for those of `page_numbers` that are neither cached nor in flight. The fetch
-    /// is a task of its own, so that cancelling one reader does not fail the others.
+    /// Starts to fetch those of `page_numbers` that are neither cached nor in flight. A fetch is a
+    /// task of its own, so that cancelling one reader does not fail the others.
     pub(super) fn start_fetch(self: &Rc<Self>, page_numbers: impl Iterator<Item = PageNumber>) {
         let (pages, mut fetches) = (self.pages.borrow(), self.fetches.borrow_mut());
         let missing: Vec<_> = page_numbers
             .filter(|number| !pages.contains_key(number) && !fetches.contains_key(number))
             .collect();
-        if missing.is_empty() {
-            return;
+        for page_numbers in missing.chunks(MAX_PAGES_PER_FETCH) {
+            self.remaining_cold_hits.set(WARM_HIT_COUNT);
+            let fetch = Rc::new(Fetch::new());
+            fetches.extend(page_numbers.iter().map(|&page_number| (page_number, fetch.clone())));
+            tokio::task::spawn_local(self.clone().run_fetch(page_numbers.to_vec(), fetch));
         }
-        self.remaining_cold_hits.set(WARM_HIT_COUNT);
-        let fetch = Rc::new(Fetch::new());
-        fetches.extend(missing.iter().map(|&page_number| (page_number, fetch.clone())));
-        let store = self.clone();
-        tokio::task::spawn_local(async move {
-            let reply = store.fetch_pages(missing.clone()).await.map(|(_, pages)| pages);
-            store.finish_fetch(&missing, &fetch, reply);
-        });
+    }
+
+    async fn run_fetch(self: Rc<Self>, page_numbers: Vec<PageNumber>, fetch: Rc<Fetch>) {
+        let mut request = pin!(self.fetch_pages(page_numbers.clone()));
+        let reply = loop {
+            match tokio::time::timeout(FETCH_TIMEOUT, &mut request).await {
+                Ok(reply) => break Some(reply.map(|(_, pages)| pages)),
+                // This task and `fetches` hold the other references.
+                Err(_) if page_numbers.len() == 1 && Rc::strong_count(&fetch) > 2 => {}
+                Err(_) => break None,
+            }
+        };
+        self.finish_fetch(&page_numbers, &fetch, reply);
     }
 
     fn finish_fetch(
         self: &Rc<Self>,
         page_numbers: &[PageNumber],
         fetch: &Rc<Fetch>,
-        reply: SqlResult<PageMap>,
+        reply: Option<SqlResult<PageMap>>,
     ) {
         let mut fetches = self.fetches.borrow_mut();
         for page_number in page_numbers {
             if fetches.get(page_number).is_some_and(|current| Rc::ptr_eq(current, fetch)) {
                 fetches.remove(page_number);
-                if let Some(page) = reply.as_ref().ok().and_then(|pages| pages.get(page_number)) {
+                if let Some(Ok(pages)) = &reply
+                    && let Some(page) = pages.get(page_number)
+                {
                     self.cache_page(*page_number, page.clone(), Lsn::ZERO);
                 }
             }

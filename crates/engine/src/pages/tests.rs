@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
 use celldb_protocol::{DatabaseId, PAGE_SIZE};
-use celldb_sql_types::{SqlResult, SqlState};
+use celldb_sql_types::{SqlError, SqlResult, SqlState};
 use tokio::task::{LocalSet, spawn_local, yield_now};
 
 use super::*;
@@ -205,6 +206,52 @@ async fn loads_header_that_spans_pages() {
         let header: Vec<_> = (0..MAX_HEADER_SIZE).map(|index| index as u8).collect();
         fixture.store.commit_header(&header).unwrap();
         assert_eq!(Fixture::open(fixture.log.take_over()).1, Some(header));
+    })
+    .await;
+}
+
+/// Reads `COLD_PAGE`, and panics if that takes over `seconds` of virtual time.
+fn read_cold_page_within(fixture: &Fixture, seconds: u64) -> SqlResult<u8> {
+    let snapshot = fixture.store.open_snapshot();
+    let reader = spawn_local(run_coroutine(move || read_page(&snapshot, COLD_PAGE)));
+    block_on(tokio::time::timeout(Duration::from_secs(seconds), reader)).unwrap().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn splits_fetch_that_a_log_node_would_refuse() {
+    run_test(|fixture| {
+        let page_numbers = PAGES.end..PAGES.end + 2 * MAX_FETCH_PAGE_COUNT as PageNumber;
+        fixture.store.start_fetch(page_numbers.chain([COLD_PAGE]));
+        assert_eq!(read_cold_page_within(&fixture, 1), Ok(1));
+        assert!(fixture.log.max_fetch_page_count.get() <= MAX_FETCH_PAGE_COUNT);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_page_that_was_requested_together_with_an_unreadable_one() {
+    run_test(|fixture| {
+        fixture.log.unreadable_page.set(Some(COLD_PAGE + 1));
+        fixture.store.start_fetch([COLD_PAGE, COLD_PAGE + 1].into_iter());
+        assert_eq!(read_cold_page_within(&fixture, 20), Ok(1));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ends_fetch_after_its_last_waiter() {
+    run_test(|fixture| {
+        fixture.log.unreadable_page.set(Some(COLD_PAGE));
+        let (snapshot, interrupt) = (fixture.store.open_snapshot(), Rc::new(create_interrupt()));
+        let (reader_snapshot, reader_interrupt) = (snapshot.clone(), interrupt.clone());
+        spawn_local(run_coroutine(move || {
+            reader_snapshot.fetch_page(COLD_PAGE, &reader_interrupt)
+        }));
+        block_on(tokio::time::sleep(Duration::from_secs(20)));
+        assert!(snapshot.is_fetching(COLD_PAGE));
+        interrupt.cancellation.trigger(SqlError::internal("cancelled"));
+        block_on(tokio::time::sleep(Duration::from_secs(10)));
+        assert!(!snapshot.is_fetching(COLD_PAGE));
     })
     .await;
 }

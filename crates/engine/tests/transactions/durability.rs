@@ -1,9 +1,12 @@
 //! The output gate, takeovers, sequences and receipts.
 
-use celldb_engine::{DatabaseLog, Receipt, ReceiptStatus};
-use celldb_protocol::Lsn;
+use celldb_engine::testing::MemoryLog;
+use celldb_engine::{DatabaseLog, Engine, EngineOptions, Receipt, ReceiptStatus, block_on};
+use celldb_protocol::commit::CommitEncoder;
+use celldb_protocol::page::stamp_page;
+use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE};
 
-use crate::harness::run_test;
+use crate::harness::{Fixture, run_test};
 
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
 
@@ -122,5 +125,24 @@ fn receipt_commits_atomically_with_its_transaction() {
         assert_eq!(find_receipt(7, 1), Ok(ReceiptStatus::Committed("result".into())));
         assert_eq!(find_receipt(7, 2), Ok(ReceiptStatus::NotCommitted));
         assert_eq!(find_receipt(8, 1), Ok(ReceiptStatus::NotCommitted));
+    });
+}
+
+#[test]
+fn refuses_database_that_has_tables_and_no_header() {
+    run_test(|fixture| {
+        let page_count =
+            block_on(fixture.log.fetch_pages(Vec::new(), fixture.log.get_committed_lsn()));
+        let mut encoder = CommitEncoder::new(DatabaseId(1), page_count.unwrap().page_count);
+        let mut empty_header = [0; PAGE_SIZE];
+        stamp_page(&mut empty_header, DatabaseId(1), 0, fixture.log.get_next_lsn());
+        encoder.add_page(0, None, &empty_header);
+        fixture.log.append(encoder.finish()).unwrap();
+        // The new engine has no connection yet, and the copy would label its first one as empty.
+        let engine = Engine::new(EngineOptions::default());
+        let incomplete_copy = Fixture::open(&engine, fixture.log.take_over());
+        assert_eq!(incomplete_copy.run("SELECT count(*) FROM accounts"), "XX001");
+        let new_database = Fixture::open(&engine, MemoryLog::new());
+        assert_eq!(new_database.run("SELECT count(*) FROM accounts"), "42P01");
     });
 }

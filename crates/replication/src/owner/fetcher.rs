@@ -18,7 +18,8 @@ use crate::{Outbox, Writer};
 
 /// The delay before the next attempt doubles this many times.
 const MAX_BACKOFF_EXPONENT: usize = 3;
-/// A replica refuses a fetch that has waited for a second, so after this long a message was lost.
+/// A replica refuses a fetch that has not begun within a second, so after this long a message was
+/// probably lost.
 const LOSS_TIMEOUT_TICKS: Tick = TICKS_PER_SECOND * 3 / 2;
 /// This many completed fetches pay for one hedge.
 const HEDGE_COST: usize = 32;
@@ -97,6 +98,12 @@ impl Fetcher {
             }
             fetch.end_attempt(&mut self.sources);
             fetch.send_attempt(writer, self.zone, &mut self.sources, now, outbox);
+        }
+    }
+
+    pub fn cancel_fetch(&mut self, id: FetchId) {
+        if let Some(mut fetch) = self.pending.remove(&id) {
+            fetch.end_attempt(&mut self.sources);
         }
     }
 

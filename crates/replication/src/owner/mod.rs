@@ -255,6 +255,11 @@ impl Owner {
         Some(id)
     }
 
+    /// Stops repeating a fetch, if it has not ended yet.
+    pub fn cancel_fetch(&mut self, id: FetchId) {
+        self.fetcher.cancel_fetch(id);
+    }
+
     /// Iterates over the served groups that a node earlier in their succession order should get.
     pub fn list_due_handoffs(&self) -> impl Iterator<Item = GroupId> {
         self.list_writers()

@@ -183,7 +183,8 @@ fn reader_on_its_own_thread_sees_each_commit() {
         let mut client = create_schema(&cell).await;
         let reader = attach_reader(&cell);
         let thread = std::thread::spawn(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
             LocalSet::new().block_on(&runtime, reader.run(create_options()));
         });
         tokio::time::resume();
