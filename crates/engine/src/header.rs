@@ -16,6 +16,7 @@ use crate::pages::MAX_HEADER_SIZE;
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_SEQUENCE_COUNT: usize = 1000;
+const MAX_RETIRED_COUNT: usize = 4 * MAX_SEQUENCE_COUNT;
 // A sequence takes at most 16 bytes, and the other fields fewer than 64 without `setval` marks.
 const _: () = assert!((MAX_SEQUENCE_COUNT + 1) * 16 + 64 <= MAX_HEADER_SIZE);
 /// A takeover skips the rest of a reservation. The first is as large as PostgreSQL's, and later
@@ -92,6 +93,9 @@ pub(crate) struct Header {
     /// snapshot has other definitions.
     #[serde(skip)]
     sequence_definitions: Rc<[Sequence]>,
+    /// The last positions of dropped and restarted sequences, for older snapshots. Oldest first.
+    #[serde(skip)]
+    retired_positions: Rc<[(u32, Position)]>,
     /// They follow the other fields. A release without them ignores the further bytes.
     #[serde(skip)]
     pub setval_marks: SetvalMarks,
@@ -128,12 +132,18 @@ impl Header {
     /// Returns the header after a change of schema, without the sequences that `catalog` lacks.
     pub fn with_schema(&self, schema: SchemaFingerprint, catalog: &Catalog) -> Self {
         let state_ids = catalog.get_sequences().map(|sequence| sequence.state_id);
-        let sequences = state_ids
+        let sequences: BTreeMap<_, _> = state_ids
             .chain([TRANSACTION_IDS.state_id])
-            .filter_map(|id| Some((id, *self.sequences.get(&id)?)));
+            .filter_map(|id| Some((id, *self.sequences.get(&id)?)))
+            .collect();
+        let retired = (self.sequences.iter())
+            .filter(|(id, _)| !sequences.contains_key(id))
+            .map(|(&id, state)| (id, state.get_position()));
+        let retired = Vec::from_iter(self.retired_positions.iter().copied().chain(retired));
+        let retired_positions = retired[retired.len().saturating_sub(MAX_RETIRED_COUNT)..].into();
         let sequence_definitions = catalog.get_sequences().cloned().collect();
         let setval_marks = self.setval_marks.clone();
-        Self { schema, sequences: sequences.collect(), sequence_definitions, setval_marks }
+        Self { schema, sequences, sequence_definitions, retired_positions, setval_marks }
     }
 
     /// Returns whether `sequence`, from a snapshot with an older schema, is still defined that way.
@@ -143,6 +153,14 @@ impl Header {
 
     pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {
         Ok(self.find_state(sequence)?.get_position())
+    }
+
+    /// Like [`get_sequence_position`](Self::get_sequence_position), also for a retired sequence.
+    pub fn get_last_position(&self, sequence: &Sequence) -> SqlResult<Position> {
+        self.get_sequence_position(sequence).or_else(|error| {
+            let retired = self.retired_positions.iter().rfind(|(id, _)| *id == sequence.state_id);
+            retired.map(|&(_, position)| position).ok_or(error)
+        })
     }
 
     /// Implements `setval`. `append` logs an encoded header.

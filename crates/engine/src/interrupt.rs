@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 
 use crate::coroutine::block_on;
 use crate::scheduler::{SliceKind, Tenant};
+use crate::transaction::create_serialization_error;
 use crate::workers::WorkerSet;
 
 /// An error that stops all work that watches it.
@@ -48,15 +49,41 @@ pub(crate) struct Interrupt {
     tenant: Rc<Tenant>,
     slice_kind: Cell<SliceKind>,
     pub cancellation: Cancellation,
+    /// The number of calls of [`check`](Self::check), which is a measure of work that no clock affects.
+    check_count: Cell<u64>,
+    max_check_count: Cell<u64>,
 }
 
 impl Interrupt {
     pub fn new(tenant: Rc<Tenant>) -> Self {
-        Self { tenant, slice_kind: Cell::default(), cancellation: Cancellation::default() }
+        Self {
+            tenant,
+            slice_kind: Cell::default(),
+            cancellation: Cancellation::default(),
+            check_count: Cell::new(0),
+            max_check_count: Cell::new(u64::MAX),
+        }
+    }
+
+    pub fn get_check_count(&self) -> u64 {
+        self.check_count.get()
+    }
+
+    /// Calls `replay`, in which each [`check`](Self::check) after the first `check_count` fails.
+    pub fn limit_replay<T>(&self, check_count: u64, replay: impl FnOnce() -> T) -> T {
+        self.max_check_count.set(self.check_count.get() + check_count);
+        let result = replay();
+        self.max_check_count.set(u64::MAX);
+        result
     }
 
     /// Yields if the time slice has ended, and fails if the work is cancelled.
     pub fn check(&self) -> SqlResult<()> {
+        self.check_count.update(|count| count + 1);
+        if self.check_count.get() > self.max_check_count.get() {
+            return Err(create_serialization_error()
+                .with_detail("A statement takes much longer on the newest version than it did."));
+        }
         if self.tenant.check_time_slice(self.slice_kind.get()) {
             self.slice_kind.set(SliceKind::Short);
             self.wait(self.tenant.wait_for_turn())?;

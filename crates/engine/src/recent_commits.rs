@@ -1,8 +1,10 @@
-//! Remembers which locks recent commits held, to tell whether a snapshot is too old for a lock.
+//! Remembers which locks recent commits held and which tables they wrote, to tell whether a snapshot
+//! is too old for a lock or a table.
 
 use std::cmp::Reverse;
 
 use celldb_protocol::Lsn;
+use celldb_sql::catalog::Oid;
 use rustc_hash::FxHashMap;
 
 use crate::locks::{Lock, LockTarget, Mode, are_conflicting};
@@ -15,9 +17,23 @@ pub(crate) struct RecentCommits {
     targets: FxHashMap<LockTarget, [Lsn; Mode::COUNT]>,
     /// Commits up to this LSN are forgotten, and count as having held every lock.
     horizon: Lsn,
+    /// The last commit that wrote each table.
+    tables: FxHashMap<Oid, Lsn>,
+    /// Commits up to this LSN count as having written every table.
+    table_horizon: Lsn,
 }
 
 impl RecentCommits {
+    /// Returns whether a commit after `snapshot_lsn` may have changed the table `table_id`.
+    pub fn has_changed_table(&self, table_id: Oid, snapshot_lsn: Lsn) -> bool {
+        snapshot_lsn < self.table_horizon
+            || self.tables.get(&table_id).is_some_and(|&lsn| lsn > snapshot_lsn)
+    }
+
+    pub fn add_written_tables(&mut self, lsn: Lsn, table_ids: impl Iterator<Item = Oid>) {
+        self.tables.extend(table_ids.map(|table_id| (table_id, lsn)));
+    }
+
     /// Returns whether a commit after `snapshot_lsn` may have held a lock that conflicts with `lock`.
     pub fn has_conflict(&self, lock: Lock, snapshot_lsn: Lsn) -> bool {
         snapshot_lsn < self.horizon
@@ -30,7 +46,8 @@ impl RecentCommits {
     pub fn add_commit(&mut self, lsn: Lsn, locks: &[Lock], oldest_snapshot_lsn: Lsn) {
         if self.targets.len() + locks.len() > MAX_TARGET_COUNT {
             let Some(kept_count) = (MAX_TARGET_COUNT / 2).checked_sub(locks.len()) else {
-                return self.forget_commits(lsn);
+                (self.targets, self.horizon) = (FxHashMap::default(), lsn);
+                return;
             };
             self.advance_horizon(kept_count, oldest_snapshot_lsn);
         }
@@ -51,7 +68,7 @@ impl RecentCommits {
     }
 
     pub fn forget_commits(&mut self, last_lsn: Lsn) {
-        *self = Self { targets: FxHashMap::default(), horizon: last_lsn };
+        *self = Self { horizon: last_lsn, table_horizon: last_lsn, ..Self::default() };
     }
 }
 

@@ -1,7 +1,7 @@
 //! One client's handle on a database, and the state that outlives its transactions.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
@@ -15,6 +15,7 @@ use crate::interrupt::Interrupt;
 use crate::locks::{Acquisition, Lock, LockOwner};
 use crate::preemption::run_preemptible;
 use crate::session_changes::{SequenceValues, SessionChanges};
+use crate::transaction::LockSet;
 use crate::{Receipt, Transaction, TransactionOptions};
 
 /// Restores the settings that a session had when this was created.
@@ -69,6 +70,8 @@ pub(crate) struct SessionState {
     pub sequence_values: RefCell<SequenceValues>,
     /// What the kept runs have changed since [`Session::set_restart_point`].
     pub changes: RefCell<SessionChanges>,
+    /// Those of the open transaction.
+    pub transaction_locks: RefCell<Weak<LockSet>>,
     visible_lsn: Cell<Lsn>,
     has_live_read: Cell<bool>,
 }
@@ -83,6 +86,7 @@ impl Session {
             advisory_locks: RefCell::default(),
             sequence_values: RefCell::default(),
             changes: RefCell::default(),
+            transaction_locks: RefCell::default(),
             visible_lsn: Cell::default(),
             has_live_read: Cell::default(),
         });
@@ -146,6 +150,13 @@ impl Session {
     /// Returns whether another session waits for one of this session's locks.
     pub fn holds_contended_lock(&self) -> bool {
         self.0.database.locks.holds_contended_lock(&self.0.lock_owner)
+    }
+
+    /// Makes an [exclusive](TransactionOptions::is_exclusive) transaction an ordinary one. Must precede
+    /// each wait for the client. Returns whether there was one.
+    pub fn stop_excluding_writers(&self) -> bool {
+        let locks = self.0.transaction_locks.borrow().upgrade();
+        locks.is_some_and(|locks| locks.stop_excluding_writers())
     }
 
     /// Marks the state of sequences and advisory locks from which a transaction may run again.

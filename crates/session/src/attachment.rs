@@ -29,6 +29,8 @@ pub struct Attachment {
     pub group: GroupId,
     pub database: Database,
     pub engine: celldb_engine::Session,
+    /// Whether a retry has given up the database lock to wait for its client.
+    pub has_stopped_excluding: Cell<bool>,
     signals: Signals,
     think_timer: ThinkTimer,
 }
@@ -69,6 +71,7 @@ impl Attachment {
             group,
             database,
             engine,
+            has_stopped_excluding: Cell::new(false),
             signals: Signals::default(),
             think_timer: ThinkTimer::default(),
         }
@@ -230,6 +233,9 @@ impl Attachment {
             self.check_open()?;
             if self.signals.acknowledged_count.get() >= reply_count {
                 return Ok(());
+            }
+            if self.engine.stop_excluding_writers() {
+                self.has_stopped_excluding.set(true);
             }
             block_on(self.signals.changed.notified());
         }

@@ -61,6 +61,8 @@ pub struct KeyId {
 pub struct LockMark {
     pub lock_count: usize,
     pub write_count: usize,
+    /// The locks that a replay has not waited for, because it expects a handler to release them.
+    pub omitted_lock_count: usize,
 }
 
 /// A call of one of the `pg_advisory_*` functions.

@@ -22,7 +22,10 @@ fn prepare_select(sqlite: &Connection, table_id: u32) -> Result<CachedStatement<
 }
 
 fn format_columns(sqlite: &Connection, table_id: u32) -> Result<String> {
-    Ok(prepare_select(sqlite, table_id)?.column_names().collect::<Vec<_>>().join(", "))
+    let mut select = prepare_select(sqlite, table_id)?;
+    // A cached statement learns of a changed table only when it runs.
+    select.exists([Value::Null])?;
+    Ok(select.column_names().collect::<Vec<_>>().join(", "))
 }
 
 fn format_placeholders(image: &[Value]) -> String {

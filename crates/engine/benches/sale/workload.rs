@@ -109,17 +109,19 @@ fn run_script(plans: &PlanCache, session: &Session, statements: &[&str]) -> SqlR
         let plan = plans.prepare(sql, &[], &transaction.get_catalog()?)?;
         run(&mut transaction, &plan, &[])?;
     }
-    transaction.commit(None)
+    transaction.commit(None).map(drop)
 }
 
 pub fn commit_payment(transaction: Transaction, payment: &Payment) -> SqlResult<()> {
     let result = bytes::Bytes::from_static(&[1; 150]);
-    transaction.commit(Some(&Receipt {
-        lsn_offset: 0,
-        session: payment.payer as u128 % 4,
-        sequence: payment.number,
-        result,
-    }))
+    transaction
+        .commit(Some(&Receipt {
+            lsn_offset: 0,
+            session: payment.payer as u128 % 4,
+            sequence: payment.number,
+            result,
+        }))
+        .map(drop)
 }
 
 impl Workload {
@@ -179,7 +181,7 @@ impl Workload {
                 run(&mut transaction, plan, &parameters)?;
             }
         }
-        transaction.commit(None)
+        transaction.commit(None).map(drop)
     }
 
     /// Returns the statements of an interactive payment, with their parameters.
@@ -265,6 +267,6 @@ impl Workload {
         let mut transaction = session.begin(TransactionOptions::default());
         let row_count = run(&mut transaction, plan, &[parameter])?;
         assert!(matches!(lookup, Lookup::Ledger { .. }) || row_count == 1);
-        transaction.commit(None)
+        transaction.commit(None).map(drop)
     }
 }

@@ -51,6 +51,8 @@ pub(crate) enum LockTarget {
     AnyTableReads,
     /// Shared by the writers for whose end a concurrent index build waits.
     EarlierWriters,
+    /// Held by a statement that runs again because `nextval` has overtaken its `setval`.
+    SequencePosition(Oid),
     Row(RowId),
     Key(KeyId),
     Advisory(AdvisoryKey),

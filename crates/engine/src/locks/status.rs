@@ -12,9 +12,10 @@ impl LockTarget {
         match self {
             Self::Database | Self::AnyTableReads => LockedObject::Database,
             Self::Maintenance => LockedObject::Maintenance,
-            Self::Table(id) | Self::TablePages(id) | Self::TableReads(id) => {
-                LockedObject::Relation(id)
-            }
+            Self::Table(id)
+            | Self::TablePages(id)
+            | Self::TableReads(id)
+            | Self::SequencePosition(id) => LockedObject::Relation(id),
             Self::EarlierWriters => LockedObject::EarlierWriters,
             Self::Row(row) => LockedObject::Rows(row.table_id),
             Self::Key(key) => LockedObject::Rows(key.index_id),

@@ -3,18 +3,25 @@
 //! Other transactions continue, and wait only to commit. The holder waits for nothing but pages and
 //! the log, so the lock takes no part in deadlocks.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
+use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_sql_types::SqlResult;
 use tokio::sync::Notify;
 
 use crate::interrupt::Interrupt;
 
+/// How long a commit waits for a holder whose lock is revocable.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Sessions are identified by the address of their [`Interrupt`].
 #[derive(Default)]
 pub(crate) struct CommitLock {
     holder: Cell<Option<NonNull<Interrupt>>>,
+    /// Present if the holder's lock is revocable. A revocation sets it.
+    revocation_flag: RefCell<Option<Rc<Cell<bool>>>>,
     released: Notify,
 }
 
@@ -30,14 +37,27 @@ impl CommitLock {
 
     pub fn wait_until_allowed(&self, session: &Interrupt) -> SqlResult<()> {
         while !self.allows_commit(session) {
-            session.wait(self.released.notified())?;
+            let holder = self.revocation_flag.borrow().clone();
+            let released = tokio::time::timeout(REVOCATION_TIMEOUT, self.released.notified());
+            if session.wait(released)?.is_err()
+                && let Some(is_revoked) = holder
+            {
+                is_revoked.set(true);
+                self.clear_holder();
+            }
         }
         Ok(())
     }
 
-    pub fn acquire(&self, session: &Interrupt) -> SqlResult<()> {
+    /// If there is a `revocation_flag`, a commit that has waited too long sets it and frees the lock.
+    pub fn acquire(
+        &self,
+        session: &Interrupt,
+        revocation_flag: Option<Rc<Cell<bool>>>,
+    ) -> SqlResult<()> {
         self.wait_until_allowed(session)?;
         self.holder.set(Some(NonNull::from(session)));
+        self.revocation_flag.replace(revocation_flag);
         metrics::counter!("celldb_compute_commit_locks_total").increment(1);
         Ok(())
     }
@@ -45,8 +65,13 @@ impl CommitLock {
     /// Does nothing unless `session` is the holder.
     pub fn release(&self, session: &Interrupt) {
         if self.is_held_by(session) {
-            self.holder.set(None);
-            self.released.notify_waiters();
+            self.clear_holder();
         }
+    }
+
+    fn clear_holder(&self) {
+        self.holder.set(None);
+        self.revocation_flag.take();
+        self.released.notify_waiters();
     }
 }

@@ -1,16 +1,22 @@
 //! Bounds how often one statement, rebase or commit starts again.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use celldb_sql_types::SqlResult;
 
-use super::TransactionContext;
+use super::lock_set::LockingMode;
 use super::run::Progress;
+use super::{Isolation, TransactionContext, create_serialization_error};
 use crate::session::SessionState;
 
 /// A statement runs again for each contended row that it waits for. Such an attempt gets further
 /// than the earlier ones, and this many of them count as one that does not.
 const PROGRESSING_ATTEMPT_RATIO: u32 = 8;
+/// A reader never delays a commit. After this many attempts, it stays on its snapshot.
+const MAX_READER_ATTEMPT_COUNT: u32 = 8;
+/// Under the commit lock, an attempt is overtaken only while it waits for another session.
+const MAX_OVERTAKEN_COUNT: u32 = 1000;
 
 #[derive(Default)]
 pub(super) struct Attempts {
@@ -19,10 +25,12 @@ pub(super) struct Attempts {
     best_progress: Option<Progress>,
     /// Present once these attempts have taken the commit lock, which they release at their end.
     lock_holder: Option<Rc<SessionState>>,
+    /// Present if that lock is revocable.
+    revocation_flag: Option<Rc<Cell<bool>>>,
 }
 
 impl Attempts {
-    /// Counts a discarded attempt. After too many, the next one runs under the commit lock.
+    /// Counts a discarded attempt. After too many, a writer's next one runs under the commit lock.
     pub fn add_attempt(
         &mut self,
         transaction: &TransactionContext,
@@ -34,19 +42,40 @@ impl Attempts {
             false => self.overtaken_count += 1,
         }
         self.best_progress = self.best_progress.max(Some(progress));
-        let session = &transaction.session;
-        let attempt_count =
-            self.overtaken_count + self.progressing_count / PROGRESSING_ATTEMPT_RATIO;
-        if attempt_count >= session.database.engine.options.escalation.attempt_count {
-            self.stop_head(session)?;
+        let is_revoked = self.revocation_flag.as_ref().is_some_and(|flag| flag.get());
+        if is_revoked || self.overtaken_count >= MAX_OVERTAKEN_COUNT {
+            return Err(create_serialization_error().with_detail(
+                "The transaction takes too long to repeat between two other commits.",
+            ));
+        }
+        let options = &transaction.session.database.engine.options;
+        if self.count_attempts() >= options.escalation.attempt_count
+            && transaction.locks.get_mode() != LockingMode::Reading
+        {
+            self.stop_head(transaction)?;
         }
         Ok(())
     }
 
-    /// Delays all other commits, until the attempts end or the transaction waits for a lock.
-    pub fn stop_head(&mut self, session: &Rc<SessionState>) -> SqlResult<()> {
+    fn count_attempts(&self) -> u32 {
+        self.overtaken_count + self.progressing_count / PROGRESSING_ATTEMPT_RATIO
+    }
+
+    pub fn may_reader_continue(&self) -> bool {
+        self.count_attempts() < MAX_READER_ATTEMPT_COUNT
+    }
+
+    /// Delays all other commits, until the attempts end or the transaction waits for a lock. If it may
+    /// fail with 40001, it delays them only for a limited time.
+    pub fn stop_head(&mut self, transaction: &TransactionContext) -> SqlResult<()> {
+        let TransactionContext { session, options, locks, .. } = transaction;
         if !session.has_commit_lock() {
-            session.database.store.commit_lock.acquire(&session.interrupt)?;
+            let is_revocable = options.isolation == Isolation::Serializable
+                && !locks.is_pinned()
+                && !locks.is_exclusive();
+            self.revocation_flag = is_revocable.then(Rc::default);
+            let commit_lock = &session.database.store.commit_lock;
+            commit_lock.acquire(&session.interrupt, self.revocation_flag.clone())?;
             self.lock_holder = Some(session.clone());
         }
         Ok(())

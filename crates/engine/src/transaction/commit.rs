@@ -1,5 +1,6 @@
 //! Commits a transaction: rebases it until it is on the head, then appends its overlay.
 
+use celldb_sql::TransactionState;
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::attempts::Attempts;
@@ -16,8 +17,13 @@ impl Transaction {
     /// Appends the transaction to the log, with `receipt`, and releases its locks without waiting
     /// for a quorum. A transaction without writes appends only `receipt`.
     ///
-    /// An error means that the transaction has not committed and never will.
-    pub fn commit(mut self, receipt: Option<&Receipt>) -> SqlResult<()> {
+    /// Returns the state of the runs that have committed, which a replay may have changed. An error
+    /// means that the transaction has not committed and never will.
+    pub fn commit(mut self, receipt: Option<&Receipt>) -> SqlResult<TransactionState> {
+        self.append_writes(receipt).map(|()| self.get_sql_state())
+    }
+
+    fn append_writes(&mut self, receipt: Option<&Receipt>) -> SqlResult<()> {
         self.check_not_failed()?;
         if !self.has_writes() {
             if receipt.is_none() {
@@ -43,7 +49,7 @@ impl Transaction {
                 locks.acquire_lock(lock, true)?;
             }
             if locks.get_lock_count() >= LONG_REPLAY_LOCK_COUNT {
-                attempts.stop_head(&session)?;
+                attempts.stop_head(&self.context)?;
             }
             session.database.store.commit_lock.wait_until_allowed(&session.interrupt)?;
             let (_, workspace) = self.split_workspace();
@@ -91,7 +97,7 @@ impl Transaction {
         let (context, workspace) = self.split_workspace();
         workspace.connection.stage_writes()?;
         context.session.regain_revoked_locks(true)?;
-        attempts.stop_head(&context.session)?;
+        attempts.stop_head(context)?;
         workspace.advance(&context.session)?;
         if self.has_pending_prefix() {
             self.replay_prefix()?;

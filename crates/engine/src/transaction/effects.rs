@@ -17,7 +17,7 @@ use super::output::RowBuffer;
 use crate::SettingsRestorer;
 use crate::advisory_locks::LockScope;
 use crate::header::{Position, SequenceMove};
-use crate::locks::Lock;
+use crate::locks::{Lock, LockTarget, Mode};
 use crate::session::SessionState;
 use crate::session_changes::SessionChanges;
 
@@ -30,6 +30,12 @@ struct PrivateSequence {
     /// What other sessions saw at the first call, or `None` for a new sequence.
     shared_position: Option<Position>,
     position: Position,
+}
+
+impl PrivateSequence {
+    fn is_overtaken(&self, session: &SessionState) -> bool {
+        session.database.get_sequence_position(&self.sequence).ok() != self.shared_position
+    }
 }
 
 #[must_use]
@@ -104,7 +110,7 @@ impl Effects {
         let Self {
             rows: _,
             notices: _,
-            private_sequences: _,
+            private_sequences,
             pending_unlocks: _,
             signals: _,
             should_refresh: _,
@@ -118,6 +124,10 @@ impl Effects {
         connection.restore_transaction_state(&previous_state);
         locks.retain_later_locks(previous_lock_count);
         session_changes.list_acquired_locks().for_each(|lock| locks.retain_advisory_lock(lock));
+        for private in private_sequences.iter().filter(|private| private.is_overtaken(session)) {
+            let target = LockTarget::SequencePosition(private.sequence.id);
+            locks.try_retain_lock(Lock { target, mode: Mode::EXCLUSIVE });
+        }
         session_changes.undo(session)
     }
 
@@ -155,10 +165,7 @@ impl Effects {
 
     /// Returns whether another session has used a sequence since the run called `setval` on it.
     pub fn has_sequence_conflict(&self, session: &SessionState) -> bool {
-        self.private_sequences.iter().any(|private| {
-            session.database.get_sequence_position(&private.sequence).ok()
-                != private.shared_position
-        })
+        self.private_sequences.iter().any(|private| private.is_overtaken(session))
     }
 
     pub fn add_notice(&mut self, level: Option<RaiseLevel>, notice: SqlError) {
@@ -204,7 +211,7 @@ impl Effects {
         session.observe_header();
         match self.find_private_sequence(sequence) {
             Some(private) => Ok(private.position),
-            None => session.database.get_sequence_position(sequence),
+            None => session.database.header.borrow().get_last_position(sequence),
         }
     }
 

@@ -2,8 +2,11 @@
 
 use std::rc::Rc;
 
+use celldb_protocol::Lsn;
+use celldb_sql::catalog::Oid;
 use celldb_sql::{CommandTag, Plan};
 use celldb_sql_types::{SqlResult, Value};
+use smallvec::SmallVec;
 
 use super::inputs::Inputs;
 use super::row_changes::RowChange;
@@ -23,6 +26,13 @@ pub(super) struct Outcome {
     pub output_hash: u64,
 }
 
+/// The tables of a statement that has only read.
+pub(super) struct ReadSet {
+    pub table_ids: SmallVec<[Oid; 4]>,
+    /// The newest version on which the statement is known to have its outcome.
+    pub lsn: Lsn,
+}
+
 pub(super) struct RecordedStatement {
     pub plan: Rc<Plan>,
     pub parameters: Vec<Value>,
@@ -30,6 +40,9 @@ pub(super) struct RecordedStatement {
     pub outcome: Outcome,
     /// See [`Workspace::hash_hidden_writes`](super::workspace::Workspace::hash_hidden_writes).
     pub write_hash: Option<u64>,
+    /// The work of the original run; see [`Interrupt::limit_replay`](crate::interrupt::Interrupt::limit_replay).
+    pub check_count: u64,
+    pub read_set: Option<ReadSet>,
     /// Such a statement is still replayed, because the client has seen its outcome.
     pub is_rolled_back: bool,
 }

@@ -16,7 +16,7 @@ use super::run::Run;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::create_advisory_lock;
 use crate::header::Position;
-use crate::locks::{Lock, LockTarget, Mode};
+use crate::locks::{Acquisition, Lock, LockTarget, Mode};
 use crate::preemption::fail_statement;
 
 pub fn read_clock() -> Timestamp {
@@ -47,6 +47,15 @@ impl Run<'_> {
     fn begin_ordered_call(&self) -> SqlResult<()> {
         self.transaction.has_ordered_input.set(true);
         self.upgrade_blind_locks()
+    }
+
+    /// Waits for a statement whose `setval` on `sequence` has been overtaken, and that runs again.
+    fn wait_for_sequence_position(&self, sequence: &Sequence) -> SqlResult<()> {
+        let lock = Lock { target: LockTarget::SequencePosition(sequence.id), mode: Mode::SHARED };
+        match self.transaction.locks.probe_lock(lock, !self.is_stale())? {
+            Acquisition::Blocked => self.stop_if_stale(),
+            _ => Ok(()),
+        }
     }
 
     /// Remembers the content of `row`, which the run has locked and is about to change.
@@ -126,25 +135,12 @@ impl Host for Run<'_> {
     }
 
     fn fill_random(&self, buffer: &mut [u8]) {
-        let reply = self.make_call(Call::FillRandom { length: buffer.len() }, || {
-            rand::rng().fill_bytes(buffer);
-            Ok(buffer.to_vec())
-        });
-        if let Ok(bytes) = reply {
-            buffer.copy_from_slice(&bytes);
-        }
+        let create_generator = || Box::new(self.inputs.create_random_generator());
+        self.random_generator.borrow_mut().get_or_insert_with(create_generator).fill_bytes(buffer);
     }
 
     fn sleep(&self, duration: Duration) -> SqlResult<()> {
-        if self.is_original() {
-            self.stop_if_stale()?;
-            if !self.is_pinned() {
-                self.transaction.session.release_commit_lock();
-            }
-            self.transaction.session.interrupt.wait(tokio::time::sleep(duration))?;
-            self.has_slept_past_commit.set(self.is_behind_head());
-        }
-        Ok(())
+        if self.is_original() { self.wait_for_timer(duration) } else { Ok(()) }
     }
 
     fn check_interrupt(&self) -> SqlResult<()> {
@@ -225,6 +221,7 @@ impl Host for Run<'_> {
         self.make_call(Call::AdvanceSequence { id: sequence.id }, || {
             self.inputs.check_writable("nextval()")?;
             self.lock_sequence(sequence)?;
+            self.wait_for_sequence_position(sequence)?;
             self.effects.borrow_mut().advance_sequence(&self.transaction.session, sequence)
         })
     }
@@ -233,6 +230,7 @@ impl Host for Run<'_> {
         self.make_call(Call::SetSequence { id: sequence.id, value, is_called }, || {
             self.check_writable("setval()")?;
             self.lock_sequence(sequence)?;
+            self.wait_for_sequence_position(sequence)?;
             let (session, position) = (&self.transaction.session, Position { value, is_called });
             self.effects.borrow_mut().set_sequence_position(session, sequence, position);
             self.publish_if_final()
@@ -291,11 +289,8 @@ impl Host for Run<'_> {
         };
         let lock = Lock { target: LockTarget::Row(row), mode: Mode::Row(mode) };
         if policy == WaitPolicy::SkipLocked {
-            let skipped_rows = &self.inputs.skipped_rows;
-            let is_available = self.is_original() || !skipped_rows.borrow().contains(&row);
-            let is_acquired = is_available && self.acquire_lock(lock, false)?;
-            skipped_rows.borrow_mut().extend((!is_acquired).then_some(row));
-            return Ok(is_acquired);
+            let try_lock = || self.acquire_lock(lock, false);
+            return self.inputs.skipped_rows.lock_or_skip(row, self.is_original(), try_lock);
         }
         if !self.acquire_lock(lock, policy == WaitPolicy::Wait)? {
             return Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row"));
@@ -316,10 +311,15 @@ impl Host for Run<'_> {
         LockMark {
             lock_count: self.transaction.locks.get_lock_count(),
             write_count: self.workspace.connection.vfs.get_recorded_count(),
+            omitted_lock_count: self.omitted_lock_count.get(),
         }
     }
 
     fn release_later_locks(&self, mark: LockMark) {
+        self.omitted_lock_count.set(mark.omitted_lock_count);
+        if self.is_original() && mark.lock_count < self.transaction.locks.get_lock_count() {
+            self.inputs.has_undone_locks.set(true);
+        }
         // Without their locks, a rebase must not copy these rows over newer versions.
         self.workspace.connection.vfs.truncate_recording(mark.write_count);
         match self.is_stale() {

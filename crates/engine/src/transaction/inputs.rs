@@ -3,12 +3,14 @@
 //! Each original run has its own inputs, so nothing that a discarded run obtained is used again.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, OnceCell, RefCell};
 
-use celldb_sql::{AdvisoryRequest, CursorPosition, RowId, SessionSignal, SettingDescription};
-use celldb_sql_types::{SqlResult, TimeZone, Timestamp};
-use rustc_hash::FxHashSet;
+use celldb_sql::{AdvisoryRequest, CursorPosition, SessionSignal, SettingDescription};
+use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
+use super::skipped_rows::SkippedRows;
 use super::{check_writable, create_serialization_error};
 use crate::SessionContext;
 use crate::header::Position;
@@ -17,7 +19,6 @@ use crate::header::Position;
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Call {
     GetClockTime,
-    FillRandom { length: usize },
     GetSetting { name: String },
     DescribeSettings,
     SetSetting { name: String, value: Option<String>, is_local: bool },
@@ -47,12 +48,6 @@ impl Reply for i64 {}
 impl Reply for Option<i64> {}
 impl Reply for Option<u32> {}
 impl Reply for Position {}
-
-impl Reply for Vec<u8> {
-    fn get_heap_size(&self) -> usize {
-        self.len()
-    }
-}
 
 impl Reply for Option<String> {
     fn get_heap_size(&self) -> usize {
@@ -102,9 +97,12 @@ pub(super) struct Inputs {
     /// The number of rows after which a query stops.
     pub fetch_limit: u64,
     pub cursor_position: Option<CursorPosition>,
-    /// The rows that `SKIP LOCKED` has found locked. A replay skips them even if they are free by
-    /// then, but no other free row: that would hide a phantom.
-    pub skipped_rows: RefCell<FxHashSet<RowId>>,
+    pub skipped_rows: SkippedRows,
+    /// The error with which the client's sink has refused a row, and the index of that row.
+    pub sink_failure: RefCell<Option<(u64, SqlError)>>,
+    /// Whether an exception handler has released locks of the original run.
+    pub has_undone_locks: Cell<bool>,
+    random_seed: OnceCell<[u8; 32]>,
     recording: RefCell<Recording>,
 }
 
@@ -120,9 +118,17 @@ impl Inputs {
             is_read_only,
             fetch_limit: u64::MAX,
             cursor_position: None,
-            skipped_rows: RefCell::default(),
+            skipped_rows: SkippedRows::default(),
+            sink_failure: RefCell::default(),
+            has_undone_locks: Cell::new(false),
+            random_seed: OnceCell::new(),
             recording: RefCell::default(),
         }
+    }
+
+    /// Returns a cryptographic generator that yields the same bytes in each run.
+    pub fn create_random_generator(&self) -> StdRng {
+        StdRng::from_seed(*self.random_seed.get_or_init(rand::random))
     }
 
     /// Fails if the transaction was read-only during the original run.
@@ -134,6 +140,7 @@ impl Inputs {
     pub fn rewind(&self) {
         let recording = &mut *self.recording.borrow_mut();
         (recording.next_index, recording.has_diverged) = (0, false);
+        self.skipped_rows.rewind();
     }
 
     /// Appends one call, unless the recording already has `max_size` bytes.
@@ -169,6 +176,6 @@ impl Inputs {
     }
 
     pub fn get_size(&self) -> usize {
-        self.recording.borrow().size + self.skipped_rows.borrow().len() * size_of::<RowId>()
+        self.recording.borrow().size + self.skipped_rows.get_size()
     }
 }

@@ -1,6 +1,7 @@
 //! The locks of one transaction, and its locking mode.
 
 use std::cell::{Cell, RefCell};
+use std::ops::RangeBounds;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use celldb_sql_types::{SqlResult, SqlState};
 use rustc_hash::FxHashSet;
 
 use super::table_set::TableSet;
-use super::{Isolation, TransactionOptions, create_serialization_error};
+use super::{Isolation, create_serialization_error};
 use crate::advisory_locks::LockScope;
 use crate::locks::{Acquisition, Lock, LockTarget, Mode};
 use crate::session::SessionState;
@@ -35,12 +36,16 @@ pub(super) enum LockingMode {
     Pinned,
 }
 
-pub(super) struct LockSet {
+pub(crate) struct LockSet {
     session: Rc<SessionState>,
     mode: Cell<LockingMode>,
+    /// See [`TransactionOptions::is_exclusive`](super::TransactionOptions::is_exclusive).
+    is_exclusive: Cell<bool>,
     has_exclusive_database_lock: Cell<bool>,
+    /// Whether DDL needs that lock until the transaction ends.
+    has_locked_definitions: Cell<bool>,
     /// The page locks last until the transaction ends, like the database and maintenance locks.
-    pub tables: RefCell<TableSet>,
+    pub(super) tables: RefCell<TableSet>,
     /// The locks that a savepoint releases, in order of acquisition.
     locks: RefCell<Vec<Lock>>,
     /// The blind update locks that have not been upgraded. Another transaction may revoke them.
@@ -51,24 +56,32 @@ pub(super) struct LockSet {
 }
 
 impl LockSet {
-    pub fn new(session: Rc<SessionState>) -> Self {
-        Self {
-            session,
+    pub fn new(session: &Rc<SessionState>, is_exclusive: bool) -> Rc<Self> {
+        let locks = Rc::new(Self {
+            session: session.clone(),
             mode: Cell::new(LockingMode::Reading),
+            is_exclusive: Cell::new(is_exclusive),
             has_exclusive_database_lock: Cell::new(false),
+            has_locked_definitions: Cell::new(false),
             tables: RefCell::new(TableSet::new()),
             locks: RefCell::default(),
             blind_locks: RefCell::default(),
             retained_locks: RefCell::default(),
-        }
+        });
+        session.transaction_locks.replace(Rc::downgrade(&locks));
+        locks
     }
 
-    pub fn get_mode(&self) -> LockingMode {
+    pub(super) fn get_mode(&self) -> LockingMode {
         self.mode.get()
     }
 
     pub fn is_pinned(&self) -> bool {
         self.mode.get() == LockingMode::Pinned
+    }
+
+    pub fn is_exclusive(&self) -> bool {
+        self.is_exclusive.get()
     }
 
     /// Like the other requests, it returns [`Acquisition::Blocked`] only if `should_wait` is false.
@@ -121,6 +134,39 @@ impl LockSet {
         Ok(acquisition)
     }
 
+    pub fn lock_database_for_definition(&self, should_wait: bool) -> SqlResult<Acquisition> {
+        self.has_locked_definitions.set(true);
+        self.lock_database_exclusively(should_wait)
+    }
+
+    /// Turns an exclusive transaction into an ordinary one, whose row locks and history it has too.
+    /// Returns whether it was exclusive.
+    pub fn stop_excluding_writers(&self) -> bool {
+        let was_exclusive = self.is_exclusive.take();
+        if !was_exclusive || !self.has_exclusive_database_lock.get() {
+            return was_exclusive;
+        }
+        if !self.is_pinned() {
+            // Each of these is weaker than a lock that the transaction holds, so none is blocked.
+            let SessionState { database, lock_owner, .. } = &*self.session;
+            database.locks.try_acquire(lock_owner, SHARED_DATABASE);
+            let uses = Vec::from_iter(self.tables.borrow().list_uses());
+            for table in uses.into_iter().filter(|table| table.mode != TableLockMode::AccessShare) {
+                if database.locks.try_acquire(lock_owner, Lock::on_pages(table))
+                    != Acquisition::Blocked
+                {
+                    self.tables.borrow_mut().add_page_lock(table);
+                }
+            }
+            self.release_page_locks(TableLockMode::Share..);
+        }
+        if !self.has_locked_definitions.get() {
+            self.has_exclusive_database_lock.set(false);
+            self.session.release_lock(EXCLUSIVE_DATABASE);
+        }
+        true
+    }
+
     /// Like [`lock_database_exclusively`](Self::lock_database_exclusively), but returns `false` after
     /// `timeout`, or beside a pinned transaction, for whose tables the holder might have to wait.
     pub fn try_lock_database_exclusively(&self, timeout: Duration) -> SqlResult<bool> {
@@ -137,33 +183,60 @@ impl LockSet {
             self.session.release_lock(EXCLUSIVE_DATABASE);
             return Ok(false);
         }
+        self.is_exclusive.set(true);
         self.lock_database_exclusively(true).map(|_| true)
     }
 
     /// Takes the locks that a transaction which is not pinned needs for the use `table`.
-    pub fn open_table(
-        &self,
-        table: TableLock,
-        options: TransactionOptions,
-        should_wait: bool,
-    ) -> SqlResult<Acquisition> {
+    pub fn open_table(&self, table: TableLock, should_wait: bool) -> SqlResult<Acquisition> {
         self.tables.borrow_mut().record_use(table);
         if self.mode.get() == LockingMode::Reading {
             let lock = Lock { target: LockTarget::TableReads(table.table_id), mode: Mode::SHARED };
             return self.session.probe_lock(lock, should_wait);
         }
-        let acquisition = self.hold_lock(Lock::on_table(table), should_wait)?;
-        let mode = match (table.mode, options.is_exclusive) {
-            _ if acquisition == Acquisition::Blocked => return Ok(acquisition),
-            (TableLockMode::AccessShare, false) => return Ok(acquisition),
+        let page_mode = match (table.mode, self.is_exclusive()) {
+            (TableLockMode::AccessShare, false) => {
+                return self.hold_lock(Lock::on_table(table), should_wait);
+            }
             (mode, false) => mode,
             // The database lock does not exclude a pinned transaction.
             (TableLockMode::AccessShare, true) => TableLockMode::Share,
             (_, true) => TableLockMode::ShareRowExclusive,
         };
-        match self.lock_pages(TableLock { mode, ..table }, should_wait)? {
+        let pages = TableLock { mode: page_mode, ..table };
+        // The holder of the pages may go on to DDL, for which it would wait for the table lock.
+        if !self.tables.borrow_mut().has_page_lock(pages)
+            && self.probe_lock(Lock::on_pages(pages), should_wait)? == Acquisition::Blocked
+        {
+            return Ok(Acquisition::Blocked);
+        }
+        let acquisition = self.hold_lock(Lock::on_table(table), should_wait)?;
+        if acquisition == Acquisition::Blocked {
+            return Ok(acquisition);
+        }
+        match self.lock_pages(pages, should_wait)? {
             Acquisition::AlreadyHeld => Ok(acquisition),
             page_acquisition => Ok(page_acquisition),
+        }
+    }
+
+    /// Requests `lock` without keeping it.
+    pub fn probe_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
+        match self.session.probe_lock(lock, false)? {
+            Acquisition::Blocked if should_wait => {
+                self.prepare_to_wait()?;
+                self.session.probe_lock(lock, true)
+            }
+            acquisition => Ok(acquisition),
+        }
+    }
+
+    /// Follows a rollback of the steps from `step_index` on. Releases the pages of the tables that no
+    /// earlier step has written.
+    pub fn release_later_pages(&self, step_index: usize) {
+        if self.mode.get() == LockingMode::Optimistic && !self.is_exclusive() {
+            let release = |lock| self.session.release_lock(Lock::on_pages(lock));
+            self.tables.borrow_mut().remove_later_page_locks(step_index, release);
         }
     }
 
@@ -243,13 +316,13 @@ impl LockSet {
         self.session.release_lock(Lock::MAINTENANCE);
         // Without other writers, no request is queued, and the transaction needs some of the locks.
         if !self.has_exclusive_database_lock.get() {
-            self.release_page_locks(TableLockMode::Share);
+            self.release_page_locks(TableLockMode::Share..);
         }
     }
 
-    fn release_page_locks(&self, weakest_mode: TableLockMode) {
+    pub fn release_page_locks(&self, modes: impl RangeBounds<TableLockMode>) {
         let release = |lock| self.session.release_lock(Lock::on_pages(lock));
-        self.tables.borrow_mut().remove_page_locks(weakest_mode, release);
+        self.tables.borrow_mut().remove_page_locks(modes, release);
     }
 
     /// The only transition to `Pinned`, which the caller must follow with a rebase. Returns whether
@@ -379,6 +452,14 @@ impl LockSet {
         }
     }
 
+    /// Takes `lock` for the next run, unless that needs a wait.
+    pub fn try_retain_lock(&self, lock: Lock) {
+        let SessionState { database, lock_owner, .. } = &*self.session;
+        if database.locks.try_acquire(lock_owner, lock) == Acquisition::Granted {
+            self.retained_locks.borrow_mut().insert(lock);
+        }
+    }
+
     fn remove_retained_lock(&self, lock: Lock) -> bool {
         let mut retained_locks = self.retained_locks.borrow_mut();
         !retained_locks.is_empty() && retained_locks.remove(&lock)
@@ -403,6 +484,13 @@ impl LockSet {
         let database = &self.session.database;
         snapshot_lsn != database.store.get_head().lsn
             && database.recent_commits.borrow().has_conflict(lock, snapshot_lsn)
+    }
+
+    /// Returns whether a commit after `snapshot_lsn` may have changed the table `table_id`.
+    pub fn is_table_stale(&self, table_id: Oid, snapshot_lsn: Lsn) -> bool {
+        let database = &self.session.database;
+        snapshot_lsn != database.store.get_head().lsn
+            && database.recent_commits.borrow().has_changed_table(table_id, snapshot_lsn)
     }
 
     /// Passes the ordinary lock for each blind update lock to `acquire`.
@@ -452,7 +540,11 @@ impl LockSet {
         let mut recent_commits = database.recent_commits.borrow_mut();
         match database.store.get_oldest_snapshot_lsn().filter(|_| !self.is_pinned()) {
             Some(oldest_snapshot_lsn) => {
-                recent_commits.add_commit(lsn, &self.locks.borrow(), oldest_snapshot_lsn)
+                recent_commits.add_commit(lsn, &self.locks.borrow(), oldest_snapshot_lsn);
+                let tables = self.tables.borrow();
+                let writes =
+                    tables.list_uses().filter(|table| table.mode > TableLockMode::RowShare);
+                recent_commits.add_written_tables(lsn, writes.map(|table| table.table_id));
             }
             None => recent_commits.forget_commits(lsn),
         }
@@ -474,7 +566,7 @@ impl Drop for LockSet {
             self.release_lock(EXCLUSIVE_DATABASE);
         }
         if self.mode.get() != LockingMode::Reading {
-            self.release_page_locks(TableLockMode::AccessShare);
+            self.release_page_locks(..);
             self.release_lock(Lock { target: LockTarget::EarlierWriters, mode: Mode::SHARED });
             self.release_lock(SHARED_DATABASE);
         }

@@ -35,6 +35,7 @@ mod rebase;
 mod row_changes;
 mod run;
 mod savepoints;
+mod skipped_rows;
 mod statement;
 mod table_host;
 mod table_set;
@@ -53,7 +54,7 @@ use crate::memory::MemoryCharge;
 use crate::session::SessionState;
 use history::History;
 use inputs::Inputs;
-use lock_set::LockSet;
+pub(crate) use lock_set::LockSet;
 use pinning::{Prefix, PrefixState};
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
@@ -72,8 +73,8 @@ pub enum Isolation {
 pub struct TransactionOptions {
     pub isolation: Isolation,
     pub is_read_only: bool,
-    /// Take the database lock before the first statement. The transaction cannot conflict, and all
-    /// other writers wait for its end.
+    /// Take the database lock before the first statement, unless `is_read_only`. The transaction
+    /// cannot conflict, and all other writers wait for its end.
     pub is_exclusive: bool,
 }
 
@@ -82,7 +83,7 @@ struct TransactionContext {
     session: Rc<SessionState>,
     options: TransactionOptions,
     start_time: Timestamp,
-    locks: LockSet,
+    locks: Rc<LockSet>,
     /// Whether the next statement should run on the newest version.
     should_refresh: Cell<bool>,
     /// Assigned by the first call of `txid_current`.
@@ -91,6 +92,8 @@ struct TransactionContext {
     has_ordered_input: Cell<bool>,
     /// Whether a run has stopped because its statement must run in a pinned transaction.
     needs_pinning: Cell<bool>,
+    /// See [`Attempts::may_reader_continue`](attempts::Attempts::may_reader_continue).
+    may_reader_continue: Cell<bool>,
     /// See [`Transaction::serialize_at_snapshot`].
     is_serialized_at_snapshot: bool,
     prefix: RefCell<Option<Box<Prefix>>>,
@@ -102,6 +105,11 @@ struct TransactionContext {
 impl TransactionContext {
     fn create_inputs(&self) -> Inputs {
         Inputs::new(self.start_time, &*self.session.context, self.options.is_read_only)
+    }
+
+    /// A transaction for which this is false never delays the writers of its own accord.
+    fn may_write(&self) -> bool {
+        !self.options.is_read_only && self.session.context.is_owner()
     }
 
     fn is_in_prefix(&self, table_id: Oid) -> bool {
@@ -131,7 +139,7 @@ pub struct Transaction {
 impl Transaction {
     pub(crate) fn new(session: Rc<SessionState>, options: TransactionOptions) -> Self {
         let context = TransactionContext {
-            locks: LockSet::new(session.clone()),
+            locks: LockSet::new(&session, options.is_exclusive),
             session,
             options,
             start_time: host::read_clock(),
@@ -139,6 +147,7 @@ impl Transaction {
             id: Cell::new(None),
             has_ordered_input: Cell::new(false),
             needs_pinning: Cell::new(false),
+            may_reader_continue: Cell::new(true),
             is_serialized_at_snapshot: false,
             prefix: RefCell::default(),
             prefix_locks: RefCell::default(),
@@ -190,9 +199,7 @@ impl Transaction {
     /// Makes an unused transaction [exclusive](TransactionOptions::is_exclusive), unless the other
     /// writers could then queue behind a third one for more than `timeout`. Returns whether it is.
     pub fn try_exclude_writers(&mut self, timeout: Duration) -> SqlResult<bool> {
-        let TransactionContext { options, locks, .. } = &mut self.context;
-        options.is_exclusive = locks.try_lock_database_exclusively(timeout)?;
-        Ok(options.is_exclusive)
+        Ok(self.context.may_write() && self.context.locks.try_lock_database_exclusively(timeout)?)
     }
 
     /// Declares that the transaction's only statement is `CREATE TABLE AS`. No other transaction can
@@ -247,7 +254,7 @@ fn check_writable(is_read_only: bool, command: &str) -> SqlResult<()> {
     Ok(())
 }
 
-fn create_serialization_error() -> SqlError {
+pub(crate) fn create_serialization_error() -> SqlError {
     sql_error!(SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
         .with_detail("Another transaction has changed a result that this transaction has returned.")
         .with_hint("The transaction might succeed if retried.")

@@ -47,13 +47,14 @@ impl RowBuffer {
 pub(super) struct RunOutput<'a> {
     run: &'a Run<'a>,
     hasher: Xxh3Default,
+    row_count: u64,
     /// `None` in a replay.
     client: Option<&'a mut dyn RowSink>,
 }
 
 impl<'a> RunOutput<'a> {
     pub fn new(run: &'a Run<'a>, client: Option<&'a mut dyn RowSink>) -> Self {
-        Self { run, hasher: Xxh3Default::new(), client }
+        Self { run, hasher: Xxh3Default::new(), row_count: 0, client }
     }
 
     /// Returns the hash of the run's rows and notices.
@@ -66,10 +67,17 @@ impl<'a> RunOutput<'a> {
 impl RowSink for RunOutput<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
         run_with_cost(Cost::of_row(row), || row.hash(&mut self.hasher));
-        let Some(client) = &mut self.client else { return Ok(()) };
+        let (row_index, sink_failure) = (self.row_count, &self.run.inputs.sink_failure);
+        self.row_count += 1;
+        let Some(client) = &mut self.client else {
+            let failure = sink_failure.borrow().clone().filter(|(index, _)| *index == row_index);
+            return failure.map_or(Ok(()), |(_, error)| Err(error));
+        };
         let has_buffered_rows = !self.run.effects.borrow().rows.rows.is_empty();
         match !has_buffered_rows && self.run.try_finalize() {
-            true => client.write_row(row),
+            true => client.write_row(row).inspect_err(|error| {
+                sink_failure.replace(Some((row_index, error.clone())));
+            }),
             false => self.run.effects.borrow_mut().rows.add_row(row),
         }
     }

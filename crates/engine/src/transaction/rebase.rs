@@ -2,18 +2,24 @@
 
 use std::rc::Rc;
 
-use celldb_sql::catalog::Catalog;
-use celldb_sql::{Plan, SqlConnection, TransactionState};
+use celldb_sql::catalog::{Catalog, Oid};
+use celldb_sql::{Plan, SqlConnection, TableHost, TableLock, TableLockMode, TransactionState};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::attempts::Attempts;
-use super::history::{Outcome, RecordedStatement, SavepointCommand, Step};
+use super::history::{Outcome, ReadSet, RecordedStatement, SavepointCommand, Step};
 use super::lock_set::LockingMode;
 use super::pinning::{Prefix, PrefixState};
 use super::row_changes::InsertedRows;
-use super::run::{FinishedRun, Progress, RunKind};
+use super::run::{FinishedRun, Progress, Run, RunKind};
+use super::statement::select_run_kind;
 use super::workspace::Workspace;
 use super::{Isolation, Transaction, TransactionContext, create_serialization_error, is_transient};
+
+/// A replay sees a fixed snapshot, so a loop that polls a table could run for ever. It fails once it
+/// has done this multiple of the original work, and a fixed amount more.
+const MAX_REPLAY_WORK_RATIO: u64 = 4;
+const EXTRA_REPLAY_CHECK_COUNT: u64 = 2000;
 
 /// Why a replay has ended early.
 enum ReplayError {
@@ -31,6 +37,15 @@ impl From<SqlError> for ReplayError {
 impl Transaction {
     /// Returns the workspace for the next statement, after a rebase if that statement needs one.
     pub(super) fn update_workspace(&mut self) -> SqlResult<&mut Workspace> {
+        self.update_workspace_for(None)
+    }
+
+    /// Like [`update_workspace`](Self::update_workspace), for a run of `plan` if there is one.
+    pub(super) fn update_workspace_for(
+        &mut self,
+        plan: Option<&Plan>,
+    ) -> SqlResult<&mut Workspace> {
+        let mut is_outdated = false;
         let TransactionContext { session, options, locks, should_refresh, .. } = &self.context;
         let can_pin = !self.history.is_discarded() && locks.can_pin(options.isolation);
         let needs_rebase = match &self.workspace {
@@ -40,9 +55,13 @@ impl Transaction {
             }
             Some(workspace) if can_pin || !workspace.is_valid => true,
             Some(workspace) if locks.is_pinned() || workspace.is_on_head(session) => false,
+            Some(workspace) if options.isolation == Isolation::ReadCommitted => {
+                is_outdated =
+                    plan.is_some_and(|plan| may_skip_rebase(&self.context, workspace, plan));
+                !is_outdated
+            }
             Some(workspace) => {
-                options.isolation == Isolation::ReadCommitted
-                    || !self.history.has_statements()
+                !self.history.has_statements()
                     || (should_refresh.get() && !self.history.is_discarded())
                     || (locks.get_mode() != LockingMode::Reading
                         && !workspace.has_newest_schema(session))
@@ -53,7 +72,9 @@ impl Transaction {
         }
         self.context.should_refresh.set(false);
         self.context.locks.tables.borrow_mut().step_index = self.history.steps.len();
-        Ok(self.split_workspace().1)
+        let (_, workspace) = self.split_workspace();
+        workspace.is_outdated = is_outdated;
+        Ok(workspace)
     }
 
     /// Borrows the context together with the workspace, which must be open.
@@ -149,6 +170,19 @@ impl Transaction {
     }
 }
 
+/// Returns whether a READ COMMITTED writer should try `plan` on its old snapshot. A rebase before each
+/// of many statements would take quadratic time.
+fn may_skip_rebase(context: &TransactionContext, workspace: &Workspace, plan: &Plan) -> bool {
+    workspace.has_changes
+        && plan.is_data_statement()
+        && !context.should_refresh.get()
+        && workspace.has_newest_schema(&context.session)
+        // Such a run may be final before its function opens a table.
+        && !(plan.may_run_functions() && select_run_kind(plan) == RunKind::Streamed)
+        && (plan.find_self_locking_row_count().is_some()
+            || !workspace.has_stale_table(&context.locks, plan.get_table_locks()))
+}
+
 impl Prefix {
     fn replay(&mut self, context: &TransactionContext, workspace: &mut Workspace) -> SqlResult<()> {
         context.prefix_state.set(PrefixState::Replaying);
@@ -202,11 +236,43 @@ fn replay_statement(
     workspace: &mut Workspace,
     statement: &mut RecordedStatement,
 ) -> Result<(), ReplayError> {
-    let RecordedStatement { plan, parameters, inputs, outcome, write_hash, is_rolled_back } =
-        statement;
+    let RecordedStatement {
+        plan,
+        parameters,
+        inputs,
+        outcome,
+        write_hash,
+        check_count,
+        read_set,
+        is_rolled_back,
+    } = statement;
+    if plan.get_catalog().get_hash() != workspace.connection.catalog.get_hash() {
+        *read_set = None;
+    }
     update_plan(plan, &workspace.connection.catalog).map_err(|_| create_serialization_error())?;
     let kind = if *is_rolled_back { RunKind::ReplayWithoutLocks } else { RunKind::Replay };
-    let (run, trace) = workspace.run_statement(context, kind, (plan, parameters), inputs, None);
+    if let Some(ReadSet { table_ids, lsn }) =
+        read_set.as_ref().filter(|_| !context.locks.is_pinned())
+    {
+        let open_table = |run: &Run, &table_id| {
+            run.open_tables(&[TableLock { table_id, mode: TableLockMode::AccessShare }], true)
+        };
+        let run = workspace.run_function(context, kind, Some(plan), inputs, |run| {
+            table_ids.iter().try_for_each(|table_id| open_table(run, table_id))
+        });
+        finish_replay(run, context, workspace)??;
+        let is_changed = |&table_id: &Oid| {
+            context.locks.is_table_stale(table_id, *lsn)
+                || context.locks.tables.borrow_mut().has_earlier_write(table_id)
+        };
+        if !table_ids.iter().any(is_changed) {
+            return Ok(());
+        }
+    }
+    let max_check_count = *check_count * MAX_REPLAY_WORK_RATIO + EXTRA_REPLAY_CHECK_COUNT;
+    let (run, trace) = context.session.interrupt.limit_replay(max_check_count, || {
+        workspace.run_statement(context, kind, (plan, parameters), inputs, None)
+    });
     let result = match finish_replay(run, context, workspace)? {
         Err(error) if is_transient(&error) => return Err(error.into()),
         result => result,
@@ -228,6 +294,7 @@ fn replay_statement(
         }
         *write_hash = new_hash;
     }
+    *read_set = trace.find_read_set(workspace.get_snapshot_lsn());
     Ok(())
 }
 

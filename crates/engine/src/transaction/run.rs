@@ -10,11 +10,14 @@
 //! ```
 
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
-use celldb_sql::catalog::Sequence;
+use celldb_sql::catalog::{Oid, Sequence};
 use celldb_sql::{Plan, RowId, TableLock, TableLockMode};
 use celldb_sql_types::{SqlError, SqlResult};
+use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::effects::Effects;
 use super::inputs::{AmbientSettings, Inputs};
@@ -59,6 +62,22 @@ pub(super) struct RunFindings {
     /// At READ COMMITTED, the [`hash_row`](super::row_changes::hash_row) of each committed row before
     /// the run's first write to it.
     pub row_hashes: FxHashMap<RowId, u64>,
+    /// The tables that it has opened.
+    pub table_ids: SmallVec<[Oid; 4]>,
+    /// Whether it has done something that a replay must do again.
+    pub has_effects: bool,
+}
+
+impl RunFindings {
+    pub fn add_tables(&mut self, tables: &[TableLock], is_self_contained: bool) {
+        self.has_hidden_reads |= !is_self_contained;
+        for table in tables {
+            self.has_effects |= table.mode != TableLockMode::AccessShare;
+            if let Err(index) = self.table_ids.binary_search(&table.table_id) {
+                self.table_ids.insert(index, table.table_id);
+            }
+        }
+    }
 }
 
 /// The [`Host`](celldb_sql::Host) of a running statement.
@@ -73,6 +92,13 @@ pub(super) struct Run<'a> {
     /// `inputs.settings`, with the changes that `set_config` has made during the run.
     pub settings: RefCell<AmbientSettings>,
     pub findings: RefCell<RunFindings>,
+    pub random_generator: RefCell<Option<Box<StdRng>>>,
+    /// See [`LockMark::omitted_lock_count`](celldb_sql::LockMark::omitted_lock_count).
+    pub omitted_lock_count: Cell<usize>,
+    /// The tables that a pinned run reads on one version, without a lock on their pages.
+    pub unlocked_reads: RefCell<Vec<Oid>>,
+    /// Whether the run has had to lock those tables, and must also lock the further ones.
+    pub has_locked_reads: Cell<bool>,
     state: Cell<RunState>,
     /// Whether the previous holder of one of the run's locks may have seen a newer version.
     pub may_follow_newer_holder: Cell<bool>,
@@ -110,6 +136,10 @@ impl<'a> Run<'a> {
             effects: RefCell::new(Effects::new(transaction, &workspace.connection.sql)),
             settings: RefCell::new(inputs.settings.clone()),
             findings: RefCell::default(),
+            random_generator: RefCell::default(),
+            omitted_lock_count: Cell::new(0),
+            unlocked_reads: RefCell::default(),
+            has_locked_reads: Cell::new(false),
             state: Cell::new(RunState::Tentative),
             may_follow_newer_holder: Cell::new(false),
             has_slept_past_commit: Cell::new(false),
@@ -132,9 +162,15 @@ impl<'a> Run<'a> {
                 && !self.workspace.has_newest_schema(&self.transaction.session)
                 && self.may_leave_snapshot()
         };
-        if self.may_follow_newer_holder.get()
+        if (self.may_follow_newer_holder.get()
             && (result.as_ref().is_err_and(violates_constraint) || has_outdated_catalog())
+            && self.may_run_again())
+            || (self.workspace.is_outdated && result.is_err())
         {
+            self.mark_stale();
+        }
+        if self.omitted_lock_count.get() > 0 {
+            self.inputs.has_undone_locks.set(false);
             self.mark_stale();
         }
         if !self.is_original() {
@@ -166,7 +202,7 @@ impl<'a> Run<'a> {
     }
 
     /// Returns `false` if the run is already final.
-    fn mark_stale(&self) -> bool {
+    pub fn mark_stale(&self) -> bool {
         let is_discardable = !self.is_pinned() || self.kind == RunKind::Guarded;
         assert!(is_discardable, "TXN-6 violated: a pinned run is stale");
         if self.state.get() == RunState::Tentative {
@@ -276,6 +312,17 @@ impl<'a> Run<'a> {
         if lock.mode != Mode::BLIND_UPDATE {
             self.upgrade_blind_locks()?;
         }
+        // If no handler undoes this work again, the next replay waits for the lock.
+        if should_wait
+            && !self.is_original()
+            && !self.is_pinned()
+            && self.inputs.has_undone_locks.get()
+        {
+            if !self.acquire_current_lock(lock, false)? {
+                self.omitted_lock_count.update(|count| count + 1);
+            }
+            return Ok(true);
+        }
         self.acquire_current_lock(lock, should_wait)
     }
 
@@ -300,7 +347,7 @@ impl<'a> Run<'a> {
         // An earlier grant was checked then, or has preceded the snapshot.
         if grant.is_some_and(|grant| grant != Grant::Earlier)
             && self.is_behind_head()
-            && locks.is_stale(lock, self.workspace.snapshot_lsn)
+            && locks.is_stale(lock, self.workspace.get_snapshot_lsn())
             && !self.mark_stale()
         {
             return Err(create_serialization_error());
@@ -315,29 +362,75 @@ impl<'a> Run<'a> {
             || self.workspace.connection.vfs.has_inserted(row)
     }
 
+    /// Returns `false` for a reader that has used up its attempts.
+    fn may_run_again(&self) -> bool {
+        self.transaction.may_reader_continue.get()
+            || self.transaction.locks.get_mode() != LockingMode::Reading
+    }
+
     /// Implements [`Host::refresh_snapshot`](celldb_sql::Host::refresh_snapshot).
     pub fn require_new_snapshot(&self) -> SqlResult<()> {
+        let TransactionContext { session, options, locks, .. } = self.transaction;
         let follows_holder = self.may_follow_newer_holder.get();
-        if self.is_original()
-            && (follows_holder || self.has_slept_past_commit.get())
-            && !(follows_holder && self.mark_stale())
-            && self.transaction.options.isolation == Isolation::ReadCommitted
+        if options.isolation == Isolation::ReadCommitted && self.effects.borrow().should_refresh {
+            self.lock_unlocked_reads()?;
+        }
+        if !self.is_original()
+            || !(follows_holder || self.has_slept_past_commit.get())
+            || (follows_holder && self.may_run_again() && self.mark_stale())
+            || options.isolation != Isolation::ReadCommitted
         {
-            if self.plan.is_some_and(Plan::is_block) {
+            return Ok(());
+        }
+        if self.plan.is_some_and(Plan::is_block) {
+            if locks.get_mode() == LockingMode::Reading
+                && self.workspace.has_newest_schema(session)
+                && !self.workspace.is_scanning()
+            {
+                self.may_follow_newer_holder.set(false);
+                self.has_slept_past_commit.set(false);
+                return self.workspace.advance_reader(session);
+            }
+            if self.transaction.may_write() {
                 return self.stop_until_pinned();
             }
-            return Err(SqlError::unsupported(
-                "reading a table in a function at READ COMMITTED, after another transaction has committed during this wait,",
-            ));
         }
+        Err(SqlError::unsupported(
+            "reading a table in a function at READ COMMITTED, after another transaction has committed during this wait,",
+        ))
+    }
+
+    /// Implements `pg_sleep` in an original run.
+    pub fn wait_for_timer(&self, duration: Duration) -> SqlResult<()> {
+        let TransactionContext { session, options, locks, .. } = self.transaction;
+        if self.workspace.is_outdated {
+            self.mark_stale();
+        }
+        self.stop_if_stale()?;
+        if !self.is_pinned() {
+            session.release_commit_lock();
+        } else if options.isolation == Isolation::ReadCommitted
+            && self.plan.is_some_and(Plan::is_block)
+            && !self.workspace.is_scanning()
+        {
+            // The block may be polling a table, which its next read locks again.
+            locks.release_page_locks(TableLockMode::Share..=TableLockMode::Share);
+        }
+        session.interrupt.wait(tokio::time::sleep(duration))?;
+        self.has_slept_past_commit.set(self.is_behind_head());
         Ok(())
     }
 
     fn is_large(&self) -> bool {
         let options = &self.transaction.session.database.engine.options;
         self.transaction.locks.get_lock_count() >= options.escalation.lock_count
-            || self.workspace.connection.get_view().get_overlay_bytes()
-                > options.escalation.overlay_bytes.min(options.max_transaction_bytes / 16)
+            || self.has_large_overlay()
+    }
+
+    fn has_large_overlay(&self) -> bool {
+        let options = &self.transaction.session.database.engine.options;
+        self.workspace.connection.get_view().get_overlay_bytes()
+            > options.escalation.overlay_bytes.min(options.max_transaction_bytes / 16)
     }
 
     fn is_at_size_limit(&self) -> bool {
@@ -345,6 +438,19 @@ impl<'a> Run<'a> {
         self.transaction.locks.get_lock_count() >= options.escalation.max_lock_count
             || self.workspace.connection.get_view().get_overlay_bytes()
                 > options.max_transaction_bytes / 4 * 3
+    }
+
+    /// Returns whether a large run should first fetch the pages of the tables that it only searches. A
+    /// pinned one would stop their writers during these fetches.
+    fn is_warming_cache(&self) -> bool {
+        let TransactionContext { session, locks, .. } = self.transaction;
+        let is_searched = |table: TableLock| table.mode < TableLockMode::RowExclusive;
+        self.is_original()
+            && locks.get_mode() == LockingMode::Optimistic
+            && session.database.store.is_cold()
+            && !self.has_large_overlay()
+            && !self.is_at_size_limit()
+            && locks.tables.borrow().list_uses().any(is_searched)
     }
 
     /// Keeps the memory of a large writer bounded. Once it has the locks for it, the run stops as a
@@ -355,6 +461,9 @@ impl<'a> Run<'a> {
             || self.kind == RunKind::Streamed
             || !self.is_large()
         {
+            return Ok(());
+        }
+        if self.is_warming_cache() {
             return Ok(());
         }
         locks.queue_for_pinning();
@@ -387,7 +496,7 @@ impl<T> FinishedRun<T> {
         workspace: &mut Workspace,
     ) -> SqlResult<Progress> {
         assert_ne!(self.state, RunState::Final, "TXN-5 violated: a final run is discarded");
-        workspace.is_valid = false;
+        (workspace.is_valid, workspace.is_outdated) = (false, false);
         self.effects.discard(transaction, &workspace.connection.sql)?;
         transaction.session.interrupt.check_cancellation()?;
         match (self.result, self.state) {

@@ -4,7 +4,7 @@ use celldb_sql::TransactionState;
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Transaction;
-use super::history::{SavepointCommand, Step};
+use super::history::{History, SavepointCommand, Step};
 use super::pinning::PrefixState;
 
 const MAX_SAVEPOINT_DEPTH: usize = 10_000;
@@ -81,6 +81,9 @@ impl Transaction {
         self.history.mark_rolled_back(mark.step_count);
         self.context.locks.release_later_locks(mark.lock_count);
         self.run_savepoint_command(SavepointCommand::RollBack { depth: savepoint.depth })?;
+        if !self.history.is_discarded() {
+            self.context.locks.release_later_pages(mark.step_count);
+        }
         if let Some(workspace) = &mut self.workspace {
             workspace.connection.sql.restore_transaction_state(&mark.state);
             // A replay may have taken some of the released locks for an earlier statement.
@@ -96,6 +99,15 @@ impl Transaction {
         }
         self.is_failed = false;
         Ok(())
+    }
+
+    /// Shortens the history of a READ COMMITTED reader, which has only savepoint commands.
+    pub(super) fn keep_only_open_savepoints(&mut self) {
+        self.history = History::default();
+        for mark in &mut self.savepoints {
+            self.history.add_step(Step::Savepoint(SavepointCommand::Create));
+            mark.step_count = self.history.steps.len();
+        }
     }
 
     fn find_mark(&self, savepoint: Savepoint) -> SqlResult<SavepointMark> {

@@ -64,7 +64,9 @@ impl Transaction {
             if plan.is_ddl() || self.context.needs_pinning.take() {
                 self.pin_for_definition(plan.get_table_locks())?;
             }
-            update_plan(&mut plan, &self.update_workspace()?.connection.catalog)?;
+            self.context.may_reader_continue.set(attempts.may_reader_continue());
+            let workspace = self.update_workspace_for(Some(&plan))?;
+            update_plan(&mut plan, &workspace.connection.catalog)?;
             let inputs = self.create_statement_inputs(&plan, statement_time, sink);
             let is_guarded = self.prepare_prefix(&plan)?;
             let kind = if is_guarded { RunKind::Guarded } else { select_run_kind(&plan) };
@@ -95,6 +97,7 @@ impl Transaction {
             workspace.connection.schema = None;
         }
         let (result, rows) = run.keep(context)?;
+        workspace.is_outdated = false;
         workspace.has_changes |= trace.has_changes;
         if has_run_definition && result.is_ok() {
             context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
@@ -103,6 +106,7 @@ impl Transaction {
             self.record_statement(plan, parameters, inputs, &result, trace)?;
         }
         let tag = result?;
+        self.context.locks.release_retained_locks();
         run_preemptible(&self.context.session.interrupt, || rows.send_rows(sink)).map(|()| tag)
     }
 
@@ -147,7 +151,7 @@ impl Transaction {
         if plan.is_data_statement() && !locks.is_pinned() {
             locks.tables.borrow_mut().step_index = self.history.steps.len();
             for &table in plan.get_table_locks() {
-                locks.open_table(table, *options, true)?;
+                locks.open_table(table, true)?;
             }
         }
         Ok(self.get_catalog()?.get_hash() == plan.get_catalog().get_hash())
@@ -155,9 +159,9 @@ impl Transaction {
 
     fn acquire_database_lock(&self, plan: &Plan) -> SqlResult<()> {
         let locks = &self.context.locks;
-        if self.context.options.is_exclusive {
+        if locks.is_exclusive() && self.context.may_write() {
             locks.lock_database_exclusively(true)?;
-        } else if plan.is_data_statement() && !plan.is_read_only() {
+        } else if plan.is_data_statement() && (plan.always_writes() || plan.locks_rows()) {
             locks.begin_writing(true)?;
         }
         Ok(())
@@ -180,7 +184,7 @@ impl Transaction {
         {
             locks.upgrade_blind_locks(|lock| {
                 locks.hold_lock(lock, true)?;
-                workspace.is_valid &= !locks.is_stale(lock, workspace.snapshot_lsn);
+                workspace.is_valid &= !locks.is_stale(lock, workspace.get_snapshot_lsn());
                 Ok(())
             })?;
         }
@@ -230,12 +234,15 @@ impl Transaction {
                 workspace.inserted_rows.add_inserts(writes);
                 let write_hash =
                     if result.is_ok() { workspace.hash_hidden_writes(&trace)? } else { None };
+                let read_set = trace.find_read_set(workspace.get_snapshot_lsn());
                 self.history.add_step(Step::Statement(Box::new(RecordedStatement {
                     plan,
                     parameters: parameters.to_vec(),
                     inputs,
                     outcome: Outcome { result: result.clone(), output_hash },
                     write_hash,
+                    check_count: trace.check_count,
+                    read_set,
                     is_rolled_back: false,
                 })));
             }
@@ -253,18 +260,19 @@ impl Transaction {
         let options = &self.context.session.database.engine.options;
         let max_size = (options.max_transaction_bytes / 4).max(options.escalation.history_bytes);
         if self.history.get_size() > max_size {
-            if self.context.locks.get_mode() != LockingMode::Reading
-                || self.context.options.isolation == Isolation::ReadCommitted
-            {
-                self.pin()?;
+            match (self.context.locks.get_mode(), self.context.options.isolation) {
+                (LockingMode::Reading, Isolation::Serializable) => self.history.discard(),
+                (LockingMode::Reading, Isolation::ReadCommitted) => {
+                    self.keep_only_open_savepoints()
+                }
+                _ => self.pin().map(|()| self.history.discard())?,
             }
-            self.history.discard();
         }
         self.history_charge.resize(self.history.get_size())
     }
 }
 
-fn select_run_kind(plan: &Plan) -> RunKind {
+pub(super) fn select_run_kind(plan: &Plan) -> RunKind {
     match plan.returns_rows() && plan.is_read_only() && !plan.calls_locking_function() {
         true => RunKind::Streamed,
         false => RunKind::Original,

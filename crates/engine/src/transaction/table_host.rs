@@ -11,7 +11,7 @@ use super::lock_set::LockingMode;
 use super::pinning::PrefixState;
 use super::run::{Run, RunKind};
 use super::table_set::get_pinning_lock;
-use super::{Isolation, TransactionContext};
+use super::{Isolation, TransactionContext, create_serialization_error};
 use crate::locks::{Acquisition, Lock};
 
 /// How a run has come to hold a lock.
@@ -51,8 +51,14 @@ impl Run<'_> {
             || locks.tables.borrow().step_index == 0
     }
 
+    fn needs_newer_tables(&self, tables: &[TableLock], is_self_contained: bool) -> bool {
+        let is_self_locking = self.plan.and_then(Plan::find_self_locking_row_count).is_some();
+        !(is_self_locking && is_self_contained)
+            && self.workspace.has_stale_table(&self.transaction.locks, tables)
+    }
+
     fn open_shared_table(&self, table: TableLock) -> SqlResult<()> {
-        let TransactionContext { session, options, locks, .. } = self.transaction;
+        let TransactionContext { session, locks, .. } = self.transaction;
         if self.kind == RunKind::ReplayWithoutLocks {
             locks.tables.borrow_mut().record_use(table);
             return Ok(());
@@ -60,13 +66,13 @@ impl Run<'_> {
         if table.mode != AccessShare {
             self.begin_writing()?;
         }
-        let open_table = |should_wait| locks.open_table(table, *options, should_wait);
+        let open_table = |should_wait| locks.open_table(table, should_wait);
         let is_outdated = match self.request_grant(true, open_table)? {
             Some(Grant::AfterWait) => self.may_leave_snapshot(),
             Some(Grant::Immediate) if locks.get_mode() != LockingMode::Reading => {
                 !self.workspace.has_newest_schema(session)
-                    || (options.is_exclusive
-                        && locks.is_stale(Lock::on_table(table), self.workspace.snapshot_lsn))
+                    || (locks.is_exclusive()
+                        && locks.is_stale(Lock::on_table(table), self.workspace.get_snapshot_lsn()))
             }
             _ => false,
         };
@@ -74,9 +80,14 @@ impl Run<'_> {
     }
 
     /// A read takes no lock if `may_read_snapshot`. It then sees the version at its start.
-    fn open_pinned_tables(&self, tables: &[TableLock], may_read_snapshot: bool) -> SqlResult<()> {
+    fn open_pinned_tables(
+        &self,
+        tables: &[TableLock],
+        may_read_snapshot: bool,
+        is_self_contained: bool,
+    ) -> SqlResult<()> {
         let TransactionContext { session, locks, prefix_state, .. } = self.transaction;
-        let mut should_advance = false;
+        let mut unlocked_ids = Vec::new();
         for &table in tables {
             self.check_prefix(Some(table.table_id))?;
             if self.kind != RunKind::ReplayWithoutLocks {
@@ -87,38 +98,77 @@ impl Run<'_> {
                 continue;
             }
             if table.mode == AccessShare && may_read_snapshot {
-                should_advance = true;
+                unlocked_ids.push(table.table_id);
             } else {
                 let lock = get_pinning_lock(table);
                 self.lock_and_advance(|should_wait| locks.lock_pages(lock, should_wait))?;
             }
         }
-        if should_advance { self.workspace.advance(session) } else { Ok(()) }
+        if !unlocked_ids.is_empty() && self.unlocked_reads.borrow().is_empty() {
+            self.workspace.advance(session)?;
+        }
+        if !is_self_contained {
+            let unlocked_reads = &mut *self.unlocked_reads.borrow_mut();
+            unlocked_ids.retain(|table_id| !unlocked_reads.contains(table_id));
+            unlocked_reads.extend(unlocked_ids);
+        }
+        Ok(())
+    }
+
+    /// Locks the `unlocked_reads`, which must be unchanged, so that the run can leave their version.
+    pub fn lock_unlocked_reads(&self) -> SqlResult<()> {
+        let locks = &self.transaction.locks;
+        let table_ids = self.unlocked_reads.borrow().clone();
+        for table_id in table_ids {
+            self.has_locked_reads.set(true);
+            let lock = get_pinning_lock(TableLock { table_id, mode: AccessShare });
+            self.request_grant(true, |should_wait| locks.lock_pages(lock, should_wait))?;
+            if locks
+                .is_table_stale(table_id, self.workspace.connection.get_view().get_snapshot_lsn())
+            {
+                return Err(create_serialization_error());
+            }
+        }
+        self.unlocked_reads.borrow_mut().clear();
+        Ok(())
+    }
+
+    /// Moves a pinned run to the newest version.
+    fn advance_snapshot(&self) -> SqlResult<()> {
+        self.lock_unlocked_reads()?;
+        self.workspace.advance(&self.transaction.session)
     }
 
     fn lock_and_advance(&self, acquire: impl Fn(bool) -> SqlResult<Acquisition>) -> SqlResult<()> {
-        if self.request_grant(true, acquire)? != Some(Grant::Earlier) {
-            self.workspace.advance(&self.transaction.session)?;
+        self.lock_unlocked_reads()?;
+        match self.request_grant(true, acquire)? {
+            Some(Grant::Earlier) => Ok(()),
+            _ => self.advance_snapshot(),
         }
-        Ok(())
     }
 }
 
 impl TableHost for Run<'_> {
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()> {
-        self.findings.borrow_mut().has_hidden_reads |= !is_self_contained;
+        self.findings.borrow_mut().add_tables(tables, is_self_contained);
         if !self.is_pinned() {
+            if self.workspace.is_outdated && self.needs_newer_tables(tables, is_self_contained) {
+                self.stop_as_stale()?;
+            }
             return tables.iter().try_for_each(|&table| self.open_shared_table(table));
         }
+        let TransactionContext { options, is_serialized_at_snapshot, .. } = self.transaction;
         // Other writers cannot invalidate the result of a validation, since they obey the constraint.
-        let must_serialize = self.transaction.options.isolation == Isolation::Serializable
-            && !self.transaction.is_serialized_at_snapshot
-            && !self.plan.is_some_and(Plan::only_validates_rows);
-        self.open_pinned_tables(tables, is_self_contained && !must_serialize)
+        let is_at_snapshot =
+            *is_serialized_at_snapshot || self.plan.is_some_and(Plan::only_validates_rows);
+        let may_read_snapshot = (is_at_snapshot && !self.has_locked_reads.get())
+            || (is_self_contained && options.isolation == Isolation::ReadCommitted);
+        self.open_pinned_tables(tables, may_read_snapshot, is_self_contained)
     }
 
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool> {
         let TransactionContext { session, locks, .. } = self.transaction;
+        self.findings.borrow_mut().has_effects = true;
         if lock.mode != AccessShare && !session.context.is_owner() {
             return Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,
@@ -153,11 +203,15 @@ impl TableHost for Run<'_> {
 
     fn lock_table(&self, lock: TableLock) -> SqlResult<()> {
         assert!(self.is_pinned(), "TXN-6 violated: DDL runs unpinned");
-        let TransactionContext { session, locks, .. } = self.transaction;
+        let locks = &self.transaction.locks;
         self.check_prefix(Some(lock.table_id))?;
+        if !self.workspace.is_scanning() {
+            // The validation or the query has ended.
+            self.unlocked_reads.borrow_mut().clear();
+        }
         self.lock_and_advance(|should_wait| locks.hold_lock(Lock::on_table(lock), should_wait))?;
         // `LOCK TABLE` may have taken the lock.
-        self.workspace.advance(session)
+        self.advance_snapshot()
     }
 
     fn build_concurrently(&self, table_id: Oid, build: &mut dyn IndexBuild) -> SqlResult<()> {
@@ -167,7 +221,7 @@ impl TableHost for Run<'_> {
     fn lock_database(&self) -> SqlResult<()> {
         let locks = &self.transaction.locks;
         self.check_prefix(None)?;
-        self.request_grant(true, |should_wait| locks.lock_database_exclusively(should_wait))
-            .map(drop)
+        self.request_grant(true, |should_wait| locks.lock_database_for_definition(should_wait))?;
+        self.advance_snapshot()
     }
 }

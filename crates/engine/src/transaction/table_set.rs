@@ -1,5 +1,7 @@
 //! The tables that one transaction has used, and its locks on their pages.
 
+use std::ops::RangeBounds;
+
 use celldb_sql::catalog::Oid;
 use celldb_sql::{TableLock, TableLockMode};
 use smallvec::SmallVec;
@@ -17,6 +19,8 @@ struct UsedTable {
     /// Indexes in the history.
     first_step: usize,
     last_step: usize,
+    /// The first step that has opened it for more than reading.
+    first_locking_step: usize,
     /// The locks on its pages that are held or queued.
     page_modes: ModeSet,
 }
@@ -38,8 +42,10 @@ impl TableSet {
             self.tables.binary_search_by_key(&id, |table| table.id).unwrap_or_else(|index| {
                 let (first_step, last_step) = (self.step_index, self.step_index);
                 let (mode, page_modes) = (TableLockMode::AccessShare, ModeSet::default());
-                self.tables
-                    .insert(index, UsedTable { id, mode, first_step, last_step, page_modes });
+                let first_locking_step = usize::MAX;
+                let table =
+                    UsedTable { id, mode, first_step, last_step, first_locking_step, page_modes };
+                self.tables.insert(index, table);
                 index
             });
         &mut self.tables[index]
@@ -51,6 +57,19 @@ impl TableSet {
         table.mode = table.mode.max(mode);
         table.first_step = table.first_step.min(step_index);
         table.last_step = table.last_step.max(step_index);
+        if mode != TableLockMode::AccessShare {
+            table.first_locking_step = table.first_locking_step.min(step_index);
+        }
+    }
+
+    /// Returns each table with the strongest mode in which a statement has opened it.
+    pub fn list_uses(&self) -> impl Iterator<Item = TableLock> {
+        self.tables.iter().map(|table| TableLock { table_id: table.id, mode: table.mode })
+    }
+
+    /// Returns whether a step before the current one may have written the table `table_id`.
+    pub fn has_earlier_write(&mut self, table_id: Oid) -> bool {
+        self.get_table(table_id).first_locking_step < self.step_index
     }
 
     pub fn has_page_lock(&mut self, TableLock { table_id, mode }: TableLock) -> bool {
@@ -62,11 +81,24 @@ impl TableSet {
         table.page_modes = table.page_modes.with(Mode::Table(mode));
     }
 
-    /// Passes the page locks from `weakest_mode` upwards to `release`.
-    pub fn remove_page_locks(&mut self, weakest_mode: TableLockMode, release: impl Fn(TableLock)) {
+    /// Passes the page locks that have one of `modes` to `release`.
+    pub fn remove_page_locks(
+        &mut self,
+        modes: impl RangeBounds<TableLockMode>,
+        release: impl Fn(TableLock),
+    ) {
         for table in &mut self.tables {
-            for mode in table.page_modes.list_table_modes().filter(|&mode| mode >= weakest_mode) {
+            for mode in table.page_modes.list_table_modes().filter(|mode| modes.contains(mode)) {
                 table.page_modes = table.page_modes.without(Mode::Table(mode));
+                release(TableLock { table_id: table.id, mode });
+            }
+        }
+    }
+
+    /// Passes the page locks of the tables that no step before `step_index` has locked to `release`.
+    pub fn remove_later_page_locks(&mut self, step_index: usize, release: impl Fn(TableLock)) {
+        for table in self.tables.iter_mut().filter(|table| table.first_locking_step >= step_index) {
+            for mode in std::mem::take(&mut table.page_modes).list_table_modes() {
                 release(TableLock { table_id: table.id, mode });
             }
         }

@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use celldb_protocol::Lsn;
-use celldb_sql::{CommandTag, Plan, RowSink};
+use celldb_sql::{CommandTag, Plan, RowSink, TableLock};
 use celldb_sql_types::{SqlResult, Value};
 
 use super::TransactionContext;
-use super::history::SavepointCommand;
+use super::history::{ReadSet, SavepointCommand};
 use super::inputs::Inputs;
+use super::lock_set::LockSet;
 use super::output::RunOutput;
 use super::row_changes::{InsertedRows, RowChange, apply_changes, capture_changes, hash_writes};
 use super::run::{FinishedRun, Run, RunFindings, RunKind};
@@ -26,12 +27,24 @@ pub(super) struct StatementTrace {
     pub writes: Vec<RowWrite>,
     pub has_changes: bool,
     pub findings: RunFindings,
+    pub check_count: u64,
+}
+
+impl StatementTrace {
+    /// Returns `None` unless the run, on the version `lsn`, has done nothing but read.
+    pub fn find_read_set(&self, lsn: Lsn) -> Option<ReadSet> {
+        let RunFindings { table_ids, has_effects, .. } = &self.findings;
+        (!has_effects && !self.has_changes).then(|| ReadSet { table_ids: table_ids.clone(), lsn })
+    }
 }
 
 pub(super) struct Workspace {
     pub connection: Box<Connection>,
     /// In a pinned transaction, the first of its snapshots.
-    pub snapshot_lsn: Lsn,
+    snapshot_lsn: Cell<Lsn>,
+    /// Whether the running READ COMMITTED statement has skipped its rebase. Its run counts only if the
+    /// commits since the snapshot cannot affect it.
+    pub is_outdated: bool,
     /// Whether a kept run has changed a row or the schema, even if it was rolled back.
     pub has_changes: bool,
     /// Whether the overlay has exactly the effects of the transaction's history.
@@ -50,7 +63,8 @@ impl Workspace {
         session.observe_database();
         let connection = connection?;
         Ok(Self {
-            snapshot_lsn: connection.get_view().get_snapshot_lsn(),
+            snapshot_lsn: Cell::new(connection.get_view().get_snapshot_lsn()),
+            is_outdated: false,
             connection,
             has_changes: false,
             is_valid: true,
@@ -64,14 +78,9 @@ impl Workspace {
     pub fn reset(&mut self, session: &SessionState) -> SqlResult<()> {
         let database = &session.database;
         self.is_valid = false;
-        self.connection.roll_back()?;
+        self.attach_head(session)?;
         self.inserted_rows = InsertedRows::default();
         self.savepoints.clear();
-        self.connection
-            .get_view()
-            .attach(database.store.open_snapshot(), session.interrupt.clone());
-        self.snapshot_lsn = database.store.get_head().lsn;
-        session.observe_database();
         let schema = Some(database.header.borrow().schema);
         if self.connection.schema != schema {
             self.connection.schema = None;
@@ -79,6 +88,33 @@ impl Workspace {
             self.connection.schema = schema;
         }
         Ok(())
+    }
+
+    /// Discards the overlay and its savepoints.
+    fn attach_head(&self, session: &SessionState) -> SqlResult<()> {
+        let store = &session.database.store;
+        self.connection.roll_back()?;
+        self.connection.get_view().attach(store.open_snapshot(), session.interrupt.clone());
+        self.snapshot_lsn.set(store.get_head().lsn);
+        session.observe_database();
+        Ok(())
+    }
+
+    /// Moves a running block that has written nothing to the newest version. SQLite must be idle, and
+    /// the schema unchanged.
+    pub fn advance_reader(&self, session: &SessionState) -> SqlResult<()> {
+        self.attach_head(session)?;
+        self.savepoints.iter().try_for_each(|_| self.connection.create_savepoint())?;
+        self.connection.begin_writing()
+    }
+
+    /// Returns whether SQLite is in the middle of a query, which depends on the current pages.
+    pub fn is_scanning(&self) -> bool {
+        self.connection.sql.get_sqlite().is_busy()
+    }
+
+    pub fn get_snapshot_lsn(&self) -> Lsn {
+        self.snapshot_lsn.get()
     }
 
     /// Moves the overlay of a pinned transaction to the newest version. A running statement must have
@@ -100,7 +136,12 @@ impl Workspace {
     }
 
     pub fn is_on_head(&self, session: &SessionState) -> bool {
-        self.snapshot_lsn == session.database.store.get_head().lsn
+        self.get_snapshot_lsn() == session.database.store.get_head().lsn
+    }
+
+    /// Returns whether a commit since the snapshot may have changed one of `tables`.
+    pub fn has_stale_table(&self, locks: &LockSet, tables: &[TableLock]) -> bool {
+        tables.iter().any(|table| locks.is_table_stale(table.table_id, self.get_snapshot_lsn()))
     }
 
     pub fn has_newest_schema(&self, session: &SessionState) -> bool {
@@ -133,6 +174,9 @@ impl Workspace {
         let Connection { sql, vfs, .. } = &*self.connection;
         let (change_count, mut output_hash) = (sql.get_sqlite().total_changes(), 0);
         let mut findings = RunFindings::default();
+        let first_check_count = transaction.session.interrupt.get_check_count();
+        let count_channel_commands = || sql.get_transaction_state().count_channel_commands();
+        let channel_command_count = count_channel_commands();
         if !transaction.locks.is_pinned() || client.is_none() {
             vfs.start_recording();
         }
@@ -147,12 +191,21 @@ impl Workspace {
             let result = celldb_sql::execute(plan, sql, parameters, run, &mut output);
             output_hash = output.finish_hash();
             findings = run.findings.take();
+            // A row that the statement has not found may exist on the newest version.
+            let row_count = result.as_ref().ok().and_then(|tag| tag.row_count);
+            if self.is_outdated && row_count < plan.find_self_locking_row_count() {
+                run.mark_stale();
+            }
             result
         });
         let has_changes =
             self.runs_definition.get() || sql.get_sqlite().total_changes() != change_count;
         findings.has_hidden_reads |= plan.may_hide_reads();
-        (run, StatementTrace { output_hash, writes: vfs.stop_recording(), has_changes, findings })
+        findings.has_effects |=
+            !plan.is_data_statement() || count_channel_commands() != channel_command_count;
+        let check_count = transaction.session.interrupt.get_check_count() - first_check_count;
+        let writes = vfs.stop_recording();
+        (run, StatementTrace { output_hash, writes, has_changes, findings, check_count })
     }
 
     /// Returns a hash of the rows that a statement has just written, unless its locks and its row

@@ -1,5 +1,8 @@
 //! DDL and large transactions.
 
+use std::time::Duration;
+
+use celldb_engine::TransactionOptions;
 use celldb_engine::testing::MemoryLog;
 use celldb_sql_types::sql_error;
 
@@ -129,5 +132,45 @@ fn rolls_back_to_empty_database() {
         client.run_all("CREATE TABLE second (name text); INSERT INTO second VALUES ('a'); COMMIT");
         let fixture = fixture.take_over();
         assert_eq!([fixture.run("TABLE second"), fixture.run("TABLE first")], ["a", "42P01"]);
+    });
+}
+
+#[test]
+fn writer_that_waits_for_the_source_of_a_copy_does_not_delay_its_replacement() {
+    run_test(|fixture| {
+        let [migration] = fixture.begin(
+            "BEGIN; CREATE TABLE copied (LIKE accounts); INSERT INTO copied SELECT * FROM accounts",
+        );
+        let insert = fixture.connect().start_blocked("INSERT INTO accounts VALUES (4, 4)");
+        migration.run_all("DROP TABLE accounts; ALTER TABLE copied RENAME TO accounts; COMMIT");
+        assert_eq!(insert.finish(), "INSERT 0 1");
+        assert_eq!(fixture.get_balances(), "100, 100, 100, 4");
+    });
+}
+
+#[test]
+fn read_only_transaction_is_never_exclusive() {
+    run_test(|fixture| {
+        let options = TransactionOptions { is_read_only: true, ..TransactionOptions::default() };
+        let mut transaction = fixture.connect().session.begin(options);
+        assert!(!transaction.try_exclude_writers(Duration::from_secs(1)).unwrap());
+    });
+}
+
+#[test]
+fn validation_whose_function_writes_fails_if_its_table_has_changed() {
+    run_test(|fixture| {
+        let create_function = "CREATE FUNCTION log_call(id int) RETURNS bool LANGUAGE sql AS $$
+            SELECT pg_sleep(2 - id); INSERT INTO calls VALUES (id); SELECT true $$";
+        fixture.connect().run_all("CREATE TABLE calls (id int)");
+        assert_eq!(fixture.run(create_function), "CREATE FUNCTION");
+        fixture
+            .connect()
+            .run_all("ALTER TABLE accounts ADD CONSTRAINT logged CHECK (log_call(id)) NOT VALID");
+        let validate = "ALTER TABLE accounts VALIDATE CONSTRAINT logged";
+        let validation = fixture.connect().start_blocked(validate);
+        fixture.connect().run_all("DELETE FROM accounts WHERE id = 3");
+        assert_eq!(validation.finish(), "40001");
+        assert_eq!([fixture.run(validate), fixture.run("TABLE calls")], ["ALTER TABLE", "1, 2"]);
     });
 }

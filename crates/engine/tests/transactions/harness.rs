@@ -127,7 +127,7 @@ impl Client {
     }
 
     pub fn commit_with_receipt(&self, receipt: &Receipt) -> SqlResult<()> {
-        self.block.take().unwrap().transaction.commit(Some(receipt))
+        self.block.take().unwrap().transaction.commit(Some(receipt)).map(drop)
     }
 
     fn try_run(&self, sql: &str) -> SqlResult<String> {
@@ -148,7 +148,7 @@ impl Client {
             ("BEGIN EXCLUSIVE", None) => {
                 *block = begin(TransactionOptions { is_exclusive: true, ..default })
             }
-            ("COMMIT", _) => block.take().unwrap().transaction.commit(None)?,
+            ("COMMIT", _) => drop(block.take().unwrap().transaction.commit(None)?),
             ("ROLLBACK", _) => *block = None,
             ("SAVEPOINT", Some(block)) => {
                 block.savepoints.push(block.transaction.create_savepoint()?)
@@ -163,7 +163,7 @@ impl Client {
             (_, None) => {
                 let mut transaction = self.session.begin(default);
                 let result = self.execute(&mut transaction, sql)?;
-                return transaction.commit(None).map(|()| result);
+                return transaction.commit(None).map(|_| result);
             }
         }
         Ok(sql.to_owned())

@@ -14,6 +14,7 @@ mod old_snapshots;
 mod ordered_inputs;
 mod random_histories;
 mod read_committed;
+mod repetition_bounds;
 mod row_locks;
 mod serializable;
 mod table_locks;

@@ -340,3 +340,17 @@ fn insert_that_waits_for_a_deleter_lets_it_insert_the_key_again() {
         assert_eq!(insert.finish(), "23505");
     });
 }
+
+#[test]
+fn claim_of_the_first_job_commits_although_an_earlier_job_has_appeared() {
+    for (limit, new_id, expected) in [(1, 0, "COMMIT"), (5, 4, "40001")] {
+        run_test(move |fixture| {
+            let [worker] = fixture.begin(&format!(
+                "BEGIN; DELETE FROM accounts WHERE id IN
+                 (SELECT id FROM accounts ORDER BY id LIMIT {limit} FOR UPDATE SKIP LOCKED) RETURNING id"
+            ));
+            fixture.connect().run_all(&format!("INSERT INTO accounts VALUES ({new_id}, 7)"));
+            assert_eq!(worker.run("COMMIT"), expected);
+        });
+    }
+}

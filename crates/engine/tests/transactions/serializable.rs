@@ -1,8 +1,9 @@
 //! Snapshots, and replay at the default isolation level.
 
+use celldb_engine::EngineOptions;
 use celldb_sql_types::sql_error;
 
-use crate::harness::run_test;
+use crate::harness::{run_test, run_test_with_options};
 
 #[test]
 fn report_keeps_its_snapshot_and_blocks_nobody() {
@@ -156,5 +157,24 @@ fn writer_that_waits_for_page_blocks_nobody() {
         assert_eq!(update.finish(), "UPDATE 1");
         client.run_all("COMMIT");
         assert_eq!(fixture.get_balances(), "1, 2, 100");
+    });
+}
+
+#[test]
+fn report_reads_a_sequence_that_has_been_restarted_since_its_snapshot() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE SEQUENCE numbers; SELECT setval('numbers', 7)");
+        let [report] = fixture.begin("BEGIN READ ONLY; TABLE accounts");
+        fixture.connect().run_all("ALTER SEQUENCE numbers RESTART");
+        assert_eq!(report.run("SELECT last_value FROM numbers"), "7");
+    });
+}
+
+#[test]
+fn replays_any_number_of_random_values() {
+    let options = EngineOptions { max_transaction_bytes: 1 << 20, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        let [client] = fixture.begin("BEGIN; SELECT max(random()) FROM generate_series(1, 50000)");
+        client.run_all("ALTER TABLE accounts ADD tier int; COMMIT");
     });
 }

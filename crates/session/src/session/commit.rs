@@ -239,22 +239,25 @@ impl Session {
             self.output.roll_back(mark);
             self.output.flush(true)?;
         };
-        self.commit_in_engine(receipt).inspect_err(|_| {
+        let channel_commands = self.commit_in_engine(receipt).inspect_err(|_| {
             self.output.roll_back(mark);
         })?;
+        // A replay may have run other commands, and it is too late to refuse them.
+        let _ = self.prepare_listener(&channel_commands);
         self.run_channel_commands(&channel_commands);
         Ok(())
     }
 
-    fn commit_in_engine(&mut self, receipt: Option<Receipt>) -> SqlResult<()> {
+    /// Returns the channel commands that have committed.
+    fn commit_in_engine(&mut self, receipt: Option<Receipt>) -> SqlResult<Vec<Rc<ChannelCommand>>> {
         if receipt.is_some() {
             self.attachment.wait_for_acknowledgement(self.output.reply_count, true)?;
             self.context.receipt_settings.set(Some(Rc::clone(&self.output.settings)));
             self.attachment.record_possible_commit();
         }
         match self.block.take_transaction() {
-            Some(transaction) => transaction.commit(receipt.as_ref()),
-            None => Ok(()),
+            Some(transaction) => Ok(transaction.commit(receipt.as_ref())?.list_channel_commands()),
+            None => Ok(Vec::new()),
         }
     }
 

@@ -295,6 +295,8 @@ impl Session {
             Status::Failed => ActivityState::IdleInFailedTransaction,
         });
         self.restart_point = None;
+        self.attachment.engine.stop_excluding_writers();
+        (self.block.is_exclusive, self.block.database_lock_timeout) = (false, None);
         self.statements.finish_request();
         self.block.release_unused_snapshot();
         self.record_progress();
@@ -425,7 +427,9 @@ impl Session {
     fn restart_transaction(&mut self) -> SqlResult<bool> {
         let Some(point) = self.restart_point.take() else { return Ok(false) };
         let has_lasting_effects = !self.attachment.engine.can_restore_restart_point();
-        let is_futile = self.block.is_exclusive || self.block.refusal.is_some();
+        let has_stopped_excluding = self.attachment.has_stopped_excluding.take();
+        let is_futile =
+            (self.block.is_exclusive && !has_stopped_excluding) || self.block.refusal.is_some();
         if is_futile || has_lasting_effects || !self.output.roll_back(point.output) {
             return Ok(false);
         }

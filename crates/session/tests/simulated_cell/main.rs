@@ -20,6 +20,7 @@ mod prefetch;
 mod protocol;
 mod reader;
 mod refusals;
+mod replays;
 mod replicated_log;
 mod session_state;
 mod settings;

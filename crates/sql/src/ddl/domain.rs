@@ -58,6 +58,8 @@ impl SchemaEditor<'_> {
         };
         let check = self.add_domain_check(&mut domain, constraint)?;
         if check.is_validated {
+            // The open writers have not checked their values.
+            self.host.lock_database()?;
             self.validate_domain_check(&domain, &check)?;
         }
         self.catalog.put_object(Object::Domain(domain));

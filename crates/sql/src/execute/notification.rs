@@ -24,6 +24,10 @@ pub(super) struct ChannelCommands {
 }
 
 impl TransactionState {
+    pub fn count_channel_commands(&self) -> usize {
+        self.channel_commands.commands.len()
+    }
+
     /// Returns the commands in the order in which they ran.
     pub fn list_channel_commands(&self) -> Vec<Rc<ChannelCommand>> {
         let mut commands = Vec::from_iter(self.channel_commands.commands.iter().cloned());

@@ -10,7 +10,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{
-    ChannelCommand, CopyTarget, Deferral, Definition, QualifiedName, Statement,
+    AlterAction, ChannelCommand, CopyTarget, Deferral, Definition, QualifiedName, Statement,
 };
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
@@ -84,14 +84,17 @@ impl fmt::Display for CommandTag {
 }
 
 /// The stored rows on which a statement's result and writes depend, apart from its constraints.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Observation {
     /// It is an `INSERT` without `ON CONFLICT` that reads no table.
     Nothing,
-    /// It selects the rows to change by their unique keys, and returns no other column.
-    TargetKeys,
     /// It reads only the table that it changes, and its command tag counts the changed rows.
-    TargetRows,
+    Target {
+        /// `WHERE` and `RETURNING` read no column outside the unique keys.
+        has_only_keys: bool,
+        /// `WHERE` gives a value to each column of a unique key.
+        is_single_row: bool,
+    },
     Anything,
 }
 
@@ -357,7 +360,17 @@ impl Plan {
     /// Returns whether the statement is a modification on which a concurrent change of any column
     /// outside the unique keys has no effect, unless it locks that row.
     pub fn observes_only_keys(&self) -> bool {
-        self.get_observation() <= Observation::TargetKeys
+        use Observation::{Nothing, Target};
+        matches!(self.get_observation(), Nothing | Target { has_only_keys: true, .. })
+    }
+
+    /// Returns the least row count with which a successful run depends only on what it has locked.
+    pub fn find_self_locking_row_count(&self) -> Option<u64> {
+        match self.get_observation() {
+            Observation::Nothing => Some(0),
+            Observation::Target { is_single_row: true, .. } => Some(1),
+            _ => None,
+        }
     }
 
     /// Returns whether two runs with equal results and row counts can write different rows or values,
@@ -376,9 +389,10 @@ impl Plan {
         }
     }
 
-    /// Returns whether the statement reads rows only to check a constraint.
+    /// Returns whether the statement reads rows only to check a constraint that writers already obey.
     pub fn only_validates_rows(&self) -> bool {
-        self.is_ddl() && !matches!(self.find_definition(), Some(Definition::CreateTableAs(_)))
+        let is_validation = |action: &_| matches!(action, AlterAction::ValidateConstraint(_));
+        matches!(self.find_definition(), Some(Definition::Alter { actions, .. }) if actions.iter().all(is_validation))
     }
 
     fn find_definition(&self) -> Option<&Definition> {

@@ -78,6 +78,9 @@ fn check_outcomes(history: &History) -> Result<(), Violation> {
     let mut tickets = BTreeSet::new();
     for (index, transaction) in history.transactions.iter().enumerate() {
         let mut expected_count = 0;
+        let is_reader = (transaction.statements.iter()).all(|Statement { operation, .. }| {
+            operation.is_query() || matches!(operation, Operation::Commit)
+        });
         for Statement { operation, answer, .. } in &transaction.statements {
             let is_valid = match (operation, answer) {
                 // As in PostgreSQL, a table with a pending check cannot be altered.
@@ -85,9 +88,10 @@ fn check_outcomes(history: &History) -> Result<(), Violation> {
                     .statements
                     .iter()
                     .any(|other| matches!(other.operation, Operation::DeleteAccount { .. })),
-                (_, Answer::Error(state)) => {
-                    state == "40P01" || (state == "40001" && transaction.is_serializable)
+                (_, Answer::Error(state)) if state == "40001" => {
+                    transaction.is_serializable && !transaction.is_pipelined && !is_reader
                 }
+                (_, Answer::Error(state)) => state == "40P01" && !is_reader,
                 (Operation::DrawTicket, _) => tickets.insert(answer.get_rows()),
                 _ => true,
             };

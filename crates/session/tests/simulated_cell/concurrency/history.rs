@@ -33,6 +33,8 @@ pub struct Statement {
 #[derive(Debug, Default)]
 pub struct Transaction {
     pub is_serializable: bool,
+    /// Whether the client has sent all statements in one round trip.
+    pub is_pipelined: bool,
     pub statements: Vec<Statement>,
     /// When the client sent what ended the transaction, and when it got the answer.
     pub end_time: Range<u64>,
@@ -222,6 +224,7 @@ impl Recorder<'_> {
             let statements = vec![Statement { operation, answer, time: end_time.clone() }];
             self.transactions.borrow_mut().push(Transaction {
                 is_serializable: true,
+                is_pipelined: true,
                 statements,
                 end_time,
             });
@@ -267,6 +270,7 @@ impl Recorder<'_> {
         transaction: &mut Transaction,
         operations: Vec<Operation>,
     ) {
+        transaction.is_pipelined = true;
         let texts = [format_begin(transaction)]
             .into_iter()
             .chain(operations.iter().map(Operation::format_sql));

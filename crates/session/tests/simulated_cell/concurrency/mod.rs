@@ -7,6 +7,7 @@ mod history;
 mod index_builds;
 mod model;
 mod operation;
+mod ordered_transfers;
 mod table_locks;
 
 use std::ops::Range;

@@ -168,7 +168,12 @@ fn check_deferred(executor: Executor, is_due: impl Fn(&ForeignKey) -> bool) -> S
         .split_due(|write| due_ids.contains(&write.constraint_id))?;
     state.borrow_mut().referencing_writes = remaining;
     let obsolete_checks = ObsoleteChecks::from_writes(writes.iter().map(Rc::as_ref));
-    let needed_events = due_events.iter().filter(|event| !obsolete_checks.contains(event));
+    // Another transaction may have validated the constraint since, and later writes are not tracked.
+    let is_obsolete = |event: &KeyEvent| {
+        obsolete_checks.contains(event)
+            && find_due_reference(event).is_some_and(|reference| !reference.constraint.is_validated)
+    };
+    let needed_events = due_events.iter().filter(|event| !is_obsolete(event));
     for (count, event) in (1..).zip(needed_events) {
         check_interrupt(executor, count)?;
         find_due_reference(event).map_or(Ok(()), |reference| check_key(reference, event))?;

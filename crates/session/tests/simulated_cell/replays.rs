@@ -1,0 +1,66 @@
+//! What clients see of a transaction that the server replays or retries.
+
+use crate::cell::{run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+
+const SCHEMA: &str = "CREATE TABLE prices (amount int); INSERT INTO prices VALUES (100);
+    CREATE TABLE orders (id int PRIMARY KEY, amount int); CREATE TABLE events (id int)";
+
+#[test]
+fn notifications_are_those_of_the_run_that_commits() {
+    for last_statement in ["SELECT 1", "CREATE TABLE drafts (id int)"] {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            client.query(SCHEMA).await;
+            other.query("LISTEN price_7; LISTEN price_100").await;
+            client.query("BEGIN; INSERT INTO events VALUES (1)").await;
+            client.query("SELECT pg_notify('price_' || amount, '') FROM prices").await;
+            other.query("UPDATE prices SET amount = 7").await;
+            client.query(last_statement).await;
+            assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+            sleep_millis(100).await;
+            let answer = other.query("SELECT 1").await;
+            assert!(answer.contains("price_7") && !answer.contains("price_100"), "{answer}");
+        });
+    }
+}
+
+#[test]
+fn a_replay_fails_where_the_rows_of_its_statement_could_not_be_sent() {
+    run_scenario(async |cell| {
+        let (mut client, mut other) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        client.query(SCHEMA).await;
+        client.query("BEGIN; INSERT INTO events VALUES (1); SAVEPOINT first").await;
+        let answer = client.query("DECLARE rows CURSOR FOR SELECT ROW(amount) FROM prices").await;
+        assert!(answer.starts_with("ERROR 0A000"), "{answer}");
+        client.query("ROLLBACK TO first").await;
+        other.query("UPDATE prices SET amount = amount").await;
+        assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+    });
+}
+
+#[test]
+fn a_retry_stops_no_writer_while_it_waits_for_its_client() {
+    for last_statement in ["SELECT 1", "COPY prices FROM STDIN"] {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            client.query(&format!("{SCHEMA}; INSERT INTO orders VALUES (1, 0), (2, 0)")).await;
+            other.query("BEGIN; UPDATE orders SET amount = 1 WHERE id = 1 RETURNING amount").await;
+            client.submit(Messages::new().query(&format!(
+                "BEGIN; TABLE events; SELECT amount FROM orders WHERE id = 1;
+                 DELETE FROM orders WHERE id = 1; {last_statement}"
+            )));
+            sleep_millis(100).await;
+            other.query("COMMIT; SET lock_timeout = '1s'").await;
+            sleep_millis(100).await;
+            let writes = "INSERT INTO events VALUES (1); DELETE FROM orders WHERE id = 2";
+            assert_eq!(other.query(writes).await, "INSERT 0 1; DELETE 1; idle");
+            assert_eq!(other.query("DELETE FROM orders").await, "ERROR 55P03; idle");
+            assert_eq!(other.query("LOCK orders; SELECT 1").await, "ERROR 55P03; idle");
+            assert!(client.receive().await.contains("(1); SELECT 1; DELETE 1"));
+        });
+    }
+}
