@@ -23,11 +23,12 @@ use crate::metrics::read_metric;
 const ROWS_PER_MIB: i64 = 1024;
 pub const DISK_FULL: &str = "53100";
 
-/// Makes later mounts visible only to the calling thread and its children.
+/// Makes later mounts visible only to the calling thread and its children. Returns `None` if the
+/// test must be skipped, which it never is in CI.
 pub fn enter_mount_namespace() -> Option<()> {
     // SAFETY: `NEWNS` does not unshare the descriptor table.
     match unsafe { unshare_unsafe(UnshareFlags::NEWNS) } {
-        Err(Errno::PERM) => {
+        Err(Errno::PERM) if std::env::var_os("CI").is_none() => {
             eprintln!("skipped: this process may not mount a file system");
             return None;
         }
