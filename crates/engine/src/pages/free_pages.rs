@@ -34,12 +34,14 @@ impl PageStore {
         candidates
     }
 
-    /// Returns `None` unless each open snapshot has a trunk, and that is in memory.
+    /// Returns `None` unless each open snapshot has a trunk, and that is in memory. It also does while
+    /// pages are reserved: staging may have replaced the trunk of that transaction's snapshot.
     fn list_first_trunks(self: &Rc<Self>) -> Option<Vec<Rc<Page>>> {
         let snapshots: Vec<_> = self.old_versions.borrow().list_snapshots().collect();
         let find_trunk = |lsn| {
-            let first_page = self.find_version(FIRST_PAGE_NUMBER, lsn)?;
-            self.find_version(AllocationState::decode(&first_page).free.first_trunk?, lsn)
+            let state = AllocationState::decode(&*self.find_version(FIRST_PAGE_NUMBER, lsn)?);
+            let trunk = state.free.first_trunk.filter(|_| state.reserved.first_trunk.is_none())?;
+            self.find_version(trunk, lsn)
         };
         let mut trunks: Vec<_> = snapshots.into_iter().map(find_trunk).collect::<Option<_>>()?;
         trunks.dedup_by(|next, previous| Rc::ptr_eq(next, previous));

@@ -4,7 +4,7 @@
 //! pass overwrites them with zeros, which take almost no space in the log or in page files.
 //!
 //! - RECLAIM-1: a page is zeroed only if it was a leaf of the free list in the snapshot of the pass,
-//!   no commit has written it or reserved any page since, and no older snapshot is open.
+//!   no commit has written or reserved it since, and no older snapshot is open.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -37,7 +37,7 @@ pub(super) struct Reclaimer {
     /// The pages at the front of the free list that were freed in this epoch, and are not zeroed.
     freed_page_count: Cell<u32>,
     is_running: Cell<bool>,
-    /// The pages that were written since the snapshot of the pass. `None` ends the pass.
+    /// The pages that were written or reserved since the snapshot of the pass, if one is running.
     written_pages: RefCell<Option<FixedBitSet>>,
 }
 
@@ -46,18 +46,20 @@ impl Reclaimer {
         self.free_page_count.set(AllocationState::decode(page).free.page_count);
     }
 
-    pub fn record_written_page(&self, page_number: PageNumber, page: &Page) {
+    /// Keeps the running pass from zeroing the page.
+    pub fn exclude_page(&self, page_number: PageNumber) {
         if let Some(pages) = &mut *self.written_pages.borrow_mut() {
             pages.grow_and_insert(page_number as usize);
         }
+    }
+
+    pub fn record_written_page(&self, page_number: PageNumber, page: &Page) {
+        self.exclude_page(page_number);
         if page_number == FIRST_PAGE_NUMBER {
-            let AllocationState { free, reserved, .. } = AllocationState::decode(page);
+            let free = AllocationState::decode(page).free;
             let older_count =
                 self.free_page_count.replace(free.page_count) - self.freed_page_count.get();
             self.freed_page_count.set(free.page_count.saturating_sub(older_count));
-            if reserved.first_trunk.is_some() {
-                self.written_pages.take();
-            }
         }
     }
 
@@ -95,7 +97,8 @@ impl PageStore {
 
             // Nothing below yields.
             interrupt.check_cancellation()?;
-            let Some(written_pages) = &*written_pages.borrow() else { return Ok(()) };
+            let written_pages = written_pages.borrow();
+            let written_pages = written_pages.as_ref().expect("the pass has set written_pages");
             if self.commit_lock.allows_commit(interrupt)
                 && self.get_oldest_snapshot_lsn().is_none_or(|lsn| lsn >= snapshot_lsn)
             {

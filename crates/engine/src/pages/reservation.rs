@@ -112,6 +112,7 @@ impl Reservation {
             self.spare_pages.push_back(page_number);
         }
         for page_number in reused_pages {
+            self.store.reclaimer.exclude_page(page_number);
             self.reused_pages.grow_and_insert(page_number as usize);
             self.last_reuse_lsn = lsn;
         }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
-use celldb_protocol::{DatabaseId, PAGE_SIZE};
+use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page};
 use celldb_sql_types::{SqlError, SqlResult, SqlState};
 use tokio::task::{LocalSet, spawn_local, yield_now};
 
+use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, PageList, Trunk};
 use super::*;
 use crate::interrupt::Interrupt;
 use crate::scheduler::{Scheduler, Tenant};
@@ -252,6 +253,42 @@ async fn ends_fetch_after_its_last_waiter() {
         interrupt.cancellation.trigger(SqlError::internal("cancelled"));
         block_on(tokio::time::sleep(Duration::from_secs(10)));
         assert!(!snapshot.is_fetching(COLD_PAGE));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn preserves_page_that_staged_data_lists_like_a_trunk() {
+    const STAGED_TRUNK: PageNumber = 60;
+    const NEW_TRUNK: PageNumber = 61;
+    run_test(|fixture| {
+        let build_overlay = |pages: Vec<(PageNumber, Rc<Page>)>| {
+            let mut overlay = Overlay::new(PAGES.end);
+            pages.into_iter().for_each(|(number, page)| overlay.write_page(number, page));
+            fixture.store.open_snapshot().encode_overlay(overlay, &create_interrupt()).unwrap()
+        };
+        let commit_pages = |pages| {
+            let (overlay, head) = (build_overlay(pages), fixture.store.open_snapshot());
+            let replaced = head.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
+            drop(head);
+            fixture.store.commit_overlay(overlay, replaced, None).unwrap();
+        };
+        let build_list = |trunk| PageList { first_trunk: Some(trunk), page_count: 2 };
+        let build_first_page =
+            |state: AllocationState| (FIRST_PAGE_NUMBER, state.encode(&[0; PAGE_SIZE]));
+        let trunk = Trunk { next_trunk: None, leaves: vec![COLD_PAGE] }.encode();
+        fixture.log.set_commits_paused(true);
+        let state = AllocationState::new(PAGES.end, build_list(STAGED_TRUNK));
+        commit_pages(vec![build_first_page(state)]);
+
+        // The snapshot's transaction reserves its first trunk, and another frees `COLD_PAGE`.
+        let pinned_snapshot = fixture.store.open_snapshot();
+        let state = AllocationState { free: build_list(NEW_TRUNK), reserved: state.free, ..state };
+        commit_pages(vec![build_first_page(state), (NEW_TRUNK, trunk.clone())]);
+        let staged = build_overlay(vec![(STAGED_TRUNK, trunk)]);
+        fixture.store.append_overlay(staged, PageMap::default(), None, Lsn::ZERO).unwrap();
+        commit_pages(vec![(COLD_PAGE, Rc::new([2; PAGE_SIZE]))]);
+        assert_eq!(read_page(&pinned_snapshot, COLD_PAGE), Ok(1));
     })
     .await;
 }

@@ -67,3 +67,22 @@ fn keeps_pages_that_are_used_again_during_pass() {
         });
     }
 }
+
+#[test]
+fn zeroes_pages_beside_frequent_schema_changes() {
+    run_large_test(|fixture| {
+        load_notes(&fixture);
+        let client = fixture.connect();
+        client.run_all("DROP TABLE notes; CREATE TABLE kept (id int)");
+        sleep(PASS_DELAY - Duration::from_millis(100));
+        for id in 0..40 {
+            client.run_all(&format!("CREATE TABLE scratch AS SELECT {id} AS id"));
+            client.run_all("INSERT INTO kept TABLE scratch; DROP TABLE scratch");
+            sleep(Duration::from_millis(7));
+        }
+        // The schema changes have reserved the pages of one trunk.
+        let page_count = count_stored_pages(&fixture);
+        assert!(page_count < 1100, "page_count={page_count}");
+        assert_eq!(fixture.take_over().run("SELECT count(*), sum(id) FROM kept"), "40|780");
+    });
+}
