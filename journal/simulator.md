@@ -116,3 +116,9 @@ The storage rules run against the tests of `crates/storage`.
 | Pages: a copy continues from its oldest reply | `finishes_copy_from_peer_that_no_longer_applies` |
 | Pages: a repair keeps later changes | `repairs_page_that_changes_faster_than_peer_answers` |
 | WAL: a read error discards nothing | `stops_without_discarding_records_after_read_error` |
+
+## Two checks that had been narrowed
+
+The model check of an added member with a disk loss had been deleted. Breadth first, it exceeds 12 GB. Depth first, it ends in 84 MB and 357 s of CPU time, with no violation in 7,058,538 states, so it runs with the tests again. A violation is searched a second time, breadth first, for a short path.
+
+The backlog between two slow nodes had been removed after a timeout. Restored as it was, it failed 1 of 2,000 seeds. That run made steady progress, but each message took twice the delay from which the limit is computed. Both directions now have a backlog, of that delay each, under the same limit.

@@ -4,10 +4,12 @@ use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::NodeId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, OwnerHeartbeat};
 use celldb_protocol::map::Role;
+use celldb_replication::{CLOCK_REPORT_PERIOD, witness_disk_clock};
 use celldb_transport::{Channel, Event, Network, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
+use crate::clock_file::WitnessedClocks;
 use crate::watchdog;
 
 const MAX_QUEUED_HEARTBEAT_COUNT: usize = 1024;
@@ -19,10 +21,14 @@ pub(crate) struct HeartbeatThread {
 }
 
 impl HeartbeatThread {
-    pub fn start(network: &Network) -> std::io::Result<Self> {
+    pub fn start(
+        network: &Network,
+        clocks: watch::Sender<WitnessedClocks>,
+    ) -> std::io::Result<Self> {
         let (own_heartbeat, own_receiver) = watch::channel(OwnerHeartbeat::default());
         let (sender, received_heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEAT_COUNT);
-        let exchange = Exchange { own_heartbeat: own_receiver, received_heartbeats: sender };
+        let exchange =
+            Exchange { own_heartbeat: own_receiver, received_heartbeats: sender, clocks };
         let network = network.clone();
         spawn_event_loop("heartbeat", async move || exchange.run(&network).await)?;
         Ok(Self { own_heartbeat, received_heartbeats })
@@ -46,6 +52,7 @@ impl HeartbeatThread {
 struct Exchange {
     own_heartbeat: watch::Receiver<OwnerHeartbeat>,
     received_heartbeats: mpsc::Sender<(NodeId, Heartbeat)>,
+    clocks: watch::Sender<WitnessedClocks>,
 }
 
 impl Exchange {
@@ -55,12 +62,18 @@ impl Exchange {
             [network.list_peers(Role::Log), network.list_peers(Role::Gateway)].concat();
         let mut ticker = tokio::time::interval(HEARTBEAT_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut tick_count: u64 = 0;
         loop {
             tokio::select! {
-                _ = ticker.tick() => {}
+                _ = ticker.tick() => {
+                    tick_count += 1;
+                    if tick_count.is_multiple_of(CLOCK_REPORT_PERIOD) {
+                        self.report_clocks(network, &sender);
+                    }
+                }
                 change = self.own_heartbeat.changed() => if change.is_err() { return },
                 event = receiver.recv() => {
-                    self.receive_heartbeat(event, &sender);
+                    self.receive_heartbeat(event, network, &sender);
                     continue;
                 }
             }
@@ -71,12 +84,31 @@ impl Exchange {
         }
     }
 
-    fn receive_heartbeat(&self, event: Event<Heartbeat>, sender: &Sender<Heartbeat>) {
+    fn report_clocks(&self, network: &Network, sender: &Sender<Heartbeat>) {
+        let (incarnation, clocks) = self.clocks.borrow().clone();
+        if incarnation == network.get_cell_incarnation() {
+            let report = Heartbeat::DiskClocks(clocks);
+            network.list_peers(Role::Log).into_iter().for_each(|node| sender.send(node, &report));
+        }
+    }
+
+    fn receive_heartbeat(
+        &self,
+        event: Event<Heartbeat>,
+        network: &Network,
+        sender: &Sender<Heartbeat>,
+    ) {
         match event {
             Event::Message(log_node, Heartbeat::Probe(sent_at)) => {
                 sender.send(log_node, &Heartbeat::ProbeReply(sent_at))
             }
             Event::Message(peer, heartbeat) => {
+                self.clocks.send_modify(|witnessed| {
+                    if witnessed.0 != network.get_cell_incarnation() {
+                        *witnessed = (network.get_cell_incarnation(), Default::default());
+                    }
+                    witness_disk_clock(&mut witnessed.1, peer, &heartbeat);
+                });
                 drop(self.received_heartbeats.try_send((peer, heartbeat)))
             }
             Event::Disconnected(_) => {}

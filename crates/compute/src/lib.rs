@@ -1,8 +1,9 @@
 //! A compute node: it owns placement groups and runs the SQL of their databases.
 //!
-//! The node keeps nothing on disk but temporary files (I8). This crate connects the replication
-//! state machines to sockets and timers, and presents each served group to the engine as a log.
+//! The node needs nothing that it keeps on disk (I8). This crate connects the replication state
+//! machines to sockets and timers, and presents each served group to the engine as a log.
 
+mod clock_file;
 mod database_log;
 mod deletion;
 mod directory;
@@ -34,6 +35,7 @@ use celldb_replication::{Owner, count_ticks};
 use celldb_session::SessionServer;
 use celldb_transport::{MapSubscription, Network};
 
+use crate::clock_file::open_clock_file;
 use crate::directory::Directory;
 use crate::driver::Driver;
 use crate::heartbeat::HeartbeatThread;
@@ -64,7 +66,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     celldb_session::fault_injection::load_fault(&node.data_dir);
     let boot = BootId(rand::random());
 
-    let heartbeats = HeartbeatThread::start(&network)?;
+    let heartbeats = HeartbeatThread::start(&network, open_clock_file(&node.data_dir)?)?;
     let mut maps = MapSubscription::start(&network)?;
     let map = maps.wait_for_new_map().await;
     tracing::info!(map_version = map.version, "joined the cell");

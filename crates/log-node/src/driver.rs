@@ -33,6 +33,7 @@ enum JobResult {
 }
 
 pub(crate) struct Driver {
+    network: Network,
     server: LogServer,
     output: LogServerOutput,
     log_channel: (Sender<LogMessage>, Receiver<LogMessage>),
@@ -60,6 +61,7 @@ impl Driver {
         let (maintenance_results, read_results) = (flush_results.clone(), flush_results.clone());
         let event_loop = std::thread::current();
         Ok(Self {
+            network: network.clone(),
             server,
             output: LogServerOutput::default(),
             log_channel: network.open_channel(Channel::Log),
@@ -165,6 +167,7 @@ impl Driver {
             self.pacer.update_period(self.server.has_silent_peer());
             self.free_space.update_server(&mut self.server)?;
             self.publish_problems();
+            self.network.publish_map_members(self.server.list_map_members().collect());
         }
         self.server.tick();
         if let Some(job) = self.server.start_maintenance() {

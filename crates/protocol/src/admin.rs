@@ -1,6 +1,6 @@
 //! Requests that every node answers about its own process (the `Admin` channel).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub enum AdminMessage {
     GetDirectoryOrigin,
     /// `None` unless the node is a log node that has read the identity of its data directory.
     DirectoryOrigin(Option<DirectoryOrigin>),
+    /// Follows `DirectoryOrigin`. It is empty unless the node is a log node that has been admitted.
+    MapMembers(BTreeSet<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

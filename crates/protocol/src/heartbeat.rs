@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk_clock::{DiskClock, DiskClocks};
 use crate::map::{GroupPlacement, GroupUsage};
 use crate::{BootId, Epoch, GroupId, LogSpace, Lsn, NodeId, ZoneId};
 
@@ -28,6 +29,8 @@ pub enum Heartbeat {
     Probe(u64),
     /// Returns the value of a probe at once. A compute node sends it from its heartbeat thread.
     ProbeReply(u64),
+    /// Sent by a compute node to every log node: their clocks as it last saw them in a working cell.
+    DiskClocks(DiskClocks),
 }
 
 /// Sent by a compute node to every log node and gateway, also at once when its claims change.
@@ -77,8 +80,9 @@ pub struct LogHeartbeat {
     /// The newest committed placement of the map group that the sender knows.
     pub map_placement: GroupPlacement,
     /// The durable value of the sender's disk clock.
-    pub disk_clock: u64,
-    /// Whether the sender has read the cell map by quorum and its disk completes writes.
+    pub disk_clock: DiskClock,
+    /// Whether the sender has read the cell map by quorum, its disk completes writes, and it is not
+    /// in a crash loop.
     pub is_healthy: bool,
     /// Whether the sender's group commits or fetches take longer than usual.
     pub is_congested: bool,

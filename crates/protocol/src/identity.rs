@@ -44,6 +44,9 @@ pub struct LegacyFingerprint {
     /// Hashes of some password salts in the cell map of its page files, which can be another mount.
     pub map_sample: BTreeSet<u64>,
     pub page_sample: BTreeMap<GroupId, GroupSample>,
+    /// The last LSN of each of its logs. It is empty if an earlier release adopted the directory.
+    #[serde(default)]
+    pub last_lsns: BTreeMap<GroupId, Lsn>,
 }
 
 /// Some pages of a group's checkpoint.
@@ -53,6 +56,9 @@ pub struct GroupSample {
     /// Whether the log beside the page files reaches the checkpoint.
     pub is_in_log: bool,
     pub versions: Vec<PageVersion>,
+    /// `versions` has every inspected page that is newer than this. `None` promises nothing.
+    #[serde(default)]
+    pub max_unlisted_lsn: Option<Lsn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

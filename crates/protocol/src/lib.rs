@@ -6,6 +6,7 @@ pub mod admin;
 pub mod archive;
 pub mod commit;
 pub mod credentials;
+pub mod disk_clock;
 pub mod encoding;
 pub mod heartbeat;
 pub mod history;

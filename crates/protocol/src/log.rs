@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk_clock::DiskClocks;
 use crate::history::EpochHistory;
 use crate::{BootId, Epoch, GroupId, Lsn, NodeId, Record, Round};
 
@@ -178,9 +179,6 @@ pub struct Incarnation {
 
 /// The latest known incarnation of each replica of a group.
 pub type Incarnations = NodeVector<Incarnation>;
-/// The latest known value of the counter that each log node persists as it writes. A disk whose
-/// counter is below the value that a peer has seen was rolled back.
-pub type DiskClocks = NodeVector<u64>;
 
 /// A value per node that only increases. An absent node has the default value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -33,6 +33,11 @@ pub enum MapMessage {
         request_id: u64,
         outcome: ChangeOutcome,
     },
+    /// Asks a log node to send [`MapChange::ReadVersion`] to the owner of the map, and to pass the
+    /// `ChangeReply` on.
+    RelayReadVersion {
+        request_id: u64,
+    },
     GetStatus,
     Status(LogNodeStatus),
     /// The archive holds each group's records up to its LSN, so the node need not keep them.

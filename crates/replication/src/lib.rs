@@ -10,6 +10,7 @@
 //! - [`LogServer`]: the replicas of one log node, with backfill, the cell map and repair.
 
 mod backoff;
+mod clock_witness;
 mod lateness;
 mod log_server;
 mod outbox;
@@ -19,6 +20,7 @@ mod replica;
 mod time;
 mod writer;
 
+pub use clock_witness::{CLOCK_REPORT_PERIOD, witness_disk_clock};
 pub use log_server::{
     FreeSpace, LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions, LogServerOutput,
 };

@@ -341,7 +341,12 @@ impl Node {
         match &mut self.process {
             Process::Stopped => self.start_process(id, environment)?,
             Process::Gateway(process) => process.run_step(inbox, tick_count, environment)?,
-            Process::Compute(process) => process.run_step(inbox, tick_count, environment)?,
+            Process::Compute(process) => {
+                process.run_step(inbox, tick_count, environment)?;
+                if environment.now.is_multiple_of(SECOND) {
+                    self.machine.witnessed_clocks.clone_from(&process.clocks);
+                }
+            }
             Process::Log(process) => {
                 let is_stalled = self.machine.is_disk_stalled(environment.now);
                 let result =
@@ -366,7 +371,10 @@ impl Node {
         environment: &mut Environment,
     ) -> Result<(), Violation> {
         self.process = match environment.initial_map.nodes[&id].role {
-            Role::Compute => Process::Compute(Box::new(ComputeProcess::start(id, environment))),
+            Role::Compute => {
+                let clocks = self.machine.witnessed_clocks.clone();
+                Process::Compute(Box::new(ComputeProcess::start(id, clocks, environment)))
+            }
             Role::Gateway => Process::Gateway(Box::new(GatewayProcess::start(id, environment))),
             _ => match LogProcess::start(id, &self.machine, environment) {
                 Ok(process) => Process::Log(Box::new(process)),

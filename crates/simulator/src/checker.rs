@@ -128,7 +128,9 @@ impl Checker {
             Message::Transfer(TransferMessage::Fetch(fetch)) => {
                 self.observe_commit(fetch.group, fetch.epoch, fetch.min_lsn)?;
             }
-            Message::Map(MapMessage::Change { request_id, .. }) => {
+            Message::Map(
+                MapMessage::Change { request_id, .. } | MapMessage::RelayReadVersion { request_id },
+            ) => {
                 self.min_map_versions.entry(*request_id).or_insert(self.map_version);
             }
             Message::Map(MapMessage::ChangeReply {

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use celldb_protocol::disk_clock::DiskClocks;
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::page::{FetchedPages, get_page_lsn};
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, GroupId, Lsn, NodeId, PageNumber, Round};
-use celldb_replication::{Capacity, Message, Outbox, Owner, OwnerEvent, Tick};
+use celldb_replication::{
+    CLOCK_REPORT_PERIOD, Capacity, Message, Outbox, Owner, OwnerEvent, Tick, witness_disk_clock,
+};
 use rand::Rng;
 
 use crate::cell::Environment;
@@ -63,11 +66,16 @@ pub(crate) struct ComputeProcess {
     pub external_fetches: BTreeMap<FetchId, FetchedPages>,
     pub outbox: Outbox,
     sessions: SessionServer,
+    pub clocks: DiskClocks,
     now: Tick,
 }
 
 impl ComputeProcess {
-    pub fn start(node: NodeId, environment: &mut Environment) -> ComputeProcess {
+    pub fn start(
+        node: NodeId,
+        clocks: DiskClocks,
+        environment: &mut Environment,
+    ) -> ComputeProcess {
         let boot = BootId(environment.random.random());
         let failure_timeout = environment.options.failure_timeout_ticks;
         ComputeProcess {
@@ -78,6 +86,7 @@ impl ComputeProcess {
             external_fetches: BTreeMap::new(),
             outbox: Outbox::default(),
             sessions: SessionServer::default(),
+            clocks,
             now: 0,
         }
     }
@@ -102,6 +111,9 @@ impl ComputeProcess {
             self.accept_request(request, environment);
         }
         for (sender, message) in inbox.messages.drain(..) {
+            if let Message::Heartbeat(heartbeat) = &message {
+                witness_disk_clock(&mut self.clocks, sender, heartbeat);
+            }
             match message {
                 Message::Map(MapMessage::Map(map)) => self.owner.update_map(map),
                 Message::Heartbeat(Heartbeat::Probe(sent_at)) => {
@@ -144,6 +156,11 @@ impl ComputeProcess {
                 .into_iter()
                 .flat_map(|role| environment.initial_map.list_nodes(role));
             self.outbox.messages.extend(recipients.map(|node| (node, heartbeat.clone())));
+        }
+        if self.now.is_multiple_of(CLOCK_REPORT_PERIOD * HEARTBEAT_TICKS) {
+            let report = Message::Heartbeat(Heartbeat::DiskClocks(self.clocks.clone()));
+            let log_nodes = environment.initial_map.list_nodes(Role::Log);
+            self.outbox.messages.extend(log_nodes.map(|node| (node, report.clone())));
         }
         if self.now.is_multiple_of(MAP_POLL_TICKS) {
             let log_nodes = Vec::from_iter(environment.initial_map.list_nodes(Role::Log));

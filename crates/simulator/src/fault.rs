@@ -191,6 +191,9 @@ impl Cell {
             }
             return;
         }
+        if crash == Crash::EmptyDisk {
+            node.machine.witnessed_clocks = Default::default();
+        }
         let [log_backup, page_backup] = &node.machine.backup;
         let empty_disk = DiskSnapshot::default();
         let snapshots = match crash {

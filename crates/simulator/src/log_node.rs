@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_protocol::disk_clock::DiskClocks;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
@@ -25,7 +26,7 @@ use crate::time::Step;
 /// The sender of the fetches with which the simulator inspects a replica.
 const INSPECTOR: NodeId = NodeId(u32::MAX);
 
-/// What outlives a log node's process.
+/// What outlives a node's process.
 #[derive(Default)]
 pub(crate) struct Machine {
     /// The log's directory, then the pages' directory.
@@ -36,6 +37,8 @@ pub(crate) struct Machine {
     /// Unless it is 0, jobs complete only once in this many steps.
     pub job_duration: Step,
     pub has_injected_error: bool,
+    /// What a compute node has stored.
+    pub witnessed_clocks: DiskClocks,
 }
 
 impl Machine {

@@ -73,6 +73,9 @@ impl OutageRun {
         self.stop_nodes(self.cell.list_nodes());
         let crash = if self.random.random_bool(0.8) { Crash::Rollback } else { Crash::EmptyDisk };
         self.cell.restart_nodes(&[lossy_node], crash);
+        // One old disk must be tolerated without the evidence of compute nodes.
+        let compute_nodes = Vec::from_iter(self.cell.get_map().list_nodes(Role::Compute));
+        self.cell.restart_nodes(&compute_nodes, Crash::EmptyDisk);
         self.cell.run_for(SECOND / 10)?;
         self.end_faults();
         // The nodes that know the most are the likeliest to be late.

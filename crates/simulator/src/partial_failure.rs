@@ -137,20 +137,18 @@ impl PartialFailureRun {
         }
         let max_delay = if is_whole_zone { MAX_ZONE_DELAY } else { MAX_LINK_DELAY };
         let delay = self.random.random_range(0..=max_delay);
-        let fault = if self.random.random() {
-            Fault::Delay { nodes: slow_nodes, delay }
+        if self.random.random() {
+            self.start_fault(Fault::Delay { nodes: slow_nodes, delay });
         } else {
-            // Between two slow nodes the backlog would apply to both directions.
-            Fault::Impair {
-                recipients: survivors
-                    .into_iter()
-                    .filter(|node| !slow_nodes.contains(node))
-                    .collect(),
-                senders: slow_nodes,
-                impairment: Impairment::Backlog(2 * delay),
+            // Every round trip takes `2 * delay`. Between two slow nodes, both directions have a backlog.
+            let other_nodes = survivors.into_iter().filter(|node| !slow_nodes.contains(node));
+            for (recipients, backlog) in
+                [(other_nodes.collect(), 2 * delay), (slow_nodes.clone(), delay)]
+            {
+                let (senders, impairment) = (slow_nodes.clone(), Impairment::Backlog(backlog));
+                self.start_fault(Fault::Impair { senders, recipients, impairment });
             }
-        };
-        self.start_fault(fault);
+        }
         self.cell.restart_nodes(&[compute_node], Crash::Kill);
         self.cell.environment.checker.count_event("slow survivors");
         let timeout = COMMIT_TIMEOUT + MAX_SEQUENTIAL_MESSAGE_COUNT * delay;

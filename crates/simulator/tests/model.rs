@@ -1,9 +1,13 @@
-//! The model check, with bounds that take seconds. `docs/simulation.md` lists the larger runs.
+//! The model check, mostly with bounds that take seconds. `docs/simulation.md` lists the larger runs.
 
 use celldb_simulator::model::{Bounds, GroupModel};
 
 fn check_model(member_count: u32, bounds: Bounds) {
-    if let Err(description) = (GroupModel { member_count, bounds }).check(2) {
+    check_model_on_threads(member_count, bounds, 2);
+}
+
+fn check_model_on_threads(member_count: u32, bounds: Bounds, thread_count: usize) {
+    if let Err(description) = (GroupModel { member_count, bounds }).check(thread_count) {
         panic!("{description}");
     }
 }
@@ -57,4 +61,11 @@ fn checks_cold_start_with_disk_loss_and_late_member() {
 #[test]
 fn checks_empty_disks_on_every_member() {
     check_model(3, Bounds { empty_disks: 3, ..Bounds::default() });
+}
+
+/// Its 7 million states take about 6 minutes of CPU time.
+#[test]
+fn checks_addition_of_map_member_with_disk_loss() {
+    let bounds = Bounds { takeovers: 1, member_changes: 1, disk_losses: 1, ..Bounds::default() };
+    check_model_on_threads(3, bounds, 8);
 }

@@ -44,12 +44,14 @@ pub(crate) async fn serve(
                 Event::Message(peer, AdminMessage::GetDirectoryOrigin) => {
                     let origin = endpoint.incarnation.directory_origin.borrow().clone();
                     sender.send(peer, &AdminMessage::DirectoryOrigin(origin));
+                    let members = endpoint.incarnation.map_members.borrow().clone();
+                    sender.send(peer, &AdminMessage::MapMembers(members));
                 }
                 Event::Message(peer, AdminMessage::SyncMap { version }) => {
                     map_versions.announce(version);
                     awaited_versions.insert(peer, version);
                 }
-                Event::Message(_, AdminMessage::Status(_) | AdminMessage::MapSynced { .. } | AdminMessage::DirectoryOrigin(_)) => {}
+                Event::Message(_, AdminMessage::Status(_) | AdminMessage::MapSynced { .. } | AdminMessage::DirectoryOrigin(_) | AdminMessage::MapMembers(_)) => {}
                 Event::Disconnected(peer) => drop(awaited_versions.remove(&peer)),
             },
             _ = sample_timer.tick() => monitor.take_sample(),

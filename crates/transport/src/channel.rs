@@ -30,7 +30,7 @@ impl<M: Message> Sender<M> {
     /// resets the connection, so bulk senders check [`get_queued_bytes`](Self::get_queued_bytes).
     pub fn send(&self, peer: NodeId, message: &M) {
         if let Some(link) = self.links.prepare_link(peer)
-            && let Err(error) = link.outbox.push(message)
+            && let Err(error) = link.outbox.push(message, self.links.take_padded_size(&link))
         {
             self.links.disconnect(peer, &link, &error, true);
         }

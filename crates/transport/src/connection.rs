@@ -1,6 +1,7 @@
 //! Framing and batching on an established connection.
 //!
-//! A frame is a little-endian `u32` length and that many bytes of one encoded message.
+//! A frame is a little-endian `u32` length and that many bytes: one encoded message, and any
+//! padding.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -47,8 +48,10 @@ impl Outbox {
     /// Appends a frame. The first frame of a batch schedules the writer behind every task that is
     /// already runnable, so the messages of all those tasks share one system call.
     ///
+    /// Zeros after the message bring the frame to `min_bytes`.
+    ///
     /// After an error, the caller must [`clear`](Self::clear) the outbox.
-    pub fn push(&self, message: &impl Message) -> Result<(), SendError> {
+    pub fn push(&self, message: &impl Message, min_bytes: usize) -> Result<(), SendError> {
         let queued_bytes = self.get_queued_bytes();
         if queued_bytes > MAX_QUEUED_BYTES {
             return Err(SendError::QueueFull(queued_bytes));
@@ -57,7 +60,8 @@ impl Outbox {
         let offset = frames.len();
         frames.extend_from_slice(&[0; HEADER_BYTES]);
         encode_into(message, &mut frames);
-        let length = frames.len() - offset - HEADER_BYTES;
+        let length = (frames.len() - offset - HEADER_BYTES).max(min_bytes);
+        frames.resize(offset + HEADER_BYTES + length, 0);
         if length > MAX_MESSAGE_BYTES {
             return Err(SendError::MessageTooLarge(length));
         }

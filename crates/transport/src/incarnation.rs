@@ -21,6 +21,7 @@ pub(crate) struct IncarnationState {
     foreign_log_nodes: watch::Sender<BTreeSet<NodeId>>,
     /// Only log nodes have one.
     pub directory_origin: watch::Sender<Option<DirectoryOrigin>>,
+    pub map_members: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl IncarnationState {
@@ -70,6 +71,11 @@ impl Network {
     /// Sets what the `Admin` channel of a log node reports about its data directory.
     pub fn publish_directory_origin(&self, origin: DirectoryOrigin) {
         self.endpoint.incarnation.directory_origin.send_replace(Some(origin));
+    }
+
+    /// Sets the members of the cell map that the `Admin` channel of a log node reports.
+    pub fn publish_map_members(&self, members: BTreeSet<NodeId>) {
+        self.endpoint.incarnation.map_members.send_replace(members);
     }
 
     /// Returns once the cell has another incarnation than this network, which is then useless.

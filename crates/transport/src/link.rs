@@ -31,6 +31,9 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 const MISCONFIGURATION_BACKOFF: Duration = Duration::from_secs(5);
 const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CONCURRENT_HANDSHAKES: usize = 256;
+/// A heartbeat of this size fills a packet, also with jumbo frames.
+const PADDED_HEARTBEAT_BYTES: usize = 9000;
+const PADDING_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum LinkState {
@@ -57,6 +60,8 @@ pub(crate) struct Link {
     /// Of the last connection that was accepted or measured.
     round_trip: Cell<RoundTrip>,
     is_measuring: Cell<bool>,
+    /// When the current connection last got a padded heartbeat.
+    padded_at: Cell<Option<Instant>>,
 }
 
 impl Link {
@@ -119,6 +124,20 @@ impl<M: Message> Links<M> {
         Some(link)
     }
 
+    /// Returns the size to which the next message on `link` is padded.
+    ///
+    /// A path that drops only large packets carries no data, so it must carry no heartbeats either.
+    /// The first of each connection is padded, and holds up all later ones on such a path.
+    pub fn take_padded_size(&self, link: &Link) -> usize {
+        if self.channel != Channel::Heartbeat
+            || link.padded_at.get().is_some_and(|time| time.elapsed() < PADDING_INTERVAL)
+        {
+            return 0;
+        }
+        link.padded_at.set(Some(Instant::now()));
+        PADDED_HEARTBEAT_BYTES
+    }
+
     /// Closes the connection or abandons the dial, and reports it to the receiver.
     pub fn disconnect(&self, peer: NodeId, link: &Link, cause: &dyn Display, is_abnormal: bool) {
         let cause = cause.to_string();
@@ -131,6 +150,7 @@ impl<M: Message> Links<M> {
         metrics::counter!("celldb_transport_disconnects_total").increment(1);
         link.replace_task(LinkState::Idle, None);
         link.outbox.clear();
+        link.padded_at.take();
         link.pending_disconnect_count.update(|count| count + 1);
         self.inbox.push(Event::Disconnected(peer), 0);
     }

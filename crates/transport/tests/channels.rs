@@ -21,9 +21,13 @@ struct Node<M: Message> {
 
 impl<M: Message> Node<M> {
     fn start(config: &RegionConfig, id: NodeId) -> Self {
+        Self::start_on(config, id, Channel::Log)
+    }
+
+    fn start_on(config: &RegionConfig, id: NodeId, channel: Channel) -> Self {
         let network = Network::bind(config, &config.cells[0].find_node(id).unwrap().name).unwrap();
         network.set_cell_incarnation(CellIncarnation(1));
-        let (sender, receiver) = network.open_channel(Channel::Log);
+        let (sender, receiver) = network.open_channel(channel);
         Self { sender, receiver, _network: network }
     }
 }
@@ -217,5 +221,21 @@ fn names_address_that_is_in_use() {
             Network::bind(&config, &node.name).err().unwrap().to_string(),
             format!("cannot listen on {}: Address already in use (os error 98)", node.address)
         );
+    });
+}
+
+#[test]
+fn fills_a_packet_with_the_first_heartbeat_of_each_connection() {
+    run_test(async |config| {
+        let mut first = Node::<u32>::start_on(&config, FIRST, Channel::Heartbeat);
+        let mut second = Node::<u32>::start_on(&config, SECOND, Channel::Heartbeat);
+        for number in 0..2 {
+            first.sender.send(SECOND, &number);
+            assert!(first.sender.get_queued_bytes(SECOND) >= 9000);
+            assert_eq!(second.receiver.recv().await, Event::Message(FIRST, number));
+            first.sender.reset(SECOND);
+            assert_eq!(first.receiver.recv().await, Event::Disconnected(SECOND));
+            assert_eq!(second.receiver.recv().await, Event::Disconnected(FIRST));
+        }
     });
 }

@@ -21,6 +21,8 @@ pub(super) struct Survey {
     pub founders: BTreeSet<NodeId>,
     /// Of this node, and of each log node that answers.
     pub origins: BTreeMap<NodeId, DirectoryOrigin>,
+    /// The members of the cell map, according to each log node that has been admitted.
+    pub map_members: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The incarnation that has answered a quorum read of the cell map.
     pub serving_incarnation: Option<CellIncarnation>,
     /// Whether every log node that runs has had the time to answer.
@@ -85,8 +87,19 @@ impl Survey {
             self.founders.iter().filter_map(|node| self.origins.get(node)).collect();
         match find_most_common(founders.iter().filter_map(|origin| origin.incarnation)) {
             Some((count, incarnation)) if count >= CellIncarnation::QUORUM => Some(incarnation),
-            _ => self.serving_incarnation.or_else(|| self.combine_proposals(&founders)),
+            _ => (self.serving_incarnation.or_else(|| self.find_map_incarnation()))
+                .or_else(|| self.combine_proposals(&founders)),
         }
+    }
+
+    /// Returns the incarnation of a majority of the map's members, which need not be founders. Their
+    /// cold start may need the node that asks.
+    fn find_map_incarnation(&self) -> Option<CellIncarnation> {
+        let votes = (self.map_members.iter())
+            .filter(|(node, members)| members.contains(node))
+            .filter_map(|(node, members)| Some((members, self.origins.get(node)?.incarnation?)));
+        let (count, (members, incarnation)) = find_most_common(votes)?;
+        (count > members.len() / 2).then_some(incarnation)
     }
 
     fn combine_proposals(&self, founders: &[&DirectoryOrigin]) -> Option<CellIncarnation> {
@@ -152,7 +165,9 @@ impl Survey {
             .filter_map(|origin| origin.legacy.as_ref().filter(|other| *other != fingerprint))
             .filter_map(|other| compare_samples(&fingerprint.page_sample, &other.page_sample))
             .partition(|is_similar| *is_similar);
-        if different.len() > similar.len() && (different.len() > 1 || self.is_complete()) {
+        if (different.len() > similar.len() && (different.len() > 1 || self.is_complete()))
+            || (self.is_complete() && has_pages_ahead_of_logs(fingerprint, related_origins))
+        {
             return Err(Refusal::UnrelatedPages);
         }
         let is_empty = fingerprint.page_sample.values().all(|group| group.versions.is_empty());
@@ -208,6 +223,21 @@ fn check_map_sample(
     if is_foreign { Err(Refusal::UnrelatedPages) } else { Ok(()) }
 }
 
+/// Returns whether a checkpoint is past the end of its group's log on every node. Pages hold only
+/// committed records, and a read quorum of logs has those.
+fn has_pages_ahead_of_logs(
+    fingerprint: &LegacyFingerprint,
+    related_origins: &[&DirectoryOrigin],
+) -> bool {
+    let logs = related_origins.iter().filter_map(|origin| Some(&origin.legacy.as_ref()?.last_lsns));
+    logs.clone().all(|last_lsns| !last_lsns.is_empty())
+        && fingerprint.page_sample.iter().any(|(group, sample)| {
+            let mut last_lsns = logs.clone().filter_map(|last_lsns| last_lsns.get(group));
+            last_lsns.clone().count() >= MIN_HOLDER_COUNT
+                && last_lsns.all(|lsn| *lsn < sample.checkpoint_lsn)
+        })
+}
+
 /// Returns the count and the value of the most common of `values`. The highest value wins a tie.
 fn find_most_common<T: Ord>(values: impl IntoIterator<Item = T>) -> Option<(usize, T)> {
     let mut counts = BTreeMap::new();
@@ -219,7 +249,8 @@ fn find_most_common<T: Ord>(values: impl IntoIterator<Item = T>) -> Option<(usiz
 
 #[cfg(test)]
 mod tests {
-    use celldb_protocol::BootId;
+    use celldb_protocol::identity::GroupSample;
+    use celldb_protocol::{BootId, GroupId, Lsn};
 
     use super::*;
 
@@ -239,6 +270,7 @@ mod tests {
                     salts: [index.into()].into(),
                     map_sample: [].into(),
                     page_sample: [].into(),
+                    last_lsns: [].into(),
                 }),
             }
         };
@@ -253,6 +285,7 @@ mod tests {
                 .filter(|(_, state)| *state != '-')
                 .map(|(index, state)| (NodeId(index), build_origin(index, state)))
                 .collect(),
+            map_members: BTreeMap::new(),
             serving_incarnation: None,
             has_timed_out: true,
         }
@@ -279,6 +312,41 @@ mod tests {
         assert_eq!(decide_for_last_node("nnnnnoooe"), Ok(Decision::Assign(NEW)));
         let survey = Survey { serving_incarnation: Some(NEW), ..build_survey("ennnn----") };
         assert_eq!(survey.decide_admission(NodeId(0)), Ok(Decision::Assign(NEW)));
+    }
+
+    #[test]
+    fn empty_directory_joins_majority_of_current_map_members() {
+        for (members, expected) in [
+            (&[0, 1, 2, 4, 5, 6, 7, 8, 9][..], Decision::Assign(NEW)),
+            (&[0, 1, 4, 5, 6, 7, 8], Decision::Assign(NEW)),
+            (&[0, 1, 2, 3, 4, 5, 6, 7, 8], Decision::Wait),
+        ] {
+            let members = BTreeSet::from_iter(members.iter().copied().map(NodeId));
+            let map_members = (5..11).map(|node| (NodeId(node), members.clone())).collect();
+            let survey = Survey { map_members, ..build_survey("----ennnnnn") };
+            assert_eq!(survey.decide_admission(NodeId(4)), Ok(expected), "{members:?}");
+        }
+    }
+
+    #[test]
+    fn refuses_pages_that_are_ahead_of_every_log() {
+        for (checkpoint_lsn, expected) in
+            [(8, Ok(Decision::Assign(CellIncarnation(1)))), (9, Err(Refusal::UnrelatedPages))]
+        {
+            let mut survey = build_survey("111111111");
+            for (node, origin) in &mut survey.origins {
+                origin.legacy.as_mut().unwrap().last_lsns.insert(GroupId(1), Lsn(node.0.into()));
+            }
+            let sample = GroupSample {
+                checkpoint_lsn: Lsn(checkpoint_lsn),
+                is_in_log: false,
+                versions: Vec::new(),
+                max_unlisted_lsn: None,
+            };
+            let legacy = survey.origins.get_mut(&NodeId(0)).unwrap().legacy.as_mut().unwrap();
+            legacy.page_sample.insert(GroupId(1), sample);
+            assert_eq!(survey.decide_admission(NodeId(0)), expected);
+        }
     }
 
     #[test]

@@ -34,7 +34,7 @@ struct Identity {
 /// What a subdirectory says about its owner.
 #[derive(PartialEq)]
 enum Label {
-    Intact(Identity),
+    Intact(Box<Identity>),
     Damaged,
     Missing,
 }
@@ -120,7 +120,7 @@ fn read_assigned_identity(subdirectories: &[PathBuf; 2]) -> anyhow::Result<Optio
             _ => {}
         }
     }
-    Ok(Some(identity.clone()))
+    Ok(Some(Identity::clone(identity)))
 }
 
 fn read_unassigned_origin(

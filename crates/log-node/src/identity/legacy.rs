@@ -26,7 +26,12 @@ type MapPrefix = (u8, Vec<(DatabaseId, (String, GroupId, String, ScramVerifier))
 /// The first fields of a replica's metadata in release 0.1.0.
 #[derive(Deserialize)]
 enum ReplicaMetadata {
-    Version0 { promised: Epoch, history: Vec<(Epoch, Lsn)>, voters: Incarnations },
+    Version0 {
+        promised: Epoch,
+        history: Vec<(Epoch, Lsn)>,
+        voters: Incarnations,
+        truncate_lsn: Lsn,
+    },
 }
 
 /// Derives the origin of the log in `log_directory` without changing it. Fails if the log shows
@@ -45,10 +50,11 @@ pub(super) fn read_origin(
         salts: log.salts,
         map_sample: [].into(),
         page_sample: sample_pages(page_directory, &log.lsn_bounds)?,
+        last_lsns: [].into(),
     };
     let mut proposal = fingerprint.salts.first().copied().unwrap_or_default();
     for (&group, bytes) in log.metadata.range(..FIRST_RESERVED_GROUP) {
-        let ReplicaMetadata::Version0 { promised, history, voters } = decode(bytes)?;
+        let ReplicaMetadata::Version0 { promised, history, voters, truncate_lsn } = decode(bytes)?;
         let Some((oldest_epoch, _)) = history.first() else { continue };
         // In a group that was never repaired, each replica has announced itself before its first record.
         ensure!(
@@ -56,6 +62,8 @@ pub(super) fn read_origin(
             "it has no identity, and holds group {group}, of which node id {node} was never a member"
         );
         fingerprint.writers.extend(history.iter().map(|(epoch, _)| epoch.boot));
+        let last_lsn = log.lsn_bounds.get(&group).map_or(Lsn::ZERO, |(_, last)| *last);
+        fingerprint.last_lsns.insert(group, last_lsn.max(truncate_lsn));
         if group == GroupId::MAP {
             proposal = oldest_epoch.boot.0;
             let is_change = |lsn: &Lsn| history.iter().all(|(_, marker_lsn)| marker_lsn != lsn);

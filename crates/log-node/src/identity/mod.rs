@@ -63,6 +63,7 @@ async fn wait_for_admission(
         names: cell.list_nodes(Role::Log).map(|node| (node.id, node.name.clone())).collect(),
         founders,
         origins: BTreeMap::from([(node.id, directory.get_origin().clone())]),
+        map_members: BTreeMap::new(),
         serving_incarnation: None,
         has_timed_out: false,
     };
@@ -80,7 +81,11 @@ async fn wait_for_admission(
                 Event::Message(peer, AdminMessage::DirectoryOrigin(Some(origin))) => {
                     survey.origins.insert(peer, origin);
                 }
+                Event::Message(peer, AdminMessage::MapMembers(members)) => {
+                    survey.map_members.insert(peer, members);
+                }
                 Event::Message(peer, _) | Event::Disconnected(peer) => {
+                    survey.map_members.remove(&peer);
                     survey.origins.remove(&peer);
                 }
             },

@@ -88,13 +88,13 @@ impl LogServer {
     /// and becomes the cell map if those turn out to be empty.
     pub fn open(
         options: LogServerOptions,
-        store: LogStore,
+        mut store: LogStore,
         report: &OpenReport,
         initial_map: Arc<CellMap>,
     ) -> Result<Self, LogServerError> {
         let map_placement = load_map_placement(&store, &initial_map)?;
         let environment = Environment::new(options, store.get_used_bytes());
-        let peers = PeerHealth::load(environment.options.failure_timeout, &store)?;
+        let peers = PeerHealth::load(environment.options.failure_timeout, &mut store)?;
         let mut server = Self {
             replicas: ReplicaHost::open(store, report, &environment)?,
             pages: PageFeed::default(),
@@ -110,6 +110,11 @@ impl LogServer {
 
     pub fn get_map(&self) -> Option<&Arc<CellMap>> {
         self.map_service.get_map()
+    }
+
+    /// Iterates over the map's members as this node last knew them, also before it has read the map.
+    pub fn list_map_members(&self) -> impl Iterator<Item = NodeId> {
+        self.map_service.map_owner.get_placement().members.iter().map(|member| member.node)
     }
 
     /// Returns whether the heartbeats of some log node have timed out.
@@ -272,7 +277,7 @@ impl LogServer {
             }
             Heartbeat::Log(heartbeat) => {
                 self.peers.absences.record_heartbeat(sender, now);
-                self.replicas.disk.clock.record_peer_value(sender, heartbeat.disk_clock);
+                self.replicas.disk.clock.record_peer_clock(sender, &heartbeat.disk_clock);
                 self.observe_map_placement(&heartbeat.map_placement);
                 self.map_service.handle_log_heartbeat(sender, heartbeat, &mut self.environment);
             }
@@ -280,6 +285,9 @@ impl LogServer {
                 self.environment.outbox.send_heartbeat(sender, Heartbeat::ProbeReply(sent_at))
             }
             Heartbeat::ProbeReply(sent_at) => self.peers.record_probe_reply(sender, sent_at, now),
+            Heartbeat::DiskClocks(clocks) => {
+                drop(self.replicas.disk.clock.witnessed_clocks.insert(sender, clocks))
+            }
             Heartbeat::Gateway(_) => {}
         }
     }

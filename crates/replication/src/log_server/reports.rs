@@ -38,8 +38,10 @@ impl LogServer {
         let log_heartbeat = Heartbeat::Log(LogHeartbeat {
             map_version: self.map_service.get_version(),
             map_placement: map_owner.get_placement().clone(),
-            disk_clock: self.replicas.disk.clock.get_durable_value(),
-            is_healthy: self.get_map().is_some() && !is_disk_stalled,
+            disk_clock: self.replicas.disk.clock.get_durable_clock().clone(),
+            is_healthy: self.get_map().is_some()
+                && !is_disk_stalled
+                && !self.peers.crash_loop.is_looping(),
             is_congested: self.replicas.disk.flush_latency.is_elevated()
                 || self.pages.fetch_latency.is_elevated(),
             log_space: self.environment.space.get_log_space(),

@@ -13,12 +13,13 @@ mod lease;
 mod log;
 mod recovery;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use celldb_protocol::disk_clock::DiskClocks;
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::{
-    Append, AppendReply, DiskClocks, Incarnation, Incarnations, LogBody, LogSummary,
-    RecoveryRequestId, ReplicaState,
+    Append, AppendReply, Incarnation, Incarnations, LogBody, LogSummary, RecoveryRequestId,
+    ReplicaState,
 };
 use celldb_protocol::map::{GroupPlacement, Member};
 use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
@@ -36,6 +37,8 @@ pub struct ReplicaContext<'a> {
     pub log: &'a mut dyn ReplicaLog,
     pub outbox: &'a mut Outbox,
     pub disk_clocks: &'a DiskClocks,
+    /// The disk clocks that each compute node reports.
+    pub witnessed_clocks: &'a BTreeMap<NodeId, DiskClocks>,
     pub is_disk_full: bool,
     pub max_commit_mib: u32,
     pub checkpoint_lsn: Lsn,

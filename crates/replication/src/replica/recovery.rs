@@ -7,8 +7,9 @@
 
 use std::collections::BTreeMap;
 
+use celldb_protocol::disk_clock::DiskClocks;
 use celldb_protocol::log::{
-    DiskClocks, Incarnation, Incarnations, LogBody, RecoverReply, RecoveryRequestId, ReplicaState,
+    Incarnation, Incarnations, LogBody, RecoverReply, RecoveryRequestId, ReplicaState,
 };
 use celldb_protocol::map::Member;
 use celldb_protocol::{GroupId, Lsn, NodeId};
@@ -32,6 +33,8 @@ pub(super) struct Recovery {
 #[derive(Clone, Copy)]
 struct Response {
     is_intact: bool,
+    /// Whether a compute node has seen a later state of the disk.
+    is_outdated: bool,
     last_lsn: Lsn,
 }
 
@@ -114,7 +117,7 @@ impl Replica {
         recovery.replies.retain(|peer, reply| {
             reply.incarnations.get(*peer) >= self.metadata.incarnations.get(*peer)
         });
-        if !self.has_recovery_quorum(context.disk_clocks) {
+        if !self.has_recovery_quorum(context) {
             return;
         }
         let Mode::Recovering(recovery) = &mut self.mode else { return };
@@ -133,7 +136,7 @@ impl Replica {
     }
 
     /// Returns whether the replies contain every committed record and every counted promise.
-    fn has_recovery_quorum(&self, disk_clocks: &DiskClocks) -> bool {
+    fn has_recovery_quorum(&self, context: &ReplicaContext) -> bool {
         let Mode::Recovering(Recovery { replies, elapsed, .. }) = &self.mode else { return false };
         let read_quorum = self.get_recovery_quorum();
         let voting_count =
@@ -143,18 +146,22 @@ impl Replica {
         }
 
         // A cold start: too few peers are voting, so disks that show no sign of loss count too.
-        let get_response = |member: &Member| self.get_response(member.node, replies, disk_clocks);
+        let get_response = |member: &Member| self.get_response(member.node, replies, context);
         let responses: Vec<_> = self.members.iter().filter_map(get_response).collect();
-        let intact_count = responses.iter().filter(|response| response.is_intact).count();
+        // With every member present, no later state is left to wait for, whatever compute nodes have seen.
         if responses.len() == self.members.len() {
+            let intact_count = responses.iter().filter(|response| response.is_intact).count();
             let is_empty = responses.iter().all(|response| response.last_lsn == Lsn::ZERO);
-            return intact_count >= read_quorum || (is_empty && self.may_be_new(disk_clocks));
+            return intact_count >= read_quorum
+                || (is_empty && self.may_be_new(context.disk_clocks));
         }
         // One intact disk more than a read quorum tolerates one that is secretly old. A member that
         // has lost its data is no such disk. It is taken for the tolerated loss only if the fault
         // budget covers it, together with the absent members.
-        let lost_members = (self.members.iter())
-            .filter(|member| get_response(member).is_none_or(|response| !response.is_intact));
+        let lost_members = self.members.iter().filter(|member| {
+            get_response(member).is_none_or(|response| !response.is_intact || response.is_outdated)
+        });
+        let intact_count = self.members.len() - lost_members.clone().count();
         *elapsed >= GRACE_TICKS
             && responses.len() > read_quorum
             && intact_count >= read_quorum
@@ -165,24 +172,30 @@ impl Replica {
         &self,
         member: NodeId,
         replies: &BTreeMap<NodeId, RecoverReply>,
-        disk_clocks: &DiskClocks,
+        context: &ReplicaContext,
     ) -> Option<Response> {
-        if member == self.node {
-            let (is_intact, last_lsn) = (self.metadata.is_complete, self.get_last_lsn());
-            return Some(Response { is_intact, last_lsn });
-        }
-        let reply = replies.get(&member)?;
-        let is_intact = reply.status == ReplicaState::Voting
-            || (reply.status == ReplicaState::Recovering
-                && reply.disk_clocks.get(member) >= disk_clocks.get(member));
-        Some(Response { is_intact, last_lsn: reply.log.get_last_lsn() })
+        let (status, disk, last_lsn) = match replies.get(&member) {
+            Some(reply) => (reply.status, &reply.disk_clocks, reply.log.get_last_lsn()),
+            None if member == self.node => {
+                (self.get_state(), context.disk_clocks, self.get_last_lsn())
+            }
+            None => return None,
+        };
+        let is_recovering = status == ReplicaState::Recovering;
+        let is_ahead = |clocks: &DiskClocks| clocks.is_ahead_of(disk, member, self.group);
+        Some(Response {
+            is_intact: status == ReplicaState::Voting
+                || (is_recovering && !is_ahead(context.disk_clocks)),
+            is_outdated: is_recovering && context.witnessed_clocks.values().any(is_ahead),
+            last_lsn,
+        })
     }
 
     /// Returns whether nothing shows that the group has had data. Empty members alone cannot show
     /// that it has had none. A disk clock advances only once its node has read a cell map.
     fn may_be_new(&self, disk_clocks: &DiskClocks) -> bool {
         match self.group {
-            GroupId::MAP => self.generation == 0 && *disk_clocks == DiskClocks::default(),
+            GroupId::MAP => self.generation == 0 && !disk_clocks.has_advanced(),
             _ => self.is_unstarted,
         }
     }

@@ -78,11 +78,15 @@ pub enum Action {
 }
 
 impl GroupModel {
-    /// Explores all states, breadth first. Returns their number, or a short path to a violation.
+    /// Explores all states. Returns their number, or a short path to a violation.
+    ///
+    /// The search is depth first, because a breadth-first one keeps millions of states in memory.
     pub fn check(self, thread_count: usize) -> Result<usize, String> {
-        let builder = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
-        let checker = builder.spawn_bfs().join();
-        if let Some(path) = checker.discovery(SAFETY) {
+        let build_checker =
+            || self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+        let checker = build_checker().spawn_dfs().join();
+        if let Some(long_path) = checker.discovery(SAFETY) {
+            let path = build_checker().spawn_bfs().join().discovery(SAFETY).unwrap_or(long_path);
             let violation = path.last_state().group.violation.clone();
             let actions = path.into_actions().into_iter().map(|action| self.format_action(&action));
             return Err(format!("{violation:?} after\n{}", Vec::from_iter(actions).join("\n")));

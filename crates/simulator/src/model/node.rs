@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use celldb_protocol::log::{DiskClocks, ReplicaState};
+use celldb_protocol::disk_clock::DiskClocks;
+use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{BootId, GroupId, Lsn, NodeId, Record};
 use celldb_replication::{Outbox, Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
@@ -104,6 +105,7 @@ impl Node {
             log: &mut self.log,
             outbox: &mut outbox,
             disk_clocks: &DiskClocks::default(),
+            witnessed_clocks: &BTreeMap::new(),
             is_disk_full: false,
             max_commit_mib: u32::MAX,
             checkpoint_lsn: Lsn::ZERO,

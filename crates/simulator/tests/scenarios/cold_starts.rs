@@ -7,6 +7,9 @@ use celldb_simulator::{Cell, CellOptions, Crash, Fault, SECOND};
 
 use crate::harness::*;
 
+/// They expose old disks, unless their own are empty.
+const COMPUTE_NODES: [u32; 3] = [9, 10, 11];
+
 fn get_map_state(cell: &Cell, node: u32) -> Option<ReplicaState> {
     cell.get_replica_status(NodeId(node), GroupId::MAP).map(|replica| replica.state)
 }
@@ -25,6 +28,7 @@ fn four_of_seven_map_members_wait_for_a_fifth_beside_a_removed_member() -> TestR
 
     let late_start = stop_nodes(&mut cell, &[4, 5, 8], Crash::PowerLoss);
     cell.restart_nodes(&[NodeId(7)], Crash::Rollback);
+    cell.restart_nodes(&list_nodes(&COMPUTE_NODES), Crash::EmptyDisk);
     cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
     [first_stop, second_stop].iter().for_each(|stop| cell.end_fault(stop));
     cell.run_for(20 * SECOND)?;
@@ -45,6 +49,7 @@ fn empty_disks_do_not_vouch_for_a_read_quorum_past_the_fault_budget() -> TestRes
     cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
     cell.restart_nodes(&list_nodes(&[0, 3]), Crash::EmptyDisk);
     cell.restart_nodes(&[NodeId(1)], Crash::Rollback);
+    cell.restart_nodes(&list_nodes(&COMPUTE_NODES), Crash::EmptyDisk);
     cell.end_fault(&lag);
     cell.run_for(20 * SECOND)?;
     assert_eq!(cell.list_owners(GROUP), []);
@@ -154,4 +159,58 @@ fn group_does_not_start_before_its_replicas_are_durable() -> TestResult {
     cell.restart_nodes(&members, Crash::PowerLoss);
     stalls.iter().for_each(|stall| cell.end_fault(stall));
     cell.verify_databases()
+}
+
+/// The log nodes that start cannot tell this from a power loss at the time of the snapshots.
+#[test]
+fn compute_node_exposes_two_old_disks_while_the_current_ones_are_late() -> TestResult {
+    let mut cell = start_cell()?;
+    let outage = stop_nodes(&mut cell, &[5, 6, 7, 8], Crash::PowerLoss);
+    [3, 4].into_iter().for_each(|node| cell.start_fault(&Fault::TakeBackup { node: NodeId(node) }));
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.run_for(3 * SECOND)?;
+
+    let late_start = stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], Crash::PowerLoss);
+    cell.restart_nodes(&cell.list_nodes(), Crash::PowerLoss);
+    cell.restart_nodes(&list_nodes(&[3, 4]), Crash::Rollback);
+    cell.end_fault(&outage);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(cell.list_owners(GROUP), []);
+    cell.end_fault(&late_start);
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}
+
+#[test]
+fn old_disk_is_detected_although_one_of_its_groups_could_not_recover() -> TestResult {
+    let options = CellOptions { group_count: 3, ..CellOptions::default() };
+    let mut cell = Cell::new(1, options);
+    cell.verify_databases()?;
+    cell.run_for(SECOND)?;
+    // Node 0 votes in the map and in another group, but never recovers `GROUP`.
+    cell.hold_messages(|envelope| {
+        envelope.recipient == NodeId(0)
+            && matches!(get_body(envelope), Some(LogBody::RecoverReply(_)))
+    });
+    cell.restart_nodes(&[NodeId(0)], Crash::PowerLoss);
+    cell.run_for(3 * SECOND)?;
+    cell.start_fault(&Fault::TakeBackup { node: NodeId(0) });
+    for _ in 0..3 {
+        cell.verify_databases()?;
+        cell.run_for(SECOND / 2)?;
+    }
+    let mut groups = cell.get_map().groups.range(GroupId(2)..);
+    let (&group, _) = groups
+        .find(|(_, placement)| placement.members.iter().any(|member| member.node == NodeId(0)))
+        .unwrap();
+    cell.hold_messages(move |envelope| {
+        envelope.recipient == NodeId(0)
+            && matches!(&envelope.message, Message::Log(message) if message.group == group)
+    });
+    cell.restart_nodes(&[NodeId(0)], Crash::Rollback);
+    cell.run_for(SECOND)?;
+    let state = cell.get_replica_status(NodeId(0), group).map(|replica| replica.state);
+    assert_eq!(state, Some(ReplicaState::Incomplete));
+    assert_eq!(get_state(&cell, 0), Some(ReplicaState::Recovering));
+    Ok(())
 }

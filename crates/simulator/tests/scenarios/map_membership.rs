@@ -191,3 +191,21 @@ fn new_member_of_the_map_recovers_before_it_votes() {
     assert!(!recover_from(&mut group, 8, &[0, 1, 2, 3]));
     assert!(recover_from(&mut group, 8, &[0, 1, 2, 3, 4]));
 }
+
+/// Node 3 is gone for the log nodes. The compute nodes either still reach it, or are down.
+#[test]
+fn survivor_restarts_although_no_compute_node_has_demanded_a_repair() -> TestResult {
+    for are_compute_nodes_down in [false, true] {
+        let mut cell = start_cell()?;
+        cut_links(&mut cell, &[3], &LOG_NODES);
+        cut_links(&mut cell, &LOG_NODES, &[3]);
+        stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], Crash::PowerLoss);
+        let compute_nodes: &[u32] = if are_compute_nodes_down { &[10, 11] } else { &[] };
+        let stop = stop_nodes(&mut cell, compute_nodes, Crash::PowerLoss);
+        cell.run_for(5 * SECOND)?;
+        cell.restart_nodes(&[NodeId(6)], Crash::PowerLoss);
+        cell.end_fault(&stop);
+        assert_eq!(write_page(&mut cell)?, 2);
+    }
+    Ok(())
+}

@@ -4,7 +4,7 @@ use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::log::LogBody;
 use celldb_protocol::{DatabaseId, GroupId, NodeId, ZoneId};
 use celldb_simulator::{
-    COMMIT_TIMEOUT, Cell, CellOptions, Crash, Fault, Impairment, SECOND, Violation,
+    Access, COMMIT_TIMEOUT, Cell, CellOptions, Crash, Fault, Impairment, SECOND, Violation,
 };
 
 use crate::harness::*;
@@ -200,4 +200,77 @@ fn repeated_prepare_gets_the_tail_again_only_after_its_loss() -> TestResult {
         |body: &&LogBody| matches!(body, LogBody::Promise { log, .. } if !log.tail.is_empty());
     assert_eq!(lost_messages.iter().filter_map(get_body).filter(is_tail).count(), 1);
     wait_for_owner(&mut cell, SUCCESSOR)
+}
+
+/// Node 3 is the page replica of its zone, and the other log nodes find it healthy.
+fn cut_owner_from_page_replica(options: CellOptions) -> Result<Cell, Violation> {
+    let mut cell = start_cell_with_options(options)?;
+    cut_links(&mut cell, &[OWNER.0], &[3]);
+    cut_links(&mut cell, &[3], &[OWNER.0]);
+    Ok(cell)
+}
+
+#[test]
+fn page_replica_that_the_owner_cannot_reach_is_replaced_after_the_replace_delay() -> TestResult {
+    let options = CellOptions { replace_delay_ticks: 500, ..CellOptions::default() };
+    let mut cell = cut_owner_from_page_replica(options)?;
+    cell.run_for(4 * SECOND)?;
+    assert_eq!(cell.get_placement(GROUP).generation, 0);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(cell.get_placement(GROUP).generation, 2);
+    assert!(cell.get_placement(GROUP).members.iter().all(|member| member.node != NodeId(3)));
+    Ok(())
+}
+
+#[test]
+fn log_stays_bounded_while_the_owner_cannot_reach_a_page_replica() -> TestResult {
+    let log_limit_bytes = 8 << 20;
+    let mut cell =
+        cut_owner_from_page_replica(CellOptions { log_limit_bytes, ..CellOptions::default() })?;
+    // Together these are three times the limit.
+    for _ in 0..100 {
+        cell.execute_request(DATABASE, Access::LargeWrite(1))?;
+        cell.run_for(SECOND / 4)?;
+        assert!(
+            cell.get_status(NodeId(4)).is_some_and(|status| status.log_bytes < log_limit_bytes)
+        );
+    }
+    // Only the second copies of the other zones have been removed again, once.
+    assert_eq!(cell.get_placement(GROUP).generation, 1);
+    Ok(())
+}
+
+#[test]
+fn restarted_nodes_that_cannot_reach_the_owner_of_the_map_vote() -> TestResult {
+    let mut cell = start_cell()?;
+    assert_eq!(cell.get_epoch(GroupId::MAP).node, NodeId(0));
+    cut_links(&mut cell, &[0], &[6, 7, 8]);
+    cut_links(&mut cell, &[6, 7, 8], &[0]);
+    cell.restart_nodes(&list_nodes(&[6, 7, 8]), Crash::Kill);
+    cell.wait_for_recovery(&list_nodes(&[6, 7, 8]))?;
+    stop_nodes(&mut cell, &[3, 4, 5], Crash::PowerLoss);
+    assert_eq!(write_page(&mut cell)?, 2);
+    Ok(())
+}
+
+/// A restarted replica reports that it votes, but sends no promise in its first 420 ms.
+#[test]
+fn log_node_in_a_crash_loop_does_not_block_takeovers() -> TestResult {
+    for uptime in [SECOND / 4, SECOND / 3, 2 * SECOND / 5, SECOND / 2, SECOND] {
+        let mut cell = start_cell()?;
+        let run_cycle = |cell: &mut Cell| {
+            let stop = stop_nodes(cell, &[4], Crash::Kill);
+            cell.run_for(SECOND / 20)?;
+            cell.end_fault(&stop);
+            cell.run_for(uptime)
+        };
+        run_cycle(&mut cell)?;
+        stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], Crash::PowerLoss);
+        let deadline = cell.get_time() + COMMIT_TIMEOUT;
+        while cell.list_owners(GROUP).is_empty() {
+            assert!(cell.get_time() < deadline, "uptime={uptime}");
+            run_cycle(&mut cell)?;
+        }
+    }
+    Ok(())
 }

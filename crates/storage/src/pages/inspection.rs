@@ -39,6 +39,11 @@ impl PageInspection {
         self.store.state.applied_lsn
     }
 
+    /// Returns false if a copy has left pages of different ages.
+    pub fn is_complete(&self) -> bool {
+        self.store.state.is_complete() && self.store.state.copy_plan.is_none()
+    }
+
     pub fn list_databases(&self) -> impl Iterator<Item = DatabaseId> {
         self.store.state.catalog.list_databases().map(|listing| listing.database)
     }

@@ -76,13 +76,50 @@ impl<'a> Connectivity<'a> {
     /// Returns whether the log nodes that anyone hears suffice for a repair of `group`, and a compute
     /// node could demand it. Over slow links that demand comes much later.
     pub fn can_restore_quorum(&self, group: GroupId, map: &CellMap) -> bool {
+        self.plan_heard_target(group, map).is_some() && !self.compute_heartbeats.is_empty()
+    }
+
+    /// Returns the replica set that `group` should have instead of its current one.
+    pub fn find_needed_target(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
+        (self.find_demanded_target(group, map))
+            .or_else(|| self.find_target_with_pages(group, map))
+            .or_else(|| self.find_recoverable_target(group, map))
+    }
+
+    /// Returns a replica set of which log nodes hear a write quorum, if they hear none of `group`. No
+    /// compute node need miss that quorum, but a member that restarts would find too few peers.
+    fn find_recoverable_target(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
+        let placement = &map.groups[&group];
+        let members = placement.get_next_members();
+        if has_write_quorum(members, |node| self.health.is_heard_by_any(node)) {
+            return None;
+        }
+        let views = self.build_views(group, LinkQuality::Working);
+        self.plan_heard_target(group, map).filter(|target| {
+            views.can_repair(&placement.members, target)
+                && views.count_capable_owners(target) >= views.count_capable_owners(members)
+        })
+    }
+
+    fn plan_heard_target(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
         let is_heard = |node| self.health.is_heard_by_any(node);
         let silent_nodes = map.list_nodes(Role::Log).filter(|node| !is_heard(*node)).collect();
-        has_read_quorum(&map.groups[&group].members, is_heard)
-            && self
-                .plan_target(group, map, &silent_nodes)
-                .is_some_and(|target| has_write_quorum(&target, is_heard))
-            && !self.compute_heartbeats.is_empty()
+        self.plan_target(group, map, &silent_nodes).filter(|target| {
+            has_read_quorum(&map.groups[&group].members, is_heard)
+                && has_write_quorum(target, is_heard)
+        })
+    }
+
+    /// Returns the log nodes that the owner of `group` cannot reach, or `None` if it has no owner.
+    pub fn find_unreachable_nodes(
+        &self,
+        group: GroupId,
+        map: &CellMap,
+    ) -> Option<&BTreeSet<NodeId>> {
+        let (_, epoch) = self.health.find_claim(group, &map.groups[&group])?;
+        let (_, heartbeat) =
+            self.compute_heartbeats.iter().find(|(node, _)| *node == epoch.node)?;
+        Some(&heartbeat.unreachable_log_nodes)
     }
 
     /// Returns a replica set for `group` that has a page source, and as few `avoided_nodes` as possible.
@@ -142,7 +179,7 @@ impl<'a> Connectivity<'a> {
     ///
     /// An owner that has a timely quorum keeps it, and the nodes after it in the succession order
     /// demand nothing. A group that nobody claims also accepts a slow quorum.
-    pub fn find_demanded_target(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
+    fn find_demanded_target(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
         let placement = &map.groups[&group];
         let views = self.build_views(group, LinkQuality::Timely);
         let mut targets = views.list_better_targets(group, map, self);

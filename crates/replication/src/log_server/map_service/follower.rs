@@ -10,6 +10,7 @@ use std::sync::Arc;
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
 use celldb_protocol::{CellMap, NodeId};
 
+use crate::Outbox;
 use crate::log_server::environment::Environment;
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 
@@ -23,6 +24,8 @@ pub(super) struct MapFollower {
     required_version: Option<u64>,
     next_request_at: Tick,
     unanswered_requests: BTreeMap<NodeId, Tick>,
+    /// The quorum read that this node has last relayed for each peer.
+    relayed_requests: BTreeMap<NodeId, u64>,
 }
 
 impl MapFollower {
@@ -32,27 +35,50 @@ impl MapFollower {
             .filter(|map| self.required_version.is_some_and(|version| map.version >= version))
     }
 
-    /// Sends the quorum read to `map_owner`, unless it has been answered.
-    pub fn request_version(&self, map_owner: NodeId, environment: &mut Environment) {
-        if self.required_version.is_none() {
-            let request = MapMessage::Change {
-                request_id: environment.options.boot.0,
-                change: MapChange::ReadVersion,
-            };
-            environment.outbox.send_map(map_owner, request);
+    /// Sends the quorum read, unless it has been answered: to `map_owner`, and through `relay` in
+    /// case the owner is out of this node's reach.
+    pub fn request_version(
+        &self,
+        map_owner: Option<NodeId>,
+        relay: Option<NodeId>,
+        environment: &mut Environment,
+    ) {
+        if self.required_version.is_some() {
+            return;
         }
+        let (request_id, outbox) = (environment.options.boot.0, &mut environment.outbox);
+        if let Some(map_owner) = map_owner {
+            send_version_request(map_owner, request_id, outbox);
+        }
+        if let Some(relay) = relay {
+            outbox.send_map(relay, MapMessage::RelayReadVersion { request_id });
+        }
+    }
+
+    pub fn relay_version_request(
+        &mut self,
+        peer: NodeId,
+        request_id: u64,
+        map_owner: NodeId,
+        outbox: &mut Outbox,
+    ) {
+        self.relayed_requests.insert(peer, request_id);
+        send_version_request(map_owner, request_id, outbox);
     }
 
     pub fn handle_change_reply(
         &mut self,
         request_id: u64,
-        outcome: &ChangeOutcome,
-        environment: &Environment,
+        outcome: ChangeOutcome,
+        environment: &mut Environment,
     ) {
-        if let ChangeOutcome::Applied { version } = outcome
-            && request_id == environment.options.boot.0
-        {
-            self.required_version.get_or_insert(*version);
+        let ChangeOutcome::Applied { version } = outcome else { return };
+        if request_id == environment.options.boot.0 {
+            self.required_version.get_or_insert(version);
+        }
+        for (peer, _) in self.relayed_requests.extract_if(.., |_, id| *id == request_id) {
+            let reply = MapMessage::ChangeReply { request_id, outcome: outcome.clone() };
+            environment.outbox.send_map(peer, reply);
         }
     }
 
@@ -79,4 +105,8 @@ impl MapFollower {
             self.unanswered_requests.clear();
         }
     }
+}
+
+fn send_version_request(map_owner: NodeId, request_id: u64, outbox: &mut Outbox) {
+    outbox.send_map(map_owner, MapMessage::Change { request_id, change: MapChange::ReadVersion });
 }

@@ -16,7 +16,7 @@ mod repair_planner;
 use std::sync::Arc;
 
 use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat};
-use celldb_protocol::map::GroupPlacement;
+use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
@@ -25,6 +25,7 @@ use self::owner::MapOwner;
 pub use self::placement::{MAP_PLACEMENT_KEY, load_map_placement, store_map_placement};
 use super::environment::{Environment, LogServerOptions};
 use crate::owner::HealthView;
+use crate::time::HEARTBEAT_TICKS;
 use crate::{Message, Outbox};
 
 pub struct MapService {
@@ -70,7 +71,17 @@ impl MapService {
                 self.map_owner.handle_change(sender, request_id, &change, &mut environment.outbox)
             }
             MapMessage::ChangeReply { request_id, outcome } => {
-                self.follower.handle_change_reply(request_id, &outcome, environment)
+                self.follower.handle_change_reply(request_id, outcome, environment)
+            }
+            MapMessage::RelayReadVersion { request_id } => {
+                if let Some(map_owner) = self.map_owner.find_owner() {
+                    self.follower.relay_version_request(
+                        sender,
+                        request_id,
+                        map_owner,
+                        &mut environment.outbox,
+                    );
+                }
             }
             MapMessage::GetStatus | MapMessage::Status(_) | MapMessage::Archived(_) => {}
         }
@@ -89,9 +100,20 @@ impl MapService {
 
     /// Reads the version of the map by quorum, unless that is done.
     pub fn request_version(&self, environment: &mut Environment) {
-        if let Some(map_owner) = self.map_owner.find_owner() {
-            self.follower.request_version(map_owner, environment);
+        if self.map.is_some() {
+            return;
         }
+        // The peers that have read the map themselves take turns as the relay.
+        let peers = self.map_owner.owner.get_map().list_nodes(Role::Log);
+        let has_map = |peer: &NodeId| {
+            self.get_health()
+                .get_heartbeat(*peer)
+                .is_some_and(|heartbeat| heartbeat.map_version > 0)
+        };
+        let relays: Vec<_> = peers.filter(has_map).collect();
+        let turn = (environment.now / HEARTBEAT_TICKS) as usize;
+        let relay = turn.checked_rem(relays.len()).map(|index| relays[index]);
+        self.follower.request_version(self.map_owner.find_owner(), relay, environment);
     }
 
     /// Sends the accepted changes, and returns the map that this node has committed since the last

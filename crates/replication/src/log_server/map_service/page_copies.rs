@@ -44,11 +44,12 @@ pub(super) fn plan_demotion(
     group: GroupId,
     placement: &GroupPlacement,
     health: &HealthView,
+    failed_nodes: &BTreeSet<NodeId>,
 ) -> Option<MapChange> {
     let page_replicas = placement.members.iter().filter(|member| member.keeps_pages);
     let mut current_replicas = BTreeMap::new();
     for member in page_replicas.clone() {
-        if health.has_current_pages(member.node, group) {
+        if health.has_current_pages(member.node, group) && !failed_nodes.contains(&member.node) {
             current_replicas.entry(member.zone).or_insert(member.node);
         }
     }

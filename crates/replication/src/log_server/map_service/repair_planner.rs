@@ -44,6 +44,9 @@ struct GroupTimers {
     /// Whether a repair is needed or has begun, and can finish, however slowly.
     is_pending: bool,
     backoff: Backoff,
+    /// The log nodes that the group's owner cannot reach. They learn of no commit, so they hold up
+    /// the truncation like a node that is down.
+    unreachable_since: BTreeMap<NodeId, Tick>,
 }
 
 #[derive(Debug)]
@@ -165,10 +168,7 @@ impl RepairPlanner {
         let generation = placement.generation;
         let begin_repair = |target| MapChange::BeginRepair { group, generation, target };
         if self.timers[&group].is_demand_due {
-            let target = connectivity.find_demanded_target(group, map);
-            return target
-                .or_else(|| connectivity.find_target_with_pages(group, map))
-                .map(begin_repair);
+            return connectivity.find_needed_target(group, map).map(begin_repair);
         }
         let failed_nodes = self.list_failed_nodes(URGENT_REPAIR_DELAY_TICKS, now);
         if let Some(target) = &placement.target {
@@ -181,19 +181,21 @@ impl RepairPlanner {
             return new_target.filter(|_| !can_finish(target)).map(begin_repair);
         }
         // A promotion does not interrupt the owner, and the log grows until it is done.
-        if let Some(nodes) = plan_promotion(group, map, health, &failed_nodes) {
+        let lost_nodes = self.list_lost_nodes(group, URGENT_REPAIR_DELAY_TICKS, now);
+        if let Some(nodes) = plan_promotion(group, map, health, &lost_nodes) {
             return Some(MapChange::SetPageReplicas { group, generation, nodes });
         }
         if now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
             return None;
         }
         let replacement = self.plan_replacement(group, map, connectivity, now).map(begin_repair);
-        let change = replacement.or_else(|| plan_demotion(group, placement, health))?;
+        let change =
+            replacement.or_else(|| plan_demotion(group, placement, health, &lost_nodes))?;
         self.voluntary_change_at = now;
         Some(change)
     }
 
-    /// Replaces the members that have been down or slow for `replace_delay`.
+    /// Replaces the members that have been down, slow or unreachable for `replace_delay`.
     fn plan_replacement(
         &self,
         group: GroupId,
@@ -210,11 +212,12 @@ impl RepairPlanner {
                     .is_some_and(|since| now - since >= self.replace_delay)
             })
             .collect();
-        let expired_nodes = &self.list_failed_nodes(self.replace_delay, now) | &slow_nodes;
+        let expired_nodes = &self.list_lost_nodes(group, self.replace_delay, now) | &slow_nodes;
         if members.iter().all(|member| !expired_nodes.contains(&member.node)) {
             return None;
         }
-        let avoided_nodes = &self.list_failed_nodes(URGENT_REPAIR_DELAY_TICKS, now) | &slow_nodes;
+        let avoided_nodes =
+            &self.list_lost_nodes(group, URGENT_REPAIR_DELAY_TICKS, now) | &slow_nodes;
         let target = connectivity.plan_target(group, map, &avoided_nodes)?;
         let is_harmless = [LinkQuality::Timely, LinkQuality::Working].into_iter().all(|quality| {
             let views = connectivity.build_views(group, quality);
@@ -226,11 +229,13 @@ impl RepairPlanner {
     }
 
     fn list_failed_nodes(&self, delay: Tick, now: Tick) -> BTreeSet<NodeId> {
-        self.unhealthy_since
-            .iter()
-            .filter(|(_, since)| now - **since >= delay)
-            .map(|(node, _)| *node)
-            .collect()
+        list_expired_nodes(&self.unhealthy_since, delay, now)
+    }
+
+    /// Also returns the nodes that only the owner of `group` has been unable to reach for `delay`.
+    fn list_lost_nodes(&self, group: GroupId, delay: Tick, now: Tick) -> BTreeSet<NodeId> {
+        &self.list_failed_nodes(delay, now)
+            | &list_expired_nodes(&self.timers[&group].unreachable_since, delay, now)
     }
 }
 
@@ -242,14 +247,21 @@ impl GroupTimers {
         {
             self.backoff.record_attempt(now);
         }
-        let lacks_pages = connectivity.find_target_with_pages(group, map).is_some();
-        let is_demanded = lacks_pages || connectivity.find_demanded_target(group, map).is_some();
+        if let Some(nodes) = connectivity.find_unreachable_nodes(group, map) {
+            self.unreachable_since.retain(|node, _| nodes.contains(node));
+            for &node in nodes {
+                self.unreachable_since.entry(node).or_insert(now);
+            }
+        }
+        let is_demanded = connectivity.find_needed_target(group, map).is_some();
         self.demanded_since = is_demanded.then(|| self.demanded_since.unwrap_or(now));
         let is_quorum_lost =
             !has_write_quorum(&placement.members, |node| connectivity.health.is_heard_by_any(node));
         let delay = match connectivity.health.find_claim(group, placement) {
             _ if is_quorum_lost => LOST_QUORUM_DELAY_TICKS,
-            _ if lacks_pages => URGENT_REPAIR_DELAY_TICKS,
+            _ if is_demanded && connectivity.find_target_with_pages(group, map).is_some() => {
+                URGENT_REPAIR_DELAY_TICKS
+            }
             Some((Progress::Timely | Progress::Slow, _)) => {
                 SLOW_REPAIR_DELAY_TICKS * self.backoff.get_factor(now)
             }
@@ -272,4 +284,12 @@ impl GroupTimers {
 
 fn list_data_groups(map: &CellMap) -> impl Iterator<Item = GroupId> {
     map.groups.keys().copied().filter(|group| *group != GroupId::MAP)
+}
+
+fn list_expired_nodes(
+    start_times: &BTreeMap<NodeId, Tick>,
+    delay: Tick,
+    now: Tick,
+) -> BTreeSet<NodeId> {
+    start_times.iter().filter(|(_, since)| now - **since >= delay).map(|(node, _)| *node).collect()
 }

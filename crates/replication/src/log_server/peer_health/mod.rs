@@ -1,6 +1,7 @@
 //! Peer health: what a log node observes of the other nodes, and repeats in its heartbeats.
 
 mod absence;
+mod crash_loop;
 mod latency;
 mod witness;
 mod zones;
@@ -13,6 +14,8 @@ use celldb_storage::LogStore;
 
 pub use self::absence::ABSENT_NODES_KEY;
 use self::absence::AbsenceTracker;
+use self::crash_loop::CrashLoopDetector;
+pub use self::crash_loop::SHORT_RUNS_KEY;
 use self::latency::{LatencyMonitor, PROBE_TICKS};
 pub use self::witness::OwnerWitness;
 use self::zones::ZoneMonitor;
@@ -26,15 +29,17 @@ pub struct PeerHealth {
     latency: LatencyMonitor,
     pub absences: AbsenceTracker,
     pub zones: ZoneMonitor,
+    pub crash_loop: CrashLoopDetector,
 }
 
 impl PeerHealth {
-    pub fn load(failure_timeout: Tick, store: &LogStore) -> Result<Self, DecodeError> {
+    pub fn load(failure_timeout: Tick, store: &mut LogStore) -> Result<Self, DecodeError> {
         Ok(Self {
             witness: OwnerWitness::default(),
             latency: LatencyMonitor::default(),
             absences: AbsenceTracker::load(store)?,
             zones: ZoneMonitor::new(failure_timeout),
+            crash_loop: CrashLoopDetector::record_start(store)?,
         })
     }
 
@@ -49,6 +54,7 @@ impl PeerHealth {
         if now.is_multiple_of(HEARTBEAT_TICKS) {
             self.absences.update(map, health, store, now);
         }
+        self.crash_loop.tick(store, now);
         self.zones.update(map) | self.witness.expire_entries(&health.detector)
     }
 

@@ -3,40 +3,59 @@
 //! Each log node advances a counter on its disk while it writes, and its peers store the values
 //! that it publishes. A disk whose counter is behind a peer's copy is provably old.
 
-use celldb_protocol::encoding::DecodeError;
-use celldb_protocol::log::DiskClocks;
+use std::collections::BTreeMap;
+
+use celldb_protocol::disk_clock::{DiskClock, DiskClocks};
+use celldb_protocol::encoding::{DecodeError, decode, encode};
 use celldb_protocol::{GroupId, NodeId};
 use celldb_storage::{LogPosition, LogStore};
-
-use crate::replica::{decode_metadata, encode_metadata};
+use serde::{Deserialize, Serialize};
 
 /// The clocks are stored as the metadata of this group, which has no log.
 pub(super) const DISK_CLOCK_KEY: GroupId = GroupId(u16::MAX);
+/// The counter stands still for this many heartbeats of a recovery, within which most end. It would
+/// otherwise list all groups of the node as stopped in the messages of every cold start.
+const MAX_DEFERRED_ADVANCE_COUNT: u32 = 10;
 
-#[derive(Debug)]
-pub struct DiskClock {
-    node: NodeId,
-    clocks: DiskClocks,
-    /// This node's counter as far as it is durable. Only that value may be published.
-    durable_value: u64,
-    written_value: u64,
-    written_at: LogPosition,
-    has_unwritten_changes: bool,
+/// The variant index is the format version.
+#[derive(Serialize, Deserialize)]
+enum StoredClocks {
+    Version0(Vec<(NodeId, u64)>),
+    Version1(DiskClocks),
 }
 
-impl DiskClock {
+#[derive(Debug)]
+pub struct DiskClockStore {
+    node: NodeId,
+    clocks: DiskClocks,
+    /// What each compute node has last reported. It is not stored.
+    pub witnessed_clocks: BTreeMap<NodeId, DiskClocks>,
+    /// This node's counter as far as it is durable. Only that may be published.
+    durable_clock: DiskClock,
+    written_clock: DiskClock,
+    written_at: LogPosition,
+    has_unwritten_changes: bool,
+    deferred_advance_count: u32,
+}
+
+impl DiskClockStore {
     pub fn load(node: NodeId, store: &LogStore) -> Result<Self, DecodeError> {
-        let stored =
-            store.get_metadata(DISK_CLOCK_KEY).map(|bytes| decode_metadata::<DiskClocks>(&bytes));
-        let clocks = stored.transpose()?.unwrap_or_default();
-        let (durable_value, written_at) = (clocks.get(node), store.get_write_position());
+        let mut clocks = DiskClocks::default();
+        match store.get_metadata(DISK_CLOCK_KEY).map(|bytes| decode(&bytes)).transpose()? {
+            Some(StoredClocks::Version0(values)) => (values.into_iter())
+                .for_each(|(node, value)| clocks.set_clock(node, DiskClock::from_value(value))),
+            Some(StoredClocks::Version1(stored_clocks)) => clocks = stored_clocks,
+            None => {}
+        }
         Ok(Self {
             node,
+            durable_clock: clocks.get_clock(node).clone(),
+            written_clock: clocks.get_clock(node).clone(),
             clocks,
-            durable_value,
-            written_value: durable_value,
-            written_at,
+            witnessed_clocks: BTreeMap::new(),
+            written_at: store.get_write_position(),
             has_unwritten_changes: false,
+            deferred_advance_count: 0,
         })
     }
 
@@ -44,37 +63,59 @@ impl DiskClock {
         &self.clocks
     }
 
-    pub fn get_durable_value(&self) -> u64 {
-        self.durable_value
+    pub fn get_durable_clock(&self) -> &DiskClock {
+        &self.durable_clock
     }
 
-    pub fn record_peer_value(&mut self, peer: NodeId, value: u64) {
-        self.has_unwritten_changes |= self.clocks.raise(peer, value);
+    pub fn record_peer_clock(&mut self, peer: NodeId, clock: &DiskClock) {
+        self.has_unwritten_changes |= self.clocks.merge_clock(peer, clock);
     }
 
-    /// Merges a peer's clocks, and returns whether they prove that this node's disk is old. The
-    /// caller must then record that before the next [`Self::advance`] erases the evidence.
-    pub fn merge(&mut self, clocks: &DiskClocks) -> bool {
-        let is_disk_old = clocks.get(self.node) > self.clocks.get(self.node);
+    /// Returns whether a peer's `clocks` prove that this node's disk is old for some group.
+    pub fn is_disk_old(&self, clocks: &DiskClocks) -> bool {
+        self.clocks.get_clock(self.node).clone().merge(clocks.get_clock(self.node))
+    }
+
+    pub fn is_replica_old(&self, group: GroupId, clocks: &DiskClocks) -> bool {
+        clocks.is_ahead_of(&self.clocks, self.node, group)
+    }
+
+    /// Merges a peer's clocks. That erases the evidence of an old disk, which the caller must record
+    /// first.
+    pub fn merge(&mut self, clocks: &DiskClocks) {
         self.has_unwritten_changes |= self.clocks.merge(clocks);
-        is_disk_old
     }
 
-    /// Stores the clocks if they changed. This node's counter advances if the log was written,
-    /// unless `is_recovering`: an old disk must not catch up with its peers' copies by idling.
-    pub fn advance(&mut self, is_recovering: bool, store: &mut LogStore) {
+    /// Stores the clocks if they changed. If `is_voting` and the log was written, this node's counter
+    /// advances, except in `recovering_groups`: an old disk must not catch up with its peers' copies
+    /// by idling, and an empty one must not outdate the disk that it stands in for.
+    pub fn advance(
+        &mut self,
+        is_voting: bool,
+        recovering_groups: &[GroupId],
+        store: &mut LogStore,
+    ) {
         if store.get_durable_position() < self.written_at {
             return;
         }
-        self.durable_value = self.written_value;
-        if !is_recovering && store.get_write_position() > self.written_at {
-            self.has_unwritten_changes |=
-                self.clocks.raise(self.node, self.clocks.get(self.node) + 1);
+        self.durable_clock.clone_from(&self.written_clock);
+        if recovering_groups.is_empty() || !is_voting {
+            self.deferred_advance_count = 0;
+        }
+        if !recovering_groups.is_empty() && self.deferred_advance_count < MAX_DEFERRED_ADVANCE_COUNT
+        {
+            self.deferred_advance_count += 1;
+        } else if is_voting && store.get_write_position() > self.written_at {
+            let mut clock = self.clocks.get_clock(self.node).clone();
+            clock.advance(recovering_groups);
+            self.clocks.set_clock(self.node, clock);
+            self.has_unwritten_changes = true;
         }
         if std::mem::take(&mut self.has_unwritten_changes) {
-            store.put_metadata(DISK_CLOCK_KEY, encode_metadata(&self.clocks));
-            (self.written_value, self.written_at) =
-                (self.clocks.get(self.node), store.get_write_position());
+            let stored_clocks = StoredClocks::Version1(self.clocks.clone());
+            store.put_metadata(DISK_CLOCK_KEY, encode(&stored_clocks).into());
+            self.written_clock.clone_from(self.clocks.get_clock(self.node));
+            self.written_at = store.get_write_position();
         }
     }
 }

@@ -9,7 +9,7 @@ use celldb_storage::{
     StorageError,
 };
 
-use super::disk_clock::DiskClock;
+use super::disk_clock::DiskClockStore;
 use super::flush_timer::FlushTimer;
 use crate::log_server::catch_up::LatencyMeter;
 use crate::log_server::log_reads::{LogRead, ReadRequest};
@@ -25,7 +25,7 @@ type ReadKey = (GroupId, Lsn, Option<NodeId>);
 
 pub struct LogDisk {
     pub store: LogStore,
-    pub clock: DiskClock,
+    pub clock: DiskClockStore,
     damaged_records: Vec<DamagedRecords>,
     /// A repeated request starts no second read.
     running_reads: BTreeSet<ReadKey>,
@@ -39,7 +39,7 @@ pub struct LogDisk {
 impl LogDisk {
     pub fn new(node: NodeId, store: LogStore) -> Result<Self, DecodeError> {
         Ok(Self {
-            clock: DiskClock::load(node, &store)?,
+            clock: DiskClockStore::load(node, &store)?,
             store,
             damaged_records: Vec::new(),
             running_reads: BTreeSet::new(),

@@ -10,8 +10,9 @@ mod tail_throttle;
 
 use std::collections::BTreeMap;
 
+use celldb_protocol::disk_clock::DiskClocks;
 use celldb_protocol::encoding::DecodeError;
-use celldb_protocol::log::{DiskClocks, LogBody};
+use celldb_protocol::log::LogBody;
 use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{CellMap, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::{LogStore, OpenReport};
@@ -24,7 +25,7 @@ use self::tail_throttle::TailThrottle;
 use super::environment::{Environment, LogServerOptions};
 use super::map_service::MAP_PLACEMENT_KEY;
 use super::page_feed::PageFeed;
-use super::peer_health::{ABSENT_NODES_KEY, PeerHealth};
+use super::peer_health::{ABSENT_NODES_KEY, PeerHealth, SHORT_RUNS_KEY};
 use crate::replica::decode_metadata;
 use crate::{Outbox, Replica, ReplicaLog, ReplicaMetadata};
 
@@ -46,7 +47,8 @@ impl ReplicaHost {
         let mut replicas = BTreeMap::new();
         let mut groups = disk.store.list_groups();
         groups.retain(|group| {
-            ![ABSENT_NODES_KEY, DISK_CLOCK_KEY, INVENTORY_KEY, MAP_PLACEMENT_KEY].contains(group)
+            ![ABSENT_NODES_KEY, DISK_CLOCK_KEY, INVENTORY_KEY, MAP_PLACEMENT_KEY, SHORT_RUNS_KEY]
+                .contains(group)
         });
         for group in groups {
             let Some(bytes) = disk.store.get_metadata(group) else {
@@ -91,9 +93,10 @@ impl ReplicaHost {
 
     /// Call it once per heartbeat interval.
     pub fn advance_disk_clock(&mut self) {
-        let is_recovering =
-            !self.has_adopted_map || self.list_replicas().any(HostedReplica::is_recovering);
-        self.disk.clock.advance(is_recovering, &mut self.disk.store);
+        let is_voting = self.has_adopted_map && self.list_replicas().any(HostedReplica::is_voting);
+        let recovering = self.list_replicas().filter(|hosted| hosted.is_recovering());
+        let recovering_groups: Vec<_> = recovering.map(|hosted| hosted.group).collect();
+        self.disk.clock.advance(is_voting, &recovering_groups, &mut self.disk.store);
         self.disk.request_flush();
     }
 
@@ -219,13 +222,16 @@ impl ReplicaHost {
     }
 
     fn merge_disk_clocks(&mut self, peer: NodeId, clocks: &DiskClocks) {
-        if self.disk.clock.merge(clocks) {
+        if self.disk.clock.is_disk_old(clocks) {
             tracing::warn!(%peer, "this disk is older than what a peer has seen of it");
             for hosted in self.replicas.values_mut() {
-                hosted.replica.mark_incomplete(&mut self.disk.store);
+                if self.disk.clock.is_replica_old(hosted.group, clocks) {
+                    hosted.replica.mark_incomplete(&mut self.disk.store);
+                }
             }
             set_inventory_complete(self.has_adopted_map, &mut self.disk.store);
         }
+        self.disk.clock.merge(clocks);
     }
 }
 

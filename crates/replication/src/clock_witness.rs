@@ -1,0 +1,23 @@
+//! A compute node's copy of the log nodes' disk clocks.
+//!
+//! The log nodes that start after a power loss may all be rolled back or long outdated, and then
+//! agree on an old state. A compute node that ran meanwhile makes them wait for the others.
+
+use celldb_protocol::NodeId;
+use celldb_protocol::disk_clock::DiskClocks;
+use celldb_protocol::heartbeat::Heartbeat;
+
+/// How many of its own heartbeats a compute node sends per [`Heartbeat::DiskClocks`].
+pub const CLOCK_REPORT_PERIOD: u64 = 5;
+
+/// Updates `clocks` from a heartbeat that `sender` has sent.
+///
+/// A log node that has read the cell map replaces its entry even by a lower one. Only a cold start
+/// with all members leads to that, after the whole cell was restored from snapshots.
+pub fn witness_disk_clock(clocks: &mut DiskClocks, sender: NodeId, heartbeat: &Heartbeat) {
+    if let Heartbeat::Log(heartbeat) = heartbeat
+        && heartbeat.map_version > 0
+    {
+        clocks.set_clock(sender, heartbeat.disk_clock.clone());
+    }
+}
