@@ -33,6 +33,8 @@ pub struct Output {
     pub settings: Rc<Values>,
     /// The version that the gateway has.
     saved_settings: Rc<Values>,
+    /// The length of `buffer` at the start of the last transaction that can be restarted.
+    pub earlier_bytes: usize,
     /// The sizes of the latest replies of the request, which the gateway may still hold.
     unread_sizes: VecDeque<usize>,
     unread_charge: Charge,
@@ -59,6 +61,7 @@ impl Output {
             reply_count: 0,
             saved_settings: Rc::clone(&settings),
             settings,
+            earlier_bytes: 0,
             unread_sizes: VecDeque::new(),
             unread_charge: account.create_charge(),
             attachment,
@@ -112,7 +115,7 @@ impl Output {
     /// Flushes the buffer if the row that begins at `row_offset` has filled it. Discards a large row
     /// and fails, if the database has too much unread output.
     pub fn finish_row(&mut self, row_offset: usize) -> SqlResult<()> {
-        if !self.is_full() {
+        if self.buffer.len() < self.earlier_bytes + FULL_REPLY_BYTES {
             return Ok(());
         }
         if self.buffer.len() - row_offset > FULL_REPLY_BYTES
@@ -139,6 +142,25 @@ impl Output {
         Ok(())
     }
 
+    /// Flushes only the output before `mark`, which stays valid. Returns whether there was any. No
+    /// receipt may have been committed since `mark`.
+    pub fn flush_before(&mut self, mark: &mut OutputMark, is_cancellable: bool) -> SqlResult<bool> {
+        if mark.reply_count != self.reply_count || mark.buffer_length == 0 {
+            return Ok(false);
+        }
+        let buffer = self.buffer.split_off(mark.buffer_length);
+        let changes = self.progress.changes.split_off(mark.change_count);
+        let (progress, settings) =
+            (Progress { changes, ..self.progress }, Rc::clone(&self.settings));
+        self.roll_back(mark.clone());
+        let result = self.flush(is_cancellable);
+        *mark = self.create_mark();
+        self.buffer.extend(buffer);
+        let changes = [std::mem::take(&mut self.progress.changes), progress.changes].concat();
+        (self.progress, self.settings) = (Progress { changes, ..progress }, settings);
+        result.map(|()| true)
+    }
+
     fn charge_buffer(&mut self) -> SqlResult<()> {
         self.unread_charge.resize(self.get_unread_bytes() + self.buffer.len())
     }
@@ -162,7 +184,7 @@ impl Output {
         let data = std::mem::take(&mut self.buffer).into();
         let progress =
             Progress { changes: std::mem::take(&mut self.progress.changes), ..self.progress };
-        self.reply_count += 1;
+        (self.reply_count, self.earlier_bytes) = (self.reply_count + 1, 0);
         if is_last {
             self.unread_sizes.clear();
             self.unread_charge.shrink_to(0);

@@ -237,7 +237,9 @@ impl Session {
             }
             // Earlier output makes the receipt too large, so that output goes first.
             self.output.roll_back(mark);
-            self.output.flush(true)?;
+            if !self.flush_earlier_output(true)? {
+                self.output.flush(true)?;
+            }
         };
         let channel_commands = self.commit_in_engine(receipt).inspect_err(|_| {
             self.output.roll_back(mark);

@@ -399,11 +399,18 @@ impl Session {
             // A cancellation is for the next statement to report.
             let _ = self.attachment.engine.check_interrupt();
         }
-        if !self.output.is_full() {
+        if !self.output.is_full() || (self.flush_earlier_output(false)? && !self.output.is_full()) {
             return Ok(());
         }
         self.record_progress();
         self.output.flush(false)
+    }
+
+    /// Sends the output of earlier transactions, so that this one can still be restarted. Returns
+    /// whether there was any.
+    fn flush_earlier_output(&mut self, is_cancellable: bool) -> SqlResult<bool> {
+        let Some(point) = &mut self.restart_point else { return Ok(false) };
+        self.output.flush_before(&mut point.output, is_cancellable)
     }
 
     /// Marks the current position if no transaction has done anything yet.
@@ -418,6 +425,7 @@ impl Session {
                 settings: Rc::clone(self.context.settings.borrow().get_values()),
                 has_session_locks: self.has_session_locks,
             });
+            self.output.earlier_bytes = self.output.buffer.len();
             self.attachment.engine.set_restart_point();
         }
     }

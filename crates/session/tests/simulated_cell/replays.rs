@@ -64,3 +64,24 @@ fn a_retry_stops_no_writer_while_it_waits_for_its_client() {
         });
     }
 }
+
+#[test]
+fn a_small_transaction_is_retried_behind_the_large_result_of_an_earlier_one() {
+    for earlier_length in [65_400, 65_460, 65_490] {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            client.query(SCHEMA).await;
+            other.query("BEGIN; UPDATE prices SET amount = 7 RETURNING amount").await;
+            let messages = Messages::new()
+                .query(&format!("SELECT repeat('x', {earlier_length})"))
+                .query("TABLE prices; UPDATE prices SET amount = amount + 1 RETURNING amount");
+            client.submit(messages);
+            sleep_millis(100).await;
+            other.query("COMMIT").await;
+            let answer = client.receive().await;
+            let expected = "SELECT 1; idle; <amount>; (7); SELECT 1; <amount>; (8); UPDATE 1; idle";
+            assert!(answer.ends_with(expected), "{}", answer.replace('x', ""));
+        });
+    }
+}
