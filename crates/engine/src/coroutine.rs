@@ -26,6 +26,7 @@ struct Running {
 
 thread_local! {
     static RUNNING: Cell<Option<Running>> = const { Cell::new(None) };
+    static COROUTINE_COUNT: Cell<usize> = const { Cell::new(0) };
     static IDLE_STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -46,7 +47,13 @@ pub fn run_coroutine<T: 'static>(
         RUNNING.set(Some(Running { yielder, waker, resumed_at: Instant::now() }));
         function()
     });
+    COROUTINE_COUNT.set(COROUTINE_COUNT.get() + 1);
     CoroutineFuture(Some(Box::new(coroutine)))
+}
+
+/// Returns the number of this thread's coroutines. The stack of each takes two memory mappings.
+pub fn count_coroutines() -> usize {
+    COROUTINE_COUNT.get()
 }
 
 /// Suspends the current coroutine until `future` is ready.
@@ -118,6 +125,7 @@ impl<T> Future for CoroutineFuture<T> {
 
 impl<T> Drop for CoroutineFuture<T> {
     fn drop(&mut self) {
+        COROUTINE_COUNT.set(COROUTINE_COUNT.get() - 1);
         if let Some(suspended) = self.0.take_if(|coroutine| coroutine.started()) {
             let _leaked = ManuallyDrop::new(suspended);
         }

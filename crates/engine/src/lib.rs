@@ -10,6 +10,7 @@
 //! [`Session::get_visible_lsn`] to [`DatabaseLog::wait_for_quorum`].
 
 mod advisory_locks;
+mod background_drop;
 mod connection;
 mod coroutine;
 mod database;
@@ -37,7 +38,8 @@ mod vfs;
 mod workers;
 
 pub use async_trait::async_trait;
-pub use coroutine::{block_on, is_on_coroutine, run_coroutine};
+pub use background_drop::drop_in_background;
+pub use coroutine::{block_on, count_coroutines, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
 pub use log::{DatabaseLog, LogError};

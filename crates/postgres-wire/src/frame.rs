@@ -5,8 +5,11 @@ use celldb_sql_types::{SqlResult, sql_error};
 /// The limit on one message in either direction.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// A request ends at the first message boundary after this size, even without a Sync.
+/// A request ends with the statement that reaches this size, even without a Sync.
 const FULL_REQUEST_BYTES: usize = 256 << 10;
+
+/// The tags of one statement's messages, in order. Only a whole statement can be retried.
+const STATEMENT_TAGS: [u8; 5] = *b"PBDES";
 
 const HEADER_BYTES: usize = 5;
 
@@ -49,6 +52,7 @@ pub fn split_frame(input: &[u8]) -> SqlResult<Option<Frame<'_>>> {
 pub struct RequestScanner {
     scanned_length: usize,
     request_length: usize,
+    last_tag: u8,
     is_terminated: bool,
 }
 
@@ -62,7 +66,7 @@ impl RequestScanner {
         {
             return Err(error);
         }
-        if self.request_length == 0 && self.scanned_length >= FULL_REQUEST_BYTES {
+        if self.request_length == 0 && self.is_full(input) {
             self.request_length = self.scanned_length;
         }
         let length = std::mem::take(&mut self.request_length);
@@ -75,9 +79,20 @@ impl RequestScanner {
         self.is_terminated
     }
 
+    fn is_full(&self, input: &[u8]) -> bool {
+        if self.scanned_length < FULL_REQUEST_BYTES {
+            return false;
+        }
+        let find_index = |tag: &u8| STATEMENT_TAGS.iter().position(|other| other == tag);
+        let is_new_statement = |tag| find_index(tag) <= find_index(&self.last_tag);
+        self.request_length == self.scanned_length
+            || input.get(self.scanned_length).is_some_and(is_new_statement)
+    }
+
     fn scan_messages(&mut self, input: &[u8]) -> SqlResult<()> {
-        while !self.is_terminated && self.scanned_length < FULL_REQUEST_BYTES {
+        while !self.is_terminated && !self.is_full(input) {
             let Some(frame) = split_frame(&input[self.scanned_length..])? else { break };
+            self.last_tag = frame.tag;
             match frame.tag {
                 b'X' => self.is_terminated = true,
                 b'P' | b'B' | b'D' | b'E' | b'C' => {

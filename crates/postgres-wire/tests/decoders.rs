@@ -149,3 +149,28 @@ fn mutated_input_never_panics() {
         }
     }
 }
+
+#[test]
+fn a_full_request_ends_with_its_statement() {
+    let create_input = |tags: &str| {
+        let mut input = Vec::new();
+        for (index, tag) in tags.bytes().enumerate() {
+            let length = if index == 1 { 300_000 } else { 0 };
+            celldb_postgres_wire::backend::write_message(&mut input, tag, |body| {
+                body.extend(vec![0; length])
+            });
+        }
+        input
+    };
+    let cases = [
+        ("PBDESB", Some("PBDES")),
+        ("PBEBES", Some("PBE")),
+        ("PBBB", Some("PB")),
+        ("PB", None),
+        ("ddd", Some("dd")),
+    ];
+    for (tags, expected) in cases {
+        let length = RequestScanner::default().take_request(&create_input(tags)).unwrap();
+        assert_eq!(length, expected.map(|tags| create_input(tags).len()), "{tags}");
+    }
+}

@@ -166,7 +166,7 @@ pub enum ToGateway {
     DatabaseClosed(AttachmentId),
     /// Ends the session with an encoded FATAL ErrorResponse.
     Terminate(AttachmentId, Bytes),
-    /// A NotificationResponse for a session that is between transactions.
+    /// Whole NotificationResponse messages for a session that is between transactions.
     Notification(AttachmentId, Bytes),
 }
 

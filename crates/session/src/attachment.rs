@@ -134,6 +134,10 @@ impl Attachment {
         self.terminate(&sql_error!(ADMIN_SHUTDOWN, "{message}"));
     }
 
+    pub fn terminate_without_quorum(&self) {
+        self.terminate(&Expiry::NoQuorum.create_error(self.signals.may_have_committed.get()));
+    }
+
     pub fn set_copying(&self, is_copying: bool) {
         self.signals.is_copying.set(is_copying);
     }

@@ -5,6 +5,7 @@
 //! (I2), and each commit stores a receipt from which another owner can finish the request (I4).
 
 mod activity;
+mod allocation;
 mod attachment;
 mod context;
 mod copy;
@@ -26,6 +27,7 @@ mod settings;
 mod setval;
 mod spool;
 
+pub use allocation::{CountingAllocator, take_largest_allocation};
 pub use link::MessageSender;
 pub use reader::Reader;
 pub use running::{RunningRequest, find_running_request};

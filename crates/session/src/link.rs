@@ -83,7 +83,8 @@ impl Link {
         is_complete.then(|| join_fragments(prefix, std::mem::take(&mut request.data)))
     }
 
-    fn take_upload(&self, id: AttachmentId) -> Vec<u8> {
+    /// Removes the upload of the session. Returns its data if it belongs to the attachment `id`.
+    pub fn take_upload(&self, id: AttachmentId) -> Vec<u8> {
         let upload = self.uploads.borrow_mut().remove(&id.session);
         upload
             .filter(|upload| upload.attachment_number == id.number)
@@ -91,7 +92,7 @@ impl Link {
             .unwrap_or_default()
     }
 
-    /// An upload is abandoned without notice when its session closes or moves.
+    /// An upload is abandoned without notice when its session attaches to another node.
     fn handle_tick(&self) {
         self.silent_tick_count.update(|count| count.saturating_add(1));
         self.uploads.borrow_mut().retain(|_, upload| {
@@ -141,6 +142,13 @@ impl LinkTable {
         link.received_count.set(index + 1);
         link.silent_tick_count.set(0);
         Some(Rc::clone(link))
+    }
+
+    pub fn count_upload_bytes(&self) -> usize {
+        let count_bytes = |link: &Rc<Link>| -> usize {
+            link.uploads.borrow().values().map(|upload| upload.data.len()).sum()
+        };
+        self.links.values().map(count_bytes).sum()
     }
 
     pub fn handle_disconnect(&mut self, node: NodeId) {

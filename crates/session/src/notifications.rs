@@ -3,8 +3,10 @@
 //! All sessions of a database run on its owner, so nothing is stored. A listener that loses its
 //! owner may have missed a notification, and its gateway ends it with an error.
 
+mod batch;
+
 use std::cell::{Cell, RefCell};
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
@@ -14,20 +16,16 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+pub use self::batch::Batch;
+use self::batch::PART_OVERHEAD_BYTES;
 use crate::attachment::Attachment;
 use crate::gate::GateCondition;
 
-#[derive(Clone)]
-pub struct Notification {
-    /// Holds once the notifying transaction is durable.
-    pub condition: GateCondition,
-    pub message: Bytes,
-}
-
-impl Notification {
-    fn get_size(&self) -> usize {
-        size_of::<Self>() + self.message.len()
-    }
+/// Consecutive notifications of one transaction.
+struct Notification {
+    /// Holds once that transaction is durable.
+    condition: GateCondition,
+    message: Bytes,
 }
 
 struct Queue {
@@ -41,7 +39,7 @@ struct Queue {
 impl Queue {
     fn pop_notification(&mut self) -> Option<Notification> {
         let notification = self.notifications.pop_front()?;
-        self.byte_count -= notification.get_size();
+        self.byte_count -= notification.message.len() + PART_OVERHEAD_BYTES;
         self.charge.shrink_to(self.byte_count);
         Some(notification)
     }
@@ -64,19 +62,21 @@ impl Listener {
         });
     }
 
-    fn push_notification(&self, notification: &Notification) {
-        if self.has_overflowed.get() {
-            return;
-        }
-        self.queue.send_modify(|queue| {
-            let byte_count = queue.byte_count + notification.get_size();
-            if let Err(error) = queue.charge.resize(byte_count) {
-                self.has_overflowed.set(true);
-                return self.attachment.terminate_after_commit(error);
+    /// Charges `byte_count` more bytes of the queue, or ends the session.
+    fn reserve_bytes(&self, byte_count: usize) -> bool {
+        self.queue.send_if_modified(|queue| {
+            if !self.has_overflowed.get() {
+                match queue.charge.resize(queue.byte_count + byte_count) {
+                    Ok(()) => queue.byte_count += byte_count,
+                    Err(error) => {
+                        self.has_overflowed.set(true);
+                        self.attachment.terminate_after_commit(error);
+                    }
+                }
             }
-            queue.byte_count = byte_count;
-            queue.notifications.push_back(notification.clone());
+            false
         });
+        !self.has_overflowed.get()
     }
 }
 
@@ -136,18 +136,23 @@ impl ListenerTable {
         listener
     }
 
-    pub fn publish_notification(
-        &self,
-        database: DatabaseId,
-        channel: &str,
-        notification: &Notification,
-    ) {
+    /// Its cost is the size of `batch` plus the number of listeners, apart from bytes that a listener
+    /// has been charged for.
+    pub fn publish_batch(&self, database: DatabaseId, batch: &Batch, condition: GateCondition) {
+        let mut parts_by_channels = HashMap::new();
         for listener in
             self.0.borrow().get(&database).into_iter().flatten().filter_map(Weak::upgrade)
         {
-            if listener.channels.borrow().contains(channel) {
-                listener.push_notification(notification);
+            let channels = batch.select_channels(&listener.channels.borrow());
+            if channels.is_empty() || !listener.reserve_bytes(batch.count_bytes(&channels)) {
+                continue;
             }
+            let parts = parts_by_channels.entry(channels);
+            let parts = parts.or_insert_with_key(|channels| batch.create_parts(channels));
+            listener.queue.send_modify(|queue| {
+                let create = |message: &Bytes| Notification { condition, message: message.clone() };
+                queue.notifications.extend(parts.iter().map(create));
+            });
         }
     }
 }

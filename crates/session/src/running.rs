@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use celldb_protocol::DatabaseId;
 
+use crate::allocation;
+
 /// Zero, which is the identifier of the cell map, while no request runs.
 static RUNNING_DATABASE: AtomicU64 = AtomicU64::new(0);
 static POLL_COUNT: AtomicU64 = AtomicU64::new(0);
@@ -31,10 +33,11 @@ pub(crate) async fn run_attributed_request<T>(
     request: impl Future<Output = T>,
 ) -> T {
     /// Clears the mark even if the request unwinds.
-    struct Mark;
+    struct Mark(DatabaseId);
     impl Drop for Mark {
         fn drop(&mut self) {
             RUNNING_DATABASE.store(DatabaseId::MAP.0, Ordering::Release);
+            allocation::finish_poll(self.0);
         }
     }
 
@@ -43,7 +46,8 @@ pub(crate) async fn run_attributed_request<T>(
         // Only the event loop writes, so no atomic read-modify-write is needed.
         POLL_COUNT.store(POLL_COUNT.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
         RUNNING_DATABASE.store(database.0, Ordering::Release);
-        let _mark = Mark;
+        allocation::begin_poll();
+        let _mark = Mark(database);
         #[cfg(debug_assertions)]
         crate::fault_injection::inject_fault(database);
         request.as_mut().poll(context)

@@ -5,6 +5,7 @@
 
 use std::io::{self, BufReader, Read, Seek, Write};
 
+use celldb_engine::drop_in_background;
 use celldb_postgres_wire::{Reader, backend};
 use celldb_quota::{Account, Charge, WorkingMemory};
 use celldb_sql::ResultColumn;
@@ -17,8 +18,24 @@ use crate::quotas::Quotas;
 const MEMORY_BYTES: usize = 64 << 10;
 const MAX_SPOOL_BYTES: usize = 2 << 30;
 
+struct SpoolFile(SpooledTempFile);
+
+impl Read for SpoolFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Drop for SpoolFile {
+    fn drop(&mut self) {
+        if self.0.is_rolled() {
+            drop_in_background(std::mem::replace(&mut self.0, SpooledTempFile::new(0)));
+        }
+    }
+}
+
 pub struct SpoolWriter {
-    file: SpooledTempFile,
+    file: SpoolFile,
     buffer: Vec<u8>,
     row_count: u64,
     byte_count: usize,
@@ -27,7 +44,7 @@ pub struct SpoolWriter {
 }
 
 pub struct SpoolReader {
-    file: BufReader<SpooledTempFile>,
+    file: BufReader<SpoolFile>,
     row_count: u64,
     _charges: (Charge, WorkingMemory),
 }
@@ -35,7 +52,7 @@ pub struct SpoolReader {
 impl SpoolWriter {
     pub fn new(accounts: &Quotas<Account>) -> Self {
         Self {
-            file: SpooledTempFile::new(MEMORY_BYTES),
+            file: SpoolFile(SpooledTempFile::new(MEMORY_BYTES)),
             buffer: Vec::new(),
             row_count: 0,
             byte_count: 0,
@@ -56,7 +73,7 @@ impl SpoolWriter {
 
     pub fn finish(mut self) -> SqlResult<SpoolReader> {
         self.flush()?;
-        self.file.rewind().map_err(convert_error)?;
+        self.file.0.rewind().map_err(convert_error)?;
         let file = BufReader::with_capacity(self.byte_count.min(MEMORY_BYTES), self.file);
         // A small spool is in memory besides the read buffer.
         self.memory.resize(2 * file.capacity())?;
@@ -72,7 +89,7 @@ impl SpoolWriter {
             ));
         }
         self.charge.resize(self.byte_count)?;
-        self.file.write_all(&self.buffer).map_err(convert_error)?;
+        self.file.0.write_all(&self.buffer).map_err(convert_error)?;
         self.buffer.clear();
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use celldb_sql_parser::parse_statements;
@@ -16,9 +16,12 @@ use crate::catalog::Catalog;
 use crate::normalize::normalize_literals;
 use crate::routine::internal::is_object_name;
 
-/// A plan's size is estimated from its text: syntax tree, typed tree and SQLite text.
+/// A plan's size is estimated from its text, or from its SQLite text, in which views are expanded.
 const BYTES_PER_PLAN: usize = 2048;
 const BYTES_PER_TEXT_BYTE: usize = 64;
+const BYTES_PER_SQLITE_BYTE: usize = 48;
+/// A plan keeps its catalog, whose indexes no other version of the schema shares.
+const BYTES_PER_CATALOG_OBJECT: usize = 256;
 
 /// A bounded cache of plans.
 ///
@@ -33,6 +36,8 @@ pub struct PlanCache {
 struct Generations {
     young: Entries,
     young_bytes: usize,
+    /// The catalogs that `young_bytes` includes.
+    young_catalog_hashes: HashSet<u128>,
     old: Entries,
 }
 
@@ -53,8 +58,11 @@ impl PlanCache {
         Self { generation_capacity_bytes: capacity_bytes / 2, generations: RefCell::default() }
     }
 
-    pub fn estimate_plan_bytes(text: &str) -> usize {
-        BYTES_PER_PLAN + BYTES_PER_TEXT_BYTE * text.len()
+    /// Returns the size of the plan of `text`, which is closer if that `plan` is known.
+    pub fn estimate_plan_bytes(text: &str, plan: Option<&Plan>) -> usize {
+        let queries = plan.into_iter().flat_map(Plan::get_sqlite_queries);
+        let sqlite_bytes = BYTES_PER_SQLITE_BYTE * queries.map(str::len).sum::<usize>();
+        BYTES_PER_PLAN + sqlite_bytes.max(BYTES_PER_TEXT_BYTE * text.len())
     }
 
     /// Returns the plan of `text`, which must be one statement. See [`compile`](crate::compile).
@@ -133,13 +141,20 @@ impl PlanCache {
 
 impl Generations {
     fn insert(&mut self, key: u64, entry: Entry, capacity_bytes: usize) {
-        let entry_bytes = PlanCache::estimate_plan_bytes(&entry.text);
+        let plan = entry.result.as_deref().ok();
+        let entry_bytes = PlanCache::estimate_plan_bytes(&entry.text, plan);
         // One bulk statement must not evict the plans of every tenant.
         if entry_bytes > capacity_bytes / 8 {
             return;
         }
         if self.young_bytes + entry_bytes > capacity_bytes {
             (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
+            self.young_catalog_hashes.clear();
+        }
+        if let Some(plan) = plan
+            && self.young_catalog_hashes.insert(entry.catalog_hash)
+        {
+            self.young_bytes += BYTES_PER_CATALOG_OBJECT * plan.get_catalog().get_objects().count();
         }
         self.young_bytes += entry_bytes;
         self.young.insert(key, entry);

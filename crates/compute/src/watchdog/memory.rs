@@ -1,7 +1,8 @@
 //! Detects a database that is about to exhaust the memory, since the kernel kills without notice.
 //!
-//! It works like a sampling profiler: growth counts for the database that is running at a sample,
-//! on the event loop or on a worker. It covers the memory that no account is charged for.
+//! Growth between two samples counts for the database whose requests have allocated most of it.
+//! Without one, it counts for the database that is running at the sample, on the event loop or on a
+//! worker. It covers the memory that no account is charged for.
 
 use std::fs;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use celldb_config::CellSettings;
 use celldb_engine::find_newest_job_database;
 use celldb_protocol::DatabaseId;
+use celldb_session::take_largest_allocation;
 use celldb_transport::{read_resident_bytes, record_usage};
 use rustc_hash::FxHashMap;
 
@@ -53,7 +55,8 @@ impl MemoryMonitor {
         let resident_bytes = read_resident_bytes();
         let working_bytes = resident_bytes.saturating_sub(self.cache_bytes.load(Ordering::Relaxed));
         record_usage(working_bytes, self.session_memory_bytes);
-        self.tracker.handle_sample(working_bytes, running_database, || {
+        let allocator = self.tracker.find_allocator(working_bytes, take_largest_allocation());
+        self.tracker.handle_sample(working_bytes, allocator.or(running_database), || {
             let max_bytes = read_available_bytes().map_or(u64::MAX, |free| resident_bytes + free);
             100 * resident_bytes / self.limit_bytes.min(max_bytes).max(1)
         })
@@ -100,6 +103,16 @@ struct GrowthTracker {
 }
 
 impl GrowthTracker {
+    /// Returns the database of `allocation`, if that is at least half of the growth to `working_bytes`.
+    fn find_allocator(
+        &self,
+        working_bytes: u64,
+        allocation: Option<(DatabaseId, u64)>,
+    ) -> Option<DatabaseId> {
+        let (database, byte_count) = allocation?;
+        (2 * byte_count >= working_bytes.saturating_sub(self.working_bytes)).then_some(database)
+    }
+
     /// `get_used_percent` returns the resident size as a part of the memory limit.
     fn handle_sample(
         &mut self,
@@ -198,6 +211,18 @@ mod tests {
         assert_eq!(sample(960, Some(1)), CANCEL);
         assert_eq!(sample(970, Some(1)), REPORT);
         assert_eq!(sample(980, Some(1)), None);
+    }
+
+    #[test]
+    fn blames_the_database_that_allocates_and_not_the_one_that_runs() {
+        let mut tracker = GrowthTracker::default();
+        let mut sample = |mib: u64, allocated_mib: u64| {
+            let allocation = Some((DatabaseId(1), allocated_mib << 20));
+            let database = tracker.find_allocator(mib << 20, allocation).or(Some(DatabaseId(2)));
+            tracker.handle_sample(mib << 20, database, || mib / 10)
+        };
+        assert_eq!((sample(100, 1), sample(800, 600), sample(900, 100)), (None, None, CANCEL));
+        assert_eq!(sample(950, 1), None);
     }
 
     #[test]

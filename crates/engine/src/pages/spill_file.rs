@@ -147,10 +147,7 @@ impl SpillFile {
 impl Drop for SpillFile {
     fn drop(&mut self) {
         self.discard_backlog();
-        // Freeing the blocks of a large file takes seconds.
-        if let (Ok(runtime), file) = (tokio::runtime::Handle::try_current(), self.file.take()) {
-            runtime.spawn_blocking(move || drop(file));
-        }
+        crate::drop_in_background(self.file.take());
     }
 }
 

@@ -115,6 +115,7 @@ impl TemporaryFile {
 impl Drop for TemporaryFile {
     fn drop(&mut self) {
         self.set_size(0);
+        self.file.take().into_iter().for_each(crate::drop_in_background);
         MEMORY_CHUNK_COUNT.set(MEMORY_CHUNK_COUNT.get() - self.chunks.len());
     }
 }

@@ -66,6 +66,10 @@ impl ExportedSession {
         self.retry.is_some()
     }
 
+    pub fn get_sent_after(&self) -> Option<Lsn> {
+        Some(self.retry?.sent_after)
+    }
+
     pub fn create_timeout_error(&self) -> SqlError {
         create_timeout_error(self.is_in_doubt())
     }
@@ -129,6 +133,10 @@ impl Session {
         if let Some(request) = &mut self.request {
             (request.retry, request.is_cancelled) = (exported.retry, exported.is_cancelled);
             request.attempt_count = exported.retry.is_some().into();
+            // The source's group has gone on after the cutover, so its LSNs overlap this cell's.
+            if let Some(retry) = &mut request.retry {
+                retry.sent_after = retry.sent_after.min(Lsn(self.state.lsn_offset));
+            }
         }
         (self.sequence, self.hold) = (exported.sequence, Some(Hold::UnconfirmedImport));
     }

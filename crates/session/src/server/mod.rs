@@ -2,6 +2,7 @@
 
 mod admission;
 mod hold;
+mod quorum_watch;
 mod reader;
 mod work_timer;
 
@@ -11,7 +12,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use celldb_config::CellSettings;
-use celldb_engine::Database;
+use celldb_engine::{Database, count_coroutines};
 use celldb_postgres_wire::backend::encode_session_error;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{
@@ -29,6 +30,7 @@ pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
 use self::hold::Drain;
 pub use self::hold::RequestHold;
+use self::quorum_watch::QuorumWatch;
 use self::work_timer::WorkTimer;
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
@@ -37,8 +39,12 @@ use crate::receipt::ReceiptKey;
 use crate::running::run_attributed_request;
 use crate::session::{Job, Restoration, Session, SharedState};
 
-/// How often requests that wait for a backlog of fetches are considered again.
+/// How often requests that wait for a backlog of fetches or for coroutines are considered again.
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// No request leaves the queue beyond this. With 8,192 open transactions, whose requests do not
+/// queue, the stacks then take 49,000 of the 65,530 mappings that Linux allows by default.
+const MAX_COROUTINE_COUNT: usize = 16_000;
 
 /// The databases that a compute node serves.
 pub trait DatabaseDirectory {
@@ -78,6 +84,7 @@ struct Slot {
     /// [`Session::has_session_state`] as of the end of the last request.
     has_session_state: Cell<bool>,
     work: WorkTimer,
+    quorum_watch: QuorumWatch,
     /// When the latest request arrived.
     arrival_time: Cell<Instant>,
 }
@@ -91,10 +98,6 @@ struct QueuedJob {
 }
 
 impl QueuedJob {
-    fn can_start(&self) -> bool {
-        !self.slot.attachment.database.is_run_queue_full() && !self.waits_for_disks()
-    }
-
     fn waits_for_disks(&self) -> bool {
         let database = &self.slot.attachment.database;
         database.get_log().has_fetch_backlog() || database.is_cache_overcommitted()
@@ -112,6 +115,7 @@ pub struct SessionServer {
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
     drain: RefCell<Option<Drain>>,
+    max_coroutine_count: Cell<usize>,
     request_counter: metrics::Counter,
     refusal_counter: metrics::Counter,
     activity: RefCell<ActivityMeter>,
@@ -128,15 +132,34 @@ impl SessionServer {
             active_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
             drain: RefCell::default(),
+            max_coroutine_count: Cell::new(MAX_COROUTINE_COUNT),
             request_counter: metrics::counter!("celldb_compute_requests_total"),
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
             activity: RefCell::default(),
         })
     }
 
+    pub fn set_max_coroutine_count(&self, count: usize) {
+        self.max_coroutine_count.set(count);
+    }
+
+    /// Returns the size of the large requests that have partly arrived.
+    pub fn count_upload_bytes(&self) -> usize {
+        self.links.borrow().count_upload_bytes()
+    }
+
+    fn can_start(&self, job: &QueuedJob) -> bool {
+        !job.slot.attachment.database.is_run_queue_full() && !self.waits_for_resources(job)
+    }
+
+    /// The last quarter of the coroutines is for refusals, which may have to wait for a receipt.
+    fn waits_for_resources(&self, job: &QueuedJob) -> bool {
+        job.waits_for_disks() || count_coroutines() >= self.max_coroutine_count.get() / 4 * 3
+    }
+
     /// Returns whether some database has more requests than its run queue holds.
     pub fn is_saturated(&self) -> bool {
-        self.queue.borrow().list_first_jobs().any(|job| !job.can_start())
+        self.queue.borrow().list_first_jobs().any(|job| !self.can_start(job))
     }
 
     /// Opens the `Session` channel and serves it for ever. It must run on a `LocalSet`.
@@ -156,7 +179,8 @@ impl SessionServer {
             self.queue.borrow_mut().reset_budget();
             if self.queue.borrow().is_empty() {
                 self.handle_event(&sender, events.receive().await);
-            } else if self.queue.borrow().list_first_jobs().all(QueuedJob::waits_for_disks) {
+            } else if self.queue.borrow().list_first_jobs().all(|job| self.waits_for_resources(job))
+            {
                 if let Ok(event) = tokio::time::timeout(DISK_POLL_INTERVAL, events.receive()).await
                 {
                     self.handle_event(&sender, event);
@@ -167,8 +191,8 @@ impl SessionServer {
             while let Some(event) = events.try_receive() {
                 self.handle_event(&sender, event);
             }
-            loop {
-                let Some(admission) = self.queue.borrow_mut().pop(QueuedJob::can_start) else {
+            while count_coroutines() < self.max_coroutine_count.get() {
+                let Some(admission) = self.queue.borrow_mut().pop(|job| self.can_start(job)) else {
                     break;
                 };
                 self.start_job(admission);
@@ -225,6 +249,8 @@ impl SessionServer {
             if !slot.attachment.is_running() {
                 // This tells the gateway if a closed database has taken the session's locks with it.
                 slot.attachment.check_open().ok();
+            } else if slot.quorum_watch.handle_tick(&**slot.attachment.database.get_log()) {
+                slot.attachment.terminate_without_quorum();
             }
             self.remove_if_finished(&slot);
         }
@@ -273,6 +299,7 @@ impl SessionServer {
                 }
             }
             ToCompute::Close(id) => {
+                drop(link.take_upload(id));
                 if let Some(slot) = self.find_slot(&link, id) {
                     slot.attachment.close();
                     self.remove_if_finished(&slot);
@@ -328,7 +355,7 @@ impl SessionServer {
         }
         let job = if is_restorable { self.defer_long_job(job) } else { Some(job) };
         let Some(job) = job else { return };
-        if job.can_start() && self.queue.borrow_mut().try_bypass(group, database) {
+        if self.can_start(&job) && self.queue.borrow_mut().try_bypass(group, database) {
             self.start_job(Admission { job, is_refused: false });
         } else {
             self.queue_job(job);
@@ -376,6 +403,7 @@ impl SessionServer {
             session,
             has_session_state: Cell::new(false),
             work: WorkTimer::default(),
+            quorum_watch: QuorumWatch::default(),
             arrival_time: Cell::new(Instant::now()),
         }))
     }
@@ -386,6 +414,7 @@ impl SessionServer {
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
         slot.work.begin_work();
+        slot.quorum_watch.restart();
         if !slot.attachment.is_closed() {
             self.active_slots.borrow_mut().insert(slot.key, Rc::clone(&slot));
         }

@@ -4,12 +4,11 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use celldb_engine::SessionContext;
-use celldb_postgres_wire::backend::write_notification;
 use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Session;
-use crate::notifications::Notification;
+use crate::notifications::Batch;
 
 const MAX_CHANNEL_COUNT: usize = 1000;
 
@@ -33,7 +32,7 @@ impl Session {
         Ok(())
     }
 
-    /// As in PostgreSQL, subscriptions change first, and a repeated notification is sent once.
+    /// As in PostgreSQL, subscriptions change first.
     pub(super) fn run_channel_commands(&mut self, commands: &[Rc<ChannelCommand>]) {
         if let Some(listener) = &self.listener {
             let mut channels = listener.channels.borrow_mut();
@@ -48,22 +47,20 @@ impl Session {
         }
         self.listener.take_if(|listener| listener.channels.borrow().is_empty());
 
-        let mut sent_notifications = HashSet::new();
+        let mut batch = Batch::default();
         for command in commands {
-            if let ChannelCommand::Notify { channel, payload } = &**command
-                && sent_notifications.insert((channel, payload))
-            {
-                let mut message = Vec::new();
-                write_notification(&mut message, self.context.get_backend_pid(), channel, payload);
-                let condition =
-                    self.output.gate.create_condition(self.attachment.engine.get_visible_lsn());
-                let notification = Notification { condition, message: message.into() };
-                self.shared.listeners.publish_notification(
-                    self.attachment.database.get_id(),
-                    channel,
-                    &notification,
-                );
+            if let ChannelCommand::Notify { channel, payload } = &**command {
+                batch.add_notification(self.context.get_backend_pid(), channel, payload);
             }
+        }
+        if !batch.is_empty() {
+            let condition =
+                self.output.gate.create_condition(self.attachment.engine.get_visible_lsn());
+            self.shared.listeners.publish_batch(
+                self.attachment.database.get_id(),
+                &batch,
+                condition,
+            );
         }
     }
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::EmptyMessage;
 use celldb_sql::catalog::Catalog;
-use celldb_sql::{CommandTag, CursorPosition, Plan, ResultColumn, RowSink};
+use celldb_sql::{CommandTag, CursorPosition, Plan, PlanCache, ResultColumn, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_error};
 
@@ -105,6 +105,7 @@ impl Session {
             ));
         }
         let description_hash = plan.as_ref().map_or(0, |plan| hash_description(plan.get_columns()));
+        let plan_bytes = PlanCache::estimate_plan_bytes(&text, plan.as_deref());
         let plan = RefCell::new(plan);
         Ok(Rc::new(PreparedStatement {
             text: text.into(),
@@ -112,6 +113,7 @@ impl Session {
             parameter_types,
             description_hash,
             plan,
+            plan_bytes,
             backoff: Backoff::default(),
         }))
     }

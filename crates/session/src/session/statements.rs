@@ -125,6 +125,8 @@ pub struct PreparedStatement {
     pub description_hash: u64,
     /// The last plan. It is current while the catalog does not change.
     pub plan: RefCell<Option<Rc<Plan>>>,
+    /// The estimated size of a plan.
+    pub plan_bytes: usize,
     pub backoff: Backoff,
 }
 
@@ -202,6 +204,7 @@ impl StatementTable {
                     .collect::<SqlResult<_>>()?,
                 description_hash: saved.description_hash,
                 plan: RefCell::default(),
+                plan_bytes: PlanCache::estimate_plan_bytes(text, None),
                 backoff: Backoff::default(),
             };
             self.replace_entry(decode_utf8(&name)?, Some(Rc::new(statement)));
@@ -309,7 +312,7 @@ impl StatementTable {
     ) {
         let total = if name.is_empty() { &mut self.unnamed_bytes } else { &mut self.named_bytes };
         *total = apply(*total, get_entry_bytes(name, statement));
-        self.plan_bytes = apply(self.plan_bytes, PlanCache::estimate_plan_bytes(&statement.text));
+        self.plan_bytes = apply(self.plan_bytes, statement.plan_bytes);
     }
 }
 

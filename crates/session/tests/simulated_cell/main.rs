@@ -12,6 +12,7 @@ mod explain;
 mod failover;
 mod faults;
 mod interleavings;
+mod load_limits;
 mod log;
 mod network;
 mod outcomes;

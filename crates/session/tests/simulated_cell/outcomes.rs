@@ -1,6 +1,8 @@
 //! An error other than 08007 never reports a transaction that has committed.
 
-use crate::cell::{run_scenario, sleep_millis};
+use celldb_protocol::Lsn;
+
+use crate::cell::{DATABASE, GROUP, run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -49,6 +51,22 @@ fn a_suspended_session_with_locks_and_a_request_leaves_no_state_in_its_gateway()
             multiplexer.suspend_session(holder.id);
             assert!(multiplexer.export_session(holder.id).unwrap().0.is_in_doubt());
             multiplexer.handle_tick();
+        });
+    });
+}
+
+#[test]
+fn a_request_that_follows_a_move_counts_as_sent_before_every_commit_of_the_target() {
+    run_scenario(async |cell| {
+        let client = connect_with_table(&cell).await;
+        sleep_millis(500).await;
+        client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+        cell.gateways[0].update(|multiplexer| {
+            // The source's log has passed the cutover, which was at LSN 0.
+            let (session, _) = multiplexer.export_session(client.id).unwrap();
+            assert!(session.get_sent_after() > Some(Lsn::ZERO));
+            let id = multiplexer.import_session(GROUP, DATABASE, session);
+            assert_eq!(multiplexer.export_session(id).unwrap().0.get_sent_after(), Some(Lsn::ZERO));
         });
     });
 }

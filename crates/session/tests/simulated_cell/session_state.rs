@@ -16,7 +16,8 @@ async fn receive_payloads(listener: &mut Client) -> Vec<String> {
     sleep_millis(100).await;
     let mut payloads = Vec::new();
     while listener.count_unread_replies() > 0 {
-        payloads.push(listener.receive().await.replace("notification jobs ", ""));
+        let answer = listener.receive().await.replace("notification jobs ", "");
+        payloads.extend(answer.split("; ").map(str::to_owned));
     }
     payloads
 }

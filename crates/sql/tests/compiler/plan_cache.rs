@@ -93,3 +93,26 @@ fn recognizes_single_data_statements() {
         assert_eq!(is_data_statement(sql), is_expected, "{sql}");
     }
 }
+
+#[test]
+fn counts_the_views_and_the_catalogs_that_plans_keep() {
+    let selects = vec!["SELECT id FROM t"; 100].join(" UNION ALL ");
+    let view = format!("{SCHEMA}; CREATE VIEW ids AS {selects}");
+    let tables = String::from_iter((0..200).map(|index| format!("CREATE TABLE u{index} ();")));
+    let (cache, database) = (PlanCache::new(4 << 20), Database::new(&view));
+    let prepare = |number| {
+        cache.prepare(&format!("TABLE ids /* {number} */"), &[], &database.catalog).unwrap()
+    };
+    let first_plan = Rc::downgrade(&prepare(0));
+    (1..50).for_each(|number| drop(prepare(number)));
+    assert!(first_plan.upgrade().is_none());
+
+    let cache = PlanCache::new(256 << 10);
+    let prepare = |number| {
+        let database = Database::new(&format!("{tables} CREATE TABLE v{number} ()"));
+        cache.prepare("SELECT 1", &[], &database.catalog).unwrap()
+    };
+    let first_plan = Rc::downgrade(&prepare(0));
+    (1..8).for_each(|number| drop(prepare(number)));
+    assert!(first_plan.upgrade().is_none());
+}

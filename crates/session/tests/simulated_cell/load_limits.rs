@@ -1,0 +1,91 @@
+//! Bounds on what requests hold of a compute node, and on how long they wait.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::cell::{run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+use crate::failover::connect_with_table;
+
+#[test]
+fn requests_beyond_the_coroutine_limit_wait_and_are_refused() {
+    run_scenario(async |cell| {
+        let mut open = connect_with_table(&cell).await;
+        open.query("BEGIN; TABLE items").await;
+        let mut clients = Vec::new();
+        for _ in 0..8 {
+            clients.push(Client::connect(&cell, 0).await);
+        }
+        cell.get_owner().server.set_max_coroutine_count(4);
+        for client in &clients {
+            client.submit(Messages::new().query("SELECT pg_sleep(2)"));
+            sleep_millis(10).await;
+        }
+        assert_eq!(open.query("COMMIT").await, "COMMIT; idle");
+        for (index, client) in clients.iter_mut().enumerate() {
+            let expected = if index < 3 { "<pg_sleep>; (); SELECT 1" } else { "ERROR 53000" };
+            assert_eq!(client.receive().await, format!("{expected}; idle"));
+        }
+    });
+}
+
+#[test]
+fn a_request_ends_after_30_seconds_without_a_quorum_whatever_it_waits_for() {
+    run_scenario(async |cell| {
+        let (mut holder, mut waiter) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 0).await);
+        holder.query("BEGIN; INSERT INTO items VALUES (1)").await;
+        waiter.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+        sleep_millis(60_000).await;
+        assert_eq!(waiter.count_unread_replies(), 0);
+        cell.get_log().set_stalled(true);
+        let start_time = Instant::now();
+        assert_eq!(waiter.receive().await, "FATAL 57P03");
+        let expected = Duration::from_secs(29)..Duration::from_secs(32);
+        assert!(
+            expected.contains(&start_time.elapsed()),
+            "{:?} of virtual time",
+            start_time.elapsed()
+        );
+    });
+}
+
+#[test]
+fn the_notifications_of_a_commit_travel_together_and_in_order() {
+    run_scenario(async |cell| {
+        let mut sender = Client::connect(&cell, 0).await;
+        let mut listeners = Vec::new();
+        for script in ["LISTEN c0", "LISTEN c2; LISTEN c0; LISTEN other"] {
+            listeners.push(Client::connect(&cell, 1).await);
+            listeners.last_mut().unwrap().query(script).await;
+        }
+        let text = "SELECT count(pg_notify('c' || n % 3, n::text)) FROM generate_series(1, 9000) n";
+        sender.query(text).await;
+        sleep_millis(1000).await;
+        for (listener, remainders) in listeners.iter_mut().zip([&[0][..], &[0, 2]]) {
+            assert!(listener.count_unread_replies() < 10);
+            let mut answers = Vec::new();
+            while listener.count_unread_replies() > 0 {
+                answers.push(listener.receive().await);
+            }
+            let numbers = (1..=9000).filter(|number| remainders.contains(&(number % 3)));
+            let expected = numbers.map(|number| format!("notification c{} {number}", number % 3));
+            assert!(answers.join("; ") == Vec::from_iter(expected).join("; "));
+        }
+    });
+}
+
+#[test]
+fn an_upload_ends_with_its_session() {
+    run_scenario(async |cell| {
+        let client = Client::connect(&cell, 0).await;
+        client.submit(Messages::new().query(&" ".repeat(5_000_000)));
+        sleep_millis(200).await;
+        let server = &cell.get_owner().server;
+        assert!(server.count_upload_bytes() > 0);
+        drop(client);
+        sleep_millis(200).await;
+        assert_eq!(server.count_upload_bytes(), 0);
+    });
+}
