@@ -18,6 +18,12 @@ pub struct UnappliedRecords {
     queue: VecDeque<Record>,
 }
 
+impl UnappliedRecords {
+    pub fn count_partial_records(&self) -> u64 {
+        self.partial_payloads.len() as u64
+    }
+}
+
 impl GroupPages {
     pub fn apply_records(&mut self, records: Vec<Record>) {
         self.unapplied.queue.extend(records);
@@ -28,7 +34,7 @@ impl GroupPages {
         while !self.context.is_out_of_memory()
             && let Some(record) = self.unapplied.queue.pop_front()
         {
-            let partial_count = self.unapplied.partial_payloads.len() as u64;
+            let partial_count = self.unapplied.count_partial_records();
             let expected_lsn = Lsn(self.state.applied_lsn.next().0 + partial_count);
             if record.lsn == expected_lsn && self.copy.is_none() && !self.is_halted {
                 self.apply_record(record);

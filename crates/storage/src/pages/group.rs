@@ -129,6 +129,7 @@ impl GroupPages {
         let copy_progress = self.state.copy_plan.as_ref().map(|plan| plan.progress);
         let progress = PageProgress {
             applied_lsn: self.state.applied_lsn,
+            partial_record_count: self.unapplied.count_partial_records(),
             checkpoint_lsn: self.get_checkpoint_lsn(),
             is_readable: self.is_readable(),
             page_count: self.state.catalog.get_total_page_count(),

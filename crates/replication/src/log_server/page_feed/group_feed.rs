@@ -59,9 +59,10 @@ impl GroupFeed {
         self.delayed_commit.is_some_and(|(_, delay)| delay > MAX_FEED_DELAY)
     }
 
-    /// Returns whether a fetch waits for records, and the page service has applied all that it got.
+    /// Returns whether a fetch waits for records, and the page service has consumed all that it got.
     pub fn is_awaited(&self) -> bool {
-        self.awaited_lsn > self.fed_lsn && self.get_progress().applied_lsn == self.fed_lsn
+        let PageProgress { applied_lsn, partial_record_count, .. } = self.get_progress();
+        self.awaited_lsn > self.fed_lsn && applied_lsn.0 + partial_record_count == self.fed_lsn.0
     }
 
     /// Takes note of a fetch. Returns whether it needs records that have not been passed on.
@@ -169,6 +170,22 @@ impl GroupFeed {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn is_awaited_in_the_middle_of_a_commit() {
+        let mut feed = GroupFeed::default();
+        feed.handle_progress(PageProgress::default());
+        let record = Record {
+            lsn: Lsn(1),
+            kind: RecordKind::Partial,
+            checksum: 0,
+            payload: Default::default(),
+        };
+        assert!(feed.accept_records(&[record]) && feed.await_lsn(Lsn(2)));
+        assert!(!feed.is_awaited());
+        feed.handle_progress(PageProgress { partial_record_count: 1, ..PageProgress::default() });
+        assert!(feed.is_awaited());
+    }
 
     #[test]
     fn lags_during_backlog_although_all_records_were_passed_on() {
