@@ -6,7 +6,9 @@ use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, FieldDescription};
 use celldb_postgres_wire::frontend::FormatCodes;
 use celldb_sql::{CursorPosition, Plan, ResultColumn, RowSink};
-use celldb_sql_types::{NO_TYPMOD, SqlResult, TimeZone, Type, Value, write_binary, write_text};
+use celldb_sql_types::{
+    NO_TYPMOD, SqlResult, TimeZone, Type, Value, check_value_size, write_binary, write_text,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::output::Output;
@@ -99,8 +101,10 @@ pub fn write_fields(
     formats: &Formats,
     time_zone: &TimeZone,
 ) -> SqlResult<()> {
+    let start = output.len();
     output.extend_from_slice(&(row.len() as u16).to_be_bytes());
     for (index, (value, column)) in row.iter().zip(columns).enumerate() {
+        check_value_size(output.len() - start)?;
         if matches!(value, Value::Null) {
             backend::write_null(output);
             continue;

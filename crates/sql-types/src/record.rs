@@ -5,16 +5,23 @@ use crate::{SqlResult, TimeZone, Value, check_value_size, format_text};
 
 const JSONB_BYTES_PER_QUOTE: usize = 8;
 
-/// Fails with 54000 if the text format of the row would exceed the size limit of a value. Each
-/// level of nesting doubles the quotes, so a small row can have a text of any size.
+/// Fails like [`Value::check_text_size`].
 pub fn build_record(fields: Vec<(String, Value)>) -> SqlResult<Value> {
     let is_nested =
         fields.iter().any(|(_, value)| matches!(value, Value::Record(_) | Value::Array(_)));
     let record = Value::Record(fields);
     if is_nested {
-        check_value_size(count_escaped_characters(&record))?;
+        record.check_text_size()?;
     }
     Ok(record)
+}
+
+impl Value {
+    /// Fails with 54000 if the text format would exceed the size limit of a value. Each level of
+    /// nesting doubles the quotes, so a small row, or an array of rows, can have a text of any size.
+    pub fn check_text_size(&self) -> SqlResult<()> {
+        check_value_size(count_escaped_characters(self))
+    }
 }
 
 /// Estimates the number of quotes and backslashes in the text format of `value`.

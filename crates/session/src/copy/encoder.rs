@@ -3,7 +3,9 @@
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, CopyResponse};
 use celldb_sql::{ResultColumn, RowSink};
-use celldb_sql_types::{Cost, SqlResult, TimeZone, Value, run_with_cost, write_text};
+use celldb_sql_types::{
+    Cost, SqlResult, TimeZone, Value, check_value_size, run_with_cost, write_text,
+};
 
 use super::fields::{write_csv_field, write_text_field};
 use super::options::{CopyFormat, CopyOptions, Header};
@@ -61,7 +63,9 @@ impl<'a> CopyEncoder<'a> {
     fn write_line(&mut self, row: &[Value], is_header: bool) -> SqlResult<()> {
         let Self { options, content, time_zone, .. } = self;
         backend::write_row_message(&mut self.output.buffer, b'd', |output| {
+            let start = output.len();
             for (index, value) in row.iter().enumerate() {
+                check_value_size(output.len() - start)?;
                 if index > 0 {
                     output.push(options.delimiter);
                 }

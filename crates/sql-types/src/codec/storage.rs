@@ -67,6 +67,10 @@ pub fn encode_storage<'a>(
         }
         Value::Jsonb(json) => encode_parts(&|_| Ok(json.check_depth()?.to_string()))?,
         Value::Array(elements) => encode_parts(&|context| {
+            // Aggregates build their arrays without a call.
+            if data_type == Type::RECORD_ARRAY {
+                value.check_text_size()?;
+            }
             composite::encode_array(elements, data_type.get_element_type(), context)
         })?,
         Value::Record(fields) => {

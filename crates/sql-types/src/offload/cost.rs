@@ -135,9 +135,14 @@ impl Cost {
 
     #[inline(never)]
     fn of_parts(value: &Value) -> Self {
+        // The text format doubles the quotes of a nested value.
+        let estimate = |part: &Value| match part {
+            Value::Array(_) | Value::Record(_) => Self::of_parts(part).repeat(2),
+            _ => Self::of_value(part),
+        };
         match value {
-            Value::Array(elements) => Self::of_children(elements, Self::of_value),
-            Value::Record(fields) => Self::of_children(fields, |(_, field)| Self::of_value(field)),
+            Value::Array(elements) => Self::of_children(elements, estimate),
+            Value::Record(fields) => Self::of_children(fields, |(_, field)| estimate(field)),
             _ => Self(0),
         }
     }

@@ -19,7 +19,7 @@ pub(crate) mod subplan;
 use celldb_sql_types::{
     Context, Cost, Function, Implementation, MAX_VALUE_BYTES, ResolvedCall, RowIterator, SqlError,
     SqlResult, Type, Value, Volatility, compare_values, count_steps, find_cast, offload_call,
-    should_offload, sql_error,
+    run_with_cost, should_offload, sql_error,
 };
 
 pub(crate) use aggregate::{AggregateMode, AggregateState, SortDirection};
@@ -162,6 +162,16 @@ impl Callee {
 
     #[inline]
     pub fn call(&self, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+        if self.result_types.first() != Some(&Type::RECORD_ARRAY) {
+            return self.call_routine(arguments, environment);
+        }
+        let rows = self.call_routine(arguments, environment)?;
+        run_with_cost(Cost::of_value(&rows), || rows.check_text_size())?;
+        Ok(rows)
+    }
+
+    #[inline]
+    fn call_routine(&self, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
         match self.routine {
             Routine::Function(function) | Routine::Operator(function) => {
                 function.call(arguments, environment)

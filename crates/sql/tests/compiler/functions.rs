@@ -47,3 +47,23 @@ fn sends_raise_info_with_its_own_severity() {
     let database = Database::new("DO $$ BEGIN RAISE INFO 'first'; RAISE NOTICE 'second'; END $$");
     assert_eq!(database.host.info_messages.take(), ["first"]);
 }
+
+#[test]
+fn refuses_arrays_of_rows_whose_text_exceeds_the_limit() {
+    let row = format!("{}'a b'{}", "ROW(".repeat(22), ")".repeat(22));
+    let mut database = Database::new("CREATE TABLE t (n integer)");
+    for (row_count, is_refused) in [(2, false), (64, true)] {
+        let rows = vec![row.as_str(); row_count].join(", ");
+        for array in [
+            format!("array_agg({row}) FROM generate_series(1, {row_count})"),
+            format!("ARRAY(SELECT {row} FROM generate_series(1, {row_count}))"),
+            format!("ARRAY[{rows}]"),
+        ] {
+            let result =
+                database.run(&format!("SELECT cardinality(a) FROM (SELECT {array}) s (a)"));
+            let expected =
+                if is_refused { Err("54000".to_owned()) } else { Ok(vec!["2".to_owned()]) };
+            assert_eq!(result.map_err(|error| error.state.to_string()), expected, "{array:.40}");
+        }
+    }
+}
